@@ -13,6 +13,7 @@ from vicinal.estimator.exchange import Evidence, Hole, Reason
 from vicinal.estimator.field import Field
 from vicinal.estimator.geometry import Geometry
 from vicinal.estimator.members import Members
+from vicinal.estimator.totals import Total, by_label
 from vicinal.estimator.widths import OPEN_STEPS, blown_in, district_exposure, exposure, tabled, widened
 
 LEANS = (0.01, 0.03, 0.06, 0.1, 0.16, 0.25, 0.4, 0.6, 1.0)
@@ -22,7 +23,6 @@ OPEN_LEAN = 0.24
 AIRBORNE = (Kind.TEMPERATURE, Kind.PM25)
 BURSTS = np.where(np.array(CONFIDENCES) > 0.95, 1.5, 1.0)
 """One loud burst that nobody hears can dominate a district's Leq, so its far upper tail is longer."""
-OWN_CORRELATION = 0.1
 
 
 @dataclass(frozen=True)
@@ -36,57 +36,6 @@ class Answer:
     reason: Ints
     curves: Floats
     holes: list[Hole]
-
-
-@dataclass(frozen=True)
-class Total:
-    """The targets of one district."""
-
-    which: Ints
-    """Places in the field's arrays."""
-    value: float
-    gateways: Ints
-    covariance: Floats
-    shared: float
-    """The share of its variance that gets slack. So does half of its sensors' own, as districts are few."""
-    age: float
-    depth: float
-    pool: int
-
-
-def totals(members: Members, geometry: Geometry, field: Field) -> list[Total]:
-    found = []
-    scale = members.scale
-    mean, weights = scale.backward(field.mean), scale.weight(field.mean)
-    for which in _by_label(members.district[field.targets]):
-        targets, weight = field.targets[which], weights[which]
-        gateways, gateway = np.unique(members.gateway[targets], return_inverse=True)
-        homes, home = np.unique(field.home[which], return_inverse=True)
-        share = np.bincount(gateway * len(homes) + home, weight, len(gateways) * len(homes)).reshape(
-            -1, len(homes)
-        )
-        covariance = share @ field.covariance[np.ix_(homes, homes)] @ share.T
-        # A dark cluster's error already holds its members' own, to the extent that they all take part.
-        cluster = geometry.cluster[targets]
-        taking = np.bincount(cluster)[cluster]
-        left = 1 - (field.home[which] < len(field.covariance) - 1) * taking / geometry.cluster_size[cluster]
-        own = field.own[which] * np.maximum(left * (1 + OWN_CORRELATION * (taking - 1)), 0.3)
-        shared = covariance.sum()
-        covariance += np.diag(np.bincount(gateway, weight**2 * own))
-        depth, age = field.depth[which].mean(), float(np.minimum(field.age[which], 1e6).mean())
-        found.append(
-            Total(
-                which,
-                scale.total(mean[which], np.sqrt(field.variance[which])),
-                gateways,
-                covariance * scale.gain(weight) ** 2,
-                (1 + shared / covariance.sum()) / 2,
-                age,
-                depth,
-                int(pool_of(np.array(depth), np.array(age))),
-            )
-        )
-    return found
 
 
 def answer(
@@ -150,7 +99,7 @@ def evidence(members: Members, geometry: Geometry, field: Field) -> list[Evidenc
 
 def unknown(members: Members, targets: Ints, reason: Reason) -> Answer:
     holes = []
-    for which in _by_label(members.total[targets]):
+    for which in by_label(members.total[targets]):
         gateways = np.unique(members.gateway[targets[which]])
         holes.append(
             Hole(int(members.total[targets[which[0]]]), gateways, np.zeros((len(gateways),) * 2), 0, reason)
@@ -159,8 +108,3 @@ def unknown(members: Members, targets: Ints, reason: Reason) -> Answer:
     return Answer(
         members.row[targets], zeros + np.nan, zeros + 0.0, zeros, zeros + reason, NORMAL_CURVE[None], holes
     )
-
-
-def _by_label(labels: Ints) -> list[Ints]:
-    order = np.argsort(labels, kind="stable")
-    return np.split(order, np.flatnonzero(np.diff(labels[order])) + 1)

@@ -1,0 +1,69 @@
+"""Adds a field's targets up by district, with the covariance of what each gateway adds."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from vicinal.core.arrays import Floats, Ints
+from vicinal.estimator.calibration import pool_of
+from vicinal.estimator.field import Field
+from vicinal.estimator.geometry import Geometry
+from vicinal.estimator.members import Members
+
+OWN_CORRELATION = 0.1
+
+
+@dataclass(frozen=True)
+class Total:
+    """The targets of one district."""
+
+    which: Ints
+    """Places in the field's arrays."""
+    value: float
+    gateways: Ints
+    covariance: Floats
+    shared: float
+    """The share of its variance that gets slack. So does half of its sensors' own, as districts are few."""
+    age: float
+    depth: float
+    pool: int
+
+
+def totals(members: Members, geometry: Geometry, field: Field) -> list[Total]:
+    found = []
+    scale = members.scale
+    mean, weights = scale.backward(field.mean), scale.weight(field.mean)
+    for which in by_label(members.district[field.targets]):
+        targets, weight = field.targets[which], weights[which]
+        gateways, gateway = np.unique(members.gateway[targets], return_inverse=True)
+        homes, home = np.unique(field.home[which], return_inverse=True)
+        share = np.bincount(gateway * len(homes) + home, weight, len(gateways) * len(homes)).reshape(
+            -1, len(homes)
+        )
+        covariance = share @ field.covariance[np.ix_(homes, homes)] @ share.T
+        # A dark cluster's error already holds its members' own, to the extent that they all take part.
+        cluster = geometry.cluster[targets]
+        taking = np.bincount(cluster)[cluster]
+        left = 1 - (field.home[which] < len(field.covariance) - 1) * taking / geometry.cluster_size[cluster]
+        own = field.own[which] * np.maximum(left * (1 + OWN_CORRELATION * (taking - 1)), 0.3)
+        shared = covariance.sum()
+        covariance += np.diag(np.bincount(gateway, weight**2 * own))
+        depth, age = field.depth[which].mean(), float(np.minimum(field.age[which], 1e6).mean())
+        found.append(
+            Total(
+                which,
+                scale.total(mean[which], np.sqrt(field.variance[which])),
+                gateways,
+                covariance * scale.gain(weight) ** 2,
+                (1 + shared / covariance.sum()) / 2,
+                age,
+                depth,
+                int(pool_of(np.array(depth), np.array(age))),
+            )
+        )
+    return found
+
+
+def by_label(labels: Ints) -> list[Ints]:
+    order = np.argsort(labels, kind="stable")
+    return np.split(order, np.flatnonzero(np.diff(labels[order])) + 1)
