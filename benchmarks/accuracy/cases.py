@@ -10,6 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from benchmarks.accuracy.heldout import scenarios as heldout
+from benchmarks.accuracy.varied import scenarios as varied
 from vicinal.core.timing import Timing
 from vicinal.recording.source import Source, window_range
 from vicinal.synth import scenarios as synth
@@ -18,7 +19,9 @@ TIMING = Timing()
 SCENARIOS = {
     "synth": [name for name in synth.SCENARIOS if name != "calm"],
     "heldout": list(heldout.SCENARIOS),
+    "varied": list(varied.SCENARIOS),
 }
+BUILDERS = {"synth": synth.build, "heldout": heldout.build, "varied": varied.build}
 ROUND_GATEWAYS = (200, 200, 400, 800, 100, 100, 400, 100, 60, 100, 60, 200, 100, 60, 100)
 """A round runs every scenario once, on a city of this size."""
 CUT_ROUND = 6
@@ -44,8 +47,7 @@ class Case(NamedTuple):
         return "-".join(map(str, self[:5]))
 
     def source(self) -> Source:
-        build = synth.build if self.generator == "synth" else heldout.build
-        return build(self.scenario, self.gateways, self.minutes, self.seed)
+        return BUILDERS[self.generator](self.scenario, self.gateways, self.minutes, self.seed)
 
 
 def plan(generator: str, first_seed: int, rounds: int) -> list[Case]:

@@ -1,11 +1,13 @@
 """Recordings reduced to window means, cached on disk, so that the estimator can be run on them directly."""
 
+import os
 import pickle
 from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
 
+from benchmarks.accuracy.varied import scenarios as varied
 from vicinal.core.kinds import Kind
 from vicinal.core.layout import Layout
 from vicinal.core.timing import Timing
@@ -56,7 +58,7 @@ def reduce(source: Source, timing: Timing) -> Run:
 
 
 def load(name: str, cache: Path) -> Run:
-    """`name` is SCENARIO:SEED[:GATEWAYS[:MINUTES]], or FOLDER@WINDOW_S for a recording."""
+    """`name` is [varied-]SCENARIO:SEED[:GATEWAYS[:MINUTES]], or FOLDER@WINDOW_S for a recording."""
     path = cache / (Path(name).name + ".pickle")
     if not path.exists():
         if "@" in name:
@@ -65,7 +67,10 @@ def load(name: str, cache: Path) -> Run:
         else:
             scenario, *numbers = name.split(":")
             settings = dict(zip(("seed", "gateways", "minutes"), map(int, numbers), strict=False))
-            run = reduce(build(scenario, **settings), Timing())
+            builder = varied.build if scenario.startswith("varied-") else build
+            run = reduce(builder(scenario.removeprefix("varied-"), **settings), Timing())
         cache.mkdir(parents=True, exist_ok=True)
-        path.write_bytes(pickle.dumps(run))
+        draft = path.with_suffix(f".{os.getpid()}.tmp")  # others may be reading the cache
+        draft.write_bytes(pickle.dumps(run))
+        draft.replace(path)
     return pickle.loads(path.read_bytes())
