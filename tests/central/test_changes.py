@@ -11,6 +11,7 @@ import pytest
 from tests.central.changing import ChangingTier, level
 from tests.central.tier import until
 from tests.site.cities import vicinal
+from vicinal.central.notes import write_notes
 from vicinal.central.operator import line_to
 from vicinal.core.errors import VicinalError
 from vicinal.gateway import control
@@ -142,17 +143,24 @@ def test_nodes_that_missed_or_forgot_a_change_learn_it(make_tier):
     began = now() + 1
     tier.watch()
     tier.signal("n1", signal.SIGSTOP)
-    assert "Not yet on n1" in tier.apply(without_a_sensor(tier))
+    assert "no answer from n1" in tier.apply(without_a_sensor(tier), code=2)
+    assert len(tier.site.plans) == 1
+    tier.signal("n1", signal.SIGCONT)
+    tier.apply(without_a_sensor(tier))
     switch = tier.site.plans[1].first_window
+    # The disk of a node that died with its seal, before it heard the outcome.
+    tier.kill("n1")
+    shutil.rmtree(tier.data("n1") / "site")
+    shutil.rmtree(tier.data("n1") / "cells" / "p2-c1")
+    write_notes(tier.data("n1"), Notes((1, 0), switch))
     sleep_until(switch + 3)
     until(lambda: switch + 1 in tier.published("n2")["p2-c1"])
 
-    # The one node that still knows is paused, so the other two have only the gateways' word.
+    # The one node that still knows is paused, so the other two have only the seal and the gateways' word.
     tier.kill("n2")
     shutil.rmtree(tier.data("n2"))
     tier.signal("n3", signal.SIGSTOP)
-    tier.signal("n1", signal.SIGCONT)
-    tier.start("n2")
+    tier.start("n1", "n2")
     with tier.client("n2") as client:
         until(lambda: any("a newer plan exists" in problem for problem in client.status()["problems"]))
     time.sleep(6)
@@ -161,6 +169,24 @@ def test_nodes_that_missed_or_forgot_a_change_learn_it(make_tier):
     tier.check_each_window_has_one_plan(began, now() + 3)
     exact_throughout(tier.client(), list(tier.rows)[1], began, now())
     assert tier.seen == sorted(tier.seen)
+
+
+def test_no_window_has_two_plans_when_neither_a_node_nor_a_gateway_can_tell(make_tier):
+    tier = make_tier()
+    began = now() + 1
+    tier.signal("n1", signal.SIGSTOP)
+    tier.apply(without_a_sensor(tier), code=None)
+    for gateway in tier.gateways:
+        control.hold(tier.root / "gateways" / gateway)
+    sleep_until(now() + 14)
+    tier.signal("n1", signal.SIGKILL)
+    tier.kill("n1", "n2")
+    shutil.rmtree(tier.data("n2"))
+    tier.signal("n3", signal.SIGSTOP)
+    tier.start("n1", "n2")
+    time.sleep(20)
+    tier.signal("n3", signal.SIGCONT)
+    tier.check_each_window_has_one_plan(began, now() + 3)
 
 
 def test_an_abandoned_change_is_undone_with_a_node_down(make_tier):
@@ -177,6 +203,8 @@ def test_an_abandoned_change_is_undone_with_a_node_down(make_tier):
     exact_throughout(tier.client("n2"), next(iter(tier.rows)), began, now())
 
     # The command dies once the nodes have decided, before it has written anything.
+    tier.start("n1")
+    tier.ready()
     shutil.copytree(tier.site.path, tier.root / "before")
     rows = tier.rows | {"lone": ["new gateway", *next(iter(tier.rows.values()))[1:]]}
     tier.apply(rows)
@@ -208,8 +236,13 @@ def test_a_registrar_that_dies_holding_a_seal_stops_nothing(make_tier):
     tier.apply(rows, code=None)
     killer.join()
     assert saw_the_seal.is_set()
+    tier.apply(rows, code=None)
+    tier.check_each_window_has_one_plan(began, now() + 15)
+    tier.start("n1")
+    tier.ready()
     tier.apply(rows)
     assert len(tier.site.plans) == 2
+    tier.kill("n1")
     tier.check_each_window_has_one_plan(began, end := tier.site.plans[1].first_window + 3)
     exact_throughout(tier.client("n2"), next(iter(rows)), began, end)
 

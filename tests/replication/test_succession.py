@@ -78,8 +78,8 @@ class Node:
         return exchanging.result()
 
     def vote(self, window):
-        """The plan under which it votes on the window, if it does."""
-        if self.alive and self.succession.informed() and window < self.succession.notes.fence:
+        """The plan under which it votes on the window, if it does. It need not have heard anyone."""
+        if self.alive and window < self.succession.notes.fence:
             self.world.touched[self.name] = max(self.world.touched[self.name], window)
             return plan_at(self.disk[0], window)
         return None
@@ -195,36 +195,83 @@ async def no_seals(self, seal):
     pass
 
 
+async def seals_of_a_majority(self, seal):
+    sealed = set()
+    for node in NAMES:
+        with suppress(Unavailable):
+            if await self._ask_for(seal, [node]) == await self._ask_for(seal, [node]):
+                sealed.add(node)
+    if any(len(sealed.intersection(cell)) < 2 for cell in self._host.quorums()):
+        raise Unavailable("no majority")
+
+
 @pytest.mark.parametrize(
     ("target", "name", "stand_in", "likely_seed"),
     [
         (Succession, "_seal_cells", no_seals, 0),
-        (Succession, "informed", lambda self: True, 96),
-        (succession, "_taken_over", lambda ours, theirs: ours, 9),
+        (Succession, "_seal_cells", seals_of_a_majority, 255),
+        (succession, "_taken_over", lambda ours, theirs: ours, 285),
     ],
-    ids=["seals", "hearing peers after a boot", "taking over peers' seals and votes"],
+    ids=["seals", "every replica's seal", "taking over peers' seals and votes"],
 )
 def test_the_removal_of_a_rule_is_caught(monkeypatch, target, name, stand_in, likely_seed):
     monkeypatch.setattr(target, name, stand_in)
     assert any(in_virtual_time(stormy(seed))[0] for seed in (likely_seed, *range(1000)))
 
 
+@pytest.mark.parametrize("seed", range(60))
+def test_one_node_misses_a_change_one_forgets_it_and_the_third_is_gone(seed):
+    """The first dies before the change or at some point in it. No gateway tells the two anything."""
+
+    async def story():
+        world = World(seed)
+        world.loss, world.lag_s = 0, 0.02
+        world.background.spawn(world.publish())
+        await asyncio.sleep(2)
+        absent, forgetful, gone = world.random.sample("abc", 3)
+        world.propose(world.nodes[world.random.choice([forgetful, gone])], 10)
+        await asyncio.sleep(seed % 3 * world.random.uniform(0, 0.4))
+        await world.kill(absent)
+        await asyncio.sleep(15)
+        plans = world.nodes[gone].disk[0]
+        for name in (forgetful, gone, "d"):
+            await world.kill(name)
+        world.nodes[forgetful] = Node(world, forgetful, world.disks[forgetful][0])
+        world.nodes[absent] = Node(world, absent, world.disks[absent][-1])
+        await asyncio.sleep(30)
+        await world.stop()
+        assert world.published
+        assert [window for window, plan in world.published if plan != plan_at(plans, window)] == []
+
+    in_virtual_time(story())
+
+
 @pytest.mark.parametrize("seed", range(12))
-def test_with_one_node_down_a_change_is_made_or_undone(seed):
+def test_a_change_that_lacks_a_seal_is_undone_and_one_that_has_them_all_outlives_a_node(seed):
     async def story():
         world = World(seed)
         world.loss, world.lag_s = 0, 0.02
         await asyncio.sleep(2)
         down, proposer, other = world.random.sample("abc", 3)
-        await world.kill(down)
-        if late := seed % 2:
+        seal_cells = world.nodes[proposer].succession._seal_cells
+
+        async def seal_and_lose_a_node(seal):
+            if seed % 3 == 1:
+                await world.kill(down)
+            try:
+                await seal_cells(seal)
+            finally:
+                await world.kill(down)
+
+        world.nodes[proposer].succession._seal_cells = seal_and_lose_a_node
+        if seed % 3 == 2:
             world.touched[other] = 30
         with suppress(Unavailable):
             await world.propose(world.nodes[proposer], 10)
         await asyncio.sleep(2)
         await world.stop()
         for node in (world.nodes[proposer], world.nodes[other]):
-            assert (node.plan(), node.succession.notes.fence) == (1 if late else 2, FOREVER)
+            assert (node.plan(), node.succession.notes.fence) == (1 if seed % 3 else 2, FOREVER)
 
     in_virtual_time(story())
 
@@ -234,7 +281,6 @@ def test_a_seal_from_two_boots_does_not_count():
         world = World(0)
         world.loss, proposer, boots = 0, world.nodes["a"], iter("123")
         await asyncio.sleep(5)
-        await world.kill("c")
         handle = world.nodes["b"].succession.handle
 
         async def rebooting(request):
@@ -242,7 +288,7 @@ def test_a_seal_from_two_boots_does_not_count():
             return Sealed(next(boots)) if isinstance(reply, Sealed) else reply
 
         world.nodes["b"].succession.handle, world.lag_s = rebooting, 0.02
-        with pytest.raises(Unavailable, match="no majority of a, b, c could seal"):
+        with pytest.raises(Unavailable, match="b restarted"):
             await world.propose(proposer, 10)
         await world.stop()
 

@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from datetime import UTC, datetime
@@ -71,12 +71,13 @@ async def _apply(line: Line, wish: Wish, say: Say) -> None:
         return
     if 2 * len(set(old.city.sensor_ids) - set(city.sensor_ids)) > len(old.city) and not wish.retire_most:
         raise InputError("that would retire most sensors: give the whole list, or add --retire-most")
+    _check_all_answer(old.cells, notes)
     if admitted := changes.admit_nodes(site, nodes):
         await line.send_credentials(list(notes))
         for name in admitted:
             say(f"Make the files of node {name} with: vicinal bundle SITE --node {name} --out DIR")
         notes = await line.call_all(AskNotes(False))
-    _check_majorities([*old.cells, *cells], notes)
+    _check_majorities(cells, notes)
     timing, now_s = site.settings.timing, await _now_s(line, list(notes))
     if old.first_window > timing.window_at(now_s):
         raise InputError(f"plan {old.number} only begins at {_start(site)}; apply the next change after that")
@@ -114,7 +115,15 @@ async def _catch_up(line: Line, say: Say, names: list[str] | None = None) -> dic
     return notes
 
 
-def _check_majorities(cells: list[Cell], notes: dict[str, Notes]) -> None:
+def _check_all_answer(cells: Sequence[Cell], notes: dict[str, Notes]) -> None:
+    if absent := sorted({name for cell in cells for name in cell.replicas} - notes.keys()):
+        raise Unavailable(
+            f"the plan is unchanged, because every node that holds a cell must know of a change, and there "
+            f"is no answer from {' or '.join(absent)}; start or replace it, and run this command again"
+        )
+
+
+def _check_majorities(cells: Sequence[Cell], notes: dict[str, Notes]) -> None:
     for cell in cells:
         absent = [name for name in cell.replicas if name not in notes]
         if 2 * len(absent) >= len(cell.replicas):

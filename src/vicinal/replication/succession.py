@@ -2,8 +2,11 @@
 
 Each attempt is a *turn*. Nodes first *seal* the old cells: they promise to leave alone every window from the
 new plan's first, until the turn is decided. Then the *registrars*, who are the first cell's replicas, choose
-by single-decree Paxos between the plan and no change. The plan may be proposed only once a majority of every
-old cell is sealed. No change may be proposed at any time, which is how an abandoned turn ends.
+by single-decree Paxos between the plan and no change. The plan may be proposed only once every replica of
+every old cell is sealed. No change may be proposed at any time, which is how an abandoned turn ends.
+
+A majority's seals would not do. A replica that missed the change and one that has since lost its disk are a
+majority too, and to them it would look like a power cut, after which they must publish.
 """
 
 import asyncio
@@ -33,7 +36,7 @@ from vicinal.replication.succession_messages import (
     Sealed,
     Turn,
 )
-from vicinal.replication.tasks import Background, Signal, first_good, monotonic_s
+from vicinal.replication.tasks import Background, Signal, first_good, monotonic_s, outcome
 
 ASK_S = 10.0
 TRANSFER_S = 60.0
@@ -180,31 +183,19 @@ class Succession:
     async def _seal_cells(self, seal: Seal) -> None:
         """Asks twice. A node that answers both times in one boot and then loses its disk finds the seal
         again on a peer's, because every seal that counts was on disk before its second answer."""
-        once = await self._ask_for(seal, sorted({node for cell in self._host.quorums() for node in cell}), {})
-        await self._ask_for(seal, list(once), once)
+        nodes = sorted({node for cell in self._host.quorums() for node in cell})
+        once, twice = await self._ask_for(seal, nodes), await self._ask_for(seal, nodes)
+        if restarted := [node for node in nodes if once[node] != twice[node]]:
+            raise Unavailable(f"{' and '.join(restarted)} restarted during the change")
 
-    async def _ask_for(self, seal: Seal, nodes: list[str], before: dict[str, Sealed]) -> dict[str, Sealed]:
-        """Returns as soon as a majority of every cell has sealed, in the same boots as `before`."""
-        sealed: dict[str, Sealed] = {}
-        reasons: list[str] = []
+    async def _ask_for(self, seal: Seal, nodes: list[str]) -> dict[str, Sealed]:
+        """Raises as soon as one fails."""
 
-        async def ask(node: str) -> None:
-            try:
-                answer: Any = await (
-                    self.handle(seal) if node == self._name else self._call(node, seal, ASK_S)
-                )
-            except Unavailable as error:
-                reasons.append(str(error))
-            else:
-                sealed.update({node: answer} if before.get(node, answer) == answer else {})
+        async def ask(node: str) -> Any:
+            return await (self.handle(seal) if node == self._name else self._call(node, seal, ASK_S))
 
-        asking = {self._background.spawn(ask(node)) for node in nodes}
-        for cell in self._host.quorums():
-            while 2 * len(sealed.keys() & cell) <= len(cell):
-                if not asking:
-                    raise Unavailable(f"no majority of {', '.join(cell)} could seal: {'; '.join(reasons)}")
-                _, asking = await asyncio.wait(asking, return_when=asyncio.FIRST_COMPLETED)
-        return dict(sealed)
+        answers = await asyncio.gather(*(outcome(self._background.spawn(ask(node))) for node in nodes))
+        return dict(zip(nodes, answers, strict=True))
 
     async def _prepare(self, turn: Turn) -> tuple[Ballot, bytes | None]:
         """A ballot, and the choice that may already have been made."""
