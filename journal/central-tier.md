@@ -53,6 +53,31 @@ same digests drive repair.
 With its own clock, a node that runs ahead finds every grace already over and publishes a window of estimates
 before the reports arrive. The answer is valid but poor. With the median, one wrong clock costs nothing.
 
+### A restart with a clock that is ahead
+
+A restarted replica may vote only on windows that began after its boot, by the latest of three clocks. With the third
+replica down, one clock an hour ahead therefore stopped publishing for an hour.
+
+| Option | Trouble |
+|---|---|
+| Believe any two of the three, or the peer's agreed time | A peer and gateways that come back behind together reopen decided windows. A test shows it |
+| Believe the time that the peer has kept since two nodes agreed | It stands still while that machine is suspended. A test shows that too |
+| **The later of that and the gateways' median** | No help if the peer has restarted as well |
+
+The case that remains cannot be told from two slow clocks, so it still waits.
+
+## Late work takes turns by asking
+
+A standby leaves late windows to a replica that is busy with them, but that one may lack a report. So after 60 s each
+standby used to build whatever was left. In the simulation, 400 missed windows took 977 builds, and were done only a
+tenth sooner.
+
+Dealing windows out by number would use all three, but would take every replica's slack at once, and fill history out
+of order. That was not built. Instead a standby asks the busy one which windows it is getting to, and builds the
+rest: 409 builds. The busy one lists its gaps only while it is filling them, since a stream of late reports can crowd
+them out for ever. **A wrong guess:** that any step on a gap showed that. The newest window is often listed as a gap
+just before it is published, so the list came and went, and both standbys built in step.
+
 ## Three processes and two ports
 
 One event loop for everything would let a flood of readers sit in front of every vote: even a refusal costs

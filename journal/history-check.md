@@ -95,7 +95,7 @@ still short of cores, took 115 s and waited 2.8 s against 2.1 s.
 of 362 windows in 6.5 minutes. A first attempt to repeat it, with no gateway running, took 26 s. With gateways
 reporting, it was 263 of 360 in about 160 s. A profile put 90% of each worker in the estimator. Once later data had been
 heard, a missed window no longer looked long silent, so the whole city was solved only to be published as unknown. With
-that mended it takes 32 s. One waste remains: after 60 s, all three replicas build the same missed windows.
+that mended it takes 32 s.
 
 ## Every run
 

@@ -25,6 +25,7 @@ class AgreedClock:
         self.wall_s = wall_s
         self._alone = alone
         self._offset_s: float | None = None
+        self._kept_offset_s: float | None = None
         self._peers: dict[str, tuple[float, float]] = {}
         self._gateways: dict[str, tuple[float, float]] = {}
         self._gateway_median: tuple[float, float | None] = (float("-inf"), None)
@@ -35,13 +36,18 @@ class AgreedClock:
             return self.wall_s()
         return None if self._offset_s is None else monotonic_s + self._offset_s
 
+    def kept_s(self, monotonic_s: float) -> float | None:
+        """The latest time that two nodes' own clocks have agreed on, run on. No clock can set it back."""
+        return None if self._kept_offset_s is None else monotonic_s + self._kept_offset_s
+
     def hear_peer(self, peer: str, wall_s: float, asked_s: float, monotonic_s: float) -> None:
         if monotonic_s - asked_s > AGREEMENT_S:
             return
         self._peers[peer] = (monotonic_s, wall_s - (asked_s + monotonic_s) / 2)
         own = self.wall_s() - monotonic_s
         voices = [own, *(at for heard, at in self._peers.values() if monotonic_s - heard < PEER_MEMORY_S)]
-        if len(voices) == 2 and abs(voices[0] - voices[1]) > AGREEMENT_S:
+        tied = len(voices) == 2 and abs(voices[0] - voices[1]) > AGREEMENT_S
+        if tied:
             umpire = self.gateways_offset_s(monotonic_s) if self._offset_s is None else self._offset_s
             if umpire is None:
                 return
@@ -51,6 +57,8 @@ class AgreedClock:
         agreed = 2 * sum(abs(voice - middle) <= AGREEMENT_S for voice in voices) > len(voices)
         if agreed and not self._gateways_deny(middle, monotonic_s):
             self._offset_s = own if abs(own - middle) <= OWN_CLOCK_S else middle
+            if not tied and (self._kept_offset_s is None or middle > self._kept_offset_s):
+                self._kept_offset_s = middle
 
     def _gateways_deny(self, offset_s: float, monotonic_s: float) -> bool:
         if self._offset_s is None or abs(offset_s - self._offset_s) <= AGREEMENT_S:

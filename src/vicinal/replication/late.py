@@ -8,6 +8,7 @@ from contextlib import suppress
 from vicinal.core.errors import Unavailable
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.ledger import Ledger
+from vicinal.replication.messages import AskLate, Numbers
 from vicinal.replication.peers import Peers
 from vicinal.replication.ports import Seat
 from vicinal.replication.proposer import Proposer
@@ -22,10 +23,11 @@ GATHER_S = 0.3
 """Late reports wait this long for company, so that one revision absorbs many."""
 TURN_S = 2.0
 STARVED_S = 60.0
-"""Past this, a window no longer waits for a busy peer, which may not have its reports."""
+"""Past this, a window waits for a busy peer only if that says it is getting to it."""
 SHIFT_S = 0.6
 REST_S = 0.1
 """A pause after each shift, in which readers can confirm an hour that is being revised."""
+BUSY_S = TURN_S + 2 * SHIFT_S
 GAP_SCAN_S = 3.0
 GAPS_MAX = 500
 
@@ -55,15 +57,23 @@ class LateWork:
         self._slots: set[tuple[int, int]] = set()
         self._failed: dict[int, float] = {}
         self._scanned_s = float("-inf")
-        self._progress_s = float("-inf")
+        self._progress_s = self._filled_s = float("-inf")
 
     @property
     def busy(self) -> bool:
-        return monotonic_s() - self._progress_s < TURN_S + 2 * SHIFT_S
+        return monotonic_s() - self._progress_s < BUSY_S
 
     @property
     def gaps(self) -> list[int]:
         return list(self._gaps)
+
+    def agenda(self) -> dict[int, int]:
+        """The windows that it is getting to, with their reports' counts. Reports can crowd out the gaps."""
+        waiting = {window: len(each.ids) for window, each in self._ledger.waiting.items()}
+        gaps = self._gaps if monotonic_s() - self._filled_s < BUSY_S else {}
+        first = max(self._trust.first, self._peers.trusted_from())
+        listed = (dict.fromkeys(gaps, 0) | waiting).items()
+        return {window: count for window, count in listed if window >= first and window not in self._failed}
 
     async def run(self) -> None:
         while True:
@@ -80,7 +90,7 @@ class LateWork:
         end = min(self._seat.timing.window_at(now_s), self._seat.end_window)
         if monotonic_s() - self._scanned_s > GAP_SCAN_S:
             await self._find_gaps(max(first, end - self._seat.lateness_windows), end)
-        windows = self._due(first, end)
+        windows = await self._left_to_us(self._due(first, end))
         end_s = monotonic_s() + SHIFT_S
         for window in windows:
             if monotonic_s() > end_s:
@@ -92,7 +102,8 @@ class LateWork:
     def _due(self, first: int, end: int) -> list[int]:
         """The last two windows, then the longest waiting, then gaps."""
         ahead = self._peers.ahead(self._able())
-        patience_s = STARVED_S if any(peer.busy for peer in ahead) else GATHER_S + TURN_S * len(ahead)
+        behind_busy = any(peer.busy for peer in ahead.values())
+        patience_s = (STARVED_S if behind_busy else GATHER_S) + TURN_S * len(ahead)
         now_s = monotonic_s()
         self._failed = {window: at_s for window, at_s in self._failed.items() if now_s - at_s < TURN_S}
         since = self._gaps | {window: waiting.since_s for window, waiting in self._ledger.waiting.items()}
@@ -106,7 +117,17 @@ class LateWork:
         ]
         return sorted(due, key=lambda w: (w < end - 2, w not in self._ledger.waiting, since[w], w))
 
+    async def _left_to_us(self, windows: list[int]) -> list[int]:
+        """Less those that a busy peer ahead of us will build, from as many reports as we have."""
+        for peer, standing in self._peers.ahead(self._able()).items():
+            if windows and standing.busy:
+                theirs = (await self._peers.ask(peer, AskLate(), Numbers)).by_window
+                ours = self._ledger.waiting
+                windows = [w for w in windows if theirs.get(w, -1) < (len(ours[w].ids) if w in ours else 0)]
+        return windows
+
     async def _advance(self, window: int) -> None:
+        gap = window not in self._ledger.waiting and not await self._ledger.serial(window)
         try:
             await self._proposer.advance(window)
         except Unavailable as error:
@@ -114,6 +135,7 @@ class LateWork:
             self._failed[window] = monotonic_s()
             return
         self._progress_s = monotonic_s()
+        self._filled_s = self._progress_s if gap else self._filled_s
         self._gaps.pop(window, None)
         if waiting := self._ledger.waiting.get(window):
             waiting.since_s = monotonic_s()

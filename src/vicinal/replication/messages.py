@@ -29,6 +29,8 @@ class Standing(Message, frozen=True):
     """Getting on with late windows."""
     building: int
     """The newest window whose block it is building, or -1."""
+    kept_s: float | None = None
+    """`AgreedClock.kept_s`"""
 
 
 class Share(Message, frozen=True):
@@ -92,6 +94,10 @@ class AskOpen(Message, frozen=True):
     """Which windows have votes or unabsorbed reports? Answered by `Numbers`, with report counts."""
 
 
+class AskLate(Message, frozen=True):
+    """Which late windows is it getting to? Answered by `Numbers`, with report counts."""
+
+
 class AskWindow(Message, frozen=True):
     """Answered by `OpenWindow`."""
 
@@ -143,6 +149,7 @@ Request = (
     | Commit
     | Check
     | AskOpen
+    | AskLate
     | AskWindow
     | AskSpans
     | AskSerials

@@ -81,9 +81,9 @@ class Peers:
             return 0
         return min((standing.trusted_from for standing in self.heard().values()), default=FOREVER)
 
-    def ahead(self, able: bool) -> list[Standing]:
+    def ahead(self, able: bool) -> dict[str, Standing]:
         """The peers whose turn comes before ours: the able ones first, then in the cell's order."""
         place = self._seat.replicas.index
         ours = (not able, place(self._seat.node))
         prompt = self.prompt().items()
-        return [standing for peer, standing in prompt if (not standing.able, place(peer)) < ours]
+        return {peer: standing for peer, standing in prompt if (not standing.able, place(peer)) < ours}

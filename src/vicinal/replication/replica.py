@@ -13,11 +13,13 @@ from vicinal.replication.late import LateWork
 from vicinal.replication.ledger import Ledger
 from vicinal.replication.messages import (
     Accept,
+    AskLate,
     Check,
     Checked,
     Commit,
     Done,
     Hello,
+    Numbers,
     Prepare,
     Reply,
     Request,
@@ -146,7 +148,10 @@ class Replica:
             case Hello():
                 newest = max([self.ledger.newest_window, *self.ledger.votes])
                 work = self._late.busy, max(self.proposer.building, default=-1)
-                return Standing(self._clock.wall_s(), newest, self.trust.first, self.able(), *work)
+                kept_s = self._clock.kept_s(monotonic_s())
+                return Standing(self._clock.wall_s(), newest, self.trust.first, self.able(), *work, kept_s)
+            case AskLate():
+                return Numbers(self._late.agenda())
             case Share():
                 await self._store(request)
                 return Done()
@@ -216,7 +221,7 @@ class Replica:
                 standing = await self.peers.greet(peer)
                 newest = max([standing.newest_window, self.ledger.newest_window, *self.ledger.votes])
                 self._clock.hear_peer(peer, standing.wall_s, asked_s, monotonic_s())
-                self.trust.hear_peer(standing.wall_s, asked_s, newest, monotonic_s())
+                self.trust.hear_peer(standing, asked_s, newest, monotonic_s())
             settled = self.trust.caught_up and peer in self.peers.heard()
             calm_s = min(self.turns.calm_s(), CALM_HEARTBEAT_S) if settled else 0.0
             await asyncio.sleep(max(calm_s, asked_s + HEARTBEAT_S - monotonic_s()))

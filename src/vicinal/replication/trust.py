@@ -7,6 +7,7 @@ that it cannot have voted on: those that had not begun when it booted.
 
 from vicinal.core.errors import Unavailable
 from vicinal.replication.clock import AgreedClock
+from vicinal.replication.messages import Standing
 from vicinal.replication.ports import Seat
 from vicinal.replication.store import FOREVER
 
@@ -33,12 +34,18 @@ class Trust:
     def catch_up(self) -> None:
         self.first = 0
 
-    def hear_peer(self, wall_s: float, asked_s: float, newest_window: int, monotonic_s: float) -> None:
-        """`newest_window` is the newest on either disk, and the peer was asked at `asked_s`."""
+    def hear_peer(self, peer: Standing, asked_s: float, newest_window: int, monotonic_s: float) -> None:
+        """`newest_window` is the newest on either disk, and the peer was asked at `asked_s`.
+
+        A time that two nodes once agreed on stands in for the two clocks, of which one may now be ahead.
+        The gateways must be heard too, since that time stands still while the peer's machine is suspended.
+        """
         if self.caught_up or monotonic_s - self._booted_s < GATEWAY_WAIT_S:
             return
-        offsets = [self._clock.wall_s() - monotonic_s, wall_s - asked_s]
+        offsets = [self._clock.wall_s() - monotonic_s, peer.wall_s - asked_s]
         if (gateways_s := self._clock.gateways_offset_s(monotonic_s)) is not None:
+            if peer.kept_s is not None and peer.kept_s - asked_s < max(offsets):
+                offsets = [peer.kept_s - asked_s]
             offsets.append(gateways_s)
         boot_s = self._booted_s + max(offsets)
         timing = self._seat.timing

@@ -95,7 +95,7 @@ class Turns:
             due_s = since_s = monotonic_s()
             while monotonic_s() < deadline_s and not await self._ledger.serial(window):
                 ahead = self._peers.ahead(self._able())
-                if any(peer.building == window for peer in ahead):
+                if any(peer.building == window for peer in ahead.values()):
                     since_s = min(monotonic_s(), due_s + BUILD_S_MAX)
                 if monotonic_s() < since_s + TURN_S * len(ahead):
                     await self._ledger.changed.wait(POLL_S)

@@ -1,0 +1,168 @@
+"""The simulation's three replicas, in stories that its random schedules do not tell."""
+
+import asyncio
+from collections import Counter
+
+import pytest
+
+from verification.simulation import clients
+from verification.simulation.disk import Platter
+from verification.simulation.loop import VirtualLoop
+from verification.simulation.world import NAMES, TIMING, World, true_s
+from vicinal.replication.late import STARVED_S
+from vicinal.replication.store import Filed
+from vicinal.replication.tasks import monotonic_s
+
+HOUR_S = 3600.0
+
+
+def play(story, seed=0):
+    async def main():
+        world = World(seed)
+        for host in world.hosts.values():
+            host.boot()
+        await asyncio.sleep(10)
+        await story(world, *world.hosts.values())
+        assert world.judge.violations == []
+
+    with asyncio.Runner(loop_factory=VirtualLoop) as runner:
+        runner.run(main())
+
+
+async def tell_the_time(world, error_s=0.0):
+    while True:
+        for host in world.hosts.values():
+            host.clock.hear_gateway("g", true_s() + error_s, monotonic_s())
+        await asyncio.sleep(1)
+
+
+def newest_is_recent(host):
+    return max(host.platter.values, default=0) >= TIMING.window_at(true_s()) - 2
+
+
+@pytest.mark.parametrize("ahead_s", [40.0, HOUR_S, 40 * 24 * HOUR_S])
+@pytest.mark.parametrize("wrong", ["restarted", "running"])
+def test_with_one_replica_down_a_clock_that_is_ahead_does_not_hold_back_a_restart(wrong, ahead_s):
+    async def story(world, restarted, running, down):
+        world.tasks.spawn(tell_the_time(world))
+        world.tasks.spawn(clients.gateway(world, "g", monotonic_s() + 40))
+        down.crash()
+        await asyncio.sleep(10)
+        restarted.crash()
+        restarted.platter, restarted.lost = Platter(), True
+        {"restarted": restarted, "running": running}[wrong].skew_s = ahead_s
+        booted = TIMING.window_at(true_s())
+        restarted.boot()
+        await asyncio.sleep(15)
+        assert newest_is_recent(restarted) and newest_is_recent(running)
+        assert restarted.replica.trust.first > booted
+
+    play(story)
+
+
+@pytest.mark.parametrize("peer", ["restarts too", "sets its clock back"])
+def test_a_peer_and_gateways_that_are_behind_together_do_not_reopen_decided_windows(peer):
+    """To the restarted replica this looks just as if its own clock were ahead."""
+
+    async def story(world, restarted, absent, down):
+        links = [link for name in NAMES for link in ((absent.name, name), (name, absent.name))]
+        world.cut.update(links)
+        await asyncio.sleep(60)
+        decided = max(restarted.platter.values)
+        down.crash()
+        restarted.crash()
+        restarted.platter, restarted.lost, absent.skew_s = Platter(), True, -55.0
+        if peer == "restarts too":
+            absent.crash()
+            absent.boot()
+        restarted.boot()
+        world.tasks.spawn(tell_the_time(world, -55.0))
+        world.cut.subtract(links)
+        await asyncio.sleep(90)
+        assert restarted.replica.trust.first > decided
+
+    play(story)
+
+
+def test_a_peer_whose_machine_was_suspended_does_not_reopen_decided_windows():
+    """Its monotonic clock stood still too, so only the gateways can tell."""
+
+    async def story(world, restarted, slept, down):
+        down.crash()
+        restarted.crash()
+        slept.skew_s = -HOUR_S
+        slept.clock.kept_s = lambda _: true_s() - HOUR_S
+        restarted.boot()
+        booted = TIMING.window_at(true_s())
+        await asyncio.sleep(10)
+        world.tasks.spawn(tell_the_time(world))
+        await asyncio.sleep(10)
+        assert restarted.replica.trust.first > booted
+
+    play(story)
+
+
+def count_builds(world, build_s):
+    """{window: how often it was built}"""
+    builds = Counter()
+    for host in world.hosts.values():
+
+        async def build(window, previous, reports, quick=host.build):
+            builds[window] += 1
+            await asyncio.sleep(build_s)
+            return await quick(window, previous, reports)
+
+        host.build = build
+    return builds
+
+
+async def miss_windows(world, count):
+    for host in world.hosts.values():
+        host.crash()
+    first = TIMING.window_at(true_s())
+    await asyncio.sleep(count * TIMING.window_s)
+    for host in world.hosts.values():
+        host.boot()
+    return range(first, first + count)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_missed_windows_are_built_once_however_long_they_take(seed):
+    async def story(world, *hosts):
+        builds, missed = count_builds(world, 0.3), await miss_windows(world, 200)
+        await asyncio.sleep(2 * STARVED_S)
+        assert not hosts[0].platter.values.keys() >= set(missed)
+        await asyncio.sleep(3 * STARVED_S)
+        assert all(host.platter.values.keys() >= set(missed) for host in hosts)
+        assert sum(builds[window] for window in missed) <= 1.05 * len(missed)
+
+    play(story, seed)
+
+
+def test_a_report_that_the_busy_replica_lacks_is_published_by_another():
+    async def story(world, busy, second, third):
+        builds, missed = count_builds(world, 0.3), await miss_windows(world, 400)
+        await asyncio.sleep(5)
+        window = missed.start - 2
+        world.deaf = {(busy.name, "Share")}
+        report = Filed.of(window, b"late")
+        await clients.on(second, lambda replica: asyncio.wait([replica.take([(report, "g")])]))
+        await asyncio.sleep(STARVED_S + 10)
+        assert not busy.platter.values.keys() >= set(missed)
+        assert report.id in third.platter.values[window].used_ids()
+        assert builds[window] == 1
+
+    play(story)
+
+
+def test_gaps_are_filled_while_late_reports_take_all_of_the_first_replicas_time():
+    async def story(world, *hosts):
+        _, missed = count_builds(world, 0.3), await miss_windows(world, 40)
+        await asyncio.sleep(1)
+        for number in range(1200):
+            report = Filed.of(missed.start - 2 - number % 30, b"%d" % number)
+            hosts[0].replica.take([(report, "g")])
+            await asyncio.sleep(0.1)
+        assert all(host.platter.values.keys() >= set(missed) for host in hosts)
+
+    play(story)
