@@ -5,19 +5,20 @@
 A cell's sensors and replicas never change, so a new list means new cells from some window W. Windows are
 decided one by one, with no log, so nothing orders "the plan changed" against "W was published". If two replicas
 that have not heard of the change publish W in the old cell, while two that have publish it in the new one, the
-window has two histories. The change must also work with one node down, and with a node on an old disk.
+window has two histories. It must be safe with one node down, and with a node on an old disk.
 
 ## Options
 
-These were argued on paper. Only the last was built.
+These were argued on paper. Only the last two were built.
 
 | Option | Trouble |
 |---|---|
 | Copy the plan to each node, well before W | A node that is down misses it. Two that miss it are a majority. |
 | Put the change in a block, to apply K windows later | A vote on a window does not need the blocks before it. That independence is what lets two nodes resume after a power cut. |
 | Seals alone: the plan holds once a majority of every cell has sealed | With one node down, one seal and one refusal decide nothing. The sealed node may not vote and the other is alone, so publishing stops until the third is back. |
-| Require all three seals | It has no gap, but one dead machine forbids every change. |
-| **Seals, then Paxos between the plan and no change** | Two live nodes can always choose no change. It costs a second round, and a special role for three nodes. |
+| All three seals, alone | A node that dies halfway leaves the others sealed, and publishing stops. |
+| A majority's seals, then Paxos between the plan and no change | Two live nodes can always choose no change, and a change works with a node down. It shipped first, and had the hole described below. |
+| **All three seals, then the same Paxos** | One dead machine forbids every change until it is replaced. |
 
 The prepare phase comes before the seals. A change that could not be decided is then refused before it has
 sealed anything.
@@ -32,10 +33,23 @@ Say that C is down during a change, A later returns on a disk from before it, an
 see exactly what they would see after a power cut with no change, and after a power cut they must publish. No
 protocol among the three can tell the cases apart.
 
-So we added a fourth witness. Each batch names the plan that its gateway knows, and a node stops while the
-median is ahead of its own. That leaves the case in which no gateway is heard either, which the manual states.
-At first only the restarted node listened to them. But gateways that have failed over stay with C, so now every
-node does.
+Our first answer was a fourth witness. Each batch names the plan that its gateway knows, and a node stops while the
+median is ahead of its own. That left the case in which no gateway is heard either, which the manual stated as an
+assumption. It is a wrong answer all the same. With real processes it took one try to get windows under both plans,
+and 27 of 60 seeded schedules of that story did it too. So one of these had to go:
+
+| Give up | Cost |
+|---|---|
+| Resuming on two nodes after a power cut | The city goes dark until a third machine is mended |
+| Resuming without most of the gateways, who would become voters | Dark when half the gateways are, which is when estimates matter. Gateways would need to keep seals |
+| Either, but only after a lease has run out | Both costs, each deferred, and safety would rest on clocks |
+| **Changing the plan while a replica is down** | A planned job waits for a repair that is due anyway |
+
+With every replica's seal, any two include one that kept its disk, and so the seal or the plan. The gateways' word
+stays, as a guard for when more disks than that are lost.
+
+The random schedules had hidden the hole: their nodes voted only after hearing every peer, which real ones need not.
+Without that condition the first 60 seeds still missed it, and seed 255 finds it.
 
 ## Gateways are not part of the decision
 
@@ -52,6 +66,11 @@ names the asker's plan, and is refused once a later one is about to publish.
 The first run on five nodes lost one read the other way round: a read process took up the plan, and asked a
 peer's about a new cell a moment before that one had. A question about an unknown cell now waits briefly.
 
+A node's own clock chose the plan in five more places. Forty days ahead, a new subscriber was not told of an ended
+cell's revisions; it now goes by the newest confirmed window. Status, readiness and metrics must answer without a
+majority, so they go by the agreed time, and so does the edge of retention. The fence itself fell back on the node's
+own clock until one was agreed. It now counts an unknown time as too late.
+
 A change feed went silent in one run of several. A subscriber that one node had sent away for the new plan
 reached the next just as that one took it up: its cells were chosen before, and the plans counted after.
 
@@ -59,8 +78,8 @@ reached the next just as that one took it up: its cells were chosen before, and 
 
 The first timeouts were 1.5 s for a seal and 4 s before a seal counted as abandoned. When other work pushed the
 test machine's `fsync` to between 0.4 and 1.8 s, with longer stalls, four changes of five failed. All failed
-safely. A seal does no harm until its window, so it now stands until halfway there, up to 30 s. The proposer also
-goes on as soon as it has a majority, and the second ask writes nothing.
+safely. A seal does no harm until its window, so it now stands until halfway there, up to 30 s. The second ask
+writes nothing.
 
 ## Ended cells
 

@@ -1,7 +1,6 @@
 """`/v1/changes`: new and revised windows, as server-sent events."""
 
 import asyncio
-import time
 from contextlib import ExitStack
 from dataclasses import dataclass
 
@@ -55,11 +54,10 @@ async def changes(node: ReadNode, request: web.Request) -> web.StreamResponse:
     if had:
         # For the cells of a plan that has come since.
         first = min((each.had.edge for each in had.values() if each.had.edge), default=0)
-    recent = timing.window_at(time.time()) - node.ledgers.reach_spans * SPAN
+    spans = [span for span in node.desk.cells_over(0, FOREVER) if not wish.owners or span[0] in wish.owners]
+    recent = await _time_reached(node, spans) - node.ledgers.reach_spans * SPAN
     oldest = recent if had or first is None else min(recent, first)
-    cells = [cell for cell, _, end in node.desk.cells_over(0, FOREVER) if end > oldest or cell in had]
-    if wish.owners is not None:
-        cells = [cell for cell in cells if cell in wish.owners]
+    cells = [cell for cell, _, end in spans if end > oldest or cell in had]
     subscription = Subscription(node.reads, place)
     with node.limits.subscribers, node.limits.requests.stepped_out(), ExitStack() as stack:
         ledgers = [stack.enter_context(node.ledgers.listen(cell, subscription)) for cell in cells]
@@ -75,6 +73,14 @@ async def changes(node: ReadNode, request: web.Request) -> web.StreamResponse:
             reason = msgspec.json.encode({"error": refusal_of(error)[1], "detail": str(error)})
             await write(request, response, [b"event: unavailable\ndata: %b\n\n" % reason])
         return response
+
+
+async def _time_reached(node: ReadNode, spans: list[tuple[str, int, int]]) -> int:
+    """A confirmed window of the latest of these cells that has one. This node's clock may be wrong."""
+    for cell, first, _ in reversed(spans):
+        if first and (entry := await node.reads.newest(cell)):
+            return entry.window
+    return 0
 
 
 async def _stream(

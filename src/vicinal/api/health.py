@@ -14,7 +14,7 @@ class SilentGateway(msgspec.Struct, frozen=True):
     """The start of the first window without its report. To the hour, if that is over an hour ago."""
 
 
-class Status(NodeStatus, frozen=True):
+class Status(NodeStatus, frozen=True, kw_only=True):
     """What this node itself sees of the cells that it replicates. No peer has confirmed it."""
 
     window_s: int

@@ -54,18 +54,15 @@ async def metrics(node: ReadNode, request: web.Request) -> web.StreamResponse:
         if entry:
             _add_results(scrape, node, entry)
 
-    async def add_status() -> None:
-        status = None
-        with contextlib.suppress(Unavailable):
-            status = await node_status(node)
-        scrape.add("replica_up", "Whether this node's replica process answers", status is not None)
-        if status:
-            _add_node(scrape, status)
-            for cell in status.cells:
-                _add_cell(scrape, node, status, cell)
-
-    scrape, registry = Scrape(), CollectorRegistry()
-    await together([add_status(), *map(add_results, node.current_cells())])
+    scrape, registry, status = Scrape(), CollectorRegistry(), None
+    with contextlib.suppress(Unavailable):
+        status = await node_status(node)
+    scrape.add("replica_up", "Whether this node's replica process answers", status is not None)
+    if status:
+        _add_node(scrape, status)
+        for cell in status.cells:
+            _add_cell(scrape, node, status, cell)
+    await together(map(add_results, node.current_cells(status)))
     scrape.add("subscribers", "Open streams of changes", node.limits.subscribers.inside)
     scrape.add("read_lag_seconds", "How long a read waits for its turn", max(node.limits.lag_s, 0.0))
     scrape.add("heavy_reads_waiting", "Reads that wait for a worker", node.workers.queued)

@@ -1,7 +1,6 @@
 """Everything that a route's handler can use."""
 
 import asyncio
-import time
 from collections.abc import Awaitable, Callable, Hashable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -14,9 +13,11 @@ from vicinal.api.limits import Limits
 from vicinal.api.peers import Peers
 from vicinal.api.reads import Reads
 from vicinal.api.replica import Replica
+from vicinal.api.rounds import Rounds
 from vicinal.api.traffic import Traffic
-from vicinal.api.upstream import Upstream
+from vicinal.api.upstream import NodeStatus, Upstream
 from vicinal.api.workers import Workers
+from vicinal.replication.store import FOREVER
 from vicinal.results.table import Values
 from vicinal.site.access import Access
 from vicinal.site.folder import Site
@@ -43,6 +44,7 @@ class ReadNode:
         """Fragments of answers. A key names a serial, so what it holds is never out of date."""
         self.values: Cache[Values | int] = Cache(VALUE_ROWS_MAX)
         """Every row of a busy block at one confidence, or until then how often it has been asked."""
+        self._statuses: Rounds[None, NodeStatus] = Rounds(self._ask_status)
         self._rendering: dict[Hashable, asyncio.Future[bytes]] = {}
         self._replicas: dict[str, Replica] = {}
         self._disk = ThreadPoolExecutor(1, "archive")
@@ -58,10 +60,27 @@ class ReadNode:
             self._replicas[cell] = Replica(cell, self.desk, self.upstream, self._disk, self.workers)
         return self._replicas[cell]
 
-    def current_cells(self) -> list[str]:
-        """Those that this node replicates now, by its own clock."""
-        plan = self.site.plan_at(self.site.settings.timing.window_at(time.time()))
-        return [cell.id for cell in plan.cells if self.name in cell.replicas]
+    def replica_status(self) -> Awaitable[NodeStatus]:
+        """Readers that ask together share one call."""
+        return self._statuses.join(None)
+
+    async def _ask_status(self, _: list[None]) -> list[NodeStatus]:
+        return [await self.upstream.status()]
+
+    def current_cells(self, status: NodeStatus | None) -> list[str]:
+        """Those that this node replicates now. Its own clock may be wrong, so it is never asked.
+
+        With no agreed time they are all that may yet publish, and with no status the newest plan's.
+        """
+        if status is None:
+            return [cell.id for cell in self.site.plans[-1].cells if self.name in cell.replicas]
+        if status.clock_agreed:
+            first = self.site.settings.timing.window_at(status.now_s)
+            end = first + 1
+        else:
+            first, end = max((cell.newest_window or 0 for cell in status.cells), default=0) + 1, FOREVER
+        cells = [cell for cell, _, _ in self.desk.cells_over(first, end)]
+        return [cell for cell in cells if self.name in self.site.cell(cell).replicas]
 
     def admits(self, authorization: str | None) -> bool:
         return self.access.reader(authorization) or self.access.node(authorization)
@@ -89,6 +108,7 @@ class ReadNode:
         return await asyncio.shield(self._rendering[key])
 
     async def close(self) -> None:
+        self._statuses.close()
         self.ledgers.close()
         self.reads.close()
         for replica in self._replicas.values():

@@ -2,7 +2,6 @@
 
 import itertools
 import math
-import time
 from collections.abc import Iterator
 from datetime import datetime, timedelta
 from zoneinfo import ZoneInfo
@@ -47,6 +46,16 @@ def windows_of(timing: Timing, period: Period) -> Piece:
     return -(-period[0] // timing.window_s), -(-period[1] // timing.window_s)
 
 
+async def _oldest_s(node: ReadNode) -> float:
+    """Once retention has cut into a period, its version would fall, so it is dropped a little before."""
+    if not (days := node.site.settings.retention_days):
+        return -math.inf
+    status = await node.replica_status()
+    if not status.clock_agreed:
+        raise Unavailable(f"no peer has vouched for the clock of {node.name}")
+    return status.now_s - days * DAY_S + HOUR_S
+
+
 async def collect(
     node: ReadNode, scope: str, name: str, selection: Selection, periods: list[Period], joint: bool = False
 ) -> list[list[bytes]]:
@@ -55,10 +64,7 @@ async def collect(
     The states of a period then form a chain, so the sum of its rows' versions can be its version.
     """
     settings = node.site.settings
-    # Once retention has cut into a period, its version would fall, so it is dropped a little before.
-    oldest_s = (
-        time.time() - settings.retention_days * DAY_S + HOUR_S if settings.retention_days else -math.inf
-    )
+    oldest_s = await _oldest_s(node)
     whole = [(periods[0] if joint else period)[0] >= oldest_s for period in periods]
     ranges = [
         windows_of(settings.timing, p) if kept else (0, 0) for p, kept in zip(periods, whole, strict=True)

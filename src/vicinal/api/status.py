@@ -24,17 +24,17 @@ CROWDED_WAIT_S = 0.5
 
 
 async def status(node: ReadNode, request: web.Request) -> web.StreamResponse:
-    silent = None
+    own = await node_status(node)
+    cells, silent = node.current_cells(own), None
     with contextlib.suppress(VicinalError, TimeoutError):
         async with asyncio.timeout(CROWDED_WAIT_S if node.workers.queued else SILENCE_WAIT_S):
-            silent = await _silent_gateways(node)
-    own = msgspec.structs.asdict(await node_status(node))
+            silent = await _silent_gateways(node, cells)
     window_s, subscribers = node.site.settings.timing.window_s, node.limits.subscribers.inside
     return json_response(
         Status(
-            **own,
+            **msgspec.structs.asdict(own),
             window_s=window_s,
-            current_cells=node.current_cells(),
+            current_cells=cells,
             silent_gateways=silent,
             subscribers=subscribers,
         )
@@ -43,7 +43,7 @@ async def status(node: ReadNode, request: web.Request) -> web.StreamResponse:
 
 async def node_status(node: ReadNode) -> NodeStatus:
     """The replica's, with this process's own problems added."""
-    own = await node.upstream.status()
+    own = await node.replica_status()
     failing = [
         f"alerts do not reach {each.type} {each.host}: {each.error}"
         for each in receiver_status(node)
@@ -52,11 +52,11 @@ async def node_status(node: ReadNode) -> NodeStatus:
     return msgspec.structs.replace(own, problems=[*own.problems, *failing])
 
 
-async def _silent_gateways(node: ReadNode) -> list[SilentGateway]:
+async def _silent_gateways(node: ReadNode, cells: list[str]) -> list[SilentGateway]:
     start_s = node.site.settings.timing.start_s
     return [
         SilentGateway(gateway, cell, time_text(start_s(window)))
-        for cell in node.current_cells()
+        for cell in cells
         for gateway, window in sorted((await node.workers.run(silent_since, cell)).items())
     ]
 
@@ -69,7 +69,8 @@ async def readyz(node: ReadNode, request: web.Request) -> web.StreamResponse:
     """Borrows nothing from peers, so that an operator can wait on it before stopping the next node."""
     try:
         async with asyncio.timeout(Fetch.deadline_s):
-            await together(node.replica(cell).answer(Fetch(None, False)) for cell in node.current_cells())
+            cells = node.current_cells(await node.replica_status() if len(node.site.plans) > 1 else None)
+            await together(node.replica(cell).answer(Fetch(None, False)) for cell in cells)
     except TimeoutError:
         raise Unavailable(f"node {node.name} hears no majority") from None
     return json_response({"node": node.name})

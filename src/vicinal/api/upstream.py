@@ -46,6 +46,8 @@ class NodeStatus(msgspec.Struct, frozen=True):
     problems: list[str]
     counters: dict[str, int]
     """Totals since the start, such as `reports_stored`."""
+    clock_agreed: bool = True
+    """False if no other clock has vouched for the time yet. `now_s` is then this machine's."""
 
 
 class Upstream(Protocol):

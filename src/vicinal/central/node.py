@@ -176,8 +176,8 @@ class Node:
                     reader.close()
 
     def _status(self) -> NodeStatus:
-        wall_s = time.time()
-        now_s = self._clock.now_s(monotonic_s()) or wall_s
+        wall_s, agreed_s = time.time(), self._clock.now_s(monotonic_s())
+        now_s = agreed_s or wall_s
         problems = [problem for cell in self._cells.values() for problem in cell.problems()]
         problems += self._registry.problems()
         awake = [cell for cell in self._cells.values() if not cell.resting]
@@ -196,6 +196,7 @@ class Node:
             gateways=self._ingest.gateway_statuses(),
             problems=problems,
             counters=dict(self._ingest.counters),
+            clock_agreed=agreed_s is not None,
         )
 
 

@@ -83,8 +83,9 @@ async def follow_plans(site: Site, data_dir: Path, upstream: ParentUpstream) -> 
                 asyncio.to_thread(site.prepared, plans), asyncio.sleep(CELLS_START_S)
             )
             with suppress(Unavailable):
-                if later.outdates(len(site.plans), (await upstream.status()).now_s):
-                    log.info("starting again, as plan %d has already begun", len(later.plans))
+                status = await upstream.status()
+                if not status.clock_agreed or later.outdates(len(site.plans), status.now_s):
+                    log.info("starting again, as plan %d may have begun", len(later.plans))
                     return
                 site.extend(plans)
 

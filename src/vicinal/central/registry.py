@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -95,7 +96,7 @@ class Registry:
     def check_read(self, plan: int) -> None:
         """An ended cell's last window must not pass for the newest, with someone who knows no better."""
         self._check_informed()
-        now_s, fence = self._now_s(), self._succession.notes.fence
+        now_s, fence = self._clock.now_s(monotonic_s()) or math.inf, self._succession.notes.fence
         if fence < FOREVER and now_s > self._site.settings.timing.close_s(fence) - NOTICE_S:
             raise Unavailable(f"{self._name} waits for a change of plan to be decided")
         if self._site.outdates(plan, now_s):
@@ -155,8 +156,7 @@ class Registry:
         self._follow_nodes()
 
     def _check_informed(self) -> None:
-        """A change may have been made without one replica, and forgotten by another. Until all of them are
-        heard, only the gateways can tell."""
+        """One lost disk cannot hide a change, as every replica sealed. After more, gateways can tell."""
         self._informed = self._informed or self._succession.informed()
         if not self._informed and monotonic_s() - self.booted_s < GATEWAY_WAIT_S:
             raise Unavailable(f"{self._name} is asking its peers for the newest plan")
