@@ -13,6 +13,7 @@ OVERDUE_S = 5.0
 
 
 class CellStatus(msgspec.Struct):
+    cell: str
     majority: bool
     caught_up: bool
     catch_up_done: int
@@ -31,6 +32,7 @@ class Status(msgspec.Struct):
     window_s: int
     peers: dict[str, bool]
     cells: list[CellStatus]
+    current_cells: list[str]
     gateways: list[_Gateway]
 
 
@@ -50,14 +52,15 @@ async def unrest(session: aiohttp.ClientSession, urls: Mapping[str, str], backlo
 
 
 def _trouble(status: Status | None, backlog: bool) -> str:
-    if status is None or not status.cells:
+    if status is None or not status.cells or set(status.current_cells) - {c.cell for c in status.cells}:
         return "gives no status"
-    cell, now_s = max(status.cells, key=lambda c: c.newest_window or 0), status.now_s
-    if not (cell.majority and all(status.peers.values())):
+    freshest, now_s = max(status.cells, key=lambda c: c.newest_window or 0), status.now_s
+    judged = [freshest, *(c for c in status.cells if c.cell in status.current_cells)]
+    if not (all(c.majority for c in judged) and all(status.peers.values())):
         return "does not hear both peers"
     if not all(c.caught_up for c in status.cells):
         return "has not caught up"
-    if ((cell.newest_window or 0) + 2) * status.window_s + OVERDUE_S < now_s:
+    if any(((c.newest_window or 0) + 2) * status.window_s + OVERDUE_S < now_s for c in judged):
         return "has no recent window"
     if backlog and any(each.backlog and each.heard_s > now_s - OVERDUE_S for each in status.gateways):
         return "is taking in a backlog"
