@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from typing import Any
 
@@ -16,7 +16,7 @@ from vicinal.core.errors import Unavailable
 from vicinal.replication.ledger import Ledger
 from vicinal.replication.replica import Replica
 from vicinal.replication.store import SPAN, Value
-from vicinal.replication.tasks import Signal, monotonic_s
+from vicinal.replication.tasks import Signal, monotonic_s, together
 
 log = logging.getLogger(__name__)
 JOB_S = 60.0
@@ -44,25 +44,29 @@ class WorkerBuilder:
         self._fresh = Signal()
         self._halo: dict[int, dict[str, bytes]] = {}
         self._newest = self._learned = self._saved = -1
-        self._history_windows = SPAN
+        self.history_windows = SPAN
         self._ready_s = float("inf")
         self.health: dict[str, Any] = {}
 
     @property
+    def running(self) -> bool:
+        return self._channel is not None
+
+    @property
     def ready(self) -> bool:
-        return self._channel is not None and monotonic_s() > self._ready_s
+        return self.running and monotonic_s() > self._ready_s
 
     async def build(self, window: int, previous: Value | None, reports: list[bytes]) -> tuple[bytes, bytes]:
         if previous is None and window - 1 in self._unseen:
             await self._absorb(window - 1)
         earlier = (previous.summary, previous.detail) if previous else None
-        built: jobs.Built = await self._do(jobs.Build(window, earlier, reports, self._halo_of(window)))
+        built: jobs.Built = await self.do(jobs.Build(window, earlier, reports, self._halo_of(window)))
         return built.summary, built.detail
 
     def committed(self, value: Value) -> None:
         self._on_commit(value)
         self._newest = max(self._newest, value.window)
-        if value.window > self._newest - self._history_windows:
+        if value.window > self._newest - self.history_windows:
             self._unseen.add(value.window)
             self._fresh.fire()
 
@@ -72,17 +76,29 @@ class WorkerBuilder:
             del self._halo[min(self._halo)]
 
     async def snapshot(self) -> bytes:
-        snapped: jobs.Snapped = await self._do(jobs.Snapshot())
+        snapped: jobs.Snapped = await self.do(jobs.Snapshot())
         return snapped.snapshot
 
-    async def run(self, replica: Replica) -> None:
+    async def last_snapshot(self) -> bytes:
+        """Once it has taken in what has been committed."""
+        deadline_s = monotonic_s() + MODEL_S / 2
+        while self._newest in self._unseen and self.running and monotonic_s() < deadline_s:
+            await asyncio.sleep(0.02)
+        return await self.snapshot()
+
+    def forget_commits(self) -> None:
+        """The next worker reads them from the disk as it warms."""
+        self._unseen.clear()
+
+    async def run(self, replica: Replica, beside: Callable[[], Coroutine[Any, Any, None]]) -> None:
+        """`beside` is called as each worker has warmed, and what it returns runs for as long as that one."""
         self._ledger = replica.ledger
         while True:
             channel = Channel("the publishing worker", _ANSWERS)
             try:
                 async with child("vicinal.central.worker", self._arguments, channel):
                     await self._warm(channel, replica)
-                    await self._follow(channel, replica)
+                    await together(self._follow(channel, replica), beside())
             except (Unavailable, OSError) as error:
                 log.error("restarting the worker of cell %s: %s", replica.seat.cell, error)
             finally:
@@ -96,7 +112,7 @@ class WorkerBuilder:
             with suppress(Unavailable):
                 snapshot = snapshot or (await self._mesh.call(peer, seat.cell, AskModel(), MODEL_S)).snapshot
         warmed: jobs.Warmed = await self._call(channel, jobs.Warm(snapshot), WARM_S)
-        self._history_windows = max(warmed.history_windows, SPAN)
+        self.history_windows = max(warmed.history_windows, SPAN)
         self._channel = channel
         # Beside a peer that is publishing, sit out one window to learn which gateways to wait for.
         self._ready_s = monotonic_s() + (1.5 * seat.timing.window_s if snapshot else 0.0)
@@ -119,7 +135,7 @@ class WorkerBuilder:
 
     async def _absorb(self, window: int) -> None:
         self._unseen.discard(window)
-        self.health = (await self._do(jobs.Absorb(window, self._halo_of(window)))).health
+        self.health = (await self.do(jobs.Absorb(window, self._halo_of(window)))).health
 
     async def _absorb_older(self) -> None:
         """The estimator looks back one span at most. The alerts look further, but only at summaries."""
@@ -129,20 +145,20 @@ class WorkerBuilder:
             return
         windows = sorted(w for w in self._unseen if w < oldest + SPAN and w <= self._newest - SPAN)
         self._unseen.difference_update(windows)
-        await self._do(jobs.Recall(windows))
+        await self.do(jobs.Recall(windows))
 
     async def _learn(self, leading: bool) -> None:
         if self._newest - self._learned >= (1 if leading else STANDBY_LEARN_WINDOWS):
             self._learned = self._newest
-            self.health = (await self._do(jobs.Learn())).health
+            self.health = (await self.do(jobs.Learn())).health
         if self._newest - self._saved >= CHECKPOINT_WINDOWS:
             self._saved = self._newest
-            await self._do(jobs.Save())
+            await self.do(jobs.Save())
 
     def _halo_of(self, window: int) -> list[bytes]:
         return list(self._halo.get(window, {}).values())
 
-    async def _do(self, job: jobs.Job) -> Any:
+    async def do(self, job: jobs.Job) -> Any:
         if self._channel is None:
             raise Unavailable("the publishing worker is starting")
         return await self._call(self._channel, job, JOB_S)

@@ -11,6 +11,7 @@ import msgspec
 
 from vicinal.alerts.rules import Rule
 from vicinal.api.upstream import CellStatus
+from vicinal.central.builder import WorkerBuilder
 from vicinal.central.lifespan import IDLE_WINDOWS, Ask, LifelongBuilder
 from vicinal.central.mesh import AskLegacy, AskModel, CellRequest, Forward, Halo, Legacy, Mesh, Model
 from vicinal.core.errors import Damaged, Unavailable
@@ -114,11 +115,11 @@ class HeldCell:
                 await outcome(self.awake().take(list(zip(share.reports, share.gateways, strict=True))))
             case Halo(reports):
                 for window, gateway, report in reports:
-                    builder.hear_halo(window, gateway, report)
+                    builder.worker.hear_halo(window, gateway, report)
                     replica.expect(window, gateway)
             case AskModel():
                 await replica.turns.give_way()
-                return Model(await builder.snapshot())
+                return Model(await builder.worker.snapshot())
             case AskLegacy():
                 return await self._legacy(request)
             case _:
@@ -149,7 +150,7 @@ class HeldCell:
             delay_s=self._delay[1],
             grace_s=replica.turns.arrivals.grace_s,
             pending_reports=replica.ledger.waiting_reports,
-            estimator=builder.health,
+            estimator=builder.worker.health,
         )
 
     def problems(self) -> list[str]:
@@ -167,9 +168,8 @@ class HeldCell:
     async def _run_once(self) -> None:
         store = await SqliteStore.open(self._data_dir, self.seat.cell)
         try:
-            builder = LifelongBuilder(
-                self._arguments, self._mesh, self._committed, self._site, self._ask, self._ended
-            )
+            worker = WorkerBuilder(self._arguments, self._mesh, self._committed)
+            builder = LifelongBuilder(worker, self._site, self._ask, self._ended)
             booted_s, self._booted_s = self._booted_s, None
             replica = Replica(self.seat, store, self._mesh, builder, self._clock, SystemRandom(), booted_s)
             await replica.load()
@@ -212,7 +212,7 @@ class HeldCell:
                 await replica.ledger.read(store.scrub(first, asked.end))
                 raise Unavailable(str(damage)) from damage
         try:
-            snapshot = await builder.last_snapshot()
+            snapshot = await builder.worker.last_snapshot()
         except Unavailable:
             snapshot = await asyncio.to_thread(checkpoint.load, self._data_dir, self.seat.cell)
         return Legacy([], snapshot, newest, replica.trust.caught_up)

@@ -6,15 +6,14 @@ late data needs it.
 
 import asyncio
 import itertools
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
 from functools import partial
 from typing import Any
 
 from vicinal.central import jobs
 from vicinal.central.builder import MODEL_S, WorkerBuilder
-from vicinal.central.channel import Channel
-from vicinal.central.mesh import AskLegacy, Legacy, Mesh
+from vicinal.central.mesh import AskLegacy, Legacy
 from vicinal.core.errors import Unavailable
 from vicinal.replication.replica import Replica
 from vicinal.replication.store import SPAN, Value
@@ -34,17 +33,11 @@ POLL_SHARE = 0.1
 Ask = Callable[[str, str, AskLegacy, float], Awaitable[Any]]
 
 
-class LifelongBuilder(WorkerBuilder):
-    def __init__(
-        self,
-        arguments: list[str],
-        mesh: Mesh,
-        on_commit: Callable[[Value], None],
-        site: Site,
-        ask: Ask,
-        ended: Callable[[], bool],
-    ) -> None:
-        super().__init__(arguments, mesh, on_commit)
+class LifelongBuilder:
+    """The replica's `Builder`. It starts and stops the worker, which does the building."""
+
+    def __init__(self, worker: WorkerBuilder, site: Site, ask: Ask, ended: Callable[[], bool]) -> None:
+        self.worker = worker
         self._site, self._ask, self._ended = site, ask, ended
         self._window_s = site.settings.timing.window_s
         self._inherited = asyncio.Event()
@@ -52,28 +45,28 @@ class LifelongBuilder(WorkerBuilder):
         self._wanted = Signal()
         self._wanted_s = float("-inf")
 
+    @property
+    def ready(self) -> bool:
+        return self.worker.ready
+
     async def build(self, window: int, previous: Value | None, reports: list[bytes]) -> tuple[bytes, bytes]:
         self._wanted_s = monotonic_s()
         self._wanted.fire()
-        if self._channel is not None and not self._inherited.is_set():
+        if self.worker.running and not self._inherited.is_set():
             with suppress(TimeoutError):
                 await asyncio.wait_for(self._inherited.wait(), PATIENCE_S)
             self._inherited.set()
-        return await super().build(window, previous, reports)
+        return await self.worker.build(window, previous, reports)
 
-    async def last_snapshot(self) -> bytes:
-        """Once it has taken in what has been committed."""
-        deadline_s = monotonic_s() + MODEL_S / 2
-        while self._newest in self._unseen and self._channel is not None and monotonic_s() < deadline_s:
-            await asyncio.sleep(0.02)
-        return await self.snapshot()
+    def committed(self, value: Value) -> None:
+        self.worker.committed(value)
 
     async def run(self, replica: Replica) -> None:
         while True:
             while self._needless():
-                self._unseen.clear()
+                self.worker.forget_commits()
                 await self._wanted.wait(3600)
-            await together(super().run(replica), self._until_needless())
+            await together(self.worker.run(replica, partial(self._begin, replica)), self._until_needless())
 
     def _needless(self) -> bool:
         return self._ended() and monotonic_s() - self._wanted_s > IDLE_WINDOWS * max(self._window_s, 2)
@@ -82,15 +75,16 @@ class LifelongBuilder(WorkerBuilder):
         while not self._needless():
             await asyncio.sleep(1.0)
 
-    async def _follow(self, channel: Channel, replica: Replica) -> None:
+    def _begin(self, replica: Replica) -> Coroutine[Any, Any, None]:
+        """Not a coroutine itself, so that no build slips in before the inheritance is owed."""
         self._inherited.clear()
-        await together(super()._follow(channel, replica), self._inherit(replica))
+        return self._inherit(replica)
 
     async def _inherit(self, replica: Replica) -> None:
         """Takes what there is at once, and the rest as the older cells publish their last windows."""
         site, begins = self._site, replica.seat.first_window
         ours = site.cell(replica.seat.cell)
-        since = max(replica.ledger.newest_window, begins) - self._history_windows
+        since = max(replica.ledger.newest_window, begins) - self.worker.history_windows
         earlier = [cell for plan in site.plans if plan.first_window < begins for cell in plan.cells]
         owed = {
             cell.id: max(since, site.span(cell.id)[0])
@@ -106,7 +100,7 @@ class LifelongBuilder(WorkerBuilder):
                     del owed[cell]
             if teacher and not (attempt and owed):
                 await self._learn_from(teacher, replica)
-            if not owed or replica.ledger.newest_window >= begins + self._history_windows:
+            if not owed or replica.ledger.newest_window >= begins + self.worker.history_windows:
                 break
             await asyncio.sleep(self._window_s * (1 if self._inherited.is_set() else POLL_SHARE))
         self._inherited.set()
@@ -121,7 +115,7 @@ class LifelongBuilder(WorkerBuilder):
             if legacy is None:
                 break
             if legacy.summaries:
-                await self._do(jobs.Inherit(cell.id, legacy.summaries, None))
+                await self.worker.do(jobs.Inherit(cell.id, legacy.summaries, None))
             if legacy.newest_window + 1 < page_end:
                 return max(first, legacy.newest_window + 1)
             first = page_end
@@ -136,7 +130,7 @@ class LifelongBuilder(WorkerBuilder):
 
         legacy = await self._fetch(cell, AskLegacy(0, 0, True), replica) if unborn() else None
         if legacy and legacy.snapshot and unborn():
-            await self._do(jobs.Inherit(cell.id, [], legacy.snapshot))
+            await self.worker.do(jobs.Inherit(cell.id, [], legacy.snapshot))
 
     async def _fetch(self, cell: Cell, request: AskLegacy, replica: Replica) -> Legacy | None:
         """From this node if its answer is complete, or else from a peer. Failing that, the fullest."""
