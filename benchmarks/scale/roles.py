@@ -1,11 +1,6 @@
-"""The live bench, split into roles for separate machines. README.md beside it gives the commands.
+"""The live bench, split into roles for separate machines. README.md beside it gives the commands."""
 
-The roles never talk to each other. They share a prepared site, and the time at which measuring starts.
-"""
-
-import contextlib
 import os
-import sys
 import time
 from pathlib import Path
 from typing import Annotated
@@ -16,7 +11,8 @@ import msgspec
 import psutil
 import typer
 
-from vicinal.core.errors import InputError, VicinalError
+from vicinal.chaos import roles
+from vicinal.core.errors import InputError
 from vicinal.live import harness
 from vicinal.live.agenda import sleep_until
 from vicinal.live.bench import plan_fault
@@ -25,32 +21,25 @@ from vicinal.live.display import measurements, verdict
 from vicinal.live.fault import Fault
 from vicinal.live.harness import LiveCity
 from vicinal.live.outcome import gather, gather_fed
-from vicinal.live.signals import interrupt_on_termination
 from vicinal.site import paths
 from vicinal.site.cells import CELL_SENSORS
 from vicinal.site.folder import Site
 from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.ports import PORTS
 
-app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False, help=__doc__)
+app = roles.new_app(__doc__)
 
-GATEWAYS_AHEAD_S = 10
-
-SitePath = Annotated[Path, typer.Argument(help="The prepared site. It is only read.")]
-Start = Annotated[float, typer.Option(help="When measuring starts, in Unix seconds. The same for all.")]
-Data = Annotated[Path, typer.Option(help="A new folder for this role's stores, spools and logs.")]
 Out = Annotated[Path, typer.Option(help="The JSON record to write.")]
-Linger = Annotated[float, typer.Option(help="Seconds to keep running after the end, for the last reads.")]
 
 
 @app.command()
 def prepare(
-    site: Annotated[Path, typer.Argument(help="A new folder.")],
-    nodes: Annotated[str, typer.Option(help="HOST:PORT,... or a number of nodes on this machine.")],
+    site: roles.NewSite,
+    nodes: roles.Nodes,
     gateways: int = 800,
     minutes: float = 5,
     seed: int = 0,
-    history: Annotated[int, typer.Option(help="Windows that nodes learn from before they start.")] = 60,
+    history: roles.History = 60,
     lead_in: Annotated[int, typer.Option(help="Seconds that the city runs before measuring.")] = 40,
     cell_sensors: int = CELL_SENSORS,
     taken_port: Annotated[
@@ -58,13 +47,12 @@ def prepare(
     ] = None,
 ) -> None:
     """Write the site and its story: 7.5% of the gateways die together, and 2.5% deliver late."""
-    addresses = int(nodes) if nodes.isdecimal() else nodes.split(",")
     story = harness.prepare(
         site,
         gateways,
         minutes,
         seed,
-        nodes=addresses,
+        nodes=roles.addresses_of(nodes),
         history=history,
         lead_in_s=lead_in,
         cell_sensors=cell_sensors,
@@ -85,13 +73,13 @@ def prepare(
 
 @app.command()
 def central(
-    site: SitePath,
-    node: Annotated[str, typer.Option(help="n1, n2, ...")],
-    start: Start,
-    data: Data,
+    site: roles.SitePath,
+    node: roles.NodeName,
+    start: roles.Start,
+    data: roles.Data,
     out: Out,
     fault: Annotated[Fault, typer.Option(help="What befalls this node, at peak, halfway.")] = Fault.NONE,
-    linger: Linger = 240,
+    linger: roles.Linger = 240,
 ) -> None:
     """Warm one node and run it. Started again on the same data, it goes straight to running."""
     with LiveCity(site, start, data) as live:
@@ -121,14 +109,14 @@ def central(
 
 @app.command()
 def gateways(
-    site: SitePath,
-    share: Annotated[int, typer.Option(help="This machine's number, from 0.")],
-    of: Annotated[int, typer.Option(min=1, help="How many machines run gateways.")],
-    start: Start,
-    data: Data,
+    site: roles.SitePath,
+    share: roles.Share,
+    of: roles.Shares,
+    start: roles.Start,
+    data: roles.Data,
     out: Out,
     per_process: Annotated[int | None, typer.Option(help="By default 1, or 100 past 1,000 gateways.")] = None,
-    linger: Linger = 30,
+    linger: roles.Linger = 30,
 ) -> None:
     """Run every `of`th gateway with its sensors, and kill or cut off those that the story names."""
     with LiveCity(site, start, data) as live:
@@ -136,7 +124,7 @@ def gateways(
         if not own or not 0 <= share < of:
             raise InputError(f"share {share} of {of} holds none of the {len(live.gateways)} gateways")
         live.reserve_ports(own)
-        sleep_until(live.boot_s - GATEWAYS_AHEAD_S)
+        sleep_until(live.boot_s - roles.GATEWAYS_AHEAD_S)
         live.start_field(own, per_process)
         with Costs(live, []) as costs:
             live.play()
@@ -147,9 +135,9 @@ def gateways(
 
 @app.command()
 def observe(
-    site: SitePath,
-    start: Start,
-    data: Data,
+    site: roles.SitePath,
+    start: roles.Start,
+    data: roles.Data,
     out: Out,
     reads: Annotated[int, typer.Option(help="More reads a second, offered open loop.")] = 0,
 ) -> None:
@@ -217,9 +205,4 @@ def _write(path: Path, record: dict[str, object]) -> None:
 
 
 if __name__ == "__main__":
-    interrupt_on_termination()
-    try:
-        with contextlib.suppress(KeyboardInterrupt):
-            app()
-    except VicinalError as error:
-        sys.exit(str(error))
+    roles.run(app)
