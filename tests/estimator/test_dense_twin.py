@@ -7,19 +7,22 @@ from tests.estimator.towns import hole, rms, town
 from vicinal.estimator.field import solve
 from vicinal.estimator.geometry import Geometry
 from vicinal.estimator.history import History
-from vicinal.estimator.kernel import ROUGH, SMOOTH, TIME_TERMS, Kernel, Shapes, time_correlation
+from vicinal.estimator.kernel import MOVING, ROUGH, SMOOTH, TIME_TERMS, Drift, Flow, Kernel, time_correlation
 
 WINDOWS, DARK_FOR = 8, 4
 
 
 def known_kernel(geometry: Geometry, wind: complex) -> Kernel:
-    still, moving, term = np.zeros((geometry.terms, TIME_TERMS)), np.zeros((2, TIME_TERMS)), np.array([3, 4])
+    still, term = np.zeros((geometry.terms, TIME_TERMS)), np.array([3, 4])
     still[0, 0], still[0, -1], still[2, 2] = 0.02, 0.3, 0.05
+    whole = still.copy()
+    whole[term, 3] = 1.0
     if not wind:
-        still[term, 3] = 1.0
-        return Kernel(0, still)
-    moving[:, 3], squared = 1.0, geometry.ranges[term - 1] ** 2
-    return Kernel(0, still, moving, Shapes(term, squared, squared * (1, 9)), wind)
+        return Kernel(0, whole, Flow(whole))
+    along, across = (geometry.ranges[term - 1] ** 2 * stretch for stretch in ((1, 1), (1, 9)))
+    blurred = [squared + 2 * geometry.blur for squared in (along, across)]
+    power = np.outer(np.sqrt(along * across / np.prod(blurred, axis=0)), MOVING == 3)
+    return Kernel(0, whole, Flow(still, (Drift(wind, *blurred, power),), wind))
 
 
 def dense_covariance(geometry: Geometry, kernel: Kernel) -> np.ndarray:
@@ -28,16 +31,14 @@ def dense_covariance(geometry: Geometry, kernel: Kernel) -> np.ndarray:
 
     def block(first: int, second: int) -> np.ndarray:
         lagged, apart = in_time[:, first, second], (xy[:, None] - xy) @ (1, 1j)
-        total = np.eye(len(xy)) * (kernel.still[0] @ lagged)
-        for power, length in zip(kernel.still[1:-1], geometry.ranges, strict=True):
+        total = np.eye(len(xy)) * (kernel.flow.still[0] @ lagged)
+        for power, length in zip(kernel.flow.still[1:-1], geometry.ranges, strict=True):
             total += power @ lagged * np.exp(-(np.abs(apart) ** 2) / (2 * length**2))
         drifted = (apart - kernel.wind * (first - second)) * np.exp(-1j * np.angle(kernel.wind))
-        for power, along, across in zip(
-            kernel.moving, kernel.shapes.along, kernel.shapes.across, strict=True
-        ):
-            total += (
-                power @ lagged * np.exp(-(drifted.real**2) / (2 * along) - drifted.imag**2 / (2 * across))
-            )
+        for drift in kernel.flow.drifts:
+            unblurred = np.array([drift.along, drift.across]) - 2 * geometry.blur
+            for along, across in unblurred.T:
+                total += lagged[3] * np.exp(-(drifted.real**2) / (2 * along) - drifted.imag**2 / (2 * across))
         return total
 
     return np.block([[block(first, second) for second in range(WINDOWS)] for first in range(WINDOWS)])

@@ -40,6 +40,11 @@ class Sites:
     def take(self, which: Ints) -> "Sites":
         return Sites(self.xy[which], self.blur[which], self.size[which])
 
+    def apart(self) -> Floats:
+        """(n, n): each site's place less each other's, as east + i·north."""
+        place = self.xy @ (1, 1j)
+        return np.asarray(place[:, None] - place)
+
 
 def _blobs(xy: Floats, group: Ints) -> Sites:
     size = np.bincount(group).astype(np.float64)

@@ -1,9 +1,9 @@
 """The space-time covariance: Σ power[l, k] · (spatial term l) · (temporal term k). Time is in windows.
 
-A *moving* term rides the wind v: its spatial term is taken at d − v·Δt.
+A *drift* is a set of terms that ride a velocity v: their spatial part is taken at d − v·Δt.
 """
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 import numpy as np
 
@@ -17,6 +17,10 @@ SMOOTH = 3.0 * 4.0 ** np.arange(5)
 """Time constants of (1 + u)·exp(−u): whatever drifts or passes by."""
 TIME_TERMS = len(ROUGH) + len(SMOOTH) + 2
 """White noise comes first, and what never changes comes last."""
+MOVING = np.array([3, 4, 9, 10, 11])
+"""The temporal terms that may drift."""
+JITTER, DRIFT_JITTER = 1e-11, 1e-5
+"""What is added to a variance, as a share. Drifts are summed in single precision."""
 
 
 def time_correlation(edges: Ints) -> Floats:
@@ -45,30 +49,30 @@ def passing(edges: Ints, speed: float) -> tuple[Floats, Floats]:
     return speed * (middle[:, None] - middle), smear[:, None] + smear
 
 
-def drifted(width: Floats, along: Floats | float, smear: Floats | float) -> Floats:
-    """What is left of a Gaussian of variance `width` at the distance `along`, once smeared that way."""
-    return np.asarray(np.sqrt(width / (width + smear)) * np.exp(-0.5 * along**2 / (width + smear)))
+@dataclass(frozen=True)
+class Drift:
+    """Gaussian shapes that travel together. Round ones are eddies; those long across their way, fronts."""
+
+    velocity: complex
+    """Sensor spacings a window, east + i·north."""
+    along: Floats
+    across: Floats
+    """Each shape's two ranges between clusters, squared."""
+    power: Floats
+    """(shapes, len(MOVING))"""
+    certainty: float = 0.0
+    """How well the data fix its velocity: one over the variance of its bearing or of its log speed."""
 
 
 @dataclass(frozen=True)
-class Shapes:
-    """The moving terms in space. Round ones are eddies; those stretched across the wind, fronts."""
+class Flow:
+    """The covariance of clusters' means."""
 
-    term: Ints
-    """The spatial term that has its range along the wind."""
-    along: Floats
-    across: Floats
-    """Its two ranges, squared."""
-
-    def take(self, which: Ints) -> "Shapes":
-        return Shapes(self.term[which], self.along[which], self.across[which])
-
-    def height(self, blur: Floats | float) -> Floats:
-        """What a blur leaves of its peak."""
-        return np.asarray(np.sqrt(self.along / (self.along + blur) * self.across / (self.across + blur)))
-
-
-NO_SHAPES = Shapes(np.zeros(0, np.int64), np.zeros(0), np.zeros(0))
+    still: Floats
+    """(spatial terms, TIME_TERMS)"""
+    drifts: tuple[Drift, ...] = ()
+    wind: complex = 0j
+    """The velocity of the drift that is best attested, or zero if none clearly is."""
 
 
 @dataclass(frozen=True)
@@ -78,12 +82,13 @@ class Kernel:
     window: int
     """The window that it was fitted at."""
     still: Floats
-    """(spatial terms, TIME_TERMS)"""
-    moving: Floats = field(default_factory=lambda: np.zeros((0, TIME_TERMS)))
-    """(shapes, TIME_TERMS)"""
-    shapes: Shapes = NO_SHAPES
-    wind: complex = 0j
-    """Sensor spacings a window, east + i·north."""
+    """(spatial terms, TIME_TERMS): all that a sensor sees, as if nothing travelled."""
+    flow: Flow
+
+    @property
+    def wind(self) -> complex:
+        """Sensor spacings a window, east + i·north."""
+        return self.flow.wind
 
     def lasting(self, mix: Floats) -> float:
         """The share of a change over 30 windows that does not come within 6, for a `mix` of terms."""
@@ -91,24 +96,16 @@ class Kernel:
         return float(1 - (in_time[0] - in_time[2]) / (in_time[0] - in_time[4] + 1e-300))
 
     def over(self, edges: Ints) -> "Spans":
-        correlation = time_correlation(edges)
-        still, moving = (np.tensordot(power, correlation, 1) for power in (self.still, self.moving))
-        shift, smear = passing(edges, abs(self.wind))
-        in_place = still.copy()
-        np.add.at(
-            in_place, self.shapes.term, moving * drifted(self.shapes.along[:, None, None], shift, smear)
-        )
-        return Spans(self, still, moving, in_place, shift, smear)
+        still = np.tensordot(self.still, time_correlation(edges), 1)
+        return Spans(self, edges, still, still.copy())
 
 
 @dataclass(frozen=True)
 class Spans:
-    """A kernel between n intervals. The three covariances are (terms or shapes, n, n)."""
+    """A kernel between the n intervals that `edges` bound."""
 
     kernel: Kernel
+    edges: Ints
     still: Floats
-    moving: Floats
     in_place: Floats
-    """Both together, as a sensor that stands still sees them."""
-    shift: Floats
-    smear: Floats
+    """(terms, n, n)"""

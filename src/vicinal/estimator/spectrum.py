@@ -11,16 +11,13 @@ import numpy as np
 from vicinal.core.arrays import Floats, Ints
 from vicinal.estimator.geometry import Geometry
 from vicinal.estimator.history import Past
-from vicinal.estimator.kernel import Shapes, drifted, passing, time_correlation
+from vicinal.estimator.kernel import time_correlation
 
 TRIPLES = 600
 """For each spatial octave."""
 PAIRS = 2
 """Temporal filters for each octave."""
 SHARE_MIN = 0.5
-SKETCH = 12
-"""Triples for each octave that stand for the rest under a moving term."""
-CORNERS = np.array([1, -0.5, -0.5])
 
 
 @dataclass(frozen=True)
@@ -34,8 +31,6 @@ class Energies:
     """(spatial octaves, spatial terms)"""
     in_time: Floats
     """(temporal octaves, TIME_TERMS)"""
-    edges: Ints
-    """(temporal octaves − 1, 3): the newest filter of each."""
 
 
 class Spectrum:
@@ -54,8 +49,6 @@ class Spectrum:
         self._response = np.hstack(
             [_response(geometry, triples), geometry.self_correlation(geometry.clusters)]
         )
-        sketch = np.array([o[np.linspace(0, len(o) - 1, SKETCH).astype(int)] for o in octaves], np.int64)
-        self._sketch = geometry.sites.take(sketch.reshape(-1, SKETCH, 3))
 
     def measure(self, past: Past) -> Energies:
         first, middle, end, octave = _runs(past.edges)
@@ -79,34 +72,7 @@ class Spectrum:
         in_space = used @ self._response.T / used.sum(axis=1, keepdims=True)
         used = gather * (counts.sum(axis=1) + 1e-6)
         in_time = used @ _time_response(past.edges, first, middle, end) / used.sum(axis=1, keepdims=True)
-        newest = np.unique(octave[:-1], return_index=True)[1]
-        edges = past.edges[np.column_stack([first, middle, end])[newest]]
-        return Energies(energy, samples, in_space.clip(0), in_time.clip(0), edges)
-
-    def moving_response(self, energies: Energies, bearing: complex, speeds: Floats, shapes: Shapes) -> Floats:
-        """(speeds, spatial octaves, temporal octaves, shapes, TIME_TERMS)"""
-        geometry, sites = self._geometry, self._sketch
-        place = (sites.xy @ (1, 1j)) * bearing.conjugate()
-        apart = (place[..., None] - place[..., None, :]).reshape(len(place), -1, 1)
-        apart = np.concatenate([apart, np.zeros_like(apart[:1])])
-        blur = 2 * np.append(sites.blur.mean(axis=(1, 2)), geometry.blur)[:, None, None]
-        weight = np.tile(np.outer(CORNERS, CORNERS).ravel(), (len(apart), SKETCH))[:, :, None] / SKETCH
-        weight[-1] = 1 / apart.shape[1]
-        weight = (weight * shapes.height(blur) * drifted(shapes.across + blur, apart.imag, 0.0)).astype(
-            np.float32
-        )
-        along, width, speed = (
-            x.astype(np.float32) for x in (apart.real, shapes.along + blur, speeds.reshape(-1, 1, 1, 1))
-        )
-        result = np.zeros((len(speeds), *energies.energy.shape, len(shapes.term), energies.in_time.shape[1]))
-        for octave, edges in enumerate(energies.edges):
-            (shift, smear), in_time = (x.tolist() for x in passing(edges, 1.0)), time_correlation(edges)
-            for p, q, sign in (0, 0, 1), (1, 1, 1), (0, 1, -2):
-                in_space = (weight * drifted(width, along + speed * shift[p][q], speed**2 * smear[p][q])).sum(
-                    axis=2
-                )
-                result[:, :, octave] += sign * in_space[..., None] * in_time[:, p, q]
-        return result.clip(0)
+        return Energies(energy, samples, in_space.clip(0), in_time.clip(0))
 
 
 def _runs(edges: Ints) -> tuple[Ints, Ints, Ints, Ints]:
