@@ -78,6 +78,19 @@ def _course(clusters: Past, wanted: Ints, beside: Ints) -> Floats:
     )
 
 
+def common_course(means: Floats, held: Bools) -> Floats:
+    """(intervals,): how the whole cell moved, so far as that outweighs how its clusters moved apart.
+
+    With it taken out, a swing that is larger than the kernel expects does not pull estimates back.
+    """
+    whole = means[held.all(axis=1)]
+    if len(whole) < 2:
+        return np.zeros(means.shape[1])
+    whole = whole - whole.mean(axis=1, keepdims=True)
+    course = whole.mean(axis=0)
+    return np.asarray(course * course.var() / (course.var() + (whole - course).var() + 1e-300))
+
+
 def change_weights(held: Bools, covariance: Floats) -> Floats:
     """(n, intervals): 1 for the present, less the best prediction of it from the intervals that are `held`.
 

@@ -26,6 +26,10 @@ SURPRISE_PRIOR = 6.0
 @dataclass(frozen=True)
 class Groups:
     of_target: Ints
+    seat: Ints
+    """Each target's place among"""
+    members: Ints
+    """(groups, n): its targets, then -1."""
     clusters: Ints
     """(groups, n): its own cluster first."""
     rim: Ints
@@ -60,7 +64,11 @@ def gather(geometry: Geometry, targets: Ints, live: Bools) -> Groups:
     order = order[np.sort(np.unique((owner * len(xy) + sensor)[order], return_index=True)[1])]
     order = order[np.argsort(owner[order], kind="stable")]
     rim = sensor[order][np.searchsorted(owner[order], np.arange(len(middle)))[:, None] + np.arange(size)]
-    return Groups(group, np.column_stack([home[first], others[:, :-1]]), rim, depth)
+    order, sizes = np.argsort(group, kind="stable"), np.bincount(group)
+    seat, members = np.empty_like(group), np.full((len(sizes), sizes.max()), -1)
+    seat[order] = np.arange(len(group)) - np.repeat(sizes.cumsum() - sizes, sizes)
+    members[group, seat] = np.arange(len(group))
+    return Groups(group, seat, members, np.column_stack([home[first], others[:, :-1]]), rim, depth)
 
 
 @dataclass(frozen=True)
@@ -73,7 +81,7 @@ class Inputs:
     """(groups, terms): the variance of a change under each spatial term."""
     doubt: Floats
     """(groups, clusters, clusters): the covariance of the clusters' errors."""
-    restless: Floats
+    lively: Floats
     """(groups, rim)"""
 
 
@@ -84,6 +92,8 @@ class Downscaled:
     change: Floats
     own: Floats
     """The variance that would be left if the clusters were known,"""
+    mutual: Floats
+    """(targets, n): its covariance with the other members of its group,"""
     shared: Floats
     """and what comes of their not being."""
     surprise: Floats
@@ -93,26 +103,14 @@ class Downscaled:
 
 
 def downscale(geometry: Geometry, targets: Ints, groups: Groups, inputs: Inputs) -> Downscaled:
-    group, count, power = groups.of_target, groups.clusters.shape[1], inputs.power
-    sites = geometry.sites.take(np.hstack([geometry.sensors + groups.clusters, groups.rim]))
+    group, seat, count, power = groups.of_target, groups.seat, groups.clusters.shape[1], inputs.power
     used = ~np.isnan(inputs.change)
-    change, size = np.where(used, inputs.change, 0), used.shape[1]
-
-    east, north = (sites.xy - sites.xy[:, :1]).astype(np.float32).transpose(2, 0, 1)
-    blur, kernel = sites.blur.astype(np.float32), _Local(geometry, power)
-    squared = (east[:, :, None] - east[:, None]) ** 2 + (north[:, :, None] - north[:, None]) ** 2
-    prior = kernel.between(squared, blur[:, :, None] + blur[:, None]) * (used[:, :, None] & used[:, None])
-    variance = np.einsum("lgp,gl->gp", geometry.self_correlation(sites), power) + kernel.jitter
-    variance[:, count:] += power[:, :1] * (inputs.restless - 1).clip(-0.5)
-    prior[:, np.arange(size), np.arange(size)] = variance
-
-    x, y = (geometry.sites.xy[targets] - sites.xy[group, 0]).astype(np.float32).T[:, :, None]
-    cross = kernel.between((east[group] - x) ** 2 + (north[group] - y) ** 2, blur[group], group) * used[group]
-    cross[:, 0] += ((inputs.doubt[:, 0, 0] > 0) * power[:, 0] / sites.size[:, 0])[
-        group
-    ]  # It is in that mean.
-    weights = _solve_by_group(prior, cross, group)
-    own = np.maximum(power.sum(axis=1)[group] - (weights * cross).sum(axis=1), 0.5 * power[group, 0])
+    change = np.where(used, inputs.change, 0)
+    prior, cross, among = _covariances(geometry, targets, groups, inputs)
+    weights = np.linalg.solve(prior, cross)
+    left = (among - cross.mT @ weights)[group, seat]
+    own = np.maximum(left[np.arange(len(seat)), seat], 0.5 * power[group, 0])
+    left[np.arange(len(seat)), seat] = 0
 
     # The rim is also evidence about the dark clusters.
     toward = np.linalg.solve(prior[:, :count, :count], prior[:, :count, count:])
@@ -127,12 +125,42 @@ def downscale(geometry: Geometry, targets: Ints, groups: Groups, inputs: Inputs)
     )
     on_clusters = weights[:, :count]
     return Downscaled(
-        (weights * change[group]).sum(axis=1),
+        (change[:, None] @ weights)[group, 0, seat],
         own,
-        ((doubt[group] @ on_clusters[:, :, None])[:, :, 0] * on_clusters).sum(axis=1).clip(0),
+        left * (groups.members >= 0)[group],
+        ((doubt @ on_clusters) * on_clusters).sum(axis=1).clip(0)[group, seat],
         surprise.clip(0.1)[group],
         (doubt[:, 0, 0] / np.maximum(inputs.doubt[:, 0, 0], 1e-300)).clip(0, 1)[group],
     )
+
+
+def _covariances(
+    geometry: Geometry, targets: Ints, groups: Groups, inputs: Inputs
+) -> tuple[Floats, Floats, Floats]:
+    """For each group: among its predictors, between those and its members, and among its members."""
+    count, power, used = groups.clusters.shape[1], inputs.power, ~np.isnan(inputs.change)
+    size, seated = used.shape[1], groups.members >= 0
+    sites = geometry.sites.take(
+        np.hstack([geometry.sensors + groups.clusters, groups.rim, targets[groups.members]])
+    )
+    east, north = (sites.xy - sites.xy[:, :1]).astype(np.float32).transpose(2, 0, 1)
+    blur, kernel = sites.blur.astype(np.float32), _Local(geometry, power)
+    squared = (east[:, :, None] - east[:, None]) ** 2 + (north[:, :, None] - north[:, None]) ** 2
+    joint = kernel.between(squared, blur[:, :, None] + blur[:, None])
+    variance = np.einsum("lgp,gl->gp", geometry.self_correlation(sites), power) + kernel.jitter
+    variance[:, count:size] += power[:, :1] * (inputs.lively - 1).clip(-0.5)
+    joint[:, np.arange(len(joint[0])), np.arange(len(joint[0]))] = variance
+
+    dark = inputs.doubt[:, 0, 0] > 0
+    joint[:, 0, size:] += (dark * power[:, 0] / sites.size[:, 0])[:, None]  # Each is in that mean.
+    # A cluster that is all in one group need not be a blob: it is the mean of those very sensors.
+    whole = np.flatnonzero(dark & (seated.sum(axis=1) == sites.size[:, 0]))
+    share = seated[whole, None] / sites.size[whole, :1, None]
+    row = (share @ joint[whole, size:])[:, 0]
+    row[:, 0] = (share[:, 0] * row[:, size:]).sum(axis=1) + 1e-3 * kernel.jitter[whole, 0]
+    joint[whole, 0] = joint[whole, :, 0] = row
+    prior = joint[:, :size, :size] * (used[:, :, None] & used[:, None] | np.eye(size, dtype=bool))
+    return prior, joint[:, :size, size:] * used[:, :, None], joint[:, size:, size:]
 
 
 class _Local:
@@ -160,13 +188,3 @@ class _Local:
             inverse *= height[group].reshape(shape)
             total += np.multiply(term, inverse, out=term)
         return np.asarray(total + self._constant[group].reshape(shape))
-
-
-def _solve_by_group(systems: Floats, sides: Floats, group: Ints) -> Floats:
-    """Solves each row of `sides` with its group's system, factoring each system once."""
-    order = np.argsort(group, kind="stable")
-    rank = np.empty_like(group)
-    rank[order] = np.arange(len(group)) - np.searchsorted(group[order], group[order])
-    stacked = np.zeros((*systems.shape[:2], rank.max() + 1))
-    stacked[group, :, rank] = sides
-    return np.linalg.solve(systems, stacked)[group, :, rank]

@@ -5,8 +5,15 @@ from dataclasses import dataclass
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.estimator import surprise
-from vicinal.estimator.changes import SHARE_MIN, change_weights, cut_intervals, interval_means, last_seen
+from vicinal.estimator import events, liveliness
+from vicinal.estimator.changes import (
+    SHARE_MIN,
+    change_weights,
+    common_course,
+    cut_intervals,
+    interval_means,
+    last_seen,
+)
 from vicinal.estimator.coarse import Coarse, estimate_clusters
 from vicinal.estimator.downscale import Groups, Inputs, downscale, gather
 from vicinal.estimator.geometry import Geometry
@@ -29,7 +36,7 @@ class Field:
     mean: Floats
     variance: Floats
     own: Floats
-    """What it adds to the variance of a total, besides its cluster's error."""
+    """The part of its variance that is not its cluster's error."""
     depth: Floats
     """Its distance to a live sensor, in cluster spacings."""
     openness: Floats
@@ -43,6 +50,10 @@ class Field:
     neighbours: list[Neighbours]
     lasting: float
     """Near 1 if errors persist from window to window, and near 0 if they are soon replaced."""
+    mates: Ints | None = None
+    """(targets, n): the places of the targets that it was estimated with, and"""
+    mutual: Floats | None = None
+    """the covariance of its own error with each of theirs."""
 
 
 @dataclass(frozen=True)
@@ -60,6 +71,8 @@ class _Problem:
     weights: Floats
     """(targets, intervals): each one's change."""
     coarse: Coarse
+    passing: Floats
+    """For each cluster, the deviation of an event that its baseline may hold."""
 
 
 def solve(
@@ -90,14 +103,18 @@ def solve(
 
     last = last_seen(past, own)
     cuts = cut_intervals(past.edges, last)
-    means, share = interval_means(
-        past, cuts, np.r_[:count, geometry.cluster[columns[count:]]], geometry.beside
-    )
+    home = np.r_[:count, geometry.cluster[columns[count:]]]
+    means, share = interval_means(past, cuts, home, geometry.beside)
     held = (share > 0) & (share >= np.minimum(share.max(axis=1, keepdims=True), SHARE_MIN))
     if not held[:count].any():
         return None
     level = float(means[held].mean())
     means -= level
+    if groups:
+        course = common_course(means[:count], held[:count])
+        means, level = means - course, level + course[0]
+    passing = events.find(geometry, past, cuts, means[:count], held[:count], dark)
+    means -= passing.size[home]
     spans = kernel.over(past.edges[cuts])
     for in_time in spans.still, spans.in_place:
         in_time[-1] += 10 * (means[held] ** 2).max()  # The level is unknown, so only differences count.
@@ -105,7 +122,7 @@ def solve(
     known = np.where(held[:count], means[:count], np.nan)
     coarse = estimate_clusters(geometry, spans, known, dark, geometry.cluster[targets], weights)
     age = np.append(past.edges[:-1], np.inf)[last]
-    problem = _Problem(targets, rim, past, age, level, means, spans, weights, coarse)
+    problem = _Problem(targets, rim, past, age, level, means, spans, weights, coarse, passing.doubt)
     return _to_sensors(geometry, problem, groups) if groups else _as_clusters(geometry, problem)
 
 
@@ -133,19 +150,28 @@ def _to_sensors(geometry: Geometry, problem: _Problem, groups: Groups) -> Field:
     cluster, group = geometry.cluster[targets], groups.of_target
     clusters = np.where(np.isnan(coarse.means), problem.means[:count], coarse.means)
     clusters[np.isnan(coarse.means[:, 0])] = np.nan
-    restless = surprise.restlessness(problem.past, geometry.cluster[np.r_[problem.rim, targets]], count)
+    lively = liveliness.measure(geometry, problem.spans.kernel, problem.past, np.r_[problem.rim, targets])
     typical = np.column_stack([np.bincount(group, w) for w in weights.T]) / np.bincount(group)[:, None]
-    fine = downscale(geometry, targets, groups, _inputs(problem, groups, clusters, typical, restless))
+    fine = downscale(geometry, targets, groups, _inputs(problem, groups, clusters, typical, lively.sensors))
 
     baseline = -(weights[:, 1:] * np.nan_to_num(problem.means[-len(targets) :, 1:])).sum(axis=1)
     # Where a target's past is not its group's, its cluster makes up the difference.
     baseline += ((weights - typical[group]) * np.nan_to_num(clusters[cluster])).sum(axis=1)
+
+    home, mates = coarse.place[cluster], groups.members[group]
+    of_noise, of_grain, of_shared = liveliness.factors(lively, cluster, fine.surprise, coarse.surprise[home])
     noise = np.minimum(((weights @ problem.spans.still[0]) * weights).sum(axis=1), fine.own)
-    home = coarse.place[cluster]
-    local = coarse.surprise[home]
-    own = surprise.scaled_own(noise, fine.own - noise, restless[len(problem.rim) :], fine.surprise, local)
+    own = noise * of_noise + (fine.own - noise) * of_grain
+    stretch = np.sqrt(own / fine.own)
     kept = np.ones(len(coarse.surprise))
-    kept[home] = fine.kept
+    kept[home] = fine.kept * of_shared / coarse.surprise[home]
+    covariance = coarse.covariance(kept)
+
+    passing = problem.passing[cluster] * fine.kept
+    doubted, first = np.unique(cluster[passing > 0], return_index=True)
+    places = np.ix_(coarse.place[doubted], coarse.place[doubted])
+    covariance[places] += events.covariance(geometry, doubted, passing[passing > 0][first])
+    own += passing**2
 
     sets = [(np.isin(cluster, patch.dark), np.r_[patch.near, patch.far]) for patch in coarse.patches]
     if (alone := home == len(kept) - 1).any():
@@ -154,22 +180,24 @@ def _to_sensors(geometry: Geometry, problem: _Problem, groups: Groups) -> Field:
     return Field(
         targets,
         problem.level + baseline + fine.change,
-        own + fine.shared * local,
+        own + fine.shared * of_shared + passing**2,
         own,
         groups.depth / geometry.cluster_spacing,
         coarse.openness[cluster],
         problem.age,
         home,
-        coarse.covariance(kept),
+        covariance,
         [
             Neighbours(targets[mine], np.unique(groups.rim[np.unique(group[mine])]), used)
             for mine, used in sets
         ],
         problem.spans.kernel.lasting(geometry.regional),
+        mates,
+        fine.mutual * stretch[:, None] * stretch[mates],
     )
 
 
-def _inputs(problem: _Problem, groups: Groups, clusters: Floats, typical: Floats, restless: Floats) -> Inputs:
+def _inputs(problem: _Problem, groups: Groups, clusters: Floats, typical: Floats, lively: Floats) -> Inputs:
     """Each neighbour's change over the past that is `typical` of the group's targets."""
     coarse, rim = problem.coarse, np.searchsorted(problem.rim, groups.rim)
     means = np.concatenate([clusters[groups.clusters], problem.means[len(clusters) + rim]], axis=1)
@@ -178,4 +206,4 @@ def _inputs(problem: _Problem, groups: Groups, clusters: Floats, typical: Floats
     used = ~np.isnan(change[:, : place.shape[1]])
     doubt = coarse.doubt[place[:, :, None], place[:, None]] * (used[:, :, None] & used[:, None])
     power = ((typical @ problem.spans.in_place) * typical).sum(axis=2).T.clip(0)
-    return Inputs(change, power, doubt, restless[rim])
+    return Inputs(change, power, doubt, lively[rim])

@@ -10,7 +10,8 @@ from vicinal.estimator.field import Field
 from vicinal.estimator.geometry import Geometry
 from vicinal.estimator.members import Members
 
-OWN_CORRELATION = 0.1
+MUTUAL = 0.95
+"""Own errors cancel over a whole cluster. They are not trusted to cancel entirely."""
 
 
 @dataclass(frozen=True)
@@ -33,7 +34,9 @@ def totals(members: Members, geometry: Geometry, field: Field) -> list[Total]:
     found = []
     scale = members.scale
     mean, weights = scale.backward(field.mean), scale.weight(field.mean)
-    for which in by_label(members.district[field.targets]):
+    district = members.district[field.targets]
+    own = _own(field, district, weights)
+    for which in by_label(district):
         targets, weight = field.targets[which], weights[which]
         gateways, gateway = np.unique(members.gateway[targets], return_inverse=True)
         homes, home = np.unique(field.home[which], return_inverse=True)
@@ -41,13 +44,8 @@ def totals(members: Members, geometry: Geometry, field: Field) -> list[Total]:
             -1, len(homes)
         )
         covariance = share @ field.covariance[np.ix_(homes, homes)] @ share.T
-        # A dark cluster's error already holds its members' own, to the extent that they all take part.
-        cluster = geometry.cluster[targets]
-        taking = np.bincount(cluster)[cluster]
-        left = 1 - (field.home[which] < len(field.covariance) - 1) * taking / geometry.cluster_size[cluster]
-        own = field.own[which] * np.maximum(left * (1 + OWN_CORRELATION * (taking - 1)), 0.3)
         shared = covariance.sum()
-        covariance += np.diag(np.bincount(gateway, weight**2 * own))
+        covariance += np.diag(np.bincount(gateway, own[which]).clip(0))
         depth, age = field.depth[which].mean(), float(np.minimum(field.age[which], 1e6).mean())
         found.append(
             Total(
@@ -62,6 +60,15 @@ def totals(members: Members, geometry: Geometry, field: Field) -> list[Total]:
             )
         )
     return found
+
+
+def _own(field: Field, district: Ints, weights: Floats) -> Floats:
+    """What each target's own error adds to the variance of its district's total."""
+    own = weights * field.own
+    if field.mates is not None and field.mutual is not None:
+        together = district[field.mates] == district[:, None]
+        own += MUTUAL * (field.mutual * weights[field.mates] * together).sum(axis=1)
+    return np.asarray(weights * own)
 
 
 def by_label(labels: Ints) -> list[Ints]:

@@ -1,0 +1,104 @@
+"""How much livelier than its peers each sensor and each cluster has been."""
+
+from dataclasses import dataclass
+from functools import lru_cache
+from itertools import product
+
+import numpy as np
+
+from vicinal.core.arrays import Floats, Ints
+from vicinal.estimator.geometry import Geometry
+from vicinal.estimator.history import Past
+from vicinal.estimator.kernel import Kernel
+
+BESIDE = 3
+STEP = np.array([0, 3, 6])
+"""The two runs of windows whose difference stands for any step between blocks."""
+NOISE_MIN, SPREAD_MIN = 0.5, 0.001
+"""Variances of a step's size: by chance, which is 0.57 for a normal step, and between columns."""
+POWERS = np.array([[1.05, -0.2, 0.15, 0.5, 0], [0.6, -0.2, 0, 0.45, 0.25], [0, 0.25, 0.5, 0.4, 0.6]])
+"""For each factor of `factors`, the power of each sign."""
+
+
+@dataclass(frozen=True)
+class Liveliness:
+    """Ratios of variances, near 1 for all unless the history shows that they differ."""
+
+    sensors: Floats
+    """Against their clusters."""
+    clusters: Floats
+    """Against the clusters beside them."""
+    within: Floats
+    """For each cluster, that of its sensors together."""
+
+
+def factors(lively: Liveliness, cluster: Ints, of_rim: Floats, of_cluster: Floats) -> Floats:
+    """(3, targets): on the variance of a sensor's own noise, of the fine grain, and of its cluster's error.
+
+    The targets are the last sensors of `lively`. The last two are the present surprise of each stage.
+    """
+    past = lively.sensors[-len(cluster) :], lively.within[cluster], lively.clusters[cluster]
+    return np.asarray(np.exp(POWERS @ np.log([*past, of_rim, of_cluster])))
+
+
+def measure(geometry: Geometry, kernel: Kernel, past: Past, sensors: Ints) -> Liveliness:
+    """The columns of `past` are all the clusters, and then `sensors`."""
+    count, home = len(geometry.clusters), geometry.cluster[sensors]
+    steps = np.diff(past.total / np.where(past.count > 0, past.count, np.nan), axis=0)
+    power = kernel.over(STEP).in_place @ (1, -1) @ (1, -1)
+    of_sensors, of_clusters = (
+        np.sqrt(power @ response).astype(np.float32) for response in _responses(geometry)
+    )
+    around = steps[:, geometry.beside[:, 1 : 1 + BESIDE].T].mean(axis=1)
+    clusters = _shrunk(*_sizes((steps[:, :count] - around) / of_clusters))
+    total, seen = _sizes((steps[:, count:] - steps.take(home, axis=1)) / of_sensors[sensors])
+    pooled = np.array([np.bincount(home, part, count) for part in (*total, *seen)], np.float64)
+    within = _shrunk(pooled[:3], pooled[3:])
+    return Liveliness((within[home] * _shrunk(total / within[home], seen)) ** 2, clusters**2, within**2)
+
+
+@lru_cache(maxsize=8)
+def _responses(geometry: Geometry) -> tuple[Floats, Floats]:
+    """The variance under each term of a sensor less its cluster, and of a cluster less those beside it."""
+    sensors, homes = (
+        geometry.sites.take(np.arange(geometry.sensors)),
+        geometry.clusters.take(geometry.cluster),
+    )
+    near = geometry.pair_correlation(sensors, homes)
+    of_sensors = 1 + geometry.self_correlation(homes) - 2 * (near + (1 - near) / homes.size)
+    sites = [geometry.clusters.take(beside) for beside in geometry.beside[:, : 1 + BESIDE].T]
+    weight = np.r_[1, np.full(len(sites) - 1, -1 / (len(sites) - 1))]
+    of_clusters = sum(
+        weight[i] * weight[j] * (geometry.pair_correlation(a, b) if i != j else geometry.self_correlation(a))
+        for (i, a), (j, b) in product(enumerate(sites), repeat=2)
+    )
+    return np.maximum(of_sensors, 1e-6), np.maximum(of_clusters, 1e-6)
+
+
+def _sizes(steps: Floats) -> tuple[Floats, Floats]:
+    """The summed sizes of each column's steps, in usual ones, and their number.
+
+    Both are (3, columns): the newer half, the older half, and the step between, which overlaps both.
+    """
+    seen = ~np.isnan(steps)
+    sizes = np.where(seen, np.abs(steps), 0)
+    usual = sizes.sum(axis=1, keepdims=True) / seen.sum(axis=1, keepdims=True, dtype=np.float32).clip(1)
+    seen &= usual > 0
+    sizes /= np.where(usual > 0, usual, 1)
+    rank = seen.cumsum(axis=0, dtype=np.int8)
+    number = rank[-1] if len(rank) else np.zeros(seen.shape[1], np.int8)
+    middle = (number + 1) // 2
+    newer, older = ((sizes * half).sum(axis=0) for half in (rank < middle, rank > middle))
+    total = np.array([newer, older, sizes.sum(axis=0) - newer - older], np.float64)
+    return total, np.array([(middle - 1).clip(0), number - middle, number > 0], np.float64)
+
+
+def _shrunk(total: Floats, seen: Floats) -> Floats:
+    """Each column's mean size, drawn toward 1 as far as the halves disagree on which columns are lively."""
+    off, both, either = total - seen, seen[0] * seen[1], (seen[0] + seen[1]).clip(1)
+    spread = (off[0] * off[1]).sum() / max(both.sum(), 1)
+    noise = ((off[0] * seen[1] - off[1] * seen[0]) ** 2 / (both * either).clip(1)).sum() / max(
+        (both > 0).sum(), 1
+    )
+    prior = max(noise, NOISE_MIN) / max(spread, SPREAD_MIN)
+    return np.asarray((total.sum(axis=0) + prior) / (seen.sum(axis=0) + prior))
