@@ -6,7 +6,7 @@ import numpy as np
 from scipy.spatial.distance import cdist
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.estimator.conditioning import condition
+from vicinal.estimator.conditioning import solvers_for
 from vicinal.estimator.geometry import Geometry
 from vicinal.estimator.kernel import Spans
 from vicinal.estimator.patches import Patch, cut_patches, nearest
@@ -50,9 +50,10 @@ def estimate_clusters(
     place = np.full(len(xy), len(dark))
     place[order] = np.arange(len(dark))
     completed, doubt, surprise = means.copy(), np.zeros((len(dark) + 1,) * 2), np.ones(len(dark) + 1)
-    for patch in patches:
-        change = weights[np.isin(home, patch.dark)].mean(axis=0)
-        found, own = condition(geometry, spans, patch, means, change, depth[patch.dark]), place[patch.dark]
+    changes = [weights[np.isin(home, patch.dark)].mean(axis=0) for patch in patches]
+    solvers = solvers_for(geometry, spans, patches, ~np.isnan(means), changes)
+    for patch, solver in zip(patches, solvers, strict=True):
+        found, own = solver.condition(means, depth[patch.dark] + geometry.cluster_spacing), place[patch.dark]
         completed[patch.dark], doubt[np.ix_(own, own)], surprise[own] = (
             found.values,
             found.covariance,

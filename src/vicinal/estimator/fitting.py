@@ -11,9 +11,8 @@ from vicinal.estimator.flow import FlowFitter
 from vicinal.estimator.geometry import Geometry
 from vicinal.estimator.history import History
 from vicinal.estimator.kernel import RESOLUTION, TIME_TERMS, Flow, Kernel
-from vicinal.estimator.spectrum import Spectrum
+from vicinal.estimator.spectrum import Spectrum, levelled
 
-ROUNDS = 120
 SAMPLES_MIN = 40
 TRUSTED = 500
 """An energy from this many samples has half the weight of an exact one."""
@@ -21,7 +20,8 @@ LEAK = 0.1
 """Each range lends this share to the next shorter one, so that no field is taken for perfectly smooth."""
 RESTRAINT = 0.5
 """A pull toward zero, without which a term that no energy constrains would run away."""
-STEP = 1.7
+STEPS = [1.7] * 100 + [0.5] * 10
+"""Exponents. The large ones are quick but can swing, and the small ones are sure to settle."""
 RECENT = 12
 """In windows. An older fit is not worth going on from."""
 
@@ -41,8 +41,8 @@ class Fitter:
 
         A recent kernel, `before`, saves most of the work.
         """
-        wanted = self._spectrum.columns
-        past = history.before(window, wanted).with_newest(columns[wanted])
+        wanted, count = self._spectrum.columns, len(self._geometry.clusters)
+        past = levelled(history.before(window, wanted).with_newest(columns[wanted]), count)
         energies = self._spectrum.measure(past)
         if energies.samples.sum() < SAMPLES_MIN:
             return None
@@ -51,7 +51,7 @@ class Fitter:
         powers = _match(energies.energy.ravel(), samples / (samples + TRUSTED), design)
         still = self._leak @ powers.reshape(-1, TIME_TERMS)
         still[0, 0] += RESOLUTION**2
-        clusters = past.first(len(self._geometry.clusters))
+        clusters = past.first(count)
         last = before.flow if before and 0 <= window - before.window <= RECENT else None
         try:
             return Kernel(window, still, self._flow.fit(clusters, still, window, last))
@@ -70,9 +70,9 @@ def _match(energy: Floats, trust: Floats, design: Floats) -> Floats:
     design = np.maximum(design[used] * (unit / energy[:, None]), 1e-12).astype(np.float32)
     power = np.full(design.shape[1], 0.1, np.float32)
     restraint = np.float32(RESTRAINT * trust.mean() * unit / energy.max())
-    for _ in range(ROUNDS):
+    for step in STEPS:
         ratio = 1 / (design @ power)
         weight = ratio * trust
-        power *= ((ratio * weight) @ design / (weight @ design + restraint)) ** STEP
+        power *= ((ratio * weight) @ design / (weight @ design + restraint)).clip(0.2, 5) ** step
         np.maximum(power, 1e-12, out=power)
     return np.asarray(unit * power.astype(np.float64))

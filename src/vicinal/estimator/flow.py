@@ -1,7 +1,7 @@
 """Fits the clusters' covariance, with whatever travels in it, by Newton steps on the likelihood of tiles.
 
 The energies give the powers a prior, and the vane gives one to each velocity. A fit goes on from the last
-one with a single step. With none to go on from, it takes several.
+one with a single step, or two in a small network. With none to go on from, it takes several.
 """
 
 from dataclasses import dataclass, replace
@@ -38,13 +38,17 @@ KEPT, CLEAR = 10, 60
 RANGE_MIN = 0.3
 """In cluster spacings. Anything finer is a cluster's own noise."""
 STEPS_AFRESH = 4
+FEW_TILES = 4
 SPREAD, FLOOR = 3.5, 0.05
 """The prior: the deviation of a power's logarithm, and the least power, as a share of its range's mean."""
 DAMPING, VELOCITY_DAMPING = 0.15, 4.0
 STEP_MAX, TURN_MAX = 4.0, 0.5
 ASTRAY = 0.8
 """A velocity whose complex logarithm is this far from the vane's starts again from the vane's."""
+LEAST = 1e-6
+"""A power goes on from at least this share of its prior."""
 COMMON = 100
+"""What all clusters share is left out of the fit, by giving it this many times the largest square."""
 
 
 class FlowFitter:
@@ -58,22 +62,21 @@ class FlowFitter:
         """`energies` are the powers that match them, (spatial terms, TIME_TERMS)."""
         terms, (edges, values) = self._terms, tiles.intervals(clusters)
         sample = tiles.sample(self._geometry, values, terms, np.random.default_rng(window % (1 << 32)))
+        if not sample:
+            return Flow(energies)
         expected = self._expected(energies)
         guessed, drifts = self._drifts(clusters, expected, before)
-        still = before.still[terms] if before else expected
+        still = np.maximum(before.still[terms], LEAST * expected) if before else expected
         prior, now = _packed(expected, guessed), _packed(still, drifts)
         bearings = expected.size - 1 + np.cumsum([drift.power.size + 2 for drift in drifts], dtype=int)
         moves = np.isin(np.arange(len(now)), [bearings - 1, bearings])
         stiffness, damping = np.where(moves, 1, SPREAD**-2), np.where(moves, VELOCITY_DAMPING, DAMPING)
         common = COMMON * float(np.nanmax(values**2, initial=0))
-        for _ in range(1 if before else STEPS_AFRESH):
-            likelihood = Likelihood(edges, still, drifts, common)
-            slope, curvature = -stiffness * _apart(now, prior, bearings), np.diag(stiffness + damping)
-            for own_slope, own_curvature in map(likelihood.of, sample):
-                slope += own_slope
-                curvature += own_curvature
-            factor = cho_factor(curvature, check_finite=False)
-            now = now + _tamed(cho_solve(factor, slope, check_finite=False), moves)
+        for _ in range(1 + (len(sample) <= FEW_TILES) if before else STEPS_AFRESH):
+            slope, curvature = Likelihood(edges, still, drifts, common).of(sample)
+            factor = cho_factor(curvature + np.diag(stiffness + damping), check_finite=False)
+            step = cho_solve(factor, slope - stiffness * _apart(now, prior, bearings), check_finite=False)
+            now = now + _tamed(step, moves)
             still, drifts = _unpacked(now, still, drifts)
         doubt = cho_solve(factor, np.eye(len(now))[:, moves], check_finite=False)[moves].diagonal()
         certainties = (1 / doubt - (stiffness + damping)[moves]).reshape(-1, 2).min(axis=1).tolist()

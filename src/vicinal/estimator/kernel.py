@@ -3,7 +3,8 @@
 A *drift* is a set of terms that ride a velocity v: their spatial part is taken at d − v·Δt.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from typing import Any
 
 import numpy as np
 
@@ -84,6 +85,8 @@ class Kernel:
     still: Floats
     """(spatial terms, TIME_TERMS): all that a sensor sees, as if nothing travelled."""
     flow: Flow
+    solvers: dict[tuple[bytes, ...], Any] = field(default_factory=dict, init=False, compare=False, repr=False)
+    """What `conditioning` last built from it. No result depends on these."""
 
     @property
     def wind(self) -> complex:

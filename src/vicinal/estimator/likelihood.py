@@ -1,8 +1,8 @@
 """The likelihood of small tiles of clusters under a flow: its slope and curvature in the flow's parameters.
 
 For a tile's interval means y with covariance K, P = K⁻¹ and α = Py, the slope in a parameter is
-½(αᵀK'α − tr PK'), and the curvature is taken as ½(K'α)ᵀP(K'α), the *average information*. Each tile has a
-scale of its own, as in a Student-t process, so that no single event rules the fit.
+½(αᵀK'α − tr PK'), and the curvature is taken as ½(K'α)ᵀP(K'α), the *average information*. A tile that is
+livelier than the others is scaled down, so that no single event rules the fit.
 
 K is built for each *pair* of intervals, p ≥ q, and each two clusters. Drifts are in single precision.
 """
@@ -16,7 +16,8 @@ from scipy.linalg.lapack import dlauum, dpotrf, dtrtri
 from vicinal.core.arrays import Floats, Ints
 from vicinal.estimator.kernel import DRIFT_JITTER, JITTER, MOVING, Drift, passing, time_correlation
 
-FREEDOM = 20
+EVENED = 0.8
+"""The power to which each tile's own scale is taken out."""
 
 
 @dataclass(frozen=True)
@@ -40,8 +41,15 @@ class Likelihood:
         self._drifts = [_Drifting(drift, edges, self._paired) for drift in drifts]
         self._jitter = DRIFT_JITTER * sum(drift.power.sum() for drift in drifts)
 
-    def of(self, tile: Tile) -> tuple[Floats, Floats]:
+    def of(self, tiles: list[Tile]) -> tuple[Floats, Floats]:
         """The slope, and the upper triangle of the curvature."""
+        misfits, squares, traces, curvatures = zip(*map(self._of_tile, tiles), strict=True)
+        logs = np.log(np.array(misfits) + 1e-9)
+        weights = np.exp(EVENED * (logs.mean() - logs))
+        return weights @ squares - np.sum(traces, axis=0), np.tensordot(weights, curvatures, 1)
+
+    def _of_tile(self, tile: Tile) -> tuple[float, Floats, Floats, Floats]:
+        """Its mean squared standard score, the slope's two halves, and the curvature."""
         (intervals, count), (p, q) = tile.values.shape, self._pairs
         unknown = np.isnan(tile.values.ravel())
         values, in_space = np.where(unknown, 0, tile.values.ravel()), tile.in_space.reshape(-1, count**2)
@@ -53,7 +61,7 @@ class Likelihood:
         covariance[p, :, q] = paired.reshape(-1, count, count)
         root = _inverse_root(covariance.reshape(len(values), -1), unknown, self._jitter)
         pull = root @ (values @ root)
-        weight = (FREEDOM + len(values) - unknown.sum()) / (FREEDOM + pull @ values)
+        misfit = float(pull @ values / (~unknown).sum())
         single = root.astype(np.float32)
         # One triangle, with half the diagonal, gives half of each trace.
         precision = dlauum(root, overwrite_c=True)[0].T
@@ -70,7 +78,7 @@ class Likelihood:
             pushed.append(push)
         pushes = np.concatenate(pushed)
         whitened = strmm(1.0, single, pushes.T, trans_a=True)
-        return weight * (pushes @ pull) / 2 - np.concatenate(traces), ssyrk(weight / 2, whitened, trans=True)
+        return misfit, pushes @ pull / 2, np.concatenate(traces), ssyrk(0.5, whitened, trans=True)
 
 
 def _inverse_root(covariance: Floats, unknown: Ints, jitter: float) -> Floats:

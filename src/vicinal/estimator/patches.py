@@ -26,6 +26,10 @@ class Patch:
     far: Ints
     """Live clusters further out, which give only their change."""
 
+    @property
+    def clusters(self) -> Ints:
+        return np.concatenate([self.dark, self.near, self.far])
+
 
 def cut_patches(geometry: Geometry, dark: Ints, live: Ints) -> list[Patch]:
     xy = geometry.clusters.xy

@@ -12,17 +12,23 @@ from vicinal.core.arrays import Floats, Ints
 from vicinal.estimator.geometry import Geometry
 from vicinal.estimator.history import Past
 from vicinal.estimator.kernel import time_correlation
+from vicinal.estimator.tiles import centred
 
 TRIPLES = 600
 """For each spatial octave."""
 PAIRS = 2
 """Temporal filters for each octave."""
 SHARE_MIN = 0.5
+WHOLE = 200
+"""Clusters that stand for the whole cell."""
 
 
 @dataclass(frozen=True)
 class Energies:
-    """The last spatial octave is unfiltered. The last temporal one is the mean of the whole history."""
+    """The last two spatial octaves are each cluster less the mean of all, and the cell's course.
+
+    The last temporal one is the mean of the whole history.
+    """
 
     energy: Floats
     """(spatial octaves, temporal octaves)"""
@@ -44,13 +50,12 @@ class Spectrum:
         place = np.zeros(len(geometry.sites), np.int64)
         place[self.columns] = np.arange(len(self.columns))
         self._triples = place[triples].T
-        sizes = [*map(len, octaves), len(clusters)]
+        sizes = [*map(len, octaves), len(clusters), len(clusters)]
         self._member = np.repeat(np.eye(len(sizes), dtype=np.float32), sizes, axis=1)
-        self._response = np.hstack(
-            [_response(geometry, triples), geometry.self_correlation(geometry.clusters)]
-        )
+        self._response = np.hstack([_response(geometry, triples), *_whole_response(geometry)])
 
     def measure(self, past: Past) -> Energies:
+        """`past` has been levelled."""
         first, middle, end, octave = _runs(past.edges)
         clusters = len(self._geometry.clusters)
         means = past.means(
@@ -60,8 +65,10 @@ class Spectrum:
         )
         filtered = np.vstack([means[: len(first)] - means[len(first) : -1], means[-1:]])
         centre, left, right = (filtered.take(corner, axis=1) for corner in self._triples)
-        squares = np.hstack([centre - (left + right) / 2, filtered[:, :clusters]]) ** 2
-        squares[-1, -clusters:] = np.nan
+        apart = centred(filtered[:, :clusters])
+        apart[(~np.isnan(apart)).sum(axis=1) < 2] = np.nan
+        squares = np.hstack([centre - (left + right) / 2, apart, filtered[:, [-1] * clusters]]) ** 2
+        squares[-1, -2 * clusters :] = np.nan
         seen = ~np.isnan(squares)
         octave = np.append(octave, octave.max(initial=-1) + 1)
         gather = np.eye(octave[-1] + 1)[:, octave]
@@ -73,6 +80,21 @@ class Spectrum:
         used = gather * (counts.sum(axis=1) + 1e-6)
         in_time = used @ _time_response(past.edges, first, middle, end) / used.sum(axis=1, keepdims=True)
         return Energies(energy, samples, in_space.clip(0), in_time.clip(0))
+
+
+def levelled(past: Past, clusters: int) -> Past:
+    """With the whole cell's course taken from every column, and added as the last one.
+
+    Under a trend, a column that missed part of a run would otherwise seem to stand apart from the rest.
+    """
+    blocks = np.flatnonzero(past.count[:, :clusters].any(axis=1))
+    count = past.count[blocks, :clusters]
+    steps = np.diff(past.total[blocks, :clusters] / np.where(count > 0, count, np.nan), axis=0)
+    course = np.zeros((len(past.fullest), 1), np.float32)
+    course[blocks[1:], 0] = (np.nansum(steps, axis=1) / (~np.isnan(steps)).sum(axis=1).clip(1)).cumsum()
+    whole = past.count[:, :clusters].max(axis=1, keepdims=True)
+    total = np.hstack([past.total - past.count * course, whole * course])
+    return Past(past.edges, total, np.hstack([past.count, whole]), past.fullest)
 
 
 def _runs(edges: Ints) -> tuple[Ints, Ints, Ints, Ints]:
@@ -129,6 +151,17 @@ def _octaves(geometry: Geometry) -> list[Ints]:
         if len(triples):
             octaves.append(first_column + np.unique(triples, axis=0))
     return octaves
+
+
+def _whole_response(geometry: Geometry) -> tuple[Floats, Floats]:
+    """(terms, clusters), twice: of a cluster less the mean of all, and of the cell's course.
+
+    The course is one sample however large the cell, so it informs only the term that the whole cell shares.
+    """
+    clusters = geometry.clusters
+    some = geometry.correlation(clusters.take(np.arange(0, len(clusters), len(clusters) // WHOLE + 1)))
+    apart = some.diagonal(axis1=1, axis2=2).mean(axis=1) - some.mean(axis=(1, 2))
+    return np.outer(apart, np.ones(len(clusters))), np.outer(np.eye(len(apart))[-1], np.ones(len(clusters)))
 
 
 def _response(geometry: Geometry, triples: Ints) -> Floats:
