@@ -13,7 +13,7 @@ ANCHORS = (0.97, 0.8, 0.6, 0.4, 0.15)
 """Quantiles of the targets' ages."""
 ANCHORS_APART = 1.25
 SHARE_MIN = 0.55
-SINCE = (0.25,)
+SINCE = (0.1, 0.4)
 BEFORE, BEFORE_MIN = (0.1, 0.8), (1, 8)
 """Cuts after and before the moment that the targets fell silent, as shares of their age."""
 
@@ -36,7 +36,7 @@ def cut_intervals(edges: Ints, last: Ints) -> Ints:
     age = edges[usual]
     lags = np.r_[age * np.array(SINCE), age + np.maximum(BEFORE_MIN, age * np.array(BEFORE))]
     if len(anchors) > 1:
-        lags = np.r_[lags[::2], edges[max(anchors)] * 1.5 + 2]
+        lags = np.r_[lags[1::2], edges[max(anchors)] * 1.5 + 2]
     cuts = np.abs(np.log(edges[1:, None] / lags)).argmin(axis=0) + 1
     return np.unique(np.concatenate([[0, 1, blocks], anchors, cuts]).clip(0, blocks))
 
@@ -56,7 +56,8 @@ def interval_means(past: Past, cuts: Ints, home: Ints, beside: Ints) -> tuple[Fl
     if len(gappy):
         homes, place = np.unique(home[gappy], return_inverse=True)
         course = _course(past.first(len(beside)), homes, beside)
-        apart = inside @ (past.total[:, gappy] - past.count[:, gappy] * course[:, place])
+        moved = past.count.take(gappy, axis=1) * course.take(place, axis=1)
+        apart = inside @ (past.total.take(gappy, axis=1) - moved)
         seen = count[:, gappy]
         usual = apart.sum(axis=0) / np.where(seen.any(axis=0), seen.sum(axis=0), np.nan)
         means[:, gappy] = np.where(seen > 0, apart / np.maximum(seen, 1), usual)

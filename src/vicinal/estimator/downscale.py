@@ -10,16 +10,15 @@ import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.estimator.geometry import Geometry
+from vicinal.estimator.local import Local
 from vicinal.estimator.patches import nearest
 
 CLUSTERS = 9
 RIM, RIM_LEAN = 24, 14
 GROUPS_RICH_MAX = 150
-RIM_EACH = 3
+FAIR = 0.7
+"""At 0 the rim is the sensors nearest to any target. At 1 it has each target's nearest, however far."""
 SINGLES_MAX = 300
-JITTER = 1e-4
-RANGE_MAX = 10
-"""In cluster spacings."""
 SURPRISE_PRIOR = 6.0
 
 
@@ -43,32 +42,30 @@ def gather(geometry: Geometry, targets: Ints, live: Bools) -> Groups:
     xy, home = geometry.sites.xy, geometry.cluster[targets]
     few = np.bincount(home)[home] <= 2
     key = np.where(few & (few.sum() <= SINGLES_MAX), -1 - targets, home)
-    _, first, group = np.unique(key, return_index=True, return_inverse=True)
-    middle = (
-        np.column_stack([np.bincount(group, axis) for axis in xy[targets].T]) / np.bincount(group)[:, None]
-    )
+    _, first, group, sizes = np.unique(key, return_index=True, return_inverse=True, return_counts=True)
+    seat, members = np.empty_like(group), np.full((len(sizes), sizes.max()), -1)
+    seat[np.argsort(group, kind="stable")] = np.arange(len(group)) - np.repeat(sizes.cumsum() - sizes, sizes)
+    members[group, seat] = np.arange(len(group))
+    middle = np.column_stack([np.bincount(group, axis) for axis in xy[targets].T]) / sizes[:, None]
     around = geometry.cluster_tree.query(middle, range(1, min(CLUSTERS, len(geometry.clusters)) + 1))[1]
     others = np.take_along_axis(around, np.argsort(around == home[first, None], axis=1, kind="stable"), 1)
+
     lit = np.flatnonzero(np.bincount(geometry.cluster, live[: geometry.sensors]))
     close = np.zeros(len(geometry.clusters), bool)
     close[nearest(geometry.clusters.xy, lit, middle, CLUSTERS)[1]] = True
-    candidates = np.flatnonzero(live[: geometry.sensors] & close[geometry.cluster])
-    size = min(RIM if len(middle) <= GROUPS_RICH_MAX else RIM_LEAN, len(candidates))
-    distance, beside = nearest(xy, candidates, xy[targets], RIM_EACH)
-    from_middle, central = nearest(xy, candidates, middle, size)
-    depth = distance.min(axis=1, initial=geometry.span)
-    # Each target's nearest few come first, and those nearest to the middle make up the number.
-    owner = np.r_[np.repeat(group, beside.shape[1]), np.repeat(np.arange(len(middle)), size)]
-    sensor = np.r_[beside.ravel(), central.ravel()]
-    order = np.argsort(np.r_[distance.ravel(), geometry.span + from_middle.ravel()], kind="stable")
-    order = order[np.sort(np.unique((owner * len(xy) + sensor)[order], return_index=True)[1])]
-    order = order[np.argsort(owner[order], kind="stable")]
-    rim = sensor[order][np.searchsorted(owner[order], np.arange(len(middle)))[:, None] + np.arange(size)]
-    order, sizes = np.argsort(group, kind="stable"), np.bincount(group)
-    seat, members = np.empty_like(group), np.full((len(sizes), sizes.max()), -1)
-    seat[order] = np.arange(len(group)) - np.repeat(sizes.cumsum() - sizes, sizes)
-    members[group, seat] = np.arange(len(group))
-    return Groups(group, seat, members, np.column_stack([home[first], others[:, :-1]]), rim, depth)
+    size = RIM if len(middle) <= GROUPS_RICH_MAX else RIM_LEAN
+    near = nearest(xy, np.flatnonzero(live[: geometry.sensors] & close[geometry.cluster]), middle, 2 * size)[
+        1
+    ]
+    (east, north), (x, y) = (
+        (xy[sensors] - middle[:, None]).transpose(2, 0, 1).astype(np.float32, order="C")
+        for sensors in (near, targets[np.where(members < 0, members[:, :1], members)])
+    )
+    distance = np.sqrt((x[:, :, None] - east[:, None]) ** 2 + (y[:, :, None] - north[:, None]) ** 2)
+    depth = distance.min(axis=2, initial=geometry.span)
+    rim = np.take_along_axis(near, (distance - FAIR * depth[:, :, None]).min(axis=1).argsort()[:, :size], 1)
+    clusters = np.column_stack([home[first], others[:, :-1]])
+    return Groups(group, seat, members, clusters, rim, depth[group, seat].astype(np.float64))
 
 
 @dataclass(frozen=True)
@@ -143,11 +140,11 @@ def _covariances(
     sites = geometry.sites.take(
         np.hstack([geometry.sensors + groups.clusters, groups.rim, targets[groups.members]])
     )
-    east, north = (sites.xy - sites.xy[:, :1]).astype(np.float32).transpose(2, 0, 1)
-    blur, kernel = sites.blur.astype(np.float32), _Local(geometry, power)
-    squared = (east[:, :, None] - east[:, None]) ** 2 + (north[:, :, None] - north[:, None]) ** 2
-    joint = kernel.between(squared, blur[:, :, None] + blur[:, None])
-    variance = np.einsum("lgp,gl->gp", geometry.self_correlation(sites), power) + kernel.jitter
+    kernel = Local(geometry, power)
+    joint = kernel.among(sites, count)
+    variance = power.sum(axis=1, keepdims=True) + kernel.jitter + np.zeros(sites.size.shape)
+    blobs = geometry.self_correlation(geometry.clusters.take(groups.clusters))
+    variance[:, :count] = np.einsum("lgp,gl->gp", blobs, power) + kernel.jitter
     variance[:, count:size] += power[:, :1] * (inputs.lively - 1).clip(-0.5)
     joint[:, np.arange(len(joint[0])), np.arange(len(joint[0]))] = variance
 
@@ -155,36 +152,9 @@ def _covariances(
     joint[:, 0, size:] += (dark * power[:, 0] / sites.size[:, 0])[:, None]  # Each is in that mean.
     # A cluster that is all in one group need not be a blob: it is the mean of those very sensors.
     whole = np.flatnonzero(dark & (seated.sum(axis=1) == sites.size[:, 0]))
-    share = seated[whole, None] / sites.size[whole, :1, None]
-    row = (share @ joint[whole, size:])[:, 0]
-    row[:, 0] = (share[:, 0] * row[:, size:]).sum(axis=1) + 1e-3 * kernel.jitter[whole, 0]
+    share = seated / sites.size[:, :1]
+    row = (share[:, None] @ joint[:, size:])[whole, 0]
+    row[:, 0] = (share[whole] * row[:, size:]).sum(axis=1) + 1e-3 * kernel.jitter[whole, 0]
     joint[whole, 0] = joint[whole, :, 0] = row
     prior = joint[:, :size, :size] * (used[:, :, None] & used[:, None] | np.eye(size, dtype=bool))
     return prior, joint[:, :size, size:] * used[:, :, None], joint[:, size:, size:]
-
-
-class _Local:
-    """Each group's covariance over short distances, in single precision.
-
-    Ranges far longer than a group is wide act only through their curvature, so one term stands for them all.
-    """
-
-    def __init__(self, geometry: Geometry, power: Floats) -> None:
-        kept = max(int(np.searchsorted(geometry.ranges, RANGE_MAX * geometry.cluster_spacing)), 1)
-        self._widths = (geometry.ranges[:kept] ** 2).tolist()
-        heights = power[:, 1 : kept + 1].copy()
-        heights[:, -1] = power[:, kept:-1] @ (self._widths[-1] / geometry.ranges[kept - 1 :] ** 2)
-        self._heights = (heights * self._widths).astype(np.float32).T
-        self._constant = power[:, 1:].sum(axis=1) - heights.sum(axis=1)
-        self.jitter = JITTER * heights.sum(axis=1, keepdims=True) + 1e-10 * self._constant[:, None]
-
-    def between(self, squared: Floats, blur: Floats, group: Ints | slice = slice(None)) -> Floats:
-        """Between different sites. The first axis follows `group`."""
-        half, total, shape = squared * -0.5, np.zeros_like(squared), (-1, *[1] * (squared.ndim - 1))
-        for width, height in zip(self._widths, self._heights, strict=True):
-            inverse = 1 / (blur + width)
-            term = half * inverse
-            np.exp(np.maximum(term, -30, out=term), out=term)
-            inverse *= height[group].reshape(shape)
-            total += np.multiply(term, inverse, out=term)
-        return np.asarray(total + self._constant[group].reshape(shape))

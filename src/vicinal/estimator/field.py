@@ -20,6 +20,10 @@ from vicinal.estimator.geometry import Geometry
 from vicinal.estimator.history import History, Past
 from vicinal.estimator.kernel import Kernel, Spans
 
+PRIVATE = 5
+"""Neighbours supply most of the fine grain too, so a baseline is chosen mainly for a sensor's own noise."""
+LACKING = 0.2
+
 
 @dataclass(frozen=True)
 class Neighbours:
@@ -61,6 +65,7 @@ class _Problem:
     """The columns are the clusters, then the rim, then the targets."""
 
     targets: Ints
+    groups: Groups | None
     rim: Ints
     past: Past
     age: Floats
@@ -88,6 +93,31 @@ def solve(
 
     None if no cluster has any data.
     """
+    problem = _pose(geometry, history, kernel, window, values, targets, hidden_for)
+    if problem is None:
+        return None
+    return (
+        _to_sensors(geometry, problem, problem.groups) if problem.groups else _as_clusters(geometry, problem)
+    )
+
+
+def prepare(
+    geometry: Geometry, history: History, kernel: Kernel, window: int, values: Floats, targets: Ints
+) -> None:
+    """Leaves in the kernel what will speed up `solve`, if the same sensors are silent in `window`."""
+    _pose(geometry, history, kernel, window, values, targets, 0)
+
+
+def _pose(
+    geometry: Geometry,
+    history: History,
+    kernel: Kernel,
+    window: int,
+    values: Floats,
+    targets: Ints,
+    hidden_for: int,
+) -> _Problem | None:
+    """All up to and including the first stage."""
     values = values.copy()
     values[targets] = np.nan
     present = history.columns(values)
@@ -118,12 +148,11 @@ def solve(
     spans = kernel.over(past.edges[cuts])
     for in_time in spans.still, spans.in_place:
         in_time[-1] += 10 * (means[held] ** 2).max()  # The level is unknown, so only differences count.
-    weights = change_weights(held[own], np.tensordot(geometry.peculiar, spans.in_place, 1))
+    weights = change_weights(held[own], np.tensordot(geometry.peculiar**PRIVATE, spans.in_place, 1))
     known = np.where(held[:count], means[:count], np.nan)
     coarse = estimate_clusters(geometry, spans, known, dark, geometry.cluster[targets], weights)
     age = np.append(past.edges[:-1], np.inf)[last]
-    problem = _Problem(targets, rim, past, age, level, means, spans, weights, coarse, passing.doubt)
-    return _to_sensors(geometry, problem, groups) if groups else _as_clusters(geometry, problem)
+    return _Problem(targets, groups, rim, past, age, level, means, spans, weights, coarse, passing.doubt)
 
 
 def _as_clusters(geometry: Geometry, problem: _Problem) -> Field:
@@ -152,7 +181,10 @@ def _to_sensors(geometry: Geometry, problem: _Problem, groups: Groups) -> Field:
     clusters[np.isnan(coarse.means[:, 0])] = np.nan
     lively = liveliness.measure(geometry, problem.spans.kernel, problem.past, np.r_[problem.rim, targets])
     typical = np.column_stack([np.bincount(group, w) for w in weights.T]) / np.bincount(group)[:, None]
-    fine = downscale(geometry, targets, groups, _inputs(problem, groups, clusters, typical, lively.sensors))
+    # A live cluster that lacks many members no longer stands for its whole area.
+    lacking = np.bincount(cluster, minlength=count) > LACKING * geometry.cluster_size
+    evidence = np.where((lacking & (coarse.place == len(coarse.surprise) - 1))[:, None], np.nan, clusters)
+    fine = downscale(geometry, targets, groups, _inputs(problem, groups, evidence, typical, lively.sensors))
 
     baseline = -(weights[:, 1:] * np.nan_to_num(problem.means[-len(targets) :, 1:])).sum(axis=1)
     # Where a target's past is not its group's, its cluster makes up the difference.
