@@ -108,6 +108,7 @@ At 800 gateways the benchmark, which hosts them all in one thread, gave waits of
 change. So the switch's wait has not been measured at full size.
 
 The decision ran through 1,500 seeded schedules with rival operators, lost messages, cuts, crashes and old disks:
-8,511 plans, no window under two, and no seal left standing. With a rule removed, the first failing seed was 0
-without seals, 9 without taking over peers' seals and votes, and 96 without waiting for peers after a boot.
-The schedules do not model the gateways' word; a test with real processes covers that.
+4,593 plans, no window under two, and no seal left standing. A majority's seals gave 8,511 plans, since fewer changes
+were refused. With a rule removed, the first failing seed was 0 without seals, 255 with a majority's, and 285 without
+taking over peers' seals and votes. The schedules do not model the gateways' word; a test with real processes covers
+that.

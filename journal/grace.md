@@ -15,6 +15,32 @@ by this window's other reports would always give up on a minority that has slow 
 
 **A wrong guess:** that a slow failover explained the 4.6 s under a killed node. Failover added 0.3 to 0.4 s.
 
+## Why a kill still costs over 2 s on a busy machine
+
+Two runs of `vicinal chaos --gateways 800 --fault kill --fault pause`, with timers added, on a RAM disk at a load
+average of 20 and more. Both passed. Seed 301 had 33 faults and waited up to 5.5 s; seed 302 had 21 and 4.1 s. With no
+fault the worst waits were 2.3 and 2.5 s.
+
+It is the grace again, fed by the machine. In that city some gateway newly falls silent in nearly every window, so
+nearly every window waits it out. In seed 301 the median window was proposed after 1.23 s and built in 0.33 s. A
+report's usual delay was 0.22 s, on loopback, so all of it was waiting for cores, and the rule multiplies it by six. A
+quiet peer adds 0.35 s, which passes 2 s. With a fault every second window, failovers also reach a gateway's median of
+five: the worst window waited the full 5 s for five gateways.
+
+Seed 302's arrivals at two nodes were replayed through other rules, beside two made-up kinds of link, of 48,000 reports
+each.
+
+| A gateway's allowance | Latest due time, on each node | Given up on: lossy links | Jittery links |
+|---|---|---|---|
+| **Six times its median of five** | 4.11, 2.53 s | 0.08% | 0.16% |
+| The same, without windows in which a peer was quiet | 3.67, 2.42 s | The same | The same |
+| Six times its second quickest | 2.38, 2.43 s | 0.13% | 0.29% |
+| Six times its quickest | 1.79, 2.07 s | 0.16% | 0.48% |
+| Four times its median | 4.11, 1.80 s | 0.16% | 0.30% |
+
+None meets 2 s once the build is added, and those that come close estimate more than 0.1% of a lossy city needlessly.
+Sharp results rank above the wait, so the rule stays.
+
 ## Stepping in
 
 A standby used to propose 0.9 s after the window was due, whatever the first replica was doing. In a run of
