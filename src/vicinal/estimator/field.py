@@ -190,8 +190,10 @@ def _to_sensors(geometry: Geometry, problem: _Problem, groups: Groups) -> Field:
     # Where a target's past is not its group's, its cluster makes up the difference.
     baseline += ((weights - typical[group]) * np.nan_to_num(clusters[cluster])).sum(axis=1)
 
-    home, mates = coarse.place[cluster], groups.members[group]
-    of_noise, of_grain, of_shared = liveliness.factors(lively, cluster, fine.surprise, coarse.surprise[home])
+    home, mates, depth = coarse.place[cluster], groups.members[group], groups.depth / geometry.cluster_spacing
+    of_noise, of_grain, of_shared = liveliness.factors(
+        lively, cluster, fine.surprise, coarse.surprise[home], depth
+    )
     noise = np.minimum(((weights @ problem.spans.still[0]) * weights).sum(axis=1), fine.own)
     own = noise * of_noise + (fine.own - noise) * of_grain
     stretch = np.sqrt(own / fine.own)
@@ -214,7 +216,7 @@ def _to_sensors(geometry: Geometry, problem: _Problem, groups: Groups) -> Field:
         problem.level + baseline + fine.change,
         own + fine.shared * of_shared + passing**2,
         own,
-        groups.depth / geometry.cluster_spacing,
+        depth,
         coarse.openness[cluster],
         problem.age,
         home,

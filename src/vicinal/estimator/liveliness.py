@@ -16,8 +16,15 @@ STEP = np.array([0, 3, 6])
 """The two runs of windows whose difference stands for any step between blocks."""
 NOISE_MIN, SPREAD_MIN = 0.5, 0.001
 """Variances of a step's size: by chance, which is 0.57 for a normal step, and between columns."""
-POWERS = np.array([[1.05, -0.2, 0.15, 0.5, 0], [0.6, -0.2, 0, 0.45, 0.25], [0, 0.25, 0.5, 0.4, 0.6]])
-"""For each factor of `factors`, the power of each sign."""
+POWERS = np.array(
+    [
+        [1.15, -0.15, 0.15, 0.5, 0.0, 0.0],
+        [0.75, -0.2, 0.0, 0.45, 0.0, 0.25],
+        [0.0, 0.3, 0.5, 0.75, -0.5, 0.5],
+    ]
+)
+"""A row for each of `factors`. The columns are the liveliness of the sensor, within its cluster and of its
+cluster; then the surprise of its rim, of a rim that is far away, and of the first stage."""
 
 
 @dataclass(frozen=True)
@@ -32,13 +39,13 @@ class Liveliness:
     """For each cluster, that of its sensors together."""
 
 
-def factors(lively: Liveliness, cluster: Ints, of_rim: Floats, of_cluster: Floats) -> Floats:
+def factors(lively: Liveliness, cluster: Ints, of_rim: Floats, of_cluster: Floats, depth: Floats) -> Floats:
     """(3, targets): on the variance of a sensor's own noise, of the fine grain, and of its cluster's error.
 
-    The targets are the last sensors of `lively`. The last two are the present surprise of each stage.
+    The targets are the last sensors of `lively`. `depth` is in cluster spacings.
     """
     past = lively.sensors[-len(cluster) :], lively.within[cluster], lively.clusters[cluster]
-    return np.asarray(np.exp(POWERS @ np.log([*past, of_rim, of_cluster])))
+    return np.asarray(np.exp(POWERS @ np.log([*past, of_rim, of_rim ** np.tanh(depth), of_cluster])))
 
 
 def measure(geometry: Geometry, kernel: Kernel, past: Past, sensors: Ints) -> Liveliness:
