@@ -158,7 +158,10 @@ def _pose(
 def _as_clusters(geometry: Geometry, problem: _Problem) -> Field:
     """In a small network each sensor is a cluster, so the first stage has done it all."""
     coarse, targets = problem.coarse, problem.targets
-    home, covariance = coarse.place[targets], coarse.covariance()
+    lively = liveliness.measure(geometry, problem.spans.kernel, problem.past, targets)
+    home, kept = coarse.place[targets], np.ones(len(coarse.surprise))
+    kept[home] = lively.clusters[targets] ** liveliness.ALONE_POWER
+    covariance = coarse.covariance(kept)
     return Field(
         targets,
         problem.level + coarse.means[targets, 0],

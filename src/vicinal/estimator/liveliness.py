@@ -16,6 +16,10 @@ STEP = np.array([0, 3, 6])
 """The two runs of windows whose difference stands for any step between blocks."""
 NOISE_MIN, SPREAD_MIN = 0.5, 0.001
 """Variances of a step's size: by chance, which is 0.57 for a normal step, and between columns."""
+RATIO_MIN = 0.1
+"""What has been still so far may yet move."""
+ALONE_POWER = 0.6
+"""Of a sensor's liveliness, where each is a cluster."""
 POWERS = np.array(
     [
         [1.15, -0.15, 0.15, 0.5, 0.0, 0.0],
@@ -51,17 +55,18 @@ def factors(lively: Liveliness, cluster: Ints, of_rim: Floats, of_cluster: Float
 def measure(geometry: Geometry, kernel: Kernel, past: Past, sensors: Ints) -> Liveliness:
     """The columns of `past` are all the clusters, and then `sensors`."""
     count, home = len(geometry.clusters), geometry.cluster[sensors]
+    if count < 2:
+        return Liveliness(np.ones(len(sensors)), np.ones(count), np.ones(count))
     steps = np.diff(past.total / np.where(past.count > 0, past.count, np.nan), axis=0)
     power = kernel.over(STEP).in_place @ (1, -1) @ (1, -1)
-    of_sensors, of_clusters = (
-        np.sqrt(power @ response).astype(np.float32) for response in _responses(geometry)
-    )
+    of_sensors, of_clusters = (np.sqrt(power @ each).astype(np.float32) for each in _responses(geometry))
     around = steps[:, geometry.beside[:, 1 : 1 + BESIDE].T].mean(axis=1)
     clusters = _shrunk(*_sizes((steps[:, :count] - around) / of_clusters))
     total, seen = _sizes((steps[:, count:] - steps.take(home, axis=1)) / of_sensors[sensors])
     pooled = np.array([np.bincount(home, part, count) for part in (*total, *seen)], np.float64)
     within = _shrunk(pooled[:3], pooled[3:])
-    return Liveliness((within[home] * _shrunk(total / within[home], seen)) ** 2, clusters**2, within**2)
+    each = within[home] * _shrunk(total / within[home], seen)
+    return Liveliness(*(np.maximum(size**2, RATIO_MIN) for size in (each, clusters, within)))
 
 
 @lru_cache(maxsize=8)
