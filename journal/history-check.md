@@ -115,6 +115,7 @@ All but the last on one shared 32-core machine, whose load average ran from 20 t
 | `33e0f39`: what had broken the alerts. `slow-disks` on seed 34, and the JetStream race's `witness` faults on two old seeds and two fresh | 5 | 7 | Passed |
 | With changes of plan and that fix, at `2e2cacd`: the three failed runs again, and a fresh seed | 4 | 167 | Passed |
 | With changes of plan at 800 gateways, at `db51ad5`: clocks, kills, pauses and empty disks | 1 | 10 | Passed |
+| With every replica's seal and the kept time, run by their author: seeds 301 and 302 at 800 gateways, and 303 at 16 through 4 changes of plan (3 more were refused while a node was down) | 3 | 90 | Passed |
 | Separate machines with real power loss and partitions, at `c4b4a6e`, run by the system's author | 1 | 6 | Passed |
 
 ## Our own mistakes

@@ -56,5 +56,6 @@ helped:
 
 A pause is only approximate: the host's messages, disk and builder stop, but its timers run.
 
-At `33e0f39`, after the last change to the protocol, seeds 1,000,000 to 1,103,999 gave no violation in 1,427,322
-faults.
+At `33e0f39`, seeds 1,000,000 to 1,103,999 gave no violation in 1,427,322 faults. At `2889e7e`, with the kept time and
+the late work's turns, seeds 2,000,000 to 2,007,999 gave none in 109,443. The schedules are too short to starve a window,
+and always bring the third replica back, so `tests/replication/test_recovery.py` tells those stories.
