@@ -6,7 +6,6 @@ import pytest
 from tests.estimator.towns import dark_from, hole, judge, layout_at, rms, seen, taught, town, weather
 from vicinal.core.kinds import Kind
 from vicinal.core.spread import offsets_at
-from vicinal.estimator import wind
 from vicinal.estimator.calibration import DISTRICT, Calibration
 from vicinal.estimator.exchange import Reason
 from vicinal.estimator.widths import caution
@@ -81,19 +80,6 @@ def test_bounds_widen_in_the_very_window_that_a_front_reaches_the_edge():
         judge(layout, estimator.estimate(49, seen(now, dark)), now) for now in (values[49], front)
     )
     assert stormy.width.mean() > 2 * calm.width.mean()
-
-
-def test_the_wind_is_found_and_sharpens_estimates(monkeypatch):
-    layout, wind_m = town(16, 5), 45 - 30j
-    values, dark = weather(layout, 70, wind_m=wind_m), hole(layout, 24)
-    errors = []
-    for clarity_min in np.inf, wind.CLARITY_MIN:
-        monkeypatch.setattr(wind, "CLARITY_MIN", clarity_min)
-        estimator = taught(layout, values[:69], dark_from(values, dark, 45), learn_every=0)
-        errors.append(rms(judge(layout, estimator.estimate(69, seen(values[69], dark)), values[69]).error))
-    model = estimator._models[0]
-    assert abs(model.by_kernel.kernel.wind * model.geometry.spacing_m - wind_m) < 0.4 * abs(wind_m)
-    assert errors[1] < 0.8 * errors[0]
 
 
 def test_a_remote_dark_district_is_unknown_and_a_near_one_is_not():

@@ -73,7 +73,7 @@ class Solver:
         )
         root, _ = dtrtri(cholesky(prior.T, overwrite_a=True, check_finite=False), overwrite_c=True)
         reach = dtrmm(1.0, root, self._cross[:dark].T, trans_a=True)
-        self._covariance = present - reach.T @ reach
+        self._covariance = (present - reach.T @ reach) * spans.kernel.flow.optimism
         if not (self._covariance.diagonal() > 0).all():
             raise np.linalg.LinAlgError("a variance is not positive")
         self._root, self._known, self._wanted, self._change = root, known, wanted, change

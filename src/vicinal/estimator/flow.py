@@ -1,7 +1,7 @@
 """Fits the clusters' covariance, with whatever travels in it, by Newton steps on the likelihood of tiles.
 
 The energies give the powers a prior, and the vane gives one to each velocity. A fit goes on from the last
-one with a single step, or two in a small network. With none to go on from, it takes several.
+one with a single step, or two in a small network. With none to go on from, it takes four.
 """
 
 from dataclasses import dataclass, replace
@@ -14,39 +14,45 @@ from vicinal.estimator import tiles
 from vicinal.estimator.geometry import Geometry
 from vicinal.estimator.history import Past
 from vicinal.estimator.kernel import MOVING, RESOLUTION, Drift, Flow
-from vicinal.estimator.likelihood import Likelihood
+from vicinal.estimator.likelihood import FORM, Likelihood
 from vicinal.estimator.wind import Vane
 
 
 @dataclass(frozen=True)
 class Family:
-    """A kind of drift."""
+    """A kind of drift, as the prior has it."""
 
     lengths: tuple[int, ...]
     """The runs of windows in which the vane looks for it."""
     ranges: tuple[float, ...]
     """Along its way, in cluster spacings."""
     stretch: float
+    """How many times as long it is across its way."""
     share: float
-    """Of the power at those ranges, in the prior."""
+    """Of the power at those ranges."""
 
 
 EDDIES = Family((8, 16, 32), (0.6, 1.2, 2.4, 4.8, 9.6), 1, 0.3)
 FRONTS = Family((2, 4, 8), (1, 2, 4), 6, 0.1)
-KEPT, CLEAR = 10, 60
-"""The certainty for a drift to be kept whatever the vane says, and to be given out as the wind."""
+KEPT, CLEAR = 15, 50
+"""The evidence for a drift to be kept whatever the vane says, and to be given out as the wind."""
+ASTRAY = 0.8
+"""An unclear drift starts again if the complex logarithm of its velocity is this far from the vane's."""
 RANGE_MIN = 0.3
 """In cluster spacings. Anything finer is a cluster's own noise."""
-STEPS_AFRESH = 4
-FEW_TILES = 4
-SPREAD, FLOOR = 3.5, 0.05
-"""The prior: the deviation of a power's logarithm, and the least power, as a share of its range's mean."""
-DAMPING, VELOCITY_DAMPING = 0.15, 4.0
-STEP_MAX, TURN_MAX = 4.0, 0.5
-ASTRAY = 0.8
-"""A velocity whose complex logarithm is this far from the vane's starts again from the vane's."""
+STEPS_AFRESH, FEW_TILES = 4, 4
+SPREAD, FORM_SPREAD = 3.5, 1.0
+"""The prior's deviations: of a power's logarithm, and of a drift's form."""
+FLOOR = 0.05
+"""The least power in the prior, as a share of its range's mean."""
 LEAST = 1e-6
 """A power goes on from at least this share of its prior."""
+DAMPING, FORM_DAMPING = 0.15, 4.0
+STEP_MAX, FORM_STEP_MAX = 4.0, 0.3
+FORM_PACE = 0.6
+"""Full steps in a velocity overshoot, and swing to and fro."""
+FITTED_MAX = 0.2
+"""The most parameters that are counted for each value in the tiles."""
 COMMON = 100
 """What all clusters share is left out of the fit, by giving it this many times the largest square."""
 
@@ -58,94 +64,102 @@ class FlowFitter:
         self._terms = np.r_[0, 1 + np.flatnonzero(geometry.ranges >= finest)]
         self._heights = geometry.self_correlation(geometry.clusters).mean(axis=1)
 
-    def fit(self, clusters: Past, energies: Floats, window: int, before: Flow | None) -> Flow:
-        """`energies` are the powers that match them, (spatial terms, TIME_TERMS)."""
+    def fit(self, clusters: Past, matched: Floats, window: int, before: Flow | None) -> Flow:
+        """`matched` are the powers that match the energies, (spatial terms, TIME_TERMS)."""
         terms, (edges, values) = self._terms, tiles.intervals(clusters)
         sample = tiles.sample(self._geometry, values, terms, np.random.default_rng(window % (1 << 32)))
         if not sample:
-            return Flow(energies)
-        expected = self._expected(energies)
-        guessed, drifts = self._drifts(clusters, expected, before)
+            return Flow(matched)
+        expected = self._expected(matched)
+        guessed, drifts = self._drifts(clusters, expected, before.drifts if before else ())
         still = np.maximum(before.still[terms], LEAST * expected) if before else expected
         prior, now = _packed(expected, guessed), _packed(still, drifts)
-        bearings = expected.size - 1 + np.cumsum([drift.power.size + 2 for drift in drifts], dtype=int)
-        moves = np.isin(np.arange(len(now)), [bearings - 1, bearings])
-        stiffness, damping = np.where(moves, 1, SPREAD**-2), np.where(moves, VELOCITY_DAMPING, DAMPING)
-        common = COMMON * float(np.nanmax(values**2, initial=0))
+        forms = _ends(still, drifts)[1:, None] - np.arange(FORM, 0, -1)
+        prior[forms[:, -1]] += 2 * np.pi * np.round((now - prior)[forms[:, -1]] / (2 * np.pi))
+        of_form = np.isin(np.arange(len(now)), forms)
+        stiffness = np.where(of_form, FORM_SPREAD, SPREAD) ** -2
+        restraint = stiffness + np.where(of_form, FORM_DAMPING, DAMPING)
+        common = COMMON * float(np.nanmax(values**2))
         for _ in range(1 + (len(sample) <= FEW_TILES) if before else STEPS_AFRESH):
-            slope, curvature = Likelihood(edges, still, drifts, common).of(sample)
-            factor = cho_factor(curvature + np.diag(stiffness + damping), check_finite=False)
-            step = cho_solve(factor, slope - stiffness * _apart(now, prior, bearings), check_finite=False)
-            now = now + _tamed(step, moves)
+            slope, curvature, evidence = Likelihood(edges, still, drifts, common).of(sample)
+            factor = cho_factor(curvature + np.diag(restraint), check_finite=False)
+            step = cho_solve(factor, slope - stiffness * (now - prior), check_finite=False)
+            now = now + _tamed(step, of_form)
             still, drifts = _unpacked(now, still, drifts)
-        doubt = cho_solve(factor, np.eye(len(now))[:, moves], check_finite=False)[moves].diagonal()
-        certainties = (1 / doubt - (stiffness + damping)[moves]).reshape(-1, 2).min(axis=1).tolist()
+        if not np.isfinite(now).all():
+            raise np.linalg.LinAlgError("the fit is not finite")
         drifts = [
-            replace(drift, certainty=certainty) for drift, certainty in zip(drifts, certainties, strict=True)
+            replace(drift, evidence=each) for drift, each in zip(drifts, evidence.tolist(), strict=True)
         ]
-        powers = np.zeros_like(energies)
-        powers[terms], powers[-1] = still, energies[-1]
+        powers = np.zeros_like(matched)
+        powers[terms], powers[-1] = still, matched[-1]
         powers[0, 0] = max(powers[0, 0], RESOLUTION**2)
-        wind = next((drift.velocity for drift in drifts if drift.certainty > CLEAR), 0j)
-        return Flow(powers, tuple(drifts), wind)
+        clear = 0.6 * CLEAR if before and before.wind else CLEAR
+        wind = next((drift.velocity for drift in drifts if drift.evidence > clear), 0j)
+        fitted = len(now) - cho_solve(factor, np.diag(restraint), check_finite=False).trace()
+        share = min(fitted / sum(np.count_nonzero(~np.isnan(tile.values)) for tile in sample), FITTED_MAX)
+        return Flow(powers, tuple(drifts), wind, float((1 + share) / (1 - share)))
 
-    def _expected(self, energies: Floats) -> Floats:
-        expected, fine = energies[self._terms], slice(1, self._terms[1])
-        expected[0] += self._heights[fine] @ energies[fine] / self._heights[0]
+    def _expected(self, matched: Floats) -> Floats:
+        expected, fine = matched[self._terms], slice(1, self._terms[1])
+        expected[0] += self._heights[fine] @ matched[fine] / self._heights[0]
         expected[:, :-1] += FLOOR * expected[:, :-1].mean(axis=1, keepdims=True)
         return np.asarray(expected)
 
     def _drifts(
-        self, clusters: Past, expected: Floats, before: Flow | None
+        self, clusters: Past, expected: Floats, before: tuple[Drift, ...]
     ) -> tuple[list[Drift], list[Drift]]:
         """Their priors, and where each starts."""
-        geometry, terms, guessed, starts = self._geometry, self._terms[1:], [], []
-        lively = np.log(expected[1:, 2:-1].sum(axis=1) * self._heights[terms])
+        guessed, starts = [], []
         for family in EDDIES, FRONTS:
-            ranges = geometry.cluster_spacing * np.array(family.ranges)
-            along, across = (2 * geometry.blur + (ranges * factor) ** 2 for factor in (1, family.stretch))
-            power = family.share * np.exp(
-                np.interp(np.log(ranges), np.log(geometry.ranges[terms - 1]), lively)
-            )
-            last = next(
-                (d for d in (before.drifts if before else ()) if np.array_equal(d.across, across)), None
-            )
-            velocity = self._vane.guess(clusters, family.lengths)
-            if not velocity:
-                if last is None or last.certainty < KEPT:
+            guess = self._guess(family, expected, self._vane.guess(clusters, family.lengths))
+            last = next((drift for drift in before if np.array_equal(drift.along, guess.along)), None)
+            if not guess.velocity:
+                if last is None or last.evidence < KEPT:
                     continue
-                velocity = last.velocity
-            guess = Drift(velocity, along, across, np.outer(power, np.ones(len(MOVING)) / len(MOVING)))
-            if last and abs(np.log(last.velocity / velocity)) > ASTRAY and last.certainty < CLEAR:
+                guess = replace(guess, velocity=last.velocity)
+            if last and last.evidence < CLEAR and abs(np.log(last.velocity / guess.velocity)) > ASTRAY:
                 last = None
             guessed.append(guess)
             starts.append(last or guess)
         return guessed, starts
 
+    def _guess(self, family: Family, expected: Floats, velocity: complex) -> Drift:
+        geometry, terms = self._geometry, self._terms[1:]
+        ranges = geometry.cluster_spacing * np.array(family.ranges)
+        along, across = (2 * geometry.blur + (ranges * factor) ** 2 for factor in (1, family.stretch))
+        changing = np.log(expected[1:, 2:-1].sum(axis=1) * self._heights[terms])
+        power = family.share * np.exp(np.interp(np.log(ranges), np.log(geometry.ranges[terms - 1]), changing))
+        return Drift(velocity, along, across, np.outer(power, np.ones(len(MOVING)) / len(MOVING)))
+
+
+def _ends(still: Floats, drifts: list[Drift]) -> Ints:
+    """Where the parameters of `still`, and then of each drift, end."""
+    return np.cumsum([still.size] + [drift.power.size + FORM for drift in drifts])
+
 
 def _packed(still: Floats, drifts: list[Drift]) -> Floats:
-    parts = [np.r_[np.log(d.power).ravel(), np.log(abs(d.velocity)), np.angle(d.velocity)] for d in drifts]
+    parts = [
+        np.r_[np.log([*d.power.flat, d.across[0], abs(d.velocity)]), np.angle(d.velocity)] for d in drifts
+    ]
     return np.concatenate([np.log(still).ravel(), *parts])
 
 
 def _unpacked(packed: Floats, still: Floats, drifts: list[Drift]) -> tuple[Floats, list[Drift]]:
     """In the shapes of `still` and `drifts`."""
-    first, *parts = np.split(packed, np.cumsum([still.size] + [d.power.size + 2 for d in drifts])[:-1])
+    first, *parts = np.split(packed, _ends(still, drifts)[:-1])
     return np.exp(first).reshape(still.shape), [
-        replace(
-            d, velocity=complex(np.exp(complex(*part[-2:]))), power=np.exp(part[:-2]).reshape(d.power.shape)
+        Drift(
+            complex(np.exp(complex(*part[-2:]))),
+            drift.along,
+            drift.across * np.exp(part[-FORM]) / drift.across[0],
+            np.exp(part[:-FORM]).reshape(drift.power.shape),
         )
-        for d, part in zip(drifts, parts, strict=True)
+        for drift, part in zip(drifts, parts, strict=True)
     ]
 
 
-def _apart(now: Floats, prior: Floats, bearings: Ints) -> Floats:
-    apart = now - prior
-    apart[bearings] = np.angle(np.exp(1j * apart[bearings]))
-    return apart
-
-
-def _tamed(step: Floats, moves: Bools) -> Floats:
+def _tamed(step: Floats, of_form: Bools) -> Floats:
     """The covariance is linear in a power, so a step up multiplies it by 1 + step, not by exp(step)."""
     of_power = np.where(step > 0, np.log1p(np.abs(step)), step).clip(-STEP_MAX, STEP_MAX)
-    return np.where(moves, step.clip(-TURN_MAX, TURN_MAX), of_power)
+    return np.where(of_form, (FORM_PACE * step).clip(-FORM_STEP_MAX, FORM_STEP_MAX), of_power)

@@ -61,8 +61,8 @@ class Drift:
     """Each shape's two ranges between clusters, squared."""
     power: Floats
     """(shapes, len(MOVING))"""
-    certainty: float = 0.0
-    """How well the data fix its velocity: one over the variance of its bearing or of its log speed."""
+    evidence: float = 0.0
+    """How much better it fits than its reverse, as a log likelihood."""
 
 
 @dataclass(frozen=True)
@@ -73,7 +73,9 @@ class Flow:
     """(spatial terms, TIME_TERMS)"""
     drifts: tuple[Drift, ...] = ()
     wind: complex = 0j
-    """The velocity of the drift that is best attested, or zero if none clearly is."""
+    """The velocity of the eddies, or else of a front, if the evidence for it is clear. Otherwise zero."""
+    optimism: float = 1.0
+    """The factor on a variance, for errors in data that it was not fitted to: (n + p) / (n − p)."""
 
 
 @dataclass(frozen=True)

@@ -4,18 +4,24 @@ For a tile's interval means y with covariance K, P = K⁻¹ and α = Py, the slo
 ½(αᵀK'α − tr PK'), and the curvature is taken as ½(K'α)ᵀP(K'α), the *average information*. A tile that is
 livelier than the others is scaled down, so that no single event rules the fit.
 
+The *evidence* for a drift is how much the log likelihood falls if it is reversed. Whatever else its terms
+happen to mimic, such as a field that is longer one way, they mimic as well backward.
+
 K is built for each *pair* of intervals, p ≥ q, and each two clusters. Drifts are in single precision.
 """
 
 from dataclasses import dataclass
 
 import numpy as np
-from scipy.linalg.blas import ssyrk, strmm
-from scipy.linalg.lapack import dlauum, dpotrf, dtrtri
+from scipy.linalg import cholesky
+from scipy.linalg.blas import dtrsv, ssyrk, strmm
+from scipy.linalg.lapack import dlauum, dtrtri
 
 from vicinal.core.arrays import Floats, Ints
 from vicinal.estimator.kernel import DRIFT_JITTER, JITTER, MOVING, Drift, passing, time_correlation
 
+FORM = 3
+"""A drift's parameters besides its powers: log `across` (for all its shapes at once), log speed, bearing."""
 EVENED = 0.8
 """The power to which each tile's own scale is taken out."""
 
@@ -31,7 +37,7 @@ class Tile:
 
 
 class Likelihood:
-    """The parameters are logarithms: of `still`, then for each drift of its powers, and of its velocity."""
+    """The parameters are the logarithms of `still`, then for each drift those of its powers, and its form."""
 
     def __init__(self, edges: Ints, still: Floats, drifts: list[Drift], common: float) -> None:
         """`common` is the variance of what all clusters share in an interval."""
@@ -41,32 +47,47 @@ class Likelihood:
         self._drifts = [_Drifting(drift, edges, self._paired) for drift in drifts]
         self._jitter = DRIFT_JITTER * sum(drift.power.sum() for drift in drifts)
 
-    def of(self, tiles: list[Tile]) -> tuple[Floats, Floats]:
-        """The slope, and the upper triangle of the curvature."""
-        misfits, squares, traces, curvatures = zip(*map(self._of_tile, tiles), strict=True)
-        logs = np.log(np.array(misfits) + 1e-9)
+    def of(self, tiles: list[Tile]) -> tuple[Floats, Floats, Floats]:
+        """The slope, the upper triangle of the curvature, and the evidence for each drift."""
+        misfits, squares, traces, curvatures, evidence = zip(*map(self._of_tile, tiles), strict=True)
+        logs = np.log(misfits)
         weights = np.exp(EVENED * (logs.mean() - logs))
-        return weights @ squares - np.sum(traces, axis=0), np.tensordot(weights, curvatures, 1)
+        slope = weights @ squares - np.sum(traces, axis=0)
+        return slope, np.tensordot(weights, curvatures, 1), np.sum(evidence, axis=0)
 
-    def _of_tile(self, tile: Tile) -> tuple[float, Floats, Floats, Floats]:
-        """Its mean squared standard score, the slope's two halves, and the curvature."""
-        (intervals, count), (p, q) = tile.values.shape, self._pairs
-        unknown = np.isnan(tile.values.ravel())
-        values, in_space = np.where(unknown, 0, tile.values.ravel()), tile.in_space.reshape(-1, count**2)
-        shaped = [drift.shaped(tile) for drift in self._drifts]
-        paired = (self._still @ self._paired).T @ in_space + self._common
-        for _, total in shaped:
-            paired += total
+    def _factored(self, paired: Floats, tile: Tile) -> tuple[Floats, Floats, float, float]:
+        """Lᵀ, L⁻¹y, the mean square of that, and the log likelihood at the tile's own scale."""
+        (intervals, count), (p, q), unknown = tile.values.shape, self._pairs, np.isnan(tile.values.ravel())
         covariance = np.zeros((intervals, count, intervals, count))
         covariance[p, :, q] = paired.reshape(-1, count, count)
-        root = _inverse_root(covariance.reshape(len(values), -1), unknown, self._jitter)
-        pull = root @ (values @ root)
-        misfit = float(pull @ values / (~unknown).sum())
+        square = covariance.reshape(len(unknown), -1)
+        square[unknown] = square[:, unknown] = 0
+        diagonal = np.einsum("ii->i", square)
+        diagonal += JITTER * diagonal + self._jitter + unknown
+        factor = cholesky(square.T, overwrite_a=True, check_finite=False)
+        white = dtrsv(factor, np.where(unknown, 0, tile.values.ravel()), trans=True)
+        misfit = float(np.mean(white[~unknown] ** 2)) + 1e-9
+        return factor, white, misfit, -np.log(factor.diagonal()[~unknown] * np.sqrt(misfit)).sum()
+
+    def _of_tile(self, tile: Tile) -> tuple[float, Floats, Floats, Floats, list[float]]:
+        """Its misfit, the slope's two halves, the curvature and the evidence."""
+        (intervals, count), (p, q) = tile.values.shape, self._pairs
+        in_space, shaped = tile.in_space.reshape(-1, count**2), [d.shaped(tile) for d in self._drifts]
+        paired = ((self._still @ self._paired).T @ in_space + self._common).reshape(-1, count, count)
+        totals = [total.reshape(paired.shape) for _, total in shaped]
+        for total in totals:
+            paired += total
+        factor, white, misfit, forward = self._factored(paired, tile)
+        # Reversing a drift swaps the two clusters in its part of K.
+        evidence = [forward - self._factored(paired - total + total.mT, tile)[-1] for total in totals]
+        root = dtrtri(factor, overwrite_c=True)[0]
+        root[np.isnan(tile.values.ravel())] = 0
+        pull = root @ white
         single = root.astype(np.float32)
         # One triangle, with half the diagonal, gives half of each trace.
         precision = dlauum(root, overwrite_c=True)[0].T
         np.einsum("ii->i", precision)[:] /= 2
-        precision = precision.reshape(covariance.shape)[p, :, q].reshape(len(p), -1)
+        precision = precision.reshape(intervals, count, intervals, count)[p, :, q].reshape(len(p), -1)
         pulls = pull.reshape(intervals, count)
 
         traces = [(self._still * (in_space @ precision.T @ self._paired.T)).ravel()]
@@ -78,20 +99,7 @@ class Likelihood:
             pushed.append(push)
         pushes = np.concatenate(pushed)
         whitened = strmm(1.0, single, pushes.T, trans_a=True)
-        return misfit, pushes @ pull / 2, np.concatenate(traces), ssyrk(0.5, whitened, trans=True)
-
-
-def _inverse_root(covariance: Floats, unknown: Ints, jitter: float) -> Floats:
-    """R, an upper triangle with RRᵀ = K⁻¹, from K's lower one. It is zero for what is `unknown`."""
-    covariance[unknown] = covariance[:, unknown] = 0
-    diagonal = np.einsum("ii->i", covariance)
-    diagonal += JITTER * diagonal + jitter + unknown
-    root, failed = dpotrf(covariance.T, overwrite_a=True)
-    if failed:
-        raise np.linalg.LinAlgError("a tile's covariance is not positive")
-    root = dtrtri(root, overwrite_c=True)[0]
-    root[unknown] = 0
-    return np.asarray(root)
+        return misfit, pushes @ pull / 2, np.concatenate(traces), ssyrk(0.5, whitened, trans=True), evidence
 
 
 class _Drifting:
@@ -114,7 +122,7 @@ class _Drifting:
         self._spread = self._gather * np.tile(self._terms, 2)[:, :, None]
 
     def shaped(self, tile: Tile) -> tuple[Floats, Floats]:
-        """(pairs, shapes + 2, clusters²): each shape, then K's slopes in log speed and bearing. And K."""
+        """(pairs, shapes + FORM, clusters²): each shape, then K's slopes in the form. And its part of K."""
         apart = (tile.apart.ravel() * self._turn).astype(np.complex64)
         along, aside = apart.real.copy(), apart.imag.copy()
         ahead = along + self._shift
@@ -125,15 +133,18 @@ class _Drifting:
         total, narrow, smeared, across = (self._mixes @ shapes).transpose(1, 0, 2)
         by_speed = smeared * squared - narrow * (ahead * self._shift + self._smear)
         by_bearing = (across * along - narrow * ahead) * aside
-        return np.concatenate([shapes, by_speed[:, None], by_bearing[:, None]], axis=1), total
+        slopes = across * (aside**2 / 2), by_speed, by_bearing
+        return np.concatenate([shapes, *(slope[:, None] for slope in slopes)], axis=1), total
 
     def derivatives(self, shapes: Floats, precision: Floats, pulls: Floats) -> tuple[Floats, Floats]:
         """For each parameter: the sum of K' against `precision`, and K'α."""
         (p, q), count = self._pairs, pulls.shape[1]
         sums = (shapes @ precision[:, :, None])[:, :, 0]
-        traces = np.r_[np.einsum("skp,ps->sk", self._terms, sums[:, :-2]).ravel(), sums[:, -2:].sum(axis=0)]
+        traces = np.r_[
+            np.einsum("skp,ps->sk", self._terms, sums[:, :-FORM]).ravel(), sums[:, -FORM:].sum(axis=0)
+        ]
         straight = (shapes.reshape(len(p), -1, count) @ pulls[q, :, None]).reshape(len(p), -1, count)
         mirrored = (pulls[p, None, None] @ shapes.reshape(len(p), -1, count, count))[:, :, 0]
         each = np.concatenate([straight, mirrored]).transpose(1, 0, 2)
-        pushes = self._spread @ each[:-2, None], self._gather @ each[-2:]
+        pushes = self._spread @ each[:-FORM, None], self._gather @ each[-FORM:]
         return traces, np.concatenate([x.reshape(-1, pulls.size) for x in pushes])
