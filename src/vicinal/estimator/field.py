@@ -23,6 +23,7 @@ from vicinal.estimator.kernel import Kernel, Spans
 PRIVATE = 5
 """Neighbours supply most of the fine grain too, so a baseline is chosen mainly for a sensor's own noise."""
 LACKING = 0.2
+"""The share of its sensors that a live cluster may lack."""
 
 
 @dataclass(frozen=True)
@@ -58,6 +59,8 @@ class Field:
     """(targets, n): the places of the targets that it was estimated with, and"""
     mutual: Floats | None = None
     """the covariance of its own error with each of theirs."""
+    falling: Floats | float = 0.0
+    """The part of its variance that is there because its baseline may be too high."""
 
 
 @dataclass(frozen=True)
@@ -231,6 +234,7 @@ def _to_sensors(geometry: Geometry, problem: _Problem, groups: Groups) -> Field:
         problem.spans.kernel.lasting(geometry.regional),
         mates,
         fine.mutual * stretch[:, None] * stretch[mates],
+        2 * passing**2,
     )
 
 

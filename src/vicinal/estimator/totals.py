@@ -35,7 +35,7 @@ def totals(members: Members, geometry: Geometry, field: Field) -> list[Total]:
     scale = members.scale
     mean, weights = scale.backward(field.mean), scale.weight(field.mean)
     district = members.district[field.targets]
-    own = _own(field, district, weights)
+    own, sd = _own(field, district, weights), np.sqrt(field.variance - field.falling)
     for which in by_label(district):
         targets, weight = field.targets[which], weights[which]
         gateways, gateway = np.unique(members.gateway[targets], return_inverse=True)
@@ -50,7 +50,7 @@ def totals(members: Members, geometry: Geometry, field: Field) -> list[Total]:
         found.append(
             Total(
                 which,
-                scale.total(mean[which], np.sqrt(field.variance[which])),
+                scale.total(mean[which], sd[which]),
                 gateways,
                 covariance * scale.gain(weight) ** 2,
                 (1 + shared / covariance.sum()) / 2,
