@@ -52,7 +52,7 @@ def test_lively_and_quiet_streets_each_get_their_own_variance():
 def test_a_districts_total_has_the_variance_of_its_error(loss):
     layout, errors = town(), []
     members = Members.of(layout, Kind.TEMPERATURE)
-    for seed in range(24):
+    for seed in range(72):
         random = np.random.default_rng(seed)
         values = weather(layout, 40, seed) + random.normal(0, 0.3, (40, 800))
         singles = random.random(800) < 0.1
