@@ -1,8 +1,8 @@
 """How much livelier than its peers each sensor and each cluster has been."""
 
 from dataclasses import dataclass
-from functools import lru_cache
 from itertools import product
+from weakref import WeakKeyDictionary
 
 import numpy as np
 
@@ -29,6 +29,7 @@ POWERS = np.array(
 )
 """A row for each of `factors`. The columns are the liveliness of the sensor, within its cluster and of its
 cluster; then the surprise of its rim, of a rim that is far away, and of the first stage."""
+_RESPONSES: WeakKeyDictionary[Geometry, tuple[Floats, Floats]] = WeakKeyDictionary()
 
 
 @dataclass(frozen=True)
@@ -59,7 +60,9 @@ def measure(geometry: Geometry, kernel: Kernel, past: Past, sensors: Ints) -> Li
         return Liveliness(np.ones(len(sensors)), np.ones(count), np.ones(count))
     steps = np.diff(past.total / np.where(past.count > 0, past.count, np.nan), axis=0)
     power = kernel.over(STEP).in_place @ (1, -1) @ (1, -1)
-    of_sensors, of_clusters = (np.sqrt(power @ each).astype(np.float32) for each in _responses(geometry))
+    if geometry not in _RESPONSES:
+        _RESPONSES[geometry] = _responses(geometry)
+    of_sensors, of_clusters = (np.sqrt(power @ each).astype(np.float32) for each in _RESPONSES[geometry])
     around = steps[:, geometry.beside[:, 1 : 1 + BESIDE].T].mean(axis=1)
     clusters = _shrunk(*_sizes((steps[:, :count] - around) / of_clusters))
     total, seen = _sizes((steps[:, count:] - steps.take(home, axis=1)) / of_sensors[sensors])
@@ -69,7 +72,6 @@ def measure(geometry: Geometry, kernel: Kernel, past: Past, sensors: Ints) -> Li
     return Liveliness(*(np.maximum(size**2, RATIO_MIN) for size in (each, clusters, within)))
 
 
-@lru_cache(maxsize=8)
 def _responses(geometry: Geometry) -> tuple[Floats, Floats]:
     """The variance under each term of a sensor less its cluster, and of a cluster less those beside it."""
     sensors, homes = (
