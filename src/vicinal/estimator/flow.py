@@ -43,7 +43,7 @@ RANGE_MIN = 0.3
 STEPS_AFRESH, FEW_TILES = 4, 4
 SPREAD, FORM_SPREAD = 3.5, 1.0
 """The prior's deviations: of a power's logarithm, and of a drift's form."""
-FLOOR = 0.05
+FLOOR = 0.005
 """The least power in the prior, as a share of its range's mean."""
 LEAST = 1e-6
 """A power goes on from at least this share of its prior."""
@@ -80,8 +80,8 @@ class FlowFitter:
         stiffness = np.where(of_form, FORM_SPREAD, SPREAD) ** -2
         restraint = stiffness + np.where(of_form, FORM_DAMPING, DAMPING)
         common = COMMON * float(np.nanmax(values**2))
-        for _ in range(1 + (len(sample) <= FEW_TILES) if before else STEPS_AFRESH):
-            slope, curvature, evidence = Likelihood(edges, still, drifts, common).of(sample)
+        for left in reversed(range(1 + (len(sample) <= FEW_TILES) if before else STEPS_AFRESH)):
+            slope, curvature, evidence = Likelihood(edges, still, drifts, common).of(sample, judge=not left)
             factor = cho_factor(curvature + np.diag(restraint), check_finite=False)
             step = cho_solve(factor, slope - stiffness * (now - prior), check_finite=False)
             now = now + _tamed(step, of_form)

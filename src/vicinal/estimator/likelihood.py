@@ -47,9 +47,11 @@ class Likelihood:
         self._drifts = [_Drifting(drift, edges, self._paired) for drift in drifts]
         self._jitter = DRIFT_JITTER * sum(drift.power.sum() for drift in drifts)
 
-    def of(self, tiles: list[Tile]) -> tuple[Floats, Floats, Floats]:
-        """The slope, the upper triangle of the curvature, and the evidence for each drift."""
-        misfits, squares, traces, curvatures, evidence = zip(*map(self._of_tile, tiles), strict=True)
+    def of(self, tiles: list[Tile], judge: bool = True) -> tuple[Floats, Floats, Floats]:
+        """The slope, the upper triangle of the curvature, and if asked to `judge`, each drift's evidence."""
+        misfits, squares, traces, curvatures, evidence = zip(
+            *(self._of_tile(tile, judge) for tile in tiles), strict=True
+        )
         logs = np.log(misfits)
         weights = np.exp(EVENED * (logs.mean() - logs))
         slope = weights @ squares - np.sum(traces, axis=0)
@@ -69,7 +71,7 @@ class Likelihood:
         misfit = float(np.mean(white[~unknown] ** 2)) + 1e-9
         return factor, white, misfit, -np.log(factor.diagonal()[~unknown] * np.sqrt(misfit)).sum()
 
-    def _of_tile(self, tile: Tile) -> tuple[float, Floats, Floats, Floats, list[float]]:
+    def _of_tile(self, tile: Tile, judge: bool) -> tuple[float, Floats, Floats, Floats, list[float]]:
         """Its misfit, the slope's two halves, the curvature and the evidence."""
         (intervals, count), (p, q) = tile.values.shape, self._pairs
         in_space, shaped = tile.in_space.reshape(-1, count**2), [d.shaped(tile) for d in self._drifts]
@@ -79,7 +81,9 @@ class Likelihood:
             paired += total
         factor, white, misfit, forward = self._factored(paired, tile)
         # Reversing a drift swaps the two clusters in its part of K.
-        evidence = [forward - self._factored(paired - total + total.mT, tile)[-1] for total in totals]
+        evidence = [
+            forward - self._factored(paired - total + total.mT, tile)[-1] for total in totals if judge
+        ]
         root = dtrtri(factor, overwrite_c=True)[0]
         root[np.isnan(tile.values.ravel())] = 0
         pull = root @ white

@@ -12,15 +12,15 @@ from vicinal.estimator.tiles import centred
 
 AROUND = 9
 RUNS = 5
-CLARITY_MIN = 2.0
-"""A standard score. It is low, since the likelihood has the last word."""
+CLARITY_MIN, SINGLES_MORE = 2.0, 1.5
+"""A standard score, low since the likelihood follows. Single sensors, with their own quirks, need more."""
 RIDGE = 0.1
 """Motion along a straight edge cannot be seen, and is taken to be none."""
 
 
 class Vane:
     def __init__(self, geometry: Geometry) -> None:
-        xy = geometry.clusters.xy
+        xy, self._clarity = geometry.clusters.xy, CLARITY_MIN + SINGLES_MORE * (not geometry.clustered)
         self._around = geometry.cluster_tree.query(xy, range(1, min(AROUND, len(xy)) + 1))[1]
         apart = xy[self._around] - xy[self._around].mean(axis=1, keepdims=True)
         self._slope = np.linalg.solve(
@@ -31,7 +31,7 @@ class Vane:
         """The velocity seen between runs of these lengths, or zero."""
         velocities, scores = np.array([self._over(clusters, length) for length in lengths]).T
         weights = scores.real**4
-        if not weights.any() or scores.real[weights > 0].mean() < CLARITY_MIN:
+        if not weights.any() or scores.real[weights > 0].mean() < self._clarity:
             return 0j
         return complex(weights @ velocities / weights.sum())
 
