@@ -57,7 +57,8 @@ With roads, the liveliest 2% of sensors still needed 1.19 against 0.93 for the u
 
 In networks where each sensor is a cluster, on 24 stretches each of `intel-lab` and `dublin-noise`, powers of 0.4, 0.6 and 0.8 gave
 sensor scores of 0.946, 0.927 and 0.926, and district scores of 0.950, 0.937 and 0.943. We take 0.6. It loses 14% on the
-laboratory's scattered districts, and those recordings are therefore not fresh for it.
+laboratory's scattered districts, and those recordings are therefore not fresh for it. After calibration no gain showed: the
+laboratory's sensor scores went from 1.09 and 1.54 to 1.10 and 1.57, with changes to the first stage in between.
 
 ## A district's total
 
