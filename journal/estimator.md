@@ -41,6 +41,8 @@ least squares on a variogram because its solutions are smooth and its errors rel
 
 ## Wind
 
+This first model has been replaced: see [the next section](#a-likelihood-for-the-clusters).
+
 | Holes, quarter score | Substation: temperature | Front: temperature | Front: PM2.5 |
 |---|---|---|---|
 | No wind | 0.252 | 0.953 | 1.62 |
@@ -54,6 +56,106 @@ the size, the stretch gains almost nothing.
 Letting the wind's speed be uncertain by 15% gained 6% in random holes under fronts and lost 4% in the scenario's own hole, so it
 was dropped. The speed found under one front was 14 m/s, against at most 12 in truth. A field with no wind can pass the test for
 one, which costs time but no accuracy that I could measure.
+
+## A likelihood for the clusters
+
+Figures in this section and the next three are changes in the district error of the first stage alone, before calibration. They
+come from a scratch harness: 123 runs of both development generators (seeds 5000 to 8069, 30 to 800 gateways), seven moments
+of each, with the scenario's hole and two to four random ones. Trials of one setting used temperature and PM2.5 on half the runs.
+
+**How I knew.** Handing the old fit the true wind made ordinary weather no better (+1%), and having no wind at all cost only 3.5%
+for temperature and nothing for PM2.5. I had expected the bearing to be the trouble, but the fit could not tell moving power from
+still. So I measured a ceiling first: a slow likelihood fit with the true wind gained 5% and 11% on a few runs. Then I built it.
+
+The clusters now have a covariance of their own, the *flow*. The energies still give the second stage its kernel, and the flow its
+prior. Optical flow proposes two velocities, for eddies and for a front, and Newton steps on tiles of 28 clusters by 8 intervals
+refine them with all the powers.
+
+| Against the energy fit, on 123 runs not used in tuning | Temperature | PM2.5 | Noise |
+|---|---|---|---|
+| MAE | −10.6% | −11.6% | −3.0% |
+| Score, with one factor for 98.5% coverage | −13.3% | −13.8% | −4.9% |
+| MAE under fronts: first generator, second | −19%, −15% | −23%, −20% | −8%, −1% |
+| MAE on the Gaussian field | −0.9% | −0.5% | −3.3% |
+| MAE on real data, seen in tuning: Intel lab, Beijing, Dublin | −7.5% | −5.2% | −7.0% |
+| RMS standard score, before and after | 1.17, 1.09 | 1.18, 1.10 | 1.13, 1.10 |
+| Its spread over runs (deviation of the logarithm) | 0.18, 0.17 | 0.27, 0.28 | 0.18, 0.18 |
+
+Runs are no more alike than they were. Whole estimates gain less than the first stage, since live sensors already mend the rim: the
+first version gained 6% in clusters, and through both stages 0.5% to 8% in deep holes and about 1% in scattered ones.
+
+| Tried | MAE | Kept |
+|---|---|---|
+| 2 or 10 Newton steps from nothing, for 5 | +1.9%, −0.5% | 4 |
+| One step from the last fit, for 4 from nothing | −0.8% | Yes, and two steps in small networks |
+| Forgetting part of the last fit at each step | +0.7% | No |
+| Steps in a velocity cut to 0.6, since full ones swung (35, 57, 46, 36 m a window, for 40) | −1.4%; temperature under fronts −14%; nothing when going on from a fit | Yes |
+| No family for fronts | +0.8%; temperature under fronts +4.6% | The family stays |
+| Eddies 1.5 times as long along the wind | −0.7% | No: it is our generator's setting |
+| Fitting that stretch | −0.3% | Yes |
+| The true anisotropy for every term, as a ceiling | −2% in ordinary temperature, worse under fronts and plumes | No |
+| Tiles of 18 or 44 clusters | +1.0%, +0.1% | 28 |
+| Every tile of a large city; half as many; those nearest the hole | 0.0%, +0.8%, 0.0% | 8 at random |
+| Gaussian terms in time, for the smooth ones | −0.4% | No |
+| Nine temporal terms that may move, for five | +0.8% | No |
+
+Three things went wrong on the way. With a Student-t scale for each tile, the overall scale stayed at its prior, and the Intel
+lab's district score rose from 0.30 to 0.55. Tiles are now weighed only against each other, which gave 0.43. The rest was false
+drifts, which my random holes there had hardly shown, and a floor under the prior. Among single sensors a drift now needs a score
+of 3.5, not 2, and the floor is a tenth as high (+0.2% on the generators, after the table above). That leaves 0.335: the error is
+as it was (0.019), and the bounds are a tenth wider.
+
+And the energy fit's long steps could swing until every power was zero, which a city-wide trend set off once the trend had a row
+of its own. Steps are now bounded, and the last ten are short. With the city's course taken out first, a trend of 0.2 a window
+leaves the staggered town's RMSE at 0.058; it had risen to as much as 0.10.
+
+## Is there a wind?
+
+| Test for a wind | Windless fits that pass | Windless towns of 200 waves | Found: under 150 clusters, over |
+|---|---|---|---|
+| The velocity's curvature, over 60 | 3.6% | 35% | 61%, 87% |
+| The same, if the drift has 40% of the change | 0% | 17% | 54%, 78% |
+| **Log likelihood over the reversed drift, over 50** | 0.5% | 3% | 60%, 86% |
+
+Curvature fails because a fast, smeared drift also mimics noise and anisotropy. Those fit as well backward.
+
+| Refitted every fourth window | Energies | Likelihood |
+|---|---|---|
+| Windless fits with a wind, in 84 series | 54% | 0% |
+| Windy fits with one, by generator and size | 68–99% | 64–99% |
+| Bearing error: median, 90th percentile | 13–23°, 54–79° | 6–13°, 18–26° |
+| Median speed over the true one | 1.10–1.45 | 0.98–1.09 |
+| Turn from one fit to the next, 90th percentile | 11–45° | 5–8° |
+
+A drift too unclear to be given out as the wind still helps: asking the optical flow for a score of 3, not 2, cost 0.5%.
+Lending one kind's wind to another was not tried.
+
+In `front:20015:200:30` the front is now followed at 11.7 to 12.7 m/s (11.7 in truth), beside eddies that turn from the old wind
+to the new. The hole's mean is still overestimated by 0.6 °C, or 4 deviations, for six minutes. That error comes after the front has
+passed, and the hole lies on the city's edge (openness 0.6). So it seems to be extrapolation in new, gustier air, not a late front.
+
+## What did not help the solve
+
+- **Reweighting outliers among the predictors**, by a low-rank update: −0.2% at a cut of 2.5 deviations, and +0.3% at 1.7. I had
+  expected several percent for puffs and bursts. Ordinary PM2.5 gained 1%, and fronts lost as much.
+- **Twice the neighbours** gained 0.9% in clusters, and 0.3% through both stages for 28% more time.
+- **Other measures of surprise.** Of about 30 candidates, the best six together, fitted in hindsight, beat today's two by 0.3% to 0.7% in
+  a Student-t log score. Today's two gain 3% to 4% over none for temperature and PM2.5, and under 1% for noise.
+- A correlation of 0.3 between patches, for 0.7, moved the district score by 0.2%.
+- A second cut since the outage began did help: −0.9%, and −5% for temperature under fronts.
+
+## Factoring ahead
+
+A patch's matrices depend on which means are known, not on their values, so they can be factored before the window closes.
+
+| 800 gateways, one run each | To publication | Between windows | Taking over |
+|---|---|---|---|
+| 60 dark | 114 ms | 124 ms | 564 ms |
+| 60 dark, factored ahead | 65 ms | 221 ms | 600 ms |
+| 400 dark, factored ahead | 246 ms | 427 ms | 885 ms |
+
+Taking over took 227 to 308 ms with the energy fit. That is the likelihood's price: four steps for each kind. Two steps would save
+about a third of the fit, for 2% more error in those windows.
 
 ## Outages of mixed ages
 
@@ -101,9 +203,9 @@ in development. A run misses if any kind and scope falls 2 points short at 0.8, 
 On `modis-heaton`, the first window calibrates itself on shadows cut from the same image. Sensors get an MAE of 1.66 and 96.3%
 coverage in 3 s. The hidden pixels are about 1 °C warmer than their neighbours predict, which no shadow shows, so
 districts first held 17% of the time. They are now unknown if over 2% is silent; 3 of the 4 that remain hold.
+With the likelihood and the newer second stage, the estimator alone gets 1.51 and 96.7%, in 5 s.
 
 ## Speed that did not come
 
 Building only the rows of each interval that are needed should have saved a third of the kernel's cost. It measured 122 and 150 ms
-against 108 and 111, and was reverted. Factoring ahead of the window would take perhaps a third off the wait, for more
-work in all, and was not built.
+against 108 and 111, and was reverted.
