@@ -36,12 +36,15 @@ class _Known:
         self.closed: dict[str, _Alert] = {}
 
     def learn(self, answer: _Answer) -> None:
-        self.as_of = max(filter(None, (self.as_of, answer.as_of)), default=None)
+        if not answer.unavailable:
+            self.as_of = max(filter(None, (self.as_of, answer.as_of)), default=None)
         self.closed |= {alert.id: alert for alert in answer.past if alert.type == "alert"}
         self.open = {a.id: a for a in (*self.open.values(), *answer.open) if a.id not in self.closed}
 
     def objections(self, answer: _Answer) -> list[str]:
-        found = [f"{alert.id} is open again" for alert in answer.open if alert.id in self.closed]
+        """An unavailable district's alerts are as the node last saw them, and `as_of` leaves it out."""
+        vouched = [alert for alert in answer.open if alert.district not in answer.unavailable]
+        found = [f"{alert.id} is open again" for alert in vouched if alert.id in self.closed]
         if self.as_of and answer.as_of and answer.as_of < self.as_of:
             found.append(f"as_of went back from {self.as_of} to {answer.as_of}")
         if answer.next is None and not answer.unavailable:

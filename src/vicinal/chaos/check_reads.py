@@ -5,6 +5,7 @@ from bisect import bisect_left
 from collections.abc import Iterable, Mapping, Sequence
 from itertools import accumulate
 
+from vicinal.chaos.parts import Held, first_seen_s, wholly_seen_s
 from vicinal.chaos.record import Ask, Fault, Read, Sent
 from vicinal.chaos.verdict import Findings, Promise
 from vicinal.core.report import Outcome
@@ -17,33 +18,39 @@ REFUSAL_S = 5.0
 _ALLOWED = (0, 200, 404, 429, 503)
 
 
-def first_seen_s(reads: Sequence[Read], held: Mapping[int, set[int]]) -> dict[int, float]:
-    """When each window was first read. `held` gives the windows in each answer, by its place in `reads`."""
-    seen_s: dict[int, float] = {}
-    for place, windows in held.items():
-        for window in windows:
-            seen_s[window] = min(seen_s.get(window, math.inf), reads[place].done_s)
-    return seen_s
+class _Seen:
+    def __init__(self, seen_s: Mapping[int, float]) -> None:
+        """`seen_s` is when each window was first read."""
+        self._seen_s = seen_s
+        in_turn = sorted(seen_s, key=seen_s.__getitem__)
+        self._times_s = [seen_s[window] for window in in_turn]
+        self._newest = [-1, *accumulate(in_turn, max)]
 
-
-def newest_never_goes_back(reads: Sequence[Read], held: Mapping[int, set[int]], findings: Findings) -> None:
-    seen_s = first_seen_s(reads, held)
-    in_turn = sorted(seen_s, key=seen_s.__getitem__)
-    times_s, newest = [seen_s[window] for window in in_turn], [-1, *accumulate(in_turn, max)]
-    for place, read in enumerate(reads):
-        if read.status not in (200, 404):
-            continue
-        windows = held.get(place, set())
-        if read.ask is Ask.NEWEST:
-            findings.evidence["reads of the newest"] += 1
-            known = newest[bisect_left(times_s, read.asked_s)]
-            if max(windows, default=-1) < known:
-                findings.broke(
-                    Promise.NEWEST, f"{read} gave {windows}; {known} was read at {seen_s[known]:.3f}"
-                )
+    def check(self, read: Read, windows: set[int], findings: Findings) -> None:
+        seen_s, known = self._seen_s, self._newest[bisect_left(self._times_s, read.asked_s)]
+        if read.ask is Ask.NEWEST and max(windows, default=-1) < known:
+            findings.broke(Promise.NEWEST, f"{read} gave {windows}; {known} was read at {seen_s[known]:.3f}")
         for window in range(*read.windows):
             if window not in windows and seen_s.get(window, math.inf) < read.asked_s:
                 findings.broke(Promise.NEWEST, f"{read} lacks {window}, read at {seen_s[window]:.3f}")
+
+
+def newest_never_goes_back(
+    reads: Sequence[Read], held: Held, parts: Mapping[str, int], findings: Findings
+) -> None:
+    """One window of the whole city is due only once every part of it has been read."""
+    seen_s = first_seen_s(reads, held, len(set(parts.values())))
+    by_part, wholly = [_Seen(each) for each in seen_s], _Seen(wholly_seen_s(seen_s))
+    for place, read in enumerate(reads):
+        if read.status not in (200, 404):
+            continue
+        findings.evidence["reads of the newest"] += read.ask is Ask.NEWEST
+        windows = [held.get(place, {}).get(part, set()) for part in range(len(by_part))]
+        if read.path.startswith("/v1/windows/"):
+            wholly.check(read, set.intersection(*windows), findings)
+            continue
+        for part in [parts[read.district]] if read.district else range(len(by_part)):
+            by_part[part].check(read, windows[part], findings)
 
 
 def statuses_are_documented(reads: Iterable[Read], findings: Findings) -> None:

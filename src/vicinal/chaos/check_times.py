@@ -4,6 +4,7 @@ import math
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 
+from vicinal.chaos.parts import Held, first_seen_s, wholly_seen_s
 from vicinal.chaos.record import Fault, Read, Sent
 from vicinal.chaos.verdict import Findings, KindResult, Promise
 from vicinal.core.report import Outcome
@@ -20,19 +21,18 @@ class Times:
     def __init__(
         self,
         story: Story,
-        nodes: Sequence[str],
+        nodes: Mapping[str, float],
         reads: Sequence[Read],
-        held: Mapping[int, set[int]],
+        held: Held,
+        parts: int,
         faults: Sequence[Fault],
     ) -> None:
-        """`held` gives the windows in each answer, by its place in `reads`."""
+        """`nodes` gives the time from which each was read. It has served a window once it has every part."""
         self._story, self._nodes, self._faults = story, nodes, faults
         self._served_s: dict[int, dict[str, float]] = defaultdict(lambda: dict.fromkeys(nodes, math.inf))
-        for place, windows in held.items():
-            read = reads[place]
-            for window in windows:
-                served_s = self._served_s[window]
-                served_s[read.node] = min(served_s[read.node], read.done_s)
+        for node in nodes:
+            for window, time_s in wholly_seen_s(first_seen_s(reads, held, parts, node)).items():
+                self._served_s[window][node] = time_s
         self.kinds: dict[str, KindResult] = defaultdict(KindResult)
 
     def check(self, findings: Findings) -> None:
@@ -90,7 +90,7 @@ class Times:
         nearby = [fault for fault in self._faults if _in_force(fault, close_s, close_s + DEADLINE_S)]
         excused = {node for fault in nearby for node in (fault.nodes if fault.majority else self._nodes)}
         for node, time_s in served_s.items():
-            if node not in excused and time_s > close_s + DEADLINE_S:
+            if node not in excused and self._nodes[node] < close_s - 1 and time_s > close_s + DEADLINE_S:
                 what = f"{node} took {time_s - close_s:.1f} s for the window that closed at {close_s}"
                 findings.broke(Promise.DEADLINE, f"{what}: {nearby}")
 

@@ -37,8 +37,9 @@ def prepare(
     timing: Timing,
     nodes: list[str] | int = 3,
     history: int | None = None,
+    cell_sensors: int | None = None,
 ) -> Story:
-    """Writes a site of one cell. Its dark gateways die at the start and stay dead."""
+    """Writes a site, by default of one cell. Its dark gateways die at the start and stay dead."""
     hour = 3600 // timing.window_s
     if history is None:
         history = hour if gateways * hour <= HISTORY_REPORTS_MAX else harness.HISTORY
@@ -52,7 +53,7 @@ def prepare(
         timing=timing,
         history=history,
         lead_in_s=lead_in_s,
-        cell_sensors=1 << 30,
+        cell_sensors=cell_sensors or 1 << 30,
     )
     city = Site.open(path).plans[0].city
     living = sorted(set(city.gateway_ids) - set(story.dark))

@@ -10,6 +10,7 @@ from pathlib import Path
 from urllib.parse import quote
 
 from vicinal.chaos import health
+from vicinal.chaos.parts import parts_of
 from vicinal.chaos.record import sent_by
 from vicinal.chaos.rig import Rig
 from vicinal.core.errors import Unavailable
@@ -62,8 +63,14 @@ async def resend(rig: Rig, gateways: Sequence[str]) -> int:
 
 async def read_all_history(rig: Rig, node: str) -> None:
     """Makes the node read each of its blocks, and so find any that is damaged."""
+    city, parts = rig.site.plans[0].city, parts_of(rig.site)
+    districts = (city.district_ids[district] for district in city.district.tolist())
+    sensors = {parts[district]: sensor for sensor, district in zip(city.sensor_ids, districts, strict=True)}
+    await asyncio.gather(*(_read_history(rig, node, quote(each, safe="")) for each in sensors.values()))
+
+
+async def _read_history(rig: Rig, node: str, sensor: str) -> None:
     story, url = rig.story, node_urls(rig.site)[node]
-    sensor = quote(rig.site.plans[0].city.sensor_ids[0], safe="")
     path = f"/v1/sensors/{sensor}/history?stat=avg&from={story.at_s(-story.history - story.lead_in)}"
     async with open_session(rig.site, 0) as session:
         with contextlib.suppress(TimeoutError):
@@ -97,6 +104,6 @@ async def await_catching_up(rig: Rig, node: str) -> None:
     async with open_session(rig.site, 0) as session:
         while time.time() < until_s and not any(rig.node_data(node).glob("cells/*/history/*")):
             status = await health.status(session, node_urls(rig.site)[node])
-            if status and status.cells and status.cells[0].caught_up:
+            if status and status.cells and all(cell.caught_up for cell in status.cells):
                 return
             await asyncio.sleep(0.02)

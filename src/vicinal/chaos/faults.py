@@ -9,7 +9,8 @@ from collections.abc import Callable
 
 import psutil
 
-from vicinal.chaos import dials, errands
+from vicinal.chaos import chores, dials, errands
+from vicinal.chaos.clock_faults import boot_with_wrong_clock, fast_clock_one_down, gateway_clocks, node_clock
 from vicinal.chaos.link_faults import (
     cut_gateways,
     cut_link,
@@ -22,13 +23,10 @@ from vicinal.chaos.link_faults import (
     split,
 )
 from vicinal.chaos.record import Fault
-from vicinal.chaos.rig import FEW, MOST, SIDES, between
+from vicinal.chaos.rig import SIDES, between
 from vicinal.chaos.striker import Striker
-from vicinal.live.agenda import sleep_until
 
 SLOW_DISKS_S = 45.0
-QUIET_PHASE_S = 0.75
-"""Within each second, when no datagram is in flight. One that was would be stamped by the other clock."""
 
 
 Strike = Callable[[Striker], Fault]
@@ -180,36 +178,6 @@ def blackout(s: Striker) -> Fault:
     return fault
 
 
-def node_clock(s: Striker) -> Fault:
-    """It jumps, and jumps back. One wrong clock is promised to change nothing, so no node is excused."""
-    s.rig.dials[s.node][dials.CLOCK_S] = error_s = s.clock_error_s()
-    fault = s.last([], at_least_s=s.window_s, note=f"{s.node} by {error_s:+} s")
-    s.rig.dials[s.node][dials.CLOCK_S] = 0
-    return fault
-
-
-def boot_with_wrong_clock(s: Striker) -> Fault:
-    """On an empty disk, where the clock matters most."""
-    s.rig.kill_node(s.node)
-    s.rig.replace_disk(s.node, None)
-    s.rig.dials[s.node][dials.CLOCK_S] = error_s = s.clock_error_s()
-    s.rig.start_node(s.node)
-    fault = s.last([s.node], at_least_s=s.window_s + 4, note=f"by {error_s:+} s")
-    s.rig.dials[s.node][dials.CLOCK_S] = 0
-    return fault
-
-
-def gateway_clocks(s: Striker) -> Fault:
-    """Those of a tenth of the gateways, or of nearly all, and of their sensors with them."""
-    group, error_s = s.random.choice((FEW, FEW, MOST)), s.clock_error_s()
-    sleep_until(int(time.time()) + 1 + QUIET_PHASE_S)
-    s.rig.dials[group][dials.CLOCK_S] = error_s
-    s.length_s = max(round(s.length_s), s.window_s)
-    fault = s.last([], note=f"{group} by {error_s:+} s")
-    s.rig.dials[group][dials.CLOCK_S] = 0
-    return fault
-
-
 def kill_in_catch_up(s: Striker) -> Fault:
     """A node on an empty disk is killed just after it has begun to answer."""
     start_s = _start_empty(s)
@@ -266,7 +234,15 @@ _OTHERS = (
     *(lose_two, blackout, node_clock, boot_with_wrong_clock, gateway_clocks),
     *(kill_in_catch_up, kill_donor, kill_in_backlog, kill_gateways, slow_disks),
     *((full_disk, two_full_disks) if hasattr(psutil.Process, "rlimit") else ()),
+    *(fast_clock_one_down, chores.restore, chores.restore_all),
 )
-STRIKES: dict[str, Strike] = {strike.__name__.replace("_", "-"): strike for strike in _COMMON + _OTHERS}
-DECK = [*STRIKES, *["kill", "pause"] * 2, "one-way", "damage"]
-"""Shuffled and dealt, again and again."""
+_CHANGES = (chores.add_nodes, chores.retire_node, chores.recut, chores.kill_in_change)
+STRIKES: dict[str, Strike] = {
+    strike.__name__.replace("_", "-"): strike for strike in _COMMON + _OTHERS + _CHANGES
+}
+DECK = (
+    [kind for kind in STRIKES if STRIKES[kind] not in _CHANGES]
+    + ["kill", "pause"] * 2
+    + ["one-way", "damage"]
+)
+"""Shuffled and dealt, again and again. Changes of plan strike only when they are named."""

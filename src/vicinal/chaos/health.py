@@ -1,12 +1,14 @@
 """Whether the nodes say that they have recovered, as an operator would ask."""
 
 import asyncio
-from collections.abc import Mapping
+import time
+from collections.abc import Collection, Mapping
 
 import aiohttp
 import msgspec
 
 from vicinal.live.http import FAILURES
+from vicinal.site.folder import Site
 
 ANSWER_S = 2.0
 OVERDUE_S = 5.0
@@ -44,14 +46,26 @@ async def status(session: aiohttp.ClientSession, url: str) -> Status | None:
         return None
 
 
-async def unrest(session: aiohttp.ClientSession, urls: Mapping[str, str], backlog: bool = False) -> str:
+def idle_nodes(site: Site) -> set[str]:
+    """Those that hold no cell just now, by the site's plans and not by their own word."""
+    plan = site.plan_at(site.settings.timing.window_at(time.time()))
+    return {node.name for node in site.settings.nodes} - {n for cell in plan.cells for n in cell.replicas}
+
+
+async def unrest(
+    session: aiohttp.ClientSession, urls: Mapping[str, str], backlog: bool = False, idle: Collection[str] = ()
+) -> str:
     """Empty if every node has caught up and publishes. With `backlog`, no gateway may be draining one."""
     statuses = await asyncio.gather(*(status(session, url) for url in urls.values()))
-    troubles = {node: _trouble(each, backlog) for node, each in zip(urls, statuses, strict=True)}
+    troubles = {
+        node: _trouble(each, backlog, node in idle) for node, each in zip(urls, statuses, strict=True)
+    }
     return "; ".join(f"{node} {trouble}" for node, trouble in troubles.items() if trouble)
 
 
-def _trouble(status: Status | None, backlog: bool) -> str:
+def _trouble(status: Status | None, backlog: bool, idle: bool = False) -> str:
+    if status and idle:
+        return "" if all(c.caught_up for c in status.cells) else "has not caught up"
     if status is None or not status.cells or set(status.current_cells) - {c.cell for c in status.cells}:
         return "gives no status"
     freshest, now_s = max(status.cells, key=lambda c: c.newest_window or 0), status.now_s

@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
@@ -14,6 +14,7 @@ from vicinal.chaos import check_reads, record
 from vicinal.chaos.check_alerts import alerts_tell_one_story
 from vicinal.chaos.check_results import RowChecks
 from vicinal.chaos.check_times import Times
+from vicinal.chaos.parts import Held, parts_of
 from vicinal.chaos.record import Ask, Fault, Read, Sent, Watch
 from vicinal.chaos.sightings import ROW, Rows, Things
 from vicinal.chaos.truth import Expected, expect
@@ -21,6 +22,7 @@ from vicinal.chaos.verdict import Broken, Findings, Promise, Verdict
 from vicinal.core.arrays import Floats
 from vicinal.core.city import City
 from vicinal.core.errors import InputError
+from vicinal.core.kinds import Kind
 from vicinal.core.report import Outcome
 from vicinal.live.story import Scene, Story
 from vicinal.site.folder import Site
@@ -47,6 +49,9 @@ class History:
     """Processes that ended by themselves and stayed dead."""
     older: bool = False
     """Whether the nodes also hold windows from before the story, whose truth is not known."""
+    parts: Mapping[str, int] | None = None
+    """`parts_of` the site. By default it is all one."""
+    joined_s: Mapping[str, float] = field(default_factory=dict)
 
 
 def judge(site_path: Path, folders: Sequence[Path], faults: Path, ended: Sequence[str] = ()) -> Verdict:
@@ -71,6 +76,8 @@ def load(site_path: Path, folders: Sequence[Path], faults: Path, ended: Sequence
         record.load_faults(faults),
         msgspec.json.decode((folder / record.WATCH).read_bytes(), type=Watch),
         ended,
+        parts=parts_of(site),
+        joined_s=record.load_joined(folder),
     )
     if silent := set(city.gateway_ids) - set(story.dark) - {each.gateway for each in history.sent}:
         raise InputError(f"the record lacks what {len(silent)} gateways sent, such as {min(silent)}")
@@ -80,14 +87,16 @@ def load(site_path: Path, folders: Sequence[Path], faults: Path, ended: Sequence
 def check(history: History) -> Verdict:
     findings, story, reads, faults = Findings(), history.story, history.reads, history.faults
     findings.evidence["reads"] = sum(read.status == 200 for read in reads)
-    held = _Results(history, findings).check()
+    parts = history.parts or dict.fromkeys(history.city.district_ids, 0)
+    held = _Results(history, parts, findings).check()
     check_reads.statuses_are_documented(reads, findings)
-    check_reads.newest_never_goes_back(reads, held, findings)
+    check_reads.newest_never_goes_back(reads, held, parts, findings)
     check_reads.lone_nodes_refuse(reads, faults, findings)
     check_reads.acknowledgements_need_a_majority(history.sent, faults, story.timing, findings)
     alerts = sorted((r for r in reads if r.ask is Ask.ALERTS and r.status == 200), key=lambda r: r.asked_s)
     alerts_tell_one_story(((read, history.body(read)) for read in alerts), findings)
-    times = Times(story, history.nodes, reads, held, faults)
+    nodes = {node: history.joined_s.get(node, -math.inf) for node in history.nodes}
+    times = Times(story, nodes, reads, held, len(set(parts.values())), faults)
     times.check(findings)
     times.check_deliveries(history.sent, findings)
     for ending in history.ended:
@@ -117,17 +126,18 @@ def check(history: History) -> Verdict:
 class _Results:
     """Goes through the windows in turn, so that only one window's large answers are in memory."""
 
-    def __init__(self, history: History, findings: Findings) -> None:
+    def __init__(self, history: History, parts: Mapping[str, int], findings: Findings) -> None:
         self._history, self._findings, self._timing = history, findings, history.story.timing
         self._things = Things(history.city)
         self._checks = RowChecks(self._things, history.reads, findings)
-        self._held: dict[int, set[int]] = {}
+        of_districts = np.array([parts[district] for district in history.city.district_ids])
+        self._part = np.concatenate([of_districts[history.city.district], of_districts.repeat(len(Kind))])
+        self._held: dict[int, dict[int, set[int]]] = {}
         self._parsed: dict[tuple[int, int], Rows] = {}
         finals_s = [read.asked_s for read in history.reads if read.ask is Ask.FINAL]
         self._settled_s = min(finals_s, default=math.inf) - ABSORB_S
 
-    def check(self) -> dict[int, set[int]]:
-        """Returns the windows that each answer held, by its place among the reads."""
+    def check(self) -> Held:
         story, timing = self._history.story, self._timing
         small, large = self._gather()
         single = small["end_s"] - small["start_s"] == timing.window_s
@@ -178,7 +188,10 @@ class _Results:
         rows = self._parsed[read.body].copy()
         rows["read"] = place
         if read.ask not in (Ask.SPAN, Ask.FINAL_SPAN):
-            self._held[place] = set((np.unique(rows["start_s"]) // self._timing.window_s).tolist())
+            parts, windows = self._part[rows["thing"]], rows["start_s"] // self._timing.window_s
+            self._held[place] = {
+                part: set(np.unique(windows[parts == part]).tolist()) for part in np.unique(parts).tolist()
+            }
         return rows
 
     def _counts(self, sent: Sent) -> bool:

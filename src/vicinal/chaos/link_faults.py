@@ -12,6 +12,9 @@ from vicinal.chaos.striker import Striker
 
 
 def _impair(s: Striker, ways: list[Way], condition: Condition, nodes: Sequence[str], **facts: Any) -> Fault:
+    """While some node goes round the proxies, none is surely alone or without a majority."""
+    if s.rig.unproxied and facts.pop("alone", None):
+        facts["may_acknowledge"] = True
     s.rig.network.impair(ways, condition)
     fault = s.last(nodes, **facts)
     s.rig.network.heal(reset=s.random.random() < 0.3)

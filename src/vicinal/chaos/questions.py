@@ -20,6 +20,7 @@ class Question(NamedTuple):
     path: str
     windows: tuple[int, int] = (0, 0)
     whole: bool = False
+    district: str = ""
 
 
 class Questions:
@@ -32,6 +33,8 @@ class Questions:
         districts = sorted({city.district_ids[city.district[sensor]] for sensor in sensors})
         self._sensors = [f"/v1/sensors/{quote(city.sensor_ids[sensor], safe='')}" for sensor in sensors]
         self._districts = [f"/v1/districts/{quote(district, safe='')}" for district in districts]
+        of_sensors = [city.district_ids[city.district[sensor]] for sensor in sensors]
+        self._district_of = dict(zip(self._sensors + self._districts, of_sensors + districts, strict=True))
 
     def draw(self, now_s: float) -> Question:
         chance, current = self._random, self._timing.window_at(now_s)
@@ -41,7 +44,7 @@ class Questions:
             window = chance.randint(self._story.measured.start - 1, current)
         first, end = max(window - RECENT_WINDOWS, self._story.measured.start - 1), window + 1
         span = f"from={self._timing.start_s(first)}&to={self._timing.start_s(max(end, first + 1))}"
-        return chance.choice(
+        question = chance.choice(
             [
                 self.newest(),
                 Question(Ask.NEWEST, f"{subject}?stat=avg,sum,leq"),
@@ -55,6 +58,7 @@ class Questions:
                 Question(Ask.ALERTS, "/v1/alerts?limit=50"),
             ]
         )
+        return question._replace(district=self._district_of[subject] if subject in question.path else "")
 
     def newest(self) -> Question:
         return Question(Ask.NEWEST, "/v1/districts?stat=avg")

@@ -17,6 +17,7 @@ BODIES = "bodies.bin"
 FAULTS = "faults.jsonl"
 WATCH = "watch.json"
 SENT = "sent"
+JOINED = "joined.json"
 
 
 class Fault(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -72,6 +73,8 @@ class Read(msgspec.Struct, frozen=True, array_like=True):
     """Whether it holds every sensor, and so is large."""
     body: tuple[int, int] = (0, 0)
     """Its offset and size in the file of bodies."""
+    district: str = ""
+    """That of the one sensor or district that was asked for."""
 
     def __str__(self) -> str:
         return f"{self.node} {self.path} [{self.asked_s:.3f}, {self.done_s:.3f}]"
@@ -135,6 +138,12 @@ def load_faults(path: Path) -> list[Fault]:
         return msgspec.json.Decoder(Fault).decode_lines(path.read_bytes())
     except msgspec.DecodeError as error:
         raise InputError(f"{path} must hold one fault a line, as JSON: {error}") from None
+
+
+def load_joined(folder: Path) -> dict[str, float]:
+    """When each node that was added during the run was first ready."""
+    path = folder / JOINED
+    return msgspec.json.decode(path.read_bytes(), type=dict[str, float]) if path.exists() else {}
 
 
 def sent_by(gateway: str, data_dir: Path) -> list[Sent]:

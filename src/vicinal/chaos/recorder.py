@@ -19,7 +19,7 @@ import uvloop
 
 from vicinal.chaos import health
 from vicinal.chaos.questions import Question, Questions
-from vicinal.chaos.record import WATCH, Ask, Read, ReadLog, Watch
+from vicinal.chaos.record import WATCH, Ask, Read, ReadLog, Watch, load_joined
 from vicinal.live.http import FAILURES, node_urls, open_session
 from vicinal.live.story import Story
 from vicinal.site.files import write_atomic
@@ -43,8 +43,10 @@ class _Event(msgspec.Struct):
 
 
 class _Recorder:
-    def __init__(self, site: Site, story: Story, session: aiohttp.ClientSession, log: ReadLog) -> None:
-        self._story, self._session, self._log = story, session, log
+    def __init__(
+        self, site: Site, story: Story, session: aiohttp.ClientSession, folder: Path, log: ReadLog
+    ) -> None:
+        self._site, self._story, self._session, self._folder, self._log = site, story, session, folder, log
         self._urls = node_urls(site)
         self._random = random.Random(story.seed)
         self._questions = Questions(site.plans[0].city, story, self._random)
@@ -62,6 +64,7 @@ class _Recorder:
             self._start(work)
         for window in story.measured:
             await asyncio.sleep(story.timing.close_s(window) - 0.2 - time.time())
+            self._meet_new_nodes()
             first = asyncio.Event()
             for node in self._urls:
                 self._start(self._watch(window, node, first))
@@ -76,6 +79,11 @@ class _Recorder:
         self._writer.shutdown()
         if self._failure:
             raise self._failure
+
+    def _meet_new_nodes(self) -> None:
+        if new := load_joined(self._folder).keys() - self._urls.keys():
+            urls = node_urls(Site.open(self._site.path))
+            self._urls = self._urls | {node: urls[node] for node in sorted(new)}
 
     def _start(self, work: Coroutine[Any, Any, Any]) -> asyncio.Task[Any]:
         task = asyncio.create_task(work)
@@ -95,10 +103,9 @@ class _Recorder:
                 self._session.get(self._urls[node] + question.path) as reply,
             ):
                 body, status = await reply.read(), reply.status
-        ask, path, windows, whole = question
-        self._writer.submit(
-            self._log.add, Read(ask, node, path, asked_s, time.time(), status, windows, whole), body
-        )
+        ask, path, windows, whole, district = question
+        read = Read(ask, node, path, asked_s, time.time(), status, windows, whole, district=district)
+        self._writer.submit(self._log.add, read, body)
         return status
 
     async def _tour(self, question: Question, but: str = "") -> None:
@@ -163,7 +170,9 @@ class _Recorder:
         until_s, busy_s = time.time() + SETTLE_S, time.time()
         while time.time() < min(until_s, busy_s + CALM_S):
             await asyncio.sleep(0.5)
-            if await health.unrest(self._session, self._urls, backlog=True):
+            self._meet_new_nodes()
+            idle = health.idle_nodes(Site.open(self._site.path))
+            if await health.unrest(self._session, self._urls, backlog=True, idle=idle):
                 busy_s = time.time()
 
     async def _read_finally(self, node: str) -> None:
@@ -199,7 +208,7 @@ def record(site_path: str, story: Story, folder: str, reads_per_s: float) -> Non
     async def run() -> Watch:
         with contextlib.closing(ReadLog(Path(folder))) as log:
             async with open_session(site, 0) as session:
-                recorder = _Recorder(site, story, session, log)
+                recorder = _Recorder(site, story, session, Path(folder), log)
                 probe = Path(folder) / "probe"
                 syncing = asyncio.create_task(_feel_disk(probe, story.end_s))
                 await recorder.run(reads_per_s)

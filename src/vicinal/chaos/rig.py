@@ -16,15 +16,18 @@ import psutil
 
 from vicinal.chaos import dials, health
 from vicinal.chaos.network import Network, Way
-from vicinal.chaos.record import save_sent
+from vicinal.chaos.record import JOINED, load_joined, save_sent
 from vicinal.live.agenda import sleep_until
 from vicinal.live.harness import LiveCity
 from vicinal.live.http import node_urls, open_session
 from vicinal.live.keeper import Job
 from vicinal.site import paths
-from vicinal.site.settings import write_settings
+from vicinal.site.files import write_atomic
+from vicinal.site.folder import Site
+from vicinal.site.settings import Node, write_settings
 
-NODE_COMMAND = (sys.executable, "-P", "-m", "vicinal", "central")
+VICINAL = (sys.executable, "-P", "-m", "vicinal")
+NODE_COMMAND = (*VICINAL, "central")
 SIDES = ("east", "west")
 FEW_SHARE = 0.1
 FEW, MOST = "few", "most"
@@ -97,7 +100,9 @@ class Rig(Field):
         with contextlib.suppress(ValueError, OSError):
             resource.setrlimit(resource.RLIMIT_NOFILE, (files_max, files_max))
         self._command = command
-        self.nodes = list(self.cells[0].replicas)
+        self.unproxied: set[str] = set()
+        """Nodes that have run since before another was added, and so reach it at its real address."""
+        self._addresses: dict[str, list[Node]] = {}
         self.side = {gateway: SIDES[number % 2] for number, gateway in enumerate(self.gateways)}
         self.network = Network(self.story.seed)
         self._sites = {party: self._copy_site(party) for party in (*self.nodes, *SIDES)}
@@ -108,12 +113,22 @@ class Rig(Field):
         self.network.close()
 
     def _copy_site(self, party: str) -> Path:
+        """What `vicinal apply` rewrites is copied, so that each party has to learn of a change."""
         folder = self.data / "sites" / party
         folder.mkdir(parents=True)
         for path in self.site.path.iterdir():
-            if path.name not in (paths.SETTINGS, paths.DATA):
+            if path.name == (paths.GATEWAYS if party in SIDES else paths.PLANS):
+                shutil.copytree(path, folder / path.name)
+            elif path.name == paths.GRANTS:
+                shutil.copy(path, folder)
+            elif path.name not in (paths.SETTINGS, paths.DATA):
                 (folder / path.name).symlink_to(path.resolve())
-        nodes = [
+        self._write_addresses(party, folder)
+        return folder
+
+    def _write_addresses(self, party: str, folder: Path) -> None:
+        known = self._addresses.setdefault(party, [])
+        known += [
             node
             if node.name == party
             else msgspec.structs.replace(
@@ -121,23 +136,38 @@ class Rig(Field):
                 port=self.network.route((party, node.name), node.port),
                 link_port=self.network.route((party, node.name), node.link_port),
             )
-            for node in self.site.settings.nodes
+            for node in self.site.settings.nodes[len(known) :]
         ]
-        write_settings(folder, msgspec.structs.replace(self.site.settings, nodes=nodes))
-        return folder
+        write_settings(folder, msgspec.structs.replace(self.site.settings, nodes=known))
+
+    def follow_site(self) -> None:
+        """After `vicinal apply`: starts the nodes that it has added, and tells the readers of them."""
+        self.site = Site.open(self.site.path)
+        if not (new := [node.name for node in self.site.settings.nodes if node.name not in self.nodes]):
+            return
+        for node in self.nodes:
+            self._write_addresses(node, self._sites[node])
+        self.unproxied.update(self.nodes)
+        for node in new:
+            self.dials[node], self._sites[node] = dials.open_dial(self.dial_file(node)), self._copy_site(node)
+            self.nodes.append(node)
+            self.start_node(node)
+        self.wait_ready(new)
+        joined = load_joined(self.records) | dict.fromkeys(new, time.time())
+        write_atomic(self.records / JOINED, msgspec.json.encode(joined))
+
+    def node_options(self, node: str) -> list[str]:
+        return [str(self._sites[node]), "--node", node, "--data", str(self.node_data(node))]
+
+    def kill_node(self, node: str) -> None:
+        super().kill_node(node)
+        self.unproxied.discard(node)
 
     def gateway_site(self, gateway: str) -> Path:
         return self._sites[self.side[gateway]]
 
     def start_node(self, node: str, cores: Sequence[int] = (), launcher: Sequence[str] = ()) -> None:
-        command = [
-            *self._command,
-            str(self._sites[node]),
-            "--node",
-            node,
-            "--data",
-            str(self.node_data(node)),
-        ]
+        command = [*self._command, *self.node_options(node)]
         arguments = (command, str(self.data / "hook"), self.dial_file(node))
         self._start([Job(node, "vicinal.chaos.dials:run_node", arguments, str(self.log(node)), cores)])
 
@@ -181,7 +211,7 @@ class Rig(Field):
     def unrest(self) -> str:
         async def ask() -> str:
             async with open_session(self.site, 0) as session:
-                return await health.unrest(session, node_urls(self.site))
+                return await health.unrest(session, node_urls(self.site), idle=health.idle_nodes(self.site))
 
         return asyncio.run(ask())
 

@@ -32,6 +32,9 @@ SLOW_KINDS = {
     "lose-two": 2,
     "two-full-disks": 2,
     "kill-donor": 2,
+    "fast-clock-one-down": 6,
+    "restore-all": 3,
+    **dict.fromkeys(("add-nodes", "retire-node", "recut", "kill-in-change"), 8),
 }
 """How many more windows these need, for their end to be judged."""
 
@@ -47,6 +50,9 @@ class Trial:
     window_s: int = 10
     history: int | None = None
     node_command: Sequence[str] = NODE_COMMAND
+    nodes: int = 3
+    cell_sensors: int | None = None
+    """By default the city is one cell."""
 
     def __post_init__(self) -> None:
         if unknown := set(self.kinds) - set(faults.STRIKES):
@@ -56,7 +62,16 @@ class Trial:
 def run(trial: Trial, folder: Path, say: Callable[[str], None] = lambda _: None) -> Verdict:
     """`folder` is new or empty, and is left holding the site, its logs and the record."""
     timing = Timing(trial.window_s)
-    city.prepare(folder, trial.gateways, trial.minutes, trial.seed, timing, history=trial.history)
+    city.prepare(
+        folder,
+        trial.gateways,
+        trial.minutes,
+        trial.seed,
+        timing,
+        trial.nodes,
+        trial.history,
+        trial.cell_sensors,
+    )
     with Rig(folder, trial.node_command) as rig:
         say(f"Warming up. Faults begin in {rig.story.start_s + trial.window_s - time.time():.0f} s.")
         striker = Striker(rig, trial.seed)
@@ -110,7 +125,7 @@ def _strike(rig: Rig, striker: Striker, kinds: Iterator[str]) -> Iterator[Fault]
                 fault,
                 began_s=fault.began_s or max(began_s, fault.start_s - 1.0),
                 recovered_s=recovered_s,
-                stuck=stuck,
+                stuck=stuck or fault.stuck,
                 note="; ".join(filter(None, [fault.note, *endings])),
             )
         if stuck:

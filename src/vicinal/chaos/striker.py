@@ -21,12 +21,13 @@ class Striker:
         self.window_s = rig.story.timing.window_s
         self.copies: dict[str, Path] = {}
         """An old disk of each node."""
+        self.backups: list[Path] = []
         self.kind, self.node, self.length_s = "", "", 0.0
 
     def prepare(self, kind: str) -> None:
         """The first replica publishes, so it is struck most. A fault lasts up to a window and a half."""
         self.kind = kind
-        self.node = self.random.choices(self.rig.nodes, (3, 2, 1))[0]
+        self.node = self.random.choices(self.rig.nodes, range(len(self.rig.nodes), 0, -1))[0]
         self.length_s = self.random.uniform(0.1, 1.5) * self.window_s
 
     def await_moment(self) -> None:
