@@ -138,7 +138,8 @@ def test_an_ended_cell_rests_and_wakes_for_a_read(make_tier):
     assert client.sensor(retired, at=began + 5, stat="avg")["status"].to_pylist()[0] == "exact"
 
 
-def test_nodes_that_missed_or_forgot_a_change_learn_it(make_tier):
+@pytest.mark.parametrize("sealed", [True, False], ids=["with a seal", "on the gateways' word alone"])
+def test_nodes_that_missed_or_forgot_a_change_learn_it(make_tier, sealed):
     tier = make_tier()
     began = now() + 1
     tier.watch()
@@ -148,15 +149,15 @@ def test_nodes_that_missed_or_forgot_a_change_learn_it(make_tier):
     tier.signal("n1", signal.SIGCONT)
     tier.apply(without_a_sensor(tier))
     switch = tier.site.plans[1].first_window
-    # The disk of a node that died with its seal, before it heard the outcome.
+    # The disk of a node that died with its seal, before it heard the outcome. Or one from before that.
     tier.kill("n1")
     shutil.rmtree(tier.data("n1") / "site")
     shutil.rmtree(tier.data("n1") / "cells" / "p2-c1")
-    write_notes(tier.data("n1"), Notes((1, 0), switch))
+    write_notes(tier.data("n1"), Notes((1, 0), switch if sealed else FOREVER))
     sleep_until(switch + 3)
     until(lambda: switch + 1 in tier.published("n2")["p2-c1"])
 
-    # The one node that still knows is paused, so the other two have only the seal and the gateways' word.
+    # The one node that still knows is paused, so the other two have only any seal and the gateways' word.
     tier.kill("n2")
     shutil.rmtree(tier.data("n2"))
     tier.signal("n3", signal.SIGSTOP)
@@ -208,6 +209,7 @@ def test_an_abandoned_change_is_undone_with_a_node_down(make_tier):
     shutil.copytree(tier.site.path, tier.root / "before")
     rows = tier.rows | {"lone": ["new gateway", *next(iter(tier.rows.values()))[1:]]}
     tier.apply(rows)
+    tier.kill("n1")
     shutil.rmtree(tier.site.path)
     shutil.copytree(tier.root / "before", tier.site.path)
     printed = tier.apply(rows)
@@ -236,7 +238,8 @@ def test_a_registrar_that_dies_holding_a_seal_stops_nothing(make_tier):
     tier.apply(rows, code=None)
     killer.join()
     assert saw_the_seal.is_set()
-    tier.apply(rows, code=None)
+    printed = tier.apply(rows, code=None)
+    assert ("Nothing to change" if len(tier.site.plans) == 2 else "no answer from n1") in printed
     tier.check_each_window_has_one_plan(began, now() + 15)
     tier.start("n1")
     tier.ready()

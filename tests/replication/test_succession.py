@@ -184,8 +184,9 @@ async def stormy(seed):
     return wrong, len(plans)
 
 
-@pytest.mark.parametrize("first", range(0, 60, 20))
+@pytest.mark.parametrize("first", [0, 20, 40, 240, 280])
 def test_each_window_has_one_plan_and_every_turn_ends(first):
+    """The seeds include one that fails without each of the rules below."""
     outcomes = {seed: in_virtual_time(stormy(seed)) for seed in range(first, first + 20)}
     assert {seed: wrong for seed, (wrong, _) in outcomes.items() if wrong} == {}
     assert sum(plans - 1 for _, plans in outcomes.values()) > 20
