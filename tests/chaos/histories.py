@@ -89,6 +89,8 @@ class Answer:
     window: int | None = None
     status: int = 200
     took_s: float = 0.01
+    path: str = "/path"
+    district: str = ""
 
 
 @dataclass
@@ -111,19 +113,20 @@ class Record:
                 if answer.ask is Ask.FEED and answer.body["revised"]:
                     self.answers.append(replace(answer, asked_s=to_s))
 
-    def verdict(self):
+    def verdict(self, **facts):
         answers = sorted(self.answers, key=lambda answer: answer.asked_s + answer.took_s)
         reads = [
             Read(
                 each.ask,
                 each.node,
-                "/path",
+                each.path,
                 each.asked_s,
                 each.asked_s + each.took_s,
                 each.status,
                 (0, 0) if each.window is None or each.ask is Ask.FEED else (each.window, each.window + 1),
                 each.ask is Ask.FINAL,
                 (place, 0),
+                each.district,
             )
             for place, each in enumerate(answers)
         ]
@@ -132,7 +135,7 @@ class Record:
             return msgspec.json.encode(answers[read.body[0]].body)
 
         story = Story(0, TIMING, WINDOWS, history=0, lead_in=0, start_s=START_S)
-        return check(History(CITY, story, NODES, truth, self.sent, reads, body, self.faults))
+        return check(History(CITY, story, NODES, truth, self.sent, reads, body, self.faults, **facts))
 
 
 def faultless():

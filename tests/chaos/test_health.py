@@ -9,9 +9,9 @@ def cell(name, **changes):
     return {"cell": name, "catch_up_done": 0, "catch_up_total": 0} | sound | changes
 
 
-def trouble(cells, current):
+def trouble(cells, current, idle=False):
     said = {"now_s": 1001.0, "window_s": 10, "peers": {"n2": True}, "gateways": []}
-    return _trouble(msgspec.convert(said | {"cells": cells, "current_cells": current}, Status), False)
+    return _trouble(msgspec.convert(said | {"cells": cells, "current_cells": current}, Status), False, idle)
 
 
 @pytest.mark.parametrize(
@@ -36,3 +36,8 @@ def test_an_ended_cell_need_not_publish_but_must_have_caught_up():
 
 def test_a_node_cannot_pass_by_naming_no_current_cell():
     assert trouble([cell("a", newest_window=5)], []) == "has no recent window"
+
+
+def test_a_node_that_the_plan_gives_no_cell_need_only_have_caught_up():
+    assert trouble([], [], idle=True) == ""
+    assert trouble([cell("old", newest_window=5, caught_up=False)], [], idle=True) == "has not caught up"
