@@ -20,8 +20,10 @@ from tests.storage.contract import BASE, report_of, value_of
 from tests.storage.writer import CELL
 from vicinal.core.errors import Damaged, InputError, Unavailable
 from vicinal.replication.store import FOREVER, SPAN, Vote, digest_of
-from vicinal.site import locks
-from vicinal.site.folder import create_site
+from vicinal.site import credentials, locks, paths
+from vicinal.site.access import Access, Role
+from vicinal.site.folder import Site, create_site
+from vicinal.site.gateway_file import GatewayFile
 from vicinal.storage import checkpoint, hot
 from vicinal.storage.archive import Archive
 from vicinal.storage.backup import back_up, restore
@@ -248,6 +250,21 @@ def test_a_backup_taken_under_writes_restores_all_that_was_acknowledged(tmp_path
     assert checkpoint.load(site.data_dir("n2"), CELL) == b"state"
     assert "not an empty folder" in vicinal("restore", site.path, second, "--node", "n2", code=2)
     assert "windows" in vicinal("backup", site.path, "--node", "n2", "--out", tmp_path / "third")
+
+
+def test_a_restored_node_keeps_the_credentials_that_came_after_its_bundle(tmp_path):
+    site = create_site(tmp_path / "site", grid_city(4))
+    bundle, data = Site.open(shutil.copytree(site.path, tmp_path / "bundle")), tmp_path / "data"
+    revoked = GatewayFile.load(site.path, "g0").token
+    credentials.rotate(site, Role.GATEWAY, "g0", overlap_s=0)
+    with claim(data, site.id, "n1"):
+        use(data, lambda store: store.commit([value_of(BASE)]))
+    Access(bundle.path, data).adopt((site.path / paths.GRANTS).read_bytes())
+    back_up(bundle, "n1", data, tmp_path / "backup")
+    restore(bundle, "n1", tmp_path / "backup", tmp_path / "restored")
+    access = Access(bundle.path, tmp_path / "restored")
+    assert access.gateway(f"Bearer {GatewayFile.load(site.path, 'g0').token}") == "g0"
+    assert access.gateway(f"Bearer {revoked}") is None
 
 
 def test_damage_stops_a_backup_or_a_restore_and_leaves_nothing(tmp_path):

@@ -92,7 +92,10 @@ class Channel(asyncio.Protocol):
             try:
                 self._receive(number, kind, buffer[_HEADER.size : end])
             except msgspec.DecodeError as error:
-                log.error("%s sent a message that this release cannot read: %s", self._name, error)
+                if buffer.startswith(b"HTTP/"):
+                    log.error("%s does not know this node's certificate; run `vicinal apply`", self._name)
+                else:
+                    log.error("%s sent a message that this release cannot read: %s", self._name, error)
                 self.close()
                 return
             del buffer[:end]

@@ -12,7 +12,8 @@ import msgspec
 
 from vicinal.core.errors import Damaged, InputError
 from vicinal.replication.store import SPAN
-from vicinal.site.files import new_folder, seal, unseal, write_new
+from vicinal.site.access import Access
+from vicinal.site.files import SECRET, new_folder, seal, unseal, write_new
 from vicinal.site.folder import Site
 from vicinal.site.plan import keep_plans
 from vicinal.storage import checkpoint, history
@@ -51,6 +52,8 @@ class Manifest(msgspec.Struct, frozen=True):
     taken_s: float
     """It holds all that the node had stored by then."""
     cells: dict[str, SavedCell]
+    credentials: bytes = b""
+    """The list in force, which may be newer than the bundle of the node that is restored."""
 
 
 def _quietly(spans: Sequence[int], _: str) -> Iterable[int]:
@@ -71,7 +74,7 @@ def back_up(
         raise InputError(f"{data_dir} holds no node's data; name the node's folder with --data")
     check_stamp(data_dir, stamp, Stamp(site.id, site.node(node).name))
     earlier = _read_manifest(link_to, site).cells if link_to else {}
-    manifest = Manifest(stamp, time.time(), {})
+    manifest = Manifest(stamp, time.time(), {}, Access(site.path, data_dir).data)
     with new_folder(out) as draft:
         for cell in site.cells_of(node):
             source, target = CellFiles(data_dir, cell.id), CellFiles(draft, cell.id)
@@ -80,7 +83,7 @@ def back_up(
                 linkable = _Linkable(CellFiles(link_to or draft, cell.id), saved)
                 manifest.cells[cell.id] = _back_up_cell(source, target, linkable, progress)
         keep_plans(site.plans, draft)
-        write_new(draft / MANIFEST, seal(_MAGIC, FORMAT, msgspec.json.encode(manifest)))
+        write_new(draft / MANIFEST, seal(_MAGIC, FORMAT, msgspec.json.encode(manifest)), SECRET)
     return manifest
 
 
@@ -100,6 +103,8 @@ def restore(site: Site, node: str, backup: Path, data_dir: Path, progress: Progr
             _copy_checkpoint(source, target)
             Disk(target).close()  # Builds the index, so that the node starts quickly.
         keep_plans(site.plans, draft)
+        if manifest.credentials:
+            Access(site.path, draft).adopt(manifest.credentials)
         write_stamp(draft, Stamp(site.id, node))
     return msgspec.structs.replace(manifest, cells=cells)
 
