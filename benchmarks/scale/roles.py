@@ -26,6 +26,7 @@ from vicinal.site.cells import CELL_SENSORS
 from vicinal.site.folder import Site
 from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.ports import PORTS
+from vicinal.synth.stage import SUBSTATION_SHARE
 
 app = roles.new_app(__doc__)
 
@@ -42,11 +43,12 @@ def prepare(
     history: roles.History = 60,
     lead_in: Annotated[int, typer.Option(help="Seconds that the city runs before measuring.")] = 40,
     cell_sensors: int = CELL_SENSORS,
+    dead_share: Annotated[float, typer.Option(help="Of the gateways, all adjacent.")] = SUBSTATION_SHARE,
     taken_port: Annotated[
         list[int] | None, typer.Option(help="A UDP port that the gateways' machines use already. Repeatable.")
     ] = None,
 ) -> None:
-    """Write the site and its story: 7.5% of the gateways die together, and 2.5% deliver late."""
+    """Write the site and its story: some of the gateways die together, and 2.5% deliver late."""
     story = harness.prepare(
         site,
         gateways,
@@ -56,6 +58,7 @@ def prepare(
         history=history,
         lead_in_s=lead_in,
         cell_sensors=cell_sensors,
+        dead_share=dead_share,
     )
     made, dark = Site.open(site), set(story.dark)
     _avoid_ports(made, set(taken_port or ()))

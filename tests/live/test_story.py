@@ -1,6 +1,7 @@
 import numpy as np
 import pytest
 
+from vicinal.core.errors import InputError
 from vicinal.core.timing import Timing
 from vicinal.live.bench import share_cores
 from vicinal.live.story import Scene, substation
@@ -11,6 +12,20 @@ def test_harbourview_loses_sixty_gateways_and_others_deliver_late():
     story = substation(make_city(800, 1), 1, Timing(), 60, 0, 2)
     assert (len(story.dark), len(story.late)) == (60, 20)
     assert not set(story.dark) & set(story.late)
+
+
+def test_a_larger_outage_grows_around_the_usual_one():
+    city = make_city(80, 1)
+    usual, half = substation(city, 1, Timing(), 60, 0, 2), substation(city, 1, Timing(), 60, 0, 2, 0.5)
+    assert (len(half.dark), len(half.late)) == (40, 2)
+    assert set(usual.dark) < set(half.dark)
+    assert not set(half.dark) & set(half.late)
+
+
+@pytest.mark.parametrize("share", [0, -0.5, 1, 50, float("nan")])
+def test_a_share_that_kills_none_or_all_is_refused(share):
+    with pytest.raises(InputError, match="share of gateways"):
+        substation(make_city(8, 0), 0, Timing(), 6, 0, 2, share)
 
 
 @pytest.mark.parametrize("windows", range(4, 20))

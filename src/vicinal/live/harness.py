@@ -30,6 +30,7 @@ from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.ports import loopback_addresses
 from vicinal.site.settings import write_settings
 from vicinal.synth.city import make_city
+from vicinal.synth.stage import SUBSTATION_SHARE
 
 HISTORY = 60
 LEAD_IN_S = 20
@@ -54,6 +55,7 @@ def prepare(
     lead_in_s: float = LEAD_IN_S,
     cell_sensors: int = CELL_SENSORS,
     open_reads: bool = False,
+    dead_share: float = SUBSTATION_SHARE,
 ) -> Story:
     """Writes a site and its substation story. Readers need TLS and a token, unless `open_reads`.
 
@@ -62,7 +64,7 @@ def prepare(
     timing = timing or Timing()
     city = make_city(gateways, seed)
     windows, lead_in = round(60 * minutes / timing.window_s), math.ceil(lead_in_s / timing.window_s)
-    story = substation(city, seed, timing, windows, history, lead_in)
+    story = substation(city, seed, timing, windows, history, lead_in, dead_share)
     addresses = loopback_addresses(nodes) if isinstance(nodes, int) else nodes
     site = create_site(path, city, addresses, sensors_max=cell_sensors, timing=timing, simulated=True)
     settings = msgspec.structs.replace(site.settings, reader_tls=not open_reads, public_reads=open_reads)

@@ -19,11 +19,13 @@ from vicinal.core.timing import Timing
 from vicinal.recording.periods import Outage, Phase
 from vicinal.recording.source import Frame, window_range
 from vicinal.synth.scenarios import FIRST_DAY_S
-from vicinal.synth.stage import adjacent_gateways
+from vicinal.synth.stage import SUBSTATION_SHARE, adjacent_gateways
 from vicinal.synth.world import World
 
 FILE = "story.json"
 LATE_SHARE = 0.025
+DEAD_SHARE_MAX = 0.9
+"""It leaves some gateways to deliver late."""
 WINDOWS_MIN = 4
 
 
@@ -73,11 +75,21 @@ class Story(msgspec.Struct, frozen=True):
         return msgspec.json.decode((site_path / FILE).read_bytes(), type=cls)
 
 
-def substation(city: City, seed: int, timing: Timing, windows: int, history: int, lead_in: int) -> Story:
-    """7.5% of the gateways, all adjacent, are dead for most of the run. Others are cut off for a third."""
+def substation(
+    city: City,
+    seed: int,
+    timing: Timing,
+    windows: int,
+    history: int,
+    lead_in: int,
+    dead_share: float = SUBSTATION_SHARE,
+) -> Story:
+    """A share of the gateways, all adjacent, are dead for most of the run. Others are cut off for a third."""
     if windows < WINDOWS_MIN:
         raise InputError(f"a run needs at least {WINDOWS_MIN} windows of {timing.window_s} s")
-    dark = np.sort(adjacent_gateways(city, seed=seed))
+    if not 0 < dead_share <= DEAD_SHARE_MAX:
+        raise InputError(f"the share of gateways that die must be above 0 and at most {DEAD_SHARE_MAX}")
+    dark = np.sort(adjacent_gateways(city, max(1, round(dead_share * len(city.gateway_ids))), seed))
     others = np.setdiff1d(np.arange(len(city.gateway_ids)), dark)
     count = max(1, round(LATE_SHARE * len(city.gateway_ids)))
     late = np.sort(np.random.default_rng(seed).choice(others, count, replace=False))
