@@ -24,7 +24,7 @@ from vicinal.synth.world import World
 
 FILE = "story.json"
 LATE_SHARE = 0.025
-DEAD_SHARE_MAX = 0.9
+DEAD_SHARE_MAX = 0.85
 """It leaves some gateways to deliver late."""
 WINDOWS_MIN = 4
 
