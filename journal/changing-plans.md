@@ -51,6 +51,26 @@ stays, as a guard for when more disks than that are lost.
 The random schedules had hidden the hole: their nodes voted only after hearing every peer, which real ones need not.
 Without that condition the first 60 seeds still missed it, and seed 255 finds it.
 
+## A node that began alone
+
+"Any two replicas include one that kept its disk" says nothing of a cell with one. An independent check grew a trial
+to three nodes and wiped the first. Its bundle said that it was alone, so it had heard everyone at once. It served
+two windows of the old plan before the gateways stopped it, and then waited for ever, knowing no peer's address.
+
+Its disk and bundle are exactly those of a first start, so the difference has to come from outside.
+
+| Option | Trouble |
+|---|---|
+| A flag for the first start | An extra step, which ends up in the unit file |
+| Mark the bundle when the site grows | It may be read-only, or be installed again with the machine |
+| Refuse to grow until the bundle is renewed | An extra step, and the old bundle can still come back |
+| Wait for most of the gateways | A trial that is installed one gateway at a time would publish nothing |
+| **Wait 4 s for a call, and for one gateway** | With no gateway, a lone node on a bundle is dark. Gateways that missed the change can mislead it, if no peer gets through |
+
+It waits at every start, since an old disk knows no more than an empty one. A node that runs from the operator's own
+folder needs no gateway, since growing rewrites that folder. Every request for news now carries the asker's address,
+so the node follows whoever calls, and fetches the plan in the usual way.
+
 ## Gateways are not part of the decision
 
 They could have been made to switch at W exactly, but one may be offline for a month. Instead the centre rewrites

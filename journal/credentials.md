@@ -11,7 +11,7 @@ These choices were argued, not raced.
 |---|---|---|
 | A gateway's proof | A random 192-bit token, of which nodes keep the SHA-256 | Client certificates cannot be forwarded from the reader port. Signed tokens need a revocation list anyway, and a key on every node that can mint more |
 | Revocation | One allow-list of token hashes and certificate serials, so a lost entry fails closed | A CRL is a second mechanism with dates of its own |
-| Spreading it | The operator copies one file | Replicating it would need a site-wide register, and would let one stolen node change it |
+| Spreading it | One file with a revision, signed by the CA, which nodes pass on | A replicated register would let one stolen node change it |
 | A node's identity | Its name, with its host as a second name for readers | The address alone: replacing a machine would need new certificates before any peer could call |
 | Validity | 1969 to 9999 | Ten years, from a day back. A gateway that boots in 1970 could not connect to be told that its clock is wrong, and an expiry stops all three nodes in the same second |
 
@@ -23,7 +23,33 @@ certificate without its key.
 so peers that shared the folder would have refused it for up to a second. An unknown credential now triggers the
 check, which is one `stat`. Rereading 20,000 grants took 32 to 65 ms.
 
+## A list cannot travel only over the links that it authorises
+
+At first nodes passed the list on unsigned, to peers that it named. An independent check found the circle in that.
+Rotate `n2` and `n3`, then wipe `n1`'s disk: its bundle knows no current certificate, so it refuses the only nodes
+that could tell it better. It never rejoined, and status showed no problem. These options were argued:
+
+| Option | Trouble |
+|---|---|
+| Tell the operator to renew the bundle after a lost disk | A machine that comes back by itself stays out, and the next fault stops the cell |
+| Trust an unknown certificate for news | The list only allows, so unknown and revoked look the same. A revoked key could hand over a list that readmits it |
+| The same, if it was issued after the node's list | A certificate can be both later and revoked. Ours also all carry one date, on purpose |
+| **Sign the list, and take it from anyone** | A new format, and one more use of the CA's key, which every edit already needs |
+
+An unknown certificate gets a connection on which it can do two things: learn our revision, and offer a list. The
+newer side pushes. A pull would be enough for rotation, but a node that began alone knows nobody to pull from
+(see `changing-plans.md`). Replaying an old signed list does nothing, since its revision is lower.
+
+The signature is demanded of known peers too. Otherwise a wiped node, whose bundle still names a revoked key, could
+take a forged list with a huge revision and never hear a true one again. Reading the code for this showed one more
+gap: a revocation closed the connections that a node had accepted, but not those that it had dialled, over which it
+fetches plans. Each call now checks the certificate.
+
 ## What is left open
+
+A wiped node believes its bundle's list until a peer reaches it. A revoked node that gets there first is a peer for
+that long. `vicinal apply` checks a list's signature, but takes a plan that its folder lacks from any certificate
+of the site.
 
 Gateways and readers do not see the allow-list, so a revoked node's key can still pose as that node to them, given
 control of the network. The CA cannot be rotated. Both need a way to push trust to every gateway.

@@ -8,7 +8,7 @@ from contextlib import suppress
 import msgspec
 import pytest
 
-from tests.central.changing import ChangingTier, level
+from tests.central.changing import level
 from tests.central.tier import until
 from tests.site.cities import vicinal
 from vicinal.central.notes import write_notes
@@ -22,22 +22,6 @@ from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.ports import loopback_addresses
 
 pytestmark = pytest.mark.live
-
-
-@pytest.fixture
-def make_tier(tmp_path):
-    tiers = []
-
-    def make(**options):
-        tiers.append(tier := ChangingTier(tmp_path, **options))
-        tier.start()
-        tier.start_gateways(tier.files)
-        tier.ready()
-        return tier
-
-    yield make
-    for tier in tiers:
-        tier.close()
 
 
 def now():

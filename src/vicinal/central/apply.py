@@ -106,8 +106,9 @@ async def _catch_up(line: Line, say: Say, names: list[str] | None = None) -> dic
         site.extend([write_packed_plan(site.path, packed.plan)])
     for name in notes:
         with lock_folder(site.path / paths.NODES), suppress(Unavailable):
-            news: News = await line.call(name, AskNews(Access(site.path).revision))
-            if news.grants:
+            access = Access(site.path)
+            news: News = await line.call(name, AskNews(access.revision))
+            if news.grants and access.accepts(news.grants):
                 write_atomic(site.path / paths.GRANTS, news.grants, SECRET)
     if issued := changes.follow_plan(site):
         say(f"New gateways need their files: {changes.some(issued)}. See `vicinal bundle SITE --gateway ID`.")

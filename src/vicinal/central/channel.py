@@ -36,11 +36,16 @@ class Channel(asyncio.Protocol):
     """Either end may call. `incoming` decodes what the other end sends: its calls and its replies."""
 
     def __init__(
-        self, name: str, incoming: msgspec.msgpack.Decoder[Any], handler: Handler | None = None
+        self,
+        name: str,
+        incoming: msgspec.msgpack.Decoder[Any],
+        handler: Handler | None = None,
+        frame_bytes_max: int = FRAME_BYTES_MAX,
     ) -> None:
         self._name = name
         self._decode = incoming.decode
         self._handler = handler
+        self._frame_bytes_max = frame_bytes_max
         self._buffer = bytearray()
         self._calls: dict[int, asyncio.Future[Any]] = {}
         self._number = 0
@@ -87,15 +92,12 @@ class Channel(asyncio.Protocol):
         while len(buffer) >= _HEADER.size:
             size, number, kind = _HEADER.unpack_from(buffer)
             end = _HEADER.size + size
-            if size <= FRAME_BYTES_MAX and len(buffer) < end:
+            if size <= self._frame_bytes_max and len(buffer) < end:
                 return
             try:
                 self._receive(number, kind, buffer[_HEADER.size : end])
             except msgspec.DecodeError as error:
-                if buffer.startswith(b"HTTP/"):
-                    log.error("%s does not know this node's certificate; run `vicinal apply`", self._name)
-                else:
-                    log.error("%s sent a message that this release cannot read: %s", self._name, error)
+                log.error("%s sent a message that this release cannot read: %s", self._name, error)
                 self.close()
                 return
             del buffer[:end]

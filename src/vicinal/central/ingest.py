@@ -76,8 +76,7 @@ class Ingest:
         if not math.isfinite(batch.sent_s):
             return HTTPStatus.BAD_REQUEST, b"sent_s must be a time"
         self._clock.hear_gateway(gateway, batch.sent_s, monotonic_s())
-        if batch.plan:
-            self._registry.hear_gateway(gateway, batch.plan)
+        self._registry.hear_gateway(gateway, batch.plan)
         now_s = self._clock.now_s(monotonic_s())
         if now_s is None:
             return HTTPStatus.SERVICE_UNAVAILABLE, b"no majority: no peer has vouched for this node's clock"

@@ -1,4 +1,8 @@
-"""The link port. Peers and the operator show a certificate. Any other client is a gateway, speaking HTTP."""
+"""The link port. Peers and the operator show a certificate. Any other client is a gateway, speaking HTTP.
+
+A certificate that the site signed but the credentials lack is a *stranger's*: it is either revoked, or newer
+than they are. A stranger may only offer credentials, which count if the site's authority signed them.
+"""
 
 import asyncio
 from functools import partial
@@ -9,9 +13,11 @@ import msgspec
 from vicinal.central.channel import Channel, Handler
 from vicinal.central.ingest import Ingest
 from vicinal.central.inlet import Inlet
-from vicinal.central.mesh import REQUESTS
-from vicinal.central.news import SiteRequest
+from vicinal.central.mesh import REQUESTS, ToCell
+from vicinal.central.news import AskNews, Grants, SiteRequest, Stranger
+from vicinal.central.registry import Registry
 from vicinal.core.errors import InputError, Unavailable
+from vicinal.replication.messages import Done
 from vicinal.site import tls
 from vicinal.site.access import Access
 from vicinal.site.folder import Site
@@ -19,6 +25,8 @@ from vicinal.site.folder import Site
 BACKLOG = 512
 """Kept short, so that in a storm of handshakes none is spent on a client that has given up."""
 HANDSHAKE_S = 15.0
+STRANGER_BYTES_MAX = 32 << 20
+"""Room for the credentials of 200,000 gateways."""
 _ORDERS: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(SiteRequest)
 
 
@@ -33,12 +41,14 @@ class _Switch(asyncio.Protocol):
 
 
 class Link:
-    def __init__(self, access: Access, ingest: Ingest, on_peer_request: Handler, on_order: Handler) -> None:
+    def __init__(self, access: Access, ingest: Ingest, registry: Registry, on_peer_request: Handler) -> None:
         self._access = access
         self._ingest = ingest
-        self._on_order = on_order
+        self._registry = registry
         self._on_peer_request = on_peer_request
         self._peers: dict[str, Channel] = {}
+        self._strangers: dict[str, Channel] = {}
+        """By serial number, so that a revoked certificate cannot hang up on its successor."""
 
     async def listen(self, site: Site, name: str, host: str) -> asyncio.Server:
         port = site.node(name).link_port
@@ -55,11 +65,17 @@ class Link:
             raise InputError(f"node {name} cannot listen on {host}:{port}: {error}") from None
 
     def protocol_for(self, certificate: dict[str, Any] | None) -> asyncio.Protocol:
+        if not certificate:
+            return Inlet(self._ingest.submit)
         if tls.peer_name(certificate) == tls.OPERATOR:
-            return Channel(tls.OPERATOR, _ORDERS, self._on_order)
+            return Channel(tls.OPERATOR, _ORDERS, self._registry.handle)
         peer = self._access.peer(certificate)
         if peer is None:
-            return Inlet(self._ingest.submit)
+            serial, handler = certificate["serialNumber"], partial(self._from_stranger, certificate)
+            if serial in self._strangers:
+                self._strangers[serial].close()
+            self._strangers[serial] = Channel("a stranger", REQUESTS, handler, STRANGER_BYTES_MAX)
+            return self._strangers[serial]
         if peer in self._peers:
             self._peers[peer].close()
         self._peers[peer] = Channel(peer, REQUESTS, partial(self._from_peer, peer, certificate))
@@ -70,3 +86,13 @@ class Link:
             self._peers[peer].close()
             raise Unavailable(f"the certificate of {peer} is revoked")
         return await self._on_peer_request(request)
+
+    async def _from_stranger(self, certificate: dict[str, Any], routed: ToCell) -> Stranger | Done:
+        if self._access.peer(certificate) is not None:
+            self._strangers[certificate["serialNumber"]].close()  # It will dial again, as a peer.
+        elif isinstance(routed.request, AskNews):
+            return Stranger(self._access.revision)
+        elif isinstance(routed.request, Grants):
+            await self._registry.adopt(routed.request.data, from_stranger=True)
+            return Done()
+        raise Unavailable(f"a peer does not accept the certificate of {tls.peer_name(certificate)}")

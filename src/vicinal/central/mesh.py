@@ -13,6 +13,7 @@ from vicinal.replication.tasks import Background, monotonic_s, outcome
 from vicinal.site import tls
 from vicinal.site.access import Access
 from vicinal.site.folder import Site
+from vicinal.site.settings import Node
 
 CONNECT_S = 3.0
 REDIAL_S = 0.1
@@ -78,11 +79,19 @@ class Mesh:
         self._background = background
         self._context = tls.peer_context(site, node)
         self._channels: dict[str, Channel] = {}
+        self._certificates: dict[str, dict[str, Any]] = {}
         self._dialling: dict[str, asyncio.Task[Channel]] = {}
+        self.callers: dict[str, Node] = {}
+        """The addresses that peers have given, for those that the site's files lack."""
+        self.strangers: set[str] = set()
+        """Those whose certificate, when last dialled, was not among the credentials."""
 
     async def call(self, peer: str, cell: str, request: CellRequest | SiteRequest, timeout_s: float) -> Any:
         sent_s = monotonic_s()
         channel = self._channels.get(peer)
+        if channel and not channel.closed.is_set() and self._access.peer(self._certificates[peer]) is None:
+            channel.close()
+            channel = None
         if channel is None or channel.closed.is_set():
             if peer not in self._dialling:
                 self._dialling[peer] = self._background.spawn(self._dial(peer))
@@ -99,12 +108,18 @@ class Mesh:
                 channel.close()
             raise
 
+    def hang_up(self, peer: str) -> None:
+        if peer in self._channels:
+            self._channels[peer].close()
+
     def close(self) -> None:
         for channel in self._channels.values():
             channel.close()
 
     async def _dial(self, peer: str) -> Channel:
-        node = self._site.node(peer)
+        listed = any(node.name == peer for node in self._site.settings.nodes)
+        node = self.callers[peer] if peer in self.callers and not listed else self._site.node(peer)
+        stranger = False
         try:
             async with asyncio.timeout(CONNECT_S):
                 transport, channel = await asyncio.get_running_loop().create_connection(
@@ -114,13 +129,15 @@ class Mesh:
                     ssl=self._context,
                     server_hostname=peer,
                 )
-            if self._access.peer(transport.get_extra_info("peercert")) != peer:
+            certificate = transport.get_extra_info("peercert")
+            if stranger := self._access.peer(certificate) != peer:
                 transport.abort()
-                raise ConnectionRefusedError("its certificate is revoked")
+                raise ConnectionRefusedError("its certificate is revoked or unknown")
         except OSError as error:
             await asyncio.sleep(REDIAL_S)
             raise Unavailable(f"cannot reach {peer}: {str(error) or 'timed out'}") from None
         finally:
             del self._dialling[peer]
-        self._channels[peer] = channel
+            self.strangers = self.strangers | {peer} if stranger else self.strangers - {peer}
+        self._channels[peer], self._certificates[peer] = channel, certificate
         return channel

@@ -2,13 +2,16 @@
 
 from vicinal.replication.messages import Message
 from vicinal.replication.succession_messages import Reply, Request, Turn
+from vicinal.site.settings import Node
 
 
 class AskNews(Message, frozen=True):
-    """Answered by `News`."""
+    """Answered by `News`, or by `Stranger`."""
 
     revision: int
     """Of the asker's credentials."""
+    asker: Node | None = None
+    """Where to call back, for a node whose bundle is older than the asker."""
 
 
 class News(Message, frozen=True):
@@ -19,8 +22,14 @@ class News(Message, frozen=True):
     """The file of credentials, if it is newer than the asker's."""
 
 
+class Stranger(Message, frozen=True):
+    """The asker's certificate is not among this node's credentials."""
+
+    revision: int
+
+
 class Grants(Message, frozen=True):
-    """From the operator. Answered by `Done`."""
+    """From the operator, or from a peer that was told it is a `Stranger`. Answered by `Done`."""
 
     data: bytes
 
@@ -33,4 +42,4 @@ class Propose(Message, frozen=True):
 
 
 SiteRequest = Request | AskNews | Grants | Propose
-SiteReply = Reply | News
+SiteReply = Reply | News | Stranger

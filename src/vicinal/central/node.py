@@ -66,7 +66,7 @@ class Node:
         )
         courier = Courier(site, self._cells, mesh, background)
         self._ingest = Ingest(site, access, self._clock, courier, self._routes, registry)
-        self._link = Link(access, self._ingest, self._from_peer, registry.handle)
+        self._link = Link(access, self._ingest, registry, self._from_peer)
         self._reader: Channel | None = None
         self._hints: Batcher[tuple[str, int, int]] = Batcher(background, self._hint, 0.0)
         self._failed: asyncio.Queue[asyncio.Task[None]] = asyncio.Queue()
@@ -122,6 +122,7 @@ class Node:
 
     async def _from_peer(self, routed: ToCell) -> object:
         request = routed.request
+        self._registry.hear_peer(routed.plan)
         if routed.cell == SITE:
             return await self._registry.handle(cast(SiteRequest, request))
         if isinstance(request, Check):

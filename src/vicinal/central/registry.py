@@ -12,7 +12,7 @@ from typing import Any, TypeVar
 
 from vicinal.central.cell import HeldCell
 from vicinal.central.mesh import SITE, Mesh
-from vicinal.central.news import AskNews, Grants, News, Propose, SiteRequest
+from vicinal.central.news import AskNews, Grants, News, Propose, SiteRequest, Stranger
 from vicinal.central.notes import read_notes, write_notes
 from vicinal.core.errors import Damaged, InputError, Unavailable
 from vicinal.replication import succession
@@ -59,6 +59,11 @@ class Registry:
         self._witnessed = (float("-inf"), 0)
         self._highest_witnessed = 0
         self._informed = False
+        self._vouched = (site.path / paths.AUTHORITY_KEY).exists()
+        """It runs from the operator's own folder, which every change rewrites, or has heard a gateway."""
+        self._refused_by: set[str] = set()
+        """Peers that do not accept this node's certificate."""
+        self._adopting = asyncio.Lock()
         self.booted_s = monotonic_s()
 
     async def run(self) -> None:
@@ -71,12 +76,15 @@ class Registry:
 
     async def handle(self, request: SiteRequest) -> object:
         match request:
-            case AskNews(revision):
+            case AskNews(revision, asker):
+                if asker:
+                    self._mesh.callers[asker.name] = asker
+                    self._follow(asker.name)
                 self._access.reload()
                 newer = self._access.data if self._access.revision > revision else None
                 return News(self._clock.wall_s(), self._clock.now_s(monotonic_s()), newer)
             case Grants(data):
-                await self._adopt(data)
+                await self.adopt(data)
             case Propose(turn, packed):
                 header = await asyncio.to_thread(packed_header, packed)
                 if (header.site, header.number) != (self._site.id, turn[0] + 1):
@@ -103,13 +111,38 @@ class Registry:
             raise Unavailable("this node is still taking up a new plan")
 
     def hear_gateway(self, gateway: str, plan: int) -> None:
-        self._witnesses[gateway] = (monotonic_s(), plan)
-        self._highest_witnessed = max(self._highest_witnessed, plan)
+        self._vouched = True
+        if plan:
+            self._witnesses[gateway] = (monotonic_s(), plan)
+            self._highest_witnessed = max(self._highest_witnessed, plan)
+
+    def hear_peer(self, plan: int) -> None:
+        """A lone node decides its own plans, so one that it lacks is one that it has lost."""
+        if plan > self.plan() and self._alone():
+            self._succession.rumoured_plan = max(self._succession.rumoured_plan, plan)
+
+    async def adopt(self, grants: bytes, from_stranger: bool = False) -> None:
+        async with self._adopting:
+            await self._on_disk(self._access.adopt, grants, from_stranger)
+            self._access.reload()
 
     def problems(self) -> list[str]:
+        found = [
+            f"the certificate of {peer} is revoked, or newer than this node's credentials"
+            for peer in sorted(self._mesh.strangers)
+        ]
+        found += [
+            f"{peer} does not accept this node's certificate; run `vicinal apply`, or renew this bundle"
+            for peer in sorted(self._refused_by)
+        ]
+        return found + self._plan_problems()
+
+    def _plan_problems(self) -> list[str]:
         fence = self._succession.notes.fence
         if self._outdated() or self._succession.rumoured_plan > self.plan():
-            return ["a newer plan exists, which this node has yet to fetch from a peer"]
+            return ["a newer plan exists, which this node has yet to fetch from a peer or a fresh bundle"]
+        if self._unwitnessed():
+            return ["this node is alone, and publishes and serves nothing until a gateway confirms its plan"]
         if fence < FOREVER:
             registrars = ", ".join(self._succession.registrars)
             return [
@@ -156,12 +189,24 @@ class Registry:
         self._follow_nodes()
 
     def _check_informed(self) -> None:
-        """One lost disk cannot hide a change, as every replica sealed. After more, gateways can tell."""
-        self._informed = self._informed or self._succession.informed()
+        """One lost disk cannot hide a change, as every replica sealed. After more, gateways can tell.
+
+        A lone node has nobody to ask, so it always waits for any nodes that it has forgotten to call.
+        """
+        self._informed = self._informed or (self._succession.informed() and not self._alone())
         if not self._informed and monotonic_s() - self.booted_s < GATEWAY_WAIT_S:
             raise Unavailable(f"{self._name} is asking its peers for the newest plan")
         if self._outdated():
             raise Unavailable(f"{self._name} has yet to fetch the newest plan")
+        if self._unwitnessed():
+            raise Unavailable(f"{self._name} is alone, and waits until a gateway confirms its plan")
+
+    def _alone(self) -> bool:
+        return self._succession.registrars == (self._name,)
+
+    def _unwitnessed(self) -> bool:
+        """From a bundle, a first start looks just like a lost disk in a site that has since grown."""
+        return not self._vouched and self._alone()
 
     def _outdated(self) -> bool:
         """It takes most of the gateways, so that no single one can stop a node."""
@@ -175,7 +220,11 @@ class Registry:
         return self._clock.now_s(monotonic_s()) or self._clock.wall_s()
 
     def _follow_nodes(self) -> None:
-        for peer in sorted({node.name for node in self._site.settings.nodes} - self._followed):
+        for node in self._site.settings.nodes:
+            self._follow(node.name)
+
+    def _follow(self, peer: str) -> None:
+        if peer not in self._followed:
             self._followed.add(peer)
             self._background.spawn(self._succession.follow(peer))
             self._background.spawn(self._follow_news(peer))
@@ -184,17 +233,25 @@ class Registry:
         """Credentials, and the time for a node that has no cell to get it from."""
         while True:
             with suppress(Unavailable):
-                asked_s = monotonic_s()
-                news: News = await self.call(peer, AskNews(self._access.revision), succession.ASK_S)
-                if all(self._name not in replicas for replicas in self.quorums()):
-                    self._clock.hear_peer(peer, news.wall_s, asked_s, monotonic_s())
-                if news.grants:
-                    await self._adopt(news.grants)
+                await self._ask_news(peer)
             await asyncio.sleep(succession.GOSSIP_S)
 
-    async def _adopt(self, grants: bytes) -> None:
-        await self._on_disk(self._access.adopt, grants)
-        self._access.reload()
+    async def _ask_news(self, peer: str) -> None:
+        asked_s, ask = monotonic_s(), AskNews(self._access.revision, self._site.node(self._name))
+        news: News | Stranger | None = None
+        try:
+            news = await self.call(peer, ask, succession.ASK_S)
+        finally:
+            (self._refused_by.add if isinstance(news, Stranger) else self._refused_by.discard)(peer)
+        if isinstance(news, Stranger):
+            if self._access.revision > news.revision:
+                await self.call(peer, Grants(self._access.data), succession.ASK_S)
+            self._mesh.hang_up(peer)  # The next call may show a new certificate, or meet new credentials.
+        elif news:
+            if all(self._name not in replicas for replicas in self.quorums()):
+                self._clock.hear_peer(peer, news.wall_s, asked_s, monotonic_s())
+            if news.grants:
+                await self.adopt(news.grants)
 
     async def _on_disk(self, work: Callable[..., T], *arguments: Any) -> T:
         try:

@@ -16,7 +16,7 @@ from vicinal.site import paths
 from vicinal.site.files import SECRET, check_format, make_folder, version_of, write_atomic
 from vicinal.site.settings import read_settings
 
-FORMAT = 1
+FORMAT = 2
 RELOAD_S = 1.0
 
 log = logging.getLogger(__name__)
@@ -45,6 +45,11 @@ class _GrantFile(msgspec.Struct):
     grants: msgspec.Raw
     revision: int = 0
     """Of two files, the higher is in force."""
+    signature: bytes = b""
+    """The site's authority's, so that a node can take the file from anyone. Format 1 has none."""
+
+    def message(self) -> bytes:
+        return b"vicinal credentials %d %s" % (self.revision, bytes(self.grants))
 
 
 def new_token(role: Role, name: str) -> tuple[str, Grant]:
@@ -58,19 +63,22 @@ def read_grants(site_path: Path) -> list[Grant]:
 
 def write_grants(site_path: Path, grants: list[Grant]) -> None:
     """Revisions follow the clock, so that a folder restored from a backup still overrules the nodes."""
+    from vicinal.site.authority import Authority
+
     path, earlier = site_path / paths.GRANTS, 0
     with suppress(FileNotFoundError, InputError):
-        earlier = _decode(path.read_bytes(), path)[0]
+        earlier = _decode(path.read_bytes(), path)[0].revision
     revision = max(earlier + 1, int(time.time() * 1000))
     stored = _GrantFile(FORMAT, msgspec.Raw(msgspec.json.encode(grants)), revision)
+    stored.signature = Authority.load(site_path).sign(stored.message())
     write_atomic(path, msgspec.json.encode(stored) + b"\n", SECRET)
 
 
-def _decode(data: bytes, path: Path) -> tuple[int, list[Grant]]:
+def _decode(data: bytes, path: Path) -> tuple[_GrantFile, list[Grant]]:
     try:
         stored = msgspec.json.decode(data, type=_GrantFile)
         check_format(stored.format, FORMAT, path)
-        return stored.revision, msgspec.json.decode(stored.grants, type=list[Grant])
+        return stored, msgspec.json.decode(stored.grants, type=list[Grant])
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise InputError(f"{path} is damaged ({error}); copy it again with `vicinal bundle`") from None
 
@@ -96,6 +104,7 @@ class Access:
         self._paths += [data_dir / paths.LEARNED / paths.GRANTS] if data_dir else []
         self.revision, self.data = 0, b""
         """Of the file in force."""
+        self._signed = False
         self._checked_s = time.monotonic()
         self._versions: dict[Path, tuple[int, int, int]] = {}
         self._complaint = ""
@@ -130,21 +139,30 @@ class Access:
                     log.warning("keeping the credentials that were last read: %s", error)
                 self._complaint = str(error)
 
-    def adopt(self, data: bytes) -> None:
-        """Keeps a newer file from the operator or a peer in the data folder. `reload` puts it in force."""
-        path = self._paths[1]
-        if _decode(data, path)[0] > self.revision:
-            make_folder(path.parent)
-            write_atomic(path, data, SECRET)
+    def accepts(self, data: bytes, from_stranger: bool = False) -> bool:
+        """Whether the file is newer, and the authority's. Only an unsigned one gives way to another such."""
+        from vicinal.site.authority import is_signed
+
+        stored = _decode(data, Path("a list of credentials that was sent"))[0]
+        if stored.revision <= self.revision:
+            return False
+        on_trust = not (from_stranger or self._signed)
+        return on_trust or is_signed(self._paths[0].parent, stored.message(), stored.signature)
+
+    def adopt(self, data: bytes, from_stranger: bool = False) -> None:
+        """Keeps a file that it `accepts` in the data folder. `reload` puts it in force."""
+        if self.accepts(data, from_stranger):
+            make_folder(self._paths[1].parent)
+            write_atomic(self._paths[1], data, SECRET)
 
     def _load(self, path: Path) -> None:
         version = version_of(path)
         if version != self._versions.get(path):
             data = path.read_bytes()
             self._versions[path] = version  # Unlike a failure to read it, damage will not pass by itself.
-            revision, grants = _decode(data, path)
-            if revision >= self.revision:
-                self.revision, self.data = revision, data
+            stored, grants = _decode(data, path)
+            if stored.revision >= self.revision:
+                self.revision, self.data, self._signed = stored.revision, data, bool(stored.signature)
                 self._grants = {grant.proof: grant for grant in grants}
             self._complaint = ""
 

@@ -5,8 +5,10 @@ import tempfile
 from dataclasses import dataclass
 from datetime import UTC, datetime
 from pathlib import Path
+from typing import cast
 
 from cryptography import x509
+from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
@@ -62,6 +64,9 @@ class Authority:
         """A new key with its certificate, as PEM, and the serial number in hexadecimal."""
         return self._issue(node.name, [x509.DNSName(node.name), _host_name(node.host)])
 
+    def sign(self, message: bytes) -> bytes:
+        return self.key.sign(message, ec.ECDSA(hashes.SHA256()))
+
     def operator_context(self) -> ssl.SSLContext:
         """Proves to a node that the caller has this authority's key. Its own key lasts for one command."""
         context = trusting(self.pem)
@@ -84,6 +89,16 @@ class Authority:
         )
         pem = _key_pem(key) + certificate.public_bytes(serialization.Encoding.PEM)
         return pem, f"{certificate.serial_number:x}"
+
+
+def is_signed(site_path: Path, message: bytes, signature: bytes) -> bool:
+    """Whether this site's authority made the signature. It needs only the certificate."""
+    key = x509.load_pem_x509_certificate((site_path / paths.AUTHORITY).read_bytes()).public_key()
+    try:
+        cast(ec.EllipticCurvePublicKey, key).verify(signature, message, ec.ECDSA(hashes.SHA256()))
+    except InvalidSignature:
+        return False
+    return True
 
 
 def names_host(node_key: Path, host: str) -> bool:
