@@ -24,7 +24,7 @@ from vicinal.storage.disk import Disk
 from vicinal.storage.files import CellFiles
 from vicinal.storage.serials import Span
 
-FORMAT = 1
+FORMAT = 2
 MANIFEST = "manifest"
 _MAGIC = b"VICIBACK"
 
@@ -53,7 +53,7 @@ class Manifest(msgspec.Struct, frozen=True):
     """It holds all that the node had stored by then."""
     cells: dict[str, SavedCell]
     credentials: bytes = b""
-    """The list in force, which may be newer than the bundle of the node that is restored."""
+    """The list in force, which may be newer than the bundle of the node that is restored. From format 2."""
 
 
 def _quietly(spans: Sequence[int], _: str) -> Iterable[int]:
