@@ -101,6 +101,15 @@ test machine's `fsync` to between 0.4 and 1.8 s, with longer stalls, four change
 safely. A seal does no harm until its window, so it now stands until halfway there, up to 30 s. The second ask
 writes nothing.
 
+## A damaged sensor list
+
+The same check flipped one byte in a learned plan's sensor list. Only headers were verified at a start, so the read
+process and the workers met the damage, died, and met it again for ever.
+
+Dropping such a plan at the start, as is done for a damaged header, would have reused the usual fetch. But it makes
+a node forget a change that it can still see, a lone node would go back to the old plan, and a running node would
+need a restart. So the node keeps the plan, verifies its files each minute, and overwrites them from a peer.
+
 ## Ended cells
 
 Closing an ended cell's store would free the most, but reopening is a boot, and a boot needs both peers. History

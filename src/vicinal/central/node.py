@@ -23,6 +23,7 @@ from vicinal.central.child import child
 from vicinal.central.courier import Courier
 from vicinal.central.ingest import Ingest
 from vicinal.central.link import Link
+from vicinal.central.mending import Mender
 from vicinal.central.mesh import SITE, CellRequest, Mesh, ToCell
 from vicinal.central.news import SiteRequest
 from vicinal.central.registry import Registry
@@ -61,6 +62,7 @@ class Node:
         self._mesh = mesh = Mesh(site, name, access, background)
         self._cells: dict[str, HeldCell] = {}
         self._routes = Routes(site, background)
+        self._mender = Mender(site, name, data_dir, mesh, background)
         self._registry = registry = Registry(
             site, name, data_dir, access, mesh, self._clock, background, self._cells, self._take_up
         )
@@ -77,7 +79,9 @@ class Node:
         try:
             self._hold_cells()
             log.info("holding cells %s in %s", ", ".join(self._cells) or "(none)", self._data_dir)
-            await together(self._keep_reader(), self._registry.run(), self._until_a_cell_fails())
+            await together(
+                self._keep_reader(), self._registry.run(), self._mender.run(), self._until_a_cell_fails()
+            )
         finally:
             server.close()
             self._mesh.close()
@@ -180,7 +184,7 @@ class Node:
         wall_s, agreed_s = time.time(), self._clock.now_s(monotonic_s())
         now_s = agreed_s or wall_s
         problems = [problem for cell in self._cells.values() for problem in cell.problems()]
-        problems += self._registry.problems()
+        problems += [*self._registry.problems(), *self._mender.problems.values()]
         awake = [cell for cell in self._cells.values() if not cell.resting]
         if abs(wall_s - now_s) > AGREEMENT_S:
             problems.append(f"this machine's clock is off by {wall_s - now_s:+.1f} s; the peers' is used")

@@ -2,11 +2,12 @@
 
 import asyncio
 import logging
+from contextlib import suppress
 from dataclasses import dataclass, field
 
 import msgspec
 
-from vicinal.core.errors import Unavailable, VicinalError
+from vicinal.core.errors import Damaged, Unavailable, VicinalError
 from vicinal.core.reportcheck import RosterFacts
 from vicinal.core.roster import Roster
 from vicinal.replication.tasks import Background
@@ -57,7 +58,8 @@ class Routes:
         self._routes: dict[int, dict[str, Route]] = {}
         self._digests: dict[int, dict[str, int]] = {}
         self._loading: set[int] = set()
-        self._keep(site.plans[-1], routes_of(site.plans[-1]))
+        with suppress(Damaged, OSError):  # The node must run, so that its `Mender` can.
+            self._keep(site.plans[-1], routes_of(site.plans[-1]))
 
     def under(self, plan: Plan, gateway: str) -> Route | None:
         if plan.number not in self._routes:

@@ -72,10 +72,14 @@ class Plan:
 
     def packed(self) -> bytes:
         """Both of its files, checked, to send to another machine."""
+        return _pack(*self.checked_files())
+
+    def checked_files(self) -> tuple[bytes, bytes]:
+        """The header and the sensors. Raises `Damaged`."""
         header, city = self.path.read_bytes(), self.path.with_suffix(".city").read_bytes()
         _header(header, self.path)
         unseal(_CITY_MAGIC, FORMAT, city, self.path.with_suffix(".city"))
-        return _pack(header, city)
+        return header, city
 
     @cached_property
     def city(self) -> City:

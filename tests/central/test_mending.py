@@ -1,0 +1,72 @@
+import asyncio
+
+import pytest
+
+from tests.central.test_changes import exact_throughout, now, sleep_until, without_a_sensor
+from tests.central.tier import until
+from vicinal.central import mending
+from vicinal.core.errors import Unavailable
+from vicinal.replication.succession_messages import Packed
+from vicinal.replication.tasks import Background
+from vicinal.site.folder import Site, create_site
+from vicinal.site.plan import Header, pack_plan, write_packed_plan
+from vicinal.synth import make_city
+
+
+def flip_a_byte(path):
+    data = bytearray(path.read_bytes())
+    data[len(data) // 2] ^= 1
+    path.write_bytes(data)
+
+
+@pytest.mark.live
+def test_a_node_that_starts_with_damaged_sensor_lists_mends_them(make_tier):
+    tier = make_tier()
+    began, sensor = now() + 1, list(tier.rows)[1]
+    for rows in (without_a_sensor(tier), tier.rows):
+        tier.apply(rows)
+        sleep_until(tier.site.plans[-1].first_window + 1)
+    tier.kill("n1")
+    whole = {path: path.read_bytes() for path in (tier.data("n1") / "site" / "plans").glob("*.city")}
+    assert len(whole) == 2
+    for path in whole:
+        flip_a_byte(path)
+    tier.start("n1")
+    until(lambda: all(path.read_bytes() == data for path, data in whole.items()))
+    tier.ready()
+    tier.kill("n2")
+    exact_throughout(tier.client("n1"), sensor, began, now() + 3)
+
+
+@pytest.mark.parametrize("suffix", [".city", ".plan"])
+@pytest.mark.parametrize("harm", [flip_a_byte, lambda path: path.unlink()], ids=["flipped", "deleted"])
+def test_a_running_node_names_the_damage_until_a_peer_answers(tmp_path, monkeypatch, suffix, harm):
+    monkeypatch.setattr(mending, "CHECK_S", 0.01)
+    monkeypatch.setattr(mending, "RETRY_S", 0.01)
+    first = create_site(tmp_path / "site", make_city(4, 1)).plans[0]
+    packed = pack_plan(Header(first.site, first.timing, 2, 100, first.cells), first.city)
+    path = write_packed_plan(tmp_path / "data" / "site", packed).path.with_suffix(suffix)
+    site, whole, running = Site.open(tmp_path / "site", tmp_path / "data"), path.read_bytes(), set()
+
+    class Mesh:
+        async def call(self, peer, *_):
+            if peer not in running:
+                raise Unavailable("down")
+            return Packed(packed)
+
+    async def story():
+        background = Background()
+        mender = mending.Mender(site, "n1", tmp_path / "data", Mesh(), background)
+        background.spawn(mender.run())
+        harm(path)
+        async with asyncio.timeout(30):
+            while not mender.problems:
+                await asyncio.sleep(0.01)
+            assert path.name in mender.problems[2]
+            running.add("n3")
+            while mender.problems:
+                await asyncio.sleep(0.01)
+        await background.stop()
+
+    asyncio.run(story())
+    assert path.read_bytes() == whole
