@@ -4,6 +4,7 @@ The central tier's protocol is our own. A model and a simulation share their aut
 neither the read service, the gateways nor SQLite. This check was written from the promises and the docs. Its
 author did not read `replication`, `central`, `publisher`, `api` or `storage`, but did read the gateway. The last
 round was run by a second checker, who wrote neither the system nor the judge, and read code to explain failures.
+A third, who did not write the system either, added several cells, changes of nodes and restores.
 
 ## What is promised
 
@@ -27,8 +28,15 @@ round was run by a second checker, who wrote neither the system nor the judge, a
 | A gateway delivers every intact report after a crash | gateway | After a kill. Not after a torn write |
 | Alerts wait 30 windows for a gap, and may then tell an event twice | alerts | Gaps of up to 45 s. Not the case past the limit |
 | An hour's backlog drains in 5 minutes, and catch-up holds nobody up | | `benchmarks/recovery/` |
-| Publishing goes on through a change of plan. No window is published under two, and open alerts keep their ids | changes | For moved sensors, by `changing.py`. Its nodes share one folder of plans, so none has to fetch one |
-| Added or retired sensors, gateways and nodes. Several cells at once, backups, retention | deploy, changes | No |
+| Publishing goes on through a change of plan. No window is published under two, and open alerts keep their ids | changes | Yes, by what readers get: for moved sensors by `changing.py`, and for new cuts and nodes by `growing.py` |
+| Every node answers for the whole city, whether it was added, retired or holds none of the cell | api, changes | Yes |
+| A change is refused while a replica is down, and is finished or undone if one dies halfway | changes | Yes. A command that dies is left to `tests/central` |
+| A node on an old disk or an old bundle fetches the plan. One that lost its disk can start on an empty one | changes, deploy | Yes, for bundles from before nodes were added. Rotated certificates are left to `tests/central` |
+| With one replica down, a clock that is ahead holds nothing back if the peer kept running | guarantees | Yes. Not when both restarted, where publishing may wait |
+| A backup of a running node holds all that it had stored. Restoring one node, from a peer's too, is always safe | deploy | Yes. That a backup is complete is checked only of killed nodes, since peers fill in the rest |
+| No answer takes its plan from the node's own clock | guarantees | For results, alerts and the feed. Status only as far as recovery needs it |
+| Late reports for older windows are held, up to 60,000, while two replicas cannot vouch for them | guarantees | Not the limit |
+| Added or retired sensors and gateways, retention, credentials that change under load, exports, the map | deploy, changes | No |
 
 ## Design
 
@@ -47,7 +55,7 @@ could not differ.
 
 ## Does it catch anything?
 
-- 32 spoilt histories must each break their own promise and no other.
+- 32 spoilt histories must each break their own promise and no other. Seven more do so for cells that publish apart.
 - On real processes, with a `--node-command` that wipes the disk at each start, four blackouts gave 10,632
   violations of eight promises.
 
@@ -87,6 +95,22 @@ plan chose the plan by that clock, and served its last alerts as fresh: closed o
 back. Three runs of three failed, with 612 violations, every one on that node during a `node-clock` fault. The plan
 is now chosen by confirmed windows.
 
+**A backup lost the node's credentials.** It kept the plans that a node had learned, but not the list of valid tokens
+and certificates. After nodes were added, restoring the first three put them back on their bundles' list. They and the
+new nodes then refused each other for good. All three runs that came to that step failed. Restoring one node at a time
+hides it, as a peer sends the list again. Mended in `6a14304`.
+
+**An old bundle can shut a node out.** Credentials spread only over links that they authorise. That suggested two
+cases with a single lost disk, which we tried on real nodes at `ec9986f`, outside the recorder. With both peers'
+certificates rotated, the emptied node had not caught up after 30 s, and its status named no problem. And the first
+node of a trial that had grown from one to three took itself to be alone. It served two windows under the old plan, as
+unknown, before the gateways stopped it. With the change that became `045aa49`, both rejoined, and no such window was
+published.
+
+**A damaged plan was never repaired.** One wrong byte in the sensor list of a plan that a node had learned made its read
+process and workers fail at every start, 150 times in 6 minutes. Only the plan's header was checked on opening. The other
+nodes carried on. No earlier run could show it, since their nodes shared the operator's plans. Mended in `bfe6c06`.
+
 **A backlog slows live windows.** 800 gateways first drained an hour in 256 s, and live windows waited up to 6.7 s,
 against 3.6 s before and after. That was at a load average over 100. A second run, on later code and a machine that was
 still short of cores, took 115 s and waited 2.8 s against 2.1 s.
@@ -116,7 +140,32 @@ All but the last on one shared 32-core machine, whose load average ran from 20 t
 | With changes of plan and that fix, at `2e2cacd`: the three failed runs again, and a fresh seed | 4 | 167 | Passed |
 | With changes of plan at 800 gateways, at `db51ad5`: clocks, kills, pauses and empty disks | 1 | 10 | Passed |
 | With every replica's seal and the kept time, run by their author: seeds 301 and 302 at 800 gateways, and 303 at 16 through 4 changes of plan (3 more were refused while a node was down) | 3 | 90 | Passed |
+| `growing.py` at `ec9986f`: seed 401 on five cells, 403 with restores and fast clocks alone, and 406 and 407 with changing nodes but no `restore-all` | 4 | 123 | Passed |
+| The same with changing nodes and `restore-all`: seeds 402, 404 and 405 | 3 | 44 | Failed there, on the backup's credentials. 402 had 49 violations; the others were stopped unjudged |
+| `99697d5`: seed 408 without `restore-all`, and 409 by `changing.py` | 2 | 62 | Passed |
+| With the backup mended, at `7770c63`: 402 and 404 again. 402 ended before its `restore-all` | 2 | 71 | Passed |
+| 405 again. It got through its `restore-all` | 1 | 26 | Failed on the damaged plan, with 144 violations, all on that node |
+| `7a1da7e` with the rejoining of `045aa49`: seeds 410 and 411 | 2 | 46 | Passed |
 | Separate machines with real power loss and partitions, at `c4b4a6e`, run by the system's author | 1 | 6 | Passed |
+
+## Tests that were replaced
+
+A change of plan came to need every replica, so the tests that made one with a node down were wrong. The third checker
+compared them with their replacements.
+
+| Test | Finding |
+|---|---|
+| Nodes that missed or forgot a change | Weaker. The new one gave a node a seal, and passed with the gateways' guard removed. It now runs without the seal too, which fails with the guard removed |
+| An abandoned change | Its second half had lost the dead node, which is back |
+| A registrar that dies | As strict. It now also checks what the command says while the node is down |
+| The simulated storm | Weaker. Its 60 seeds no longer held one that fails when seals are not taken over: only 285 and 324 of the first 400 do. It now has 40 more, and passes on 1,000 |
+| One node down, and seals from two boots | As strict |
+| The wind sharpens estimates | Not wrong. It failed at `7e21acd` and passed unchanged after later fixes. Its replacement skips the estimator, and fits on data that include the hole. Both are kept |
+
+The first of these had failed once and hung once, and its author blamed the shell. That holds. When a job's shell exits
+while one of its processes is paused, this machine sends that process SIGHUP and SIGCONT, as a paused `sleep` shows. We
+made the shell exit during the test's pause. The paused node died of signal 1, with the same gateway warnings as in the
+failed run. Under `nohup` it woke early, and the test waited out its 90 s. Under `setsid` it passed 12 times of 12.
 
 ## Our own mistakes
 
