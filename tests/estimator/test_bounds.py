@@ -5,14 +5,16 @@ import pytest
 
 from tests.estimator.towns import dark_from, hole, judge, layout_at, rms, seen, taught, town, weather
 from vicinal.core.kinds import Kind
-from vicinal.core.spread import offsets_at
-from vicinal.estimator.calibration import DISTRICT, Calibration
+from vicinal.estimator import wind
 from vicinal.estimator.exchange import Reason
-from vicinal.estimator.widths import caution
+from vicinal.estimator.unseen import FIRES
 
 
 @pytest.mark.parametrize(("seed", "kind"), [(0, Kind.TEMPERATURE), (1, Kind.PM25), (2, Kind.TEMPERATURE)])
-def test_bounds_hold_through_an_outage_and_beat_the_last_value(seed, kind):
+@pytest.mark.parametrize("with_room", [False, True])
+def test_bounds_hold_through_an_outage_and_beat_the_last_value(seed, kind, with_room, monkeypatch):
+    if not with_room:
+        monkeypatch.setattr("vicinal.estimator.model.FIRES", {})
     layout = town(seed=seed, kind=kind)
     values, dark = weather(layout, 70, seed), hole(layout, 9)
     estimator, verdicts = taught(layout, values[:40]), {0.8: [], 0.95: [], 0.99: []}
@@ -27,9 +29,8 @@ def test_bounds_hold_through_an_outage_and_beat_the_last_value(seed, kind):
         assert np.mean([verdict.held for verdict in found]) >= confidence - 0.02
         assert np.mean([verdict.district_held for verdict in found]) >= confidence - 0.02
     assert rms([verdict.error for verdict in found]) < 0.5 * rms((values[40:] - values[39])[:, dark])
-    assert np.mean([verdict.width for verdict in verdicts[0.95]]) < 8 * rms(
-        [verdict.error for verdict in found]
-    )
+    width = np.mean([verdict.width for verdict in verdicts[0.95]])
+    assert width < 10 * rms([verdict.error for verdict in found]) + with_room * FIRES[kind].peak / 3
 
 
 @pytest.mark.parametrize("loss", ["flapping", "staggered", "single sensors"])
@@ -82,6 +83,19 @@ def test_bounds_widen_in_the_very_window_that_a_front_reaches_the_edge():
     assert stormy.width.mean() > 2 * calm.width.mean()
 
 
+def test_the_wind_is_found_and_sharpens_estimates(monkeypatch):
+    layout, wind_m = town(16, 5), 45 - 30j
+    values, dark = weather(layout, 70, wind_m=wind_m), hole(layout, 24)
+    errors = []
+    for clarity_min in np.inf, wind.CLARITY_MIN:
+        monkeypatch.setattr(wind, "CLARITY_MIN", clarity_min)
+        estimator = taught(layout, values[:69], dark_from(values, dark, 45), learn_every=0)
+        errors.append(rms(judge(layout, estimator.estimate(69, seen(values[69], dark)), values[69]).error))
+    model = estimator._models[0]
+    assert abs(model.by_kernel.kernel.wind * model.geometry.spacing_m - wind_m) < 0.4 * abs(wind_m)
+    assert errors[1] < 0.8 * errors[0]
+
+
 def test_a_remote_dark_district_is_unknown_and_a_near_one_is_not():
     city = town().city
     remote = city.gateway < 3
@@ -111,30 +125,3 @@ def test_learned_pairs_find_a_far_twin_that_no_kernel_could():
         estimator.observe(window, seen(values[window], dark))
     assert rms([verdict.error for verdict in verdicts]) < 0.25 * values[:, 0].std()
     assert np.mean([verdict.held for verdict in verdicts]) >= 0.93
-
-
-@pytest.mark.parametrize("kind", list(Kind))
-def test_a_hole_open_to_the_countryside_gets_room_above_unless_it_is_noise(kind):
-    layout, leans = town(kind=kind), []
-    values = weather(layout, 60)
-    for centre_m in (0.0, 0.0), (-1500.0, -1500.0):
-        dark = hole(layout, 6, centre_m)
-        estimator = taught(layout, values[:59], dark_from(values, dark, 40), learn_every=0)
-        estimates = estimator.estimate(59, seen(values[59], dark))
-        plain = [part.shape for part in estimates.holes if layout.total_channel[part.total] == kind]
-        sides = offsets_at(estimates.curves, 0.95)
-        shapes = estimates.shape[layout.row_channel[estimates.rows] == kind]
-        leans.append([np.mean(sides[shape, 1] / sides[shape, 0]) for shape in (shapes, plain)])
-    gain = np.divide(leans[1], leans[0])
-    assert gain == pytest.approx(1, abs=0.02) if kind == Kind.NOISE else (gain > 1.6).all()
-
-
-def test_bounds_are_cautious_until_shadows_have_been_scored_and_again_once_they_fade():
-    calibration = Calibration(clusters=400)
-    untried = caution(calibration.samples(0), 400)[DISTRICT, 0]
-    calibration.add(0, DISTRICT, np.zeros(100, int), np.linspace(-2, 2, 100), np.ones(100))
-    tried, faded = (caution(calibration.samples(window), 400)[DISTRICT, 0] for window in (0, 1000))
-    assert tried < 1.03
-    assert untried > 1.3
-    assert faded == pytest.approx(untried, rel=0.01)
-    assert caution(calibration.samples(0), 10)[DISTRICT, 0] > 1.35 * tried

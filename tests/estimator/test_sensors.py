@@ -62,7 +62,9 @@ def test_a_districts_total_has_the_variance_of_its_error(loss):
         for total in totals(members, arguments[0], field):
             error = values[-1, field.targets[total.which]].sum() - total.value
             errors.append(error / np.sqrt(total.covariance.sum()))
-            assert loss == "single sensors" or total.shared > 0.95  # Own errors cancel over a cluster.
+            homes = field.home[total.which]
+            of_clusters = field.covariance[np.ix_(homes, homes)].sum() / total.covariance.sum()
+            assert loss == "single sensors" or of_clusters > 0.9  # Own errors cancel over a cluster.
     assert 0.75 < rms(errors) < 1.25
 
 

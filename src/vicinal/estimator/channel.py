@@ -10,12 +10,13 @@ from vicinal.core.spread import CONFIDENCE_DEFAULT, offsets_at
 from vicinal.estimator.answers import Answer, answer
 from vicinal.estimator.audit import Audit, Promised
 from vicinal.estimator.calibration import DISTRICT, KERNEL, PAIRS, SENSOR, Calibration, pool_of
+from vicinal.estimator.doubts import Trials, of_districts, of_sensors
 from vicinal.estimator.exchange import Observations, Reason
 from vicinal.estimator.field import Field
 from vicinal.estimator.geometry import Geometry
 from vicinal.estimator.members import Members
 from vicinal.estimator.totals import Total, totals
-from vicinal.estimator.widths import caution
+from vicinal.estimator.unseen import Room
 
 LIFT_MEMORY = 200
 
@@ -40,11 +41,10 @@ class Channel:
     def adapt(self, field: Field) -> Field:
         return field
 
-    def answer(self, window: int, field: Field, reason: Ints, route: int) -> Answer:
+    def answer(self, window: int, field: Field, reason: Ints, route: int, room: Room) -> Answer:
         field = self.adapt(field)
-        found, promised = self._answer(
-            window, field, reason, route, totals(self.members, self._geometry, field)
-        )
+        districts = totals(self.members, self._geometry, field)
+        found, promised = self._answer(window, field, reason, route, districts, room)
         self.audit.remember(window, promised)
         return found
 
@@ -59,9 +59,9 @@ class Channel:
         geometry, scale, field = self._geometry, self.members.scale, self.adapt(field)
         truth, districts = self.read(seen), totals(self.members, geometry, field)
         if reason is not None:
-            self._answer(window, field, reason, route, districts)[1].settle(
-                truth, scale, self.audit.tallies["shadow"]
-            )
+            room = Room.none(len(field.targets), len(districts))
+            _, promised = self._answer(window, field, reason, route, districts, room)
+            promised.settle(truth, scale, self.audit.tallies["shadow"])
         truth, calibration = truth[field.targets], self.calibrations[route]
         # Successive shadows of a small network, or of a long outage, see much the same errors again.
         novelty = np.minimum(1, geometry.sensors / len(truth) / np.minimum(field.age, 60))
@@ -80,13 +80,17 @@ class Channel:
         calibration.add(window, DISTRICT, *map(np.array, zip(*found, strict=True)))
 
     def _answer(
-        self, window: int, field: Field, reason: Ints, route: int, districts: list[Total]
+        self, window: int, field: Field, reason: Ints, route: int, districts: list[Total], room: Room
     ) -> tuple[Answer, Promised]:
         calibration = self.calibrations[route]
         # Learned pairs rest on a week of each sensor's own data, however few the sensors.
         clusters = len(self._geometry.clusters) if route == KERNEL else np.inf
-        factors = caution(calibration.samples(window), clusters)
-        found = answer(self.members, field, reason, districts, calibration.quantiles(window), factors)
+        trials = Trials(calibration.quantiles(window), calibration.samples(window), clusters)
+        doubts = (
+            of_sensors(self._geometry, self.members.scale, field, trials, room),
+            of_districts(self._geometry, self.members.scale, field, districts, trials, room),
+        )
+        found = answer(self.members, field, reason, districts, doubts)
         sides = offsets_at(found.curves, CONFIDENCE_DEFAULT) * (-1, 1)
         known = found.reason == Reason.KNOWN
         bounds = found.mean[:, None] + found.sd[:, None] * sides[found.shape]

@@ -19,7 +19,8 @@ class Estimator:
 
     def estimate(self, window: int, seen: Observations) -> Estimates:
         """Every silent sensor and its district's share. Uses only windows before this one, and `seen`."""
-        found = [model.estimate(window, seen) for model in self._models]
+        wind_m_s = next((model.wind_m_s for model in self._models if model.wind_m_s), 0j)
+        found = [model.estimate(window, seen, wind_m_s) for model in self._models]
         answers = [answer for some in found for answer in some.answers]
         suspect = seen.suspect.copy()
         for some in found:
@@ -38,7 +39,7 @@ class Estimator:
             rows[order],
             np.concatenate([answer.mean for answer in answers])[order],
             np.concatenate([answer.sd for answer in answers])[order],
-            np.concatenate([answer.shape + first for answer, first in shifted])[order].astype(np.uint8),
+            np.concatenate([answer.shape + first for answer, first in shifted])[order].astype(np.uint16),
             np.concatenate([answer.reason for answer in answers])[order].astype(np.uint8),
             np.concatenate([answer.curves for answer in answers]),
             sorted(holes, key=lambda hole: hole.total),

@@ -81,7 +81,7 @@ class Estimates:
     shape: Ints
     reason: Ints
     curves: Floats
-    """(at most 240, 2, KNOTS): indexed by `shape`. See `core.spread`."""
+    """(shapes, 2, KNOTS): indexed by `shape`. See `core.spread`."""
     holes: list[Hole]
     """One for each district row that has silent sensors."""
     evidence: list[Evidence]

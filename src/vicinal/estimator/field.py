@@ -53,8 +53,6 @@ class Field:
     covariance: Floats
     """the covariance of the dark clusters' errors. The last place, all zeros, stands for the live ones."""
     neighbours: list[Neighbours]
-    lasting: float
-    """Near 1 if errors persist from window to window, and near 0 if they are soon replaced."""
     mates: Ints | None = None
     """(targets, n): the places of the targets that it was estimated with, and"""
     mutual: Floats | None = None
@@ -176,7 +174,6 @@ def _as_clusters(geometry: Geometry, problem: _Problem) -> Field:
         home,
         covariance,
         [Neighbours(patch.dark, targets[:0], np.r_[patch.near, patch.far]) for patch in coarse.patches],
-        problem.spans.kernel.lasting(geometry.regional),
     )
 
 
@@ -231,7 +228,6 @@ def _to_sensors(geometry: Geometry, problem: _Problem, groups: Groups) -> Field:
             Neighbours(targets[mine], np.unique(groups.rim[np.unique(group[mine])]), used)
             for mine, used in sets
         ],
-        problem.spans.kernel.lasting(geometry.regional),
         mates,
         fine.mutual * stretch[:, None] * stretch[mates],
         2 * passing**2,

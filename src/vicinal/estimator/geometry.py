@@ -86,9 +86,6 @@ class Geometry:
         self.blur = float(np.median(self.clusters.blur))
         self.peculiar = 1 - self.smooth(np.zeros(1), np.array([2 * self.blur]))[:, 0]
         """The share of each term that sets a sensor apart from its cluster."""
-        apart = self.smooth(np.array([1.5 * self.cluster_spacing]) ** 2, np.array([2 * self.blur]))[:, 0]
-        self.regional = self.self_correlation(self.clusters).mean(axis=1) - apart
-        """And that which sets a cluster apart from those around it."""
 
     def correlation(self, sites: Sites) -> Floats:
         """(terms, n, n)"""

@@ -95,11 +95,6 @@ class Kernel:
         """Sensor spacings a window, east + i·north."""
         return self.flow.wind
 
-    def lasting(self, mix: Floats) -> float:
-        """The share of a change over 30 windows that does not come within 6, for a `mix` of terms."""
-        in_time = np.tensordot(mix, self.over(np.array([0, 1, 6, 7, 30, 31])).in_place, 1)[0]
-        return float(1 - (in_time[0] - in_time[2]) / (in_time[0] - in_time[4] + 1e-300))
-
     def over(self, edges: Ints) -> "Spans":
         still = np.tensordot(self.still, time_correlation(edges), 1)
         return Spans(self, edges, still, still.copy())

@@ -13,8 +13,13 @@ from vicinal.estimator.calibration import KERNEL, PAIRS
 from vicinal.estimator.channel import Channel, LeqChannel
 from vicinal.estimator.exchange import Evidence, Observations, Reason
 from vicinal.estimator.geometry import Geometry
+from vicinal.estimator.history import SPAN_MAX
+from vicinal.estimator.lanes import Lanes
+from vicinal.estimator.rises import risen
 from vicinal.estimator.routes import KernelRoute, PairsRoute
 from vicinal.estimator.screening import Screen
+from vicinal.estimator.totals import by_label
+from vicinal.estimator.unseen import FIRES, SPACING_MAX_M, Room, room_for
 from vicinal.estimator.vouching import FRESH, without_past
 
 FIRST_SHADOWS_MAX = 40
@@ -40,8 +45,16 @@ class Model:
         self.last_heard = np.full(self.geometry.sensors, -np.inf)
         self.failures = 0
         self._screen = Screen(self.geometry, kind, window_s)
+        self._fire = FIRES.get(kind) if self.geometry.spacing_m <= SPACING_MAX_M else None
+        self._window_s = window_s
         self._newest: tuple[int, Observations, Floats] | None = None
         self._rehearsed: int | None = None
+
+    @property
+    def wind_m_s(self) -> complex:
+        """Zero unless this kind clearly rides a wind."""
+        kernel = self.by_kernel.kernel
+        return kernel.wind * self.geometry.spacing_m / self._window_s if kernel and self._fire else 0j
 
     def observe(self, window: int, seen: Observations) -> None:
         newest = self._newest[0] if self._newest else window - 1
@@ -56,7 +69,8 @@ class Model:
         if window >= newest:
             self._newest = window, seen, values
 
-    def estimate(self, window: int, seen: Observations) -> Found:
+    def estimate(self, window: int, seen: Observations, wind_m_s: complex) -> Found:
+        """The wind is another kind's, for when this one has found none."""
         sensors, edges = self.members.sensors, self.by_kernel.history.edges
         silent = seen.count[sensors] == 0
         targets = np.flatnonzero(self.members.owned & silent)
@@ -79,7 +93,8 @@ class Model:
             if not edges and self._rehearsed != window:
                 self._rehearse_in_the_present(window, seen, values, age)
             reason = route.vouch(field, values)
-            answers = [channel.answer(window, field, reason, number) for channel in self.channels]
+            room = self._room(window, values, targets, age[targets], self.wind_m_s or wind_m_s)
+            answers = [channel.answer(window, field, reason, number, room) for channel in self.channels]
             if not edges:
                 answers = [without_past(found, self.members, targets) for found in answers]
         except np.linalg.LinAlgError:
@@ -102,6 +117,18 @@ class Model:
                     reason = route.vouch(field, values) if number == in_use else None
                     for channel in self.channels:
                         channel.score(window, field, seen, number, reason)
+        if in_use == KERNEL:
+            with suppress(np.linalg.LinAlgError):
+                self.by_kernel.prepare(window + 1, values, age)
+
+    def _room(self, window: int, values: Floats, targets: Ints, age: Floats, wind_m_s: complex) -> Room:
+        districts, geometry = by_label(self.members.district[targets]), self.geometry
+        if self._fire is None:
+            return Room.none(len(targets), len(districts))
+        xy_m, age = geometry.sites.xy[: geometry.sensors] * geometry.spacing_m, np.minimum(age, SPAN_MAX)
+        lanes = Lanes(xy_m, targets, ~np.isnan(values), wind_m_s)
+        rise = risen(lanes, self.by_kernel.history, self.members.scale, window, values, float(np.median(age)))
+        return room_for(self._fire, lanes, rise, age * self._window_s, districts)
 
     def _route(self, number: int) -> KernelRoute | PairsRoute:
         return self.by_pairs if number == PAIRS else self.by_kernel

@@ -7,7 +7,7 @@ from vicinal.core.arrays import Floats, Ints
 from vicinal.estimator import shadows, vouching
 from vicinal.estimator.dynamics import MEMORY
 from vicinal.estimator.exchange import Reason
-from vicinal.estimator.field import Field, Neighbours, solve
+from vicinal.estimator.field import Field, Neighbours, prepare, solve
 from vicinal.estimator.fitting import Fitter
 from vicinal.estimator.geometry import Geometry
 from vicinal.estimator.history import History
@@ -20,12 +20,12 @@ KERNEL_AGE_MAX = 4
 IDLE_EVERY, BUSY_EVERY = 4, 2
 """Windows from one refit and shadow outage to the next: with nothing silent, and otherwise."""
 YOUNG = 24
+NEWLY_SILENT_MAX = 0.03
 PAIRS_STEPS_MIN = 150
 PAIRS_SPAN_S = 7 * 86_400
 """Learned pairs hold only over the conditions that they have met, so they must remember a week."""
 EPISODE_MIN, EPISODE_MAX = 4, 100
 BLACKOUT_CHANCE = 0.15
-PAIRS_LASTING = 0.35
 
 
 class KernelRoute:
@@ -59,6 +59,11 @@ class KernelRoute:
         if self.kernel is None or shadow is None:
             return None
         return solve(self._geometry, self.history, self.kernel, window, values, shadow.targets, shadow.age)
+
+    def prepare(self, window: int, values: Floats, age: Floats) -> None:
+        """Factors the coming window's systems, unless the silent sensors keep changing."""
+        if self.kernel and age.any() and (age == 1).sum() <= NEWLY_SILENT_MAX * np.count_nonzero(age):
+            prepare(self._geometry, self.history, self.kernel, window, values, np.flatnonzero(age))
 
     def vouch(self, field: Field, values: Floats) -> Ints:
         return vouching.of_kernel(self._geometry, field, values)
@@ -139,5 +144,4 @@ class PairsRoute:
             home,
             padded,
             neighbours,
-            PAIRS_LASTING,
         )

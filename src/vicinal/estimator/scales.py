@@ -15,8 +15,6 @@ NEPERS_PER_DB = float(np.log(10) / 10)
 class Scale:
     """Real units, as they are. A district's total is the sum of its sensors."""
 
-    rising = (1.0, 1.0)
-    """For sensors and districts: more room above, if what may begin unseen only ever raises it."""
     offset_max = np.inf
 
     def forward(self, value: Floats) -> Floats:
@@ -44,7 +42,6 @@ class Scale:
 class RootScale(Scale):
     """A root, straight near zero. A concentration's errors grow with its level, and lean upward."""
 
-    rising = (1.12, 1.12)
     offset_max = 2000.0
 
     def forward(self, value: Floats) -> Floats:
@@ -64,7 +61,6 @@ class RootScale(Scale):
 class EnergyScale(Scale):
     """Decibels, whose total is their energy average."""
 
-    rising = (1.12, 2.9)
     offset_max = 45.0
 
     def weight(self, scaled: Floats) -> Floats:

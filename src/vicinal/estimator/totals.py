@@ -23,8 +23,6 @@ class Total:
     value: float
     gateways: Ints
     covariance: Floats
-    shared: float
-    """The share of its variance that gets slack. So does half of its sensors' own, as districts are few."""
     age: float
     depth: float
     pool: int
@@ -44,7 +42,6 @@ def totals(members: Members, geometry: Geometry, field: Field) -> list[Total]:
             -1, len(homes)
         )
         covariance = share @ field.covariance[np.ix_(homes, homes)] @ share.T
-        shared = covariance.sum()
         covariance += np.diag(np.bincount(gateway, own[which]).clip(0))
         depth, age = field.depth[which].mean(), float(np.minimum(field.age[which], 1e6).mean())
         found.append(
@@ -53,7 +50,6 @@ def totals(members: Members, geometry: Geometry, field: Field) -> list[Total]:
                 scale.total(mean[which], sd[which]),
                 gateways,
                 covariance * scale.gain(weight) ** 2,
-                (1 + shared / covariance.sum()) / 2,
                 age,
                 depth,
                 int(pool_of(np.array(depth), np.array(age))),

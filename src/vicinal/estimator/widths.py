@@ -1,80 +1,67 @@
-"""From calibrated quantiles to the bounds that are published.
+"""From a result's modelled error to the bounds that are published.
 
 Quantiles that hold on average would fail in many single outages, since one outage holds few independent
-errors. So the part of an error that is *shared* across a hole gets slack, which grows with the outage's age
-and also leaves room for what may have begun unseen inside the hole. Bounds are wider still where
-little stands behind them: few shadow errors, few clusters, or no live sensor between the hole and open land.
+errors. So each side of a bound, at each confidence, is
+
+    offset = max(sd · exp(base + weights · signs), the shadows' quantile)
+
+and the upper side also gets, in quadrature, the room that `unseen` asks for. The signs are in `doubts`.
+The numbers are in `widths.json`, which `benchmarks.estimator.tuning` writes: they give the lowest interval
+score at which nearly every simulated run holds.
 """
 
+from dataclasses import dataclass
+from functools import cache
+from importlib.resources import files
+
+import msgspec
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.spread import KNOT_Z
+from vicinal.estimator.doubts import Doubt
 
-BASE = np.array([1.05, 1.1])
-"""For sensors, then districts: the factor on every bound,"""
-FLOOR = np.array([1.3, 1.5])
-"""the least that a shared error is taken to be, in normal quantiles, however kind the shadows were,"""
-SLACK = np.array([1.4, 1.38])
-"""and the factor on that, from `RIPE` windows on."""
-RIPE = 12
-SHALLOW, FEW_DISTRICTS = 0.6, 5
-LASTING_FULL, EXPOSURE_MIN = 0.65, 0.35
-TILT = (KNOT_Z.clip(KNOT_Z[1]) / KNOT_Z[3]) ** -0.25
-"""Two points of coverage are the less slack, the lower the confidence."""
-UNTRIED, FEW_SAMPLES = 0.3, 5
-"""The extra width with no shadow errors, and the number of them that halves it."""
-FEW_CLUSTERS = 10
-"""In a network of this many, the doubt about the model counts as much as the error that it expects."""
-OPEN_STEPS = 2
-"""Rows share their curves, so the room for what blows in comes in steps."""
+SHAPE_STEPS = np.array([0.12, 0.25, 0.25])
+"""Rows share a curve if their lean, and their upper side's far and near ends, agree to these logarithms."""
+WIDE, USUAL, NARROW = 4, 3, 1
+"""Knots."""
 
 
-def caution(samples: Floats, clusters: float) -> Floats:
-    """The factor on bounds that rest on so many shadow errors, in a network of so many clusters."""
-    return np.asarray((1 + UNTRIED / (1 + samples / FEW_SAMPLES)) * np.sqrt(1 + FEW_CLUSTERS / clusters))
+@dataclass(frozen=True)
+class Rule:
+    """For one channel and scope."""
+
+    base: Floats
+    """(2, KNOTS)"""
+    weights: Floats
+    """(SIGNS, 2)"""
+    room: Floats
+    """(TERMS, KNOTS)"""
+
+    def usual(self, doubt: Doubt) -> Floats:
+        """(n, 2, KNOTS), before the shadows' floor and the room."""
+        return np.asarray(
+            doubt.sd[:, None, None] * np.exp(self.base + (doubt.signs @ self.weights)[:, :, None])
+        )
+
+    def offsets(self, doubt: Doubt) -> Floats:
+        offsets = np.maximum(self.usual(doubt), doubt.quantiles)
+        offsets[:, 1] = np.hypot(offsets[:, 1], doubt.room @ self.room)
+        return np.maximum.accumulate(offsets, axis=2)
 
 
-def blown_in(openness: Floats, age: Floats) -> Floats:
-    """From 0 to 1: the extra room above, for smoke or heat from land that has no sensors."""
-    return np.asarray(np.round(OPEN_STEPS * openness * _ripeness(age)) / OPEN_STEPS)
+@cache
+def rule(channel: int, scope: int) -> Rule:
+    rules = msgspec.json.decode(files(__package__).joinpath("widths.json").read_bytes())
+    return Rule(**{name: np.array(numbers) for name, numbers in rules[f"{channel}/{scope}"].items()})
 
 
-def exposure(lasting: float) -> float:
-    """Errors that are soon replaced give a run more independent ones, and so need less slack."""
-    return float(np.clip(lasting / LASTING_FULL, EXPOSURE_MIN, 1))
-
-
-def district_exposure(lasting: float, depth: Floats) -> Floats:
-    """So do shallow holes in many districts, whose errors have nothing in common."""
-    shallow = depth < SHALLOW
-    crowded = np.where(shallow, min(FEW_DISTRICTS / max(shallow.sum(), 1), 1), 1)
-    return np.asarray(np.maximum(exposure(lasting) * crowded, EXPOSURE_MIN))
-
-
-def widened(
-    quantiles: Floats, scope: int, shared: Floats, age: Floats, rising: tuple[float, float], above: Floats
-) -> Floats:
-    """(n, 2, KNOTS) to the same. `shared` is the share of each variance that gets slack.
-
-    `above` is what is added to the upper side, as a share of it.
-    """
-    slack = 1 + (SLACK[scope] - 1) * _ripeness(age)
-    sides = np.outer([1, rising[scope]], TILT)
-    common = np.maximum(quantiles, FLOOR[scope] * KNOT_Z) * sides * slack[:, None, None]
-    shared = shared.clip(0, 1)[:, None, None]
-    curves = BASE[scope] * np.sqrt((1 - shared) * quantiles**2 + shared * common**2)
-    curves[:, 1] *= 1 + above[:, None]
-    return np.asarray(curves)
-
-
-def tabled(curves: Floats, code: Ints) -> tuple[Floats, Ints, Floats]:
-    """One curve for each code, each row's place among them, and the factor that gives it its own width."""
-    _, shape = np.unique(code, return_inverse=True)
-    shares = (shape == np.arange(shape.max() + 1)[:, None]) / np.bincount(shape)[:, None]
-    table = np.maximum.accumulate(np.tensordot(shares, curves, 1), axis=2)
-    return table, shape, curves[:, :, 3].sum(axis=1) / table[:, :, 3].sum(axis=1)[shape]
-
-
-def _ripeness(age: Floats) -> Floats:
-    return np.asarray(np.sqrt(np.minimum(age / RIPE, 1)))
+def tabled(curves: Floats) -> tuple[Floats, Ints, Floats]:
+    """A few curves, each row's place among them, and the factor that gives it its own width."""
+    lower, upper = np.log(curves).transpose(1, 2, 0)
+    form = np.column_stack([upper[USUAL] - each for each in (lower[USUAL], upper[WIDE], upper[NARROW])])
+    _, shape = np.unique(np.rint(form / SHAPE_STEPS) @ (1 << 20, 1 << 10, 1), return_inverse=True)
+    width, rows = np.exp((lower[USUAL] + upper[USUAL]) / 2), np.bincount(shape)
+    factor = width / (np.bincount(shape, width) / rows)[shape]
+    table = np.zeros((len(rows), *curves.shape[1:]))
+    np.add.at(table, shape, curves / factor[:, None, None])
+    return table / rows[:, None, None], shape, factor
