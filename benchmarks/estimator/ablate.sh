@@ -2,7 +2,8 @@
 # Takes the estimator's parts out one at a time. Arguments are passed on to the trial.
 runs=""
 for run in substation:11 substation:12 substation:13 substation:14 front:11 front:12 front:13 front:14 \
-    upwind:11 upwind:12 faulty:11 faulty:12 scattered:11 radio:11 cold:11 gaussian:11; do
+    upwind:11 upwind:12 inside:11 inside:12 inside:13 inside:14 faulty:11 faulty:12 scattered:11 radio:11 \
+    cold:11 gaussian:11; do
     runs="$runs $run:200:20"
 done
 while read -r name settings; do
@@ -12,13 +13,10 @@ done <<'END'
 whole
 wind --set wind.CLARITY_MIN=1e9
 surprise --set surprise.PREDICTORS_POWER=0 --set surprise.CHANGES_POWER=0 --set downscale.SURPRISE_PRIOR=1e9
-slack --set widths.BASE=[1,1] --set widths.FLOOR=[0,0] --set widths.SLACK=[1,1] --set widths.TILT=[1,1,1,1,1,1]
-caution --set widths.UNTRIED=0 --set widths.FEW_CLUSTERS=0
-openness --set answers.AIRBORNE=()
+room --set model.FIRES={}
+rises --set rises.DEVIATIONS=1e9
 shadows --set calibration.PRIOR_WEIGHT=[1e9,1e9]
 screening --set screening.LIVE_MIN=1e9 --set screening.REPEATS_MIN=1e9
 root --set scales.ROOT=1
-fronts --set fitting.FRONTS=(1,1)
-restlessness --set surprise.PRIOR_BLOCKS=1e9
 rim --set downscale.RIM=1 --set downscale.RIM_LEAN=1
 END

@@ -1,0 +1,1 @@
+"""Fits the rule that widens bounds, on many simulated runs."""
