@@ -9,6 +9,7 @@ hindsight, by a factor for each kind and scope:
 same coverage    in each scenario, the least that covers as many of the results we published as we did
 one factor       the same, pooled over all scenarios, since a deployed method is not told its scenario
 per-run rule     the least that covers 93% in every run in which we did
+per-run by side  the same, with the pair of factors for the two sides that scores best
 best factor      in each scenario, whichever gives the lowest score, however little it covers
 
 The best peer is chosen afresh for each scenario, kind and scope.
@@ -32,7 +33,7 @@ from vicinal.replay.scoreboard import FAR, MOSTLY_DARK, SILENT
 from vicinal.replay.verdict import COVERAGE_SLACK
 
 PEERS = ("last_value", "inverse_distance", "pykrige", "gpboost")
-RULES = ("same coverage", "one factor", "per-run rule", "best factor")
+RULES = ("same coverage", "one factor", "per-run rule", "per-run by side", "best factor")
 SCOPES = ("sensor", "district")
 
 
@@ -68,17 +69,26 @@ class Results:
         rows = self._family[scope, kind]
         return rows if scenario is None else rows[self.column["scenario"][rows] == scenario]
 
-    def factor(self, peer: str, rule: str, rows: np.ndarray) -> float:
+    def factor(self, peer: str, rule: str, rows: np.ndarray) -> float | tuple[float, float]:
         bounds, known = self.peers[peer], rows[self.known[rows]]
         if rule == "best factor" or not len(known):
             return bounds.take(rows).best_factor()
+        if not rule.startswith("per-run"):
+            return bounds.take(known).factor_for(self.covered[known].mean())
+        seed, least = self.column["seed"][known], KEPT_CONFIDENCE - COVERAGE_SLACK
+        runs = (known[seed == each] for each in np.unique(seed))
+        held = [bounds.take(run) for run in runs if self.covered[run].mean() >= least]
+        both = max(run.factor_for(least) for run in held)
         if rule == "per-run rule":
-            seed, least = self.column["seed"][known], KEPT_CONFIDENCE - COVERAGE_SLACK
-            runs = (known[seed == each] for each in np.unique(seed))
-            return max(
-                bounds.take(run).factor_for(least) for run in runs if self.covered[run].mean() >= least
-            )
-        return bounds.take(known).factor_for(self.covered[known].mean())
+            return both
+        pairs = [
+            (lower, max(run.upper_factor_for(least, lower) for run in held))
+            for lower in both * np.geomspace(0.01, 3, 60)
+        ]
+        return min(
+            [(both, both), *(pair for pair in pairs if np.isfinite(pair[1]))],
+            key=lambda pair: gmean([run.scores(pair).mean() for run in held]),
+        )
 
     def peer_scores(self, peer: str, rule: str) -> np.ndarray:
         scores = np.zeros(len(self.score))
@@ -174,7 +184,7 @@ def main() -> None:
     ]
     show("Subsets, at the same coverage", ["Results", "District", "Sensor"], rows)
 
-    for rule in ("same coverage", "best factor"):
+    for rule in ("same coverage", "per-run by side", "best factor"):
         show_by_scenario(rule, results, scores[rule])
     if "gaussian" in results.scenarios:
         show_oracle(results, same)

@@ -1,4 +1,4 @@
-"""Widens or narrows 95% bounds about their means, by one factor."""
+"""Widens or narrows 95% bounds about their means, by one factor or by one for each side."""
 
 from typing import NamedTuple
 
@@ -30,6 +30,13 @@ class Bounds(NamedTuple):
         factors = np.quantile(self.needed(), np.linspace(0.5, 0.995, 100))
         return float(min(factors, key=lambda factor: self.scores(factor).mean()))
 
-    def scores(self, factor: float = 1.0) -> np.ndarray:
-        lo, hi = (self.mean + factor * (end - self.mean) for end in (self.lo, self.hi))
+    def upper_factor_for(self, coverage: float, lower: float) -> float:
+        """Infinite if too many truths lie below the lower side at its factor."""
+        needed = self.needed()
+        needed = np.where(self.truth > self.mean, needed, np.where(needed > lower, np.inf, 0))
+        return float(np.quantile(needed, coverage, method="inverted_cdf"))
+
+    def scores(self, factor: float | tuple[float, float] = 1.0) -> np.ndarray:
+        ends = zip(np.broadcast_to(factor, 2), (self.lo, self.hi), strict=True)
+        lo, hi = (self.mean + each * (end - self.mean) for each, end in ends)
         return interval_score(lo, hi, self.truth, KEPT_CONFIDENCE)
