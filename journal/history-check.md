@@ -146,6 +146,7 @@ All but the last on one shared 32-core machine, whose load average ran from 20 t
 | With the backup mended, at `7770c63`: 402 and 404 again. 402 ended before its `restore-all` | 2 | 71 | Passed |
 | 405 again. It got through its `restore-all` | 1 | 26 | Failed on the damaged plan, with 144 violations, all on that node |
 | `7a1da7e` with the rejoining of `045aa49`: seeds 410 and 411 | 2 | 46 | Passed |
+| `bfe6c06`: seed 412, with `damage` narrowed to the learned plans for that one run. It struck them seven times | 1 | 9 | Passed |
 | Separate machines with real power loss and partitions, at `c4b4a6e`, run by the system's author | 1 | 6 | Passed |
 
 ## Tests that were replaced
