@@ -26,10 +26,12 @@ from vicinal.estimator.doubts import SIGNS
 from vicinal.estimator.unseen import TERMS
 from vicinal.estimator.widths import USUAL, Rule
 
-PRICES = 1000.0, 1000.0
-"""For sensors, then districts: of a run that misses, against the log of its score."""
+PRICE = 1000.0
+"""Of a run that misses, against the log of its score."""
+DEARER = {"1/0": 2.0}
+"""Sensors' PM2.5 misses most often, and its score counts for less than a district's."""
 SOFTNESS = 0.05, 0.07
-"""A run that holds by less than about this much pays a part of the price, since the next may not."""
+"""For sensors, then districts. A run that holds by less than this pays part of the price."""
 SATURATION = 0.7
 """The price levels off for a run that misses by a factor of e to this."""
 SCORED = np.array([0.07, 0.1, 0.1, 0.62, 0.08, 0.03])
@@ -129,14 +131,14 @@ def main() -> None:
     parser.add_argument("folder", type=Path)
     parser.add_argument("out", type=Path)
     parser.add_argument("--check", action="store_true")
-    parser.add_argument("--prices", type=float, nargs=2, default=PRICES)
+    parser.add_argument("--price", type=float, default=PRICE)
     options = parser.parse_args()
     paths = checks = sorted(options.folder.glob("*.npz"))
     if options.check:
         checks = paths[::3]
         paths = sorted(set(paths) - set(checks))
     keys = [f"{channel}/{scope}" for scope, channel in itertools.product((0, 1), range(len(CHANNELS)))]
-    tasks = [(paths, checks, key, options.prices[int(key[-1])]) for key in keys]
+    tasks = [(paths, checks, key, options.price * DEARER.get(key, 1)) for key in keys]
     rules, results = zip(*in_parallel(fit, tasks, len(keys)), strict=True)
     write(dict(zip(keys, rules, strict=True)), options.out)
     report(dict(zip(keys, results, strict=True)))
