@@ -63,6 +63,45 @@ In every other run, 800 gateways wake in the same millisecond on four or eight c
 The other records were made at `c4b4a6e` (node killed, lossy links, the first million), `33e0f39` (those named
 "second") and `7555dfb` (the rest).
 
+## Half the city, and the new estimator
+
+Two things were unmeasured. The deadline with half the city dead rested on the estimator's own timing, on one core.
+And the estimator had been rebuilt since the run above.
+
+Three cities ran side by side, twice. Each had three 2-core nodes, 800 gateways on four 4-core machines, and 500 reads
+a second, for five minutes. The publishing node was killed 0.1 s after a close, for 60 s. Machines differ, so the old
+and new code swapped machines between the rounds, and ran the same seed within each.
+
+| Dead | Commit | Seed | Median wait | Worst | Core-s a window | Memory | Lowest coverage | Answers checked |
+|---|---|---|---|---|---|---|---|---|
+| 400 | `ddcb8a8` | 51 | 0.71 s | 1.36 s | 5.3 | 2.3 GB | 98.1% | 4,570,976 |
+| 400 | `ddcb8a8` | 53 | 0.65 s | 1.30 s | 5.4 | 2.2 GB | 98.6% | 4,543,465 |
+| 60 | `ddcb8a8` | 52 | 0.43 s | 0.83 s | 4.7 | 1.9 GB | 98.4% | 4,554,323 |
+| 60 | `33e0f39` | 52 | 0.47 s | 0.93 s | 4.0 | 1.9 GB | 96.7% | 4,554,431 |
+| 60 | `ddcb8a8` | 54 | 0.47 s | 0.97 s | 4.2 | 2.0 GB | 98.1% | 4,503,191 |
+| 60 | `33e0f39` | 54 | 0.44 s | 0.85 s | 4.3 | 1.9 GB | 97.0% | 4,463,174 |
+
+No promise was broken, and no read was refused or failed. The records are `runs/half-the-city-*` and
+`runs/harbourview-*-estimator-*`.
+
+**The wait followed the machines, not the code.** One set gave 0.83 and 0.85 s, and the other 0.93 and 0.97 s. So the
+new code may cost 0.04 s or nothing, which two pairs cannot tell apart. The margin to 1 s is thin.
+
+**The kill is not the slow moment.** Its window took 0.5 to 0.9 s. In five runs of six the worst window was the first of a
+silence, which waits out the grace.
+
+**The new bounds score worse here.** They leave room for a fire that no live sensor would see, and these runs have
+none. Interval scores at 95%, old and then new, where lower is better:
+
+| Seed | | Temperature | PM2.5 | Noise |
+|---|---|---|---|---|
+| 52 | Districts | 0.22, 0.29 | 1.67, 4.48 | 1.49, 1.81 |
+| 54 | Districts | 0.15, 0.24 | 0.98, 12.6 | 1.88, 1.73 |
+| 52 | Sensors | 1.41, 2.56 | 10.9, 42.6 | 16.1, 17.6 |
+| 54 | Sensors | 1.22, 2.15 | 8.36, 74.9 | 20.1, 21.3 |
+
+The half-city outage lasted four minutes. One of hours was not run live.
+
 ## Not tried
 
 - Sending halos only when a cell has a hole near its edge. Halos add 46% to the sensors that cells hold, and are
