@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.estimator.towns import dark_from, hole, judge, layout_at, seen, taught, town, weather
+from tests.estimator.towns import assert_run_holds, dark_from, hole, layout_at, seen, taught, town, weather
 from vicinal.core.kinds import Kind
 from vicinal.core.spread import offsets_at
 from vicinal.estimator.lanes import Catchment, Lanes
@@ -45,18 +45,8 @@ def test_a_run_holds_through_a_fire_in_the_middle_of_the_hole(seed, kind, peak, 
     for window in range(55, 112):
         age_s = 10 * (window - 55)
         values[window] += peak * min(age_s / 90, 1) * plume(layout.city.xy_m, 0j, wind_m_s, age_s, width_m)
-    estimator, verdicts = taught(layout, values[:40]), {0.8: [], 0.95: [], 0.99: []}
-    for window in range(40, 112):
-        estimates = estimator.estimate(window, seen(values[window], dark))
-        estimator.observe(window, seen(values[window], dark))
-        estimator.learn()
-        assert not estimates.reason.any()
-        for confidence, found in verdicts.items():
-            found.append(judge(layout, estimates, values[window], confidence))
-    assert np.max([verdict.error for verdict in found]) > 0.7 * peak
-    for confidence, found in verdicts.items():
-        assert np.mean([verdict.held for verdict in found]) >= confidence - 0.02
-        assert np.mean([verdict.district_held for verdict in found]) >= confidence - 0.02
+    verdicts = assert_run_holds(layout, values, dark, 40)
+    assert np.max([verdict.error for verdict in verdicts]) > 0.7 * peak
 
 
 @pytest.mark.parametrize("seed", range(8))
@@ -105,8 +95,8 @@ def test_a_faint_rise_at_the_rim_opens_the_room_in_that_very_window():
     assert upper_offsets(smoky).max() > 3 * upper_offsets(calm).max()
 
 
-@pytest.mark.parametrize(("kind", "stretch"), [(Kind.NOISE, 1), (Kind.PM25, 100)])
-def test_noise_and_sparse_networks_get_no_room(kind, stretch):
+@pytest.mark.parametrize(("kind", "stretch"), [(Kind.NOISE, 1), (Kind.PM25, 100), (Kind.PM25, 0.01)])
+def test_noise_and_very_sparse_or_small_networks_get_no_room(kind, stretch):
     close = town(14, kind=Kind.PM25)
     layout = layout_at(close.city.xy_m * stretch, close.city.gateway, close.city.district, kind)
     values, dark = weather(close, 70), hole(close, 32)

@@ -101,5 +101,21 @@ def judge(layout: Layout, estimates: Estimates, truth, confidence=0.95) -> Verdi
     return Verdict(error, down + up, (-down <= error) & (error <= up), np.array(district_held))
 
 
+def assert_run_holds(layout: Layout, values, dark, first: int) -> list[Verdict]:
+    """Publishes each window from `first` on, and returns the verdicts at 95%."""
+    estimator, verdicts = taught(layout, values[:first]), {0.8: [], 0.95: [], 0.99: []}
+    for window in range(first, len(values)):
+        estimates = estimator.estimate(window, seen(values[window], dark))
+        estimator.observe(window, seen(values[window], dark))
+        estimator.learn()
+        assert not estimates.reason.any()
+        for confidence, found in verdicts.items():
+            found.append(judge(layout, estimates, values[window], confidence))
+    for confidence, found in verdicts.items():
+        assert np.mean([verdict.held for verdict in found]) >= confidence - 0.02
+        assert np.mean([verdict.district_held for verdict in found]) >= confidence - 0.02
+    return verdicts[0.95]
+
+
 def rms(values) -> float:
     return float(np.sqrt(np.mean(np.square(values))))

@@ -19,7 +19,7 @@ from vicinal.estimator.rises import risen
 from vicinal.estimator.routes import KernelRoute, PairsRoute
 from vicinal.estimator.screening import Screen
 from vicinal.estimator.totals import by_label
-from vicinal.estimator.unseen import FIRES, SPACING_MAX_M, Room, room_for
+from vicinal.estimator.unseen import FIRES, SPACING_MAX_M, SPAN_MIN_M, Room, room_for
 from vicinal.estimator.vouching import FRESH, without_past
 
 FIRST_SHADOWS_MAX = 40
@@ -45,7 +45,9 @@ class Model:
         self.last_heard = np.full(self.geometry.sensors, -np.inf)
         self.failures = 0
         self._screen = Screen(self.geometry, kind, window_s)
-        self._fire = FIRES.get(kind) if self.geometry.spacing_m <= SPACING_MAX_M else None
+        spacing_m = self.geometry.spacing_m
+        can_hide = spacing_m <= SPACING_MAX_M and self.geometry.span * spacing_m >= SPAN_MIN_M
+        self._fire = FIRES.get(kind) if can_hide else None
         self._window_s = window_s
         self._newest: tuple[int, Observations, Floats] | None = None
         self._rehearsed: int | None = None

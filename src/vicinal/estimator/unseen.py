@@ -34,8 +34,8 @@ class Sight(NamedTuple):
 FIRES = {Kind.TEMPERATURE: Fire(3.5, 300), Kind.PM25: Fire(150, 200)}
 SIGHTS = Sight(250, 1.0), Sight(350, 0.5), Sight(500, 0.2)
 TERMS = len(SIGHTS) + 1
-SPACING_MAX_M = 1000
-"""In a sparser network, a fire would touch hardly any sensor."""
+SPACING_MAX_M, SPAN_MIN_M = 1000, 500
+"""A fire would touch hardly any sensor of a sparser network, and all those of a smaller one."""
 SPARE, RUN_S = 0.07, 720
 """A run may lose this share of its 95% bounds, and is taken to last at least this long."""
 THRIFT_LATER = 0.5
