@@ -5,13 +5,15 @@ import itertools
 import random
 import socket
 from collections.abc import Collection, Iterator, Sequence
+from pathlib import Path
 
 from vicinal.core.errors import InputError
 from vicinal.site.settings import Node, is_loopback
 
 LOOPBACK = "127.0.0.1"
 PORTS = range(10_000, 32_768)
-"""Below the ephemeral range, so that no outgoing connection can take one first."""
+"""Below the usual ephemeral range, so that no outgoing connection can take one first."""
+EPHEMERAL = Path("/proc/sys/net/ipv4/ip_local_port_range")
 LINK_OFFSET = 1000
 _BANDS = (16_384, 32_768, 65_536)
 """A link port stays below the same one of these as its reader port, to suit firewalls and that range."""
@@ -19,7 +21,9 @@ _BANDS = (16_384, 32_768, 65_536)
 
 def loopback_addresses(count: int) -> list[str]:
     """HOST:PORT for this many nodes on this machine."""
-    free = (port for port in _from_random_start() if _is_free(LOOPBACK, port, socket.SOCK_STREAM))
+    lowest = int(EPHEMERAL.read_text().split()[0]) if EPHEMERAL.exists() else PORTS.stop
+    ports = _from_random_start(range(PORTS.start, min(lowest, PORTS.stop)) or PORTS)
+    free = (port for port in ports if _is_free(LOOPBACK, port, socket.SOCK_STREAM))
     return [f"{LOOPBACK}:{port}" for port in itertools.islice(free, count)]
 
 
@@ -59,7 +63,7 @@ def radio_ports(count: int, loopback: bool, taken: Collection[int] = ()) -> list
         return list(itertools.islice(itertools.cycle([p for p in PORTS if p not in taken] or PORTS), count))
     free = (
         port
-        for port in _from_random_start()
+        for port in _from_random_start(PORTS)
         if port not in taken and _is_free(LOOPBACK, port, socket.SOCK_DGRAM)
     )
     ports = list(itertools.islice(free, count))
@@ -79,10 +83,10 @@ def _link_ports(port: int) -> Iterator[int]:
     return itertools.chain(range(port + LINK_OFFSET, end), range(port - LINK_OFFSET, 1023, -1))
 
 
-def _from_random_start() -> Iterator[int]:
+def _from_random_start(ports: range) -> Iterator[int]:
     """Sites that are made before any of them runs should not all choose the same ports."""
-    start = random.SystemRandom().randrange(len(PORTS))
-    return itertools.chain(PORTS[start:], PORTS[:start])
+    start = random.SystemRandom().randrange(len(ports))
+    return itertools.chain(ports[start:], ports[:start])
 
 
 def _is_free(host: str, port: int, kind: socket.SocketKind) -> bool:
