@@ -81,6 +81,11 @@ to have been delivered. A node with an empty disk can take over.
   retired district's alerts early, and stopped reading the cell for good. It now goes by what has been published.
 - It also merged the tracks of all cells that ever held a district. A district that came back, with no closings,
   would have had its new alert outranked by its old, closed track. Both faults were found by reading the code.
+- A new cell took a window as seen once any of the cells before it had given it. A history check, with no majority across a change
+  from three cells to four, then saw two alerts clear twice. Each district now has its own chain until the new cell has one. An
+  earlier cell that never answered at all is still taken for no earlier cell.
+- In the same run, readers were told for 7 to 10 s that two alerts were withdrawn, since the new cell had published before it had
+  inherited them. They now wait for its first chained window.
 
 ## Cost
 

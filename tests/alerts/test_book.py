@@ -7,6 +7,7 @@ from tests.alerts.site import just_after, make_book, make_site
 from tests.alerts.town import HEAT, Cell, open_alerts, town
 from vicinal.alerts.bulletin import read_bulletin
 from vicinal.alerts.state import Event
+from vicinal.alerts.watch import Watch
 from vicinal.core.errors import Unavailable
 from vicinal.site.cells import cut_cells
 from vicinal.site.folder import Site
@@ -138,6 +139,18 @@ def test_a_new_plan_keeps_alerts_and_history_and_withdraws_a_retired_districts(t
     ]
     new.run(3)
     assert not read(book, just_after(new)).open
+
+
+def test_a_new_cell_that_has_yet_to_inherit_withdraws_nothing(tmp_path):
+    site, cells = make_site(tmp_path)
+    [old] = cells.values()
+    before = open_alerts(old.run(3, mean=36))
+    site, new = replan(site, cells, ("north", "south"))
+    new.watch = Watch(new.layout, new.rules, shared=True)
+    assert not new.run(1, mean=36).chained
+    bulletin = read(make_book(site, cells)[0], just_after(new))
+    assert [alert.id for alert in bulletin.open] == [before["heat", "north"].id]
+    assert not bulletin.recent
 
 
 def test_a_clock_that_runs_ahead_of_a_new_plan_withdraws_nothing(tmp_path):

@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace as edit
 
 from tests.alerts.site import just_after, make_book, make_site
-from tests.alerts.town import HEAT, Cell, open_alerts
+from tests.alerts.town import HEAT, Cell, open_alerts, town
 from vicinal.alerts.chain import FIRST_PATIENCE_WINDOWS, PATIENCE_WINDOWS
 from vicinal.alerts.watch import Watch
 
@@ -108,6 +108,26 @@ def test_alerts_move_on_as_soon_as_a_gap_is_filled():
     assert not open_alerts(cell.run(1, mean=36))
     cell.commit(cell.build(missed))
     assert open_alerts(cell.run(1, mean=36))
+
+
+def test_a_cell_cut_from_two_waits_for_the_last_windows_of_both():
+    north, south = (running(Cell([AT_ONCE], town((name,)))) for name in ("north", "south"))
+    north.run(1, mean=36)
+    south.run(3)
+    north.run(2)
+    [cleared] = north.records()
+    heir = Cell([AT_ONCE], town(), north.window)
+    heir.watch = replica(heir)
+    late = [north.summaries.pop(window) for window in sorted(north.summaries)[-2:]]
+    for old in north, south:
+        for summary in old.summaries.values():
+            heir.watch.note(summary, old.layout)
+    assert not heir.run(2).chained
+    for summary in late:
+        heir.watch.note(summary, north.layout)
+    assert heir.run(2).chained
+    assert cleared.record.district == "north"
+    assert not heir.records()
 
 
 def test_districts_are_stale_while_alerts_cannot_move_on(tmp_path):

@@ -223,7 +223,7 @@ class Book:
         if (heir := self.cell_of(key[1], end)) is None:
             return False
         ledger = self._cells.get(heir, _Followed()).ledger
-        return ledger.window < end or (key in ledger.tracks and ledger.tracks[key].series == track.series)
+        return ledger.head < end or (key in ledger.tracks and ledger.tracks[key].series == track.series)
 
     async def _heads(self, tracks: list[Track], end: int | None) -> dict[int, set[Chain]]:
         """Where to start walking. A state names the newest records of its time, which saves walking to it."""

@@ -9,6 +9,7 @@ A gap may stay open for as long as a replica is away, and a missed alert is wors
 which gives a block from before the gap one more window to turn up.
 """
 
+from collections.abc import Iterable
 from enum import Enum, auto
 
 PATIENCE_WINDOWS = 30
@@ -45,3 +46,36 @@ class Chain:
             return Place.NEXT
         patience = PATIENCE_WINDOWS if begun else FIRST_PATIENCE_WINDOWS
         return Place.RESTART if window - unseen > patience else Place.APART
+
+
+class Lineage:
+    """Each district's chain through the earlier cells that held it, until its present cell has a chain.
+
+    A cell may be cut from several, and having seen a window of one says nothing about the others.
+    """
+
+    def __init__(self) -> None:
+        self._chains: dict[str, Chain] = {}
+        self._heads: dict[str, int] = {}
+        self._own: set[int] = set()
+        self._over = False
+
+    def inherit(self, districts: Iterable[str], window: int, chained: bool) -> None:
+        for district in () if self._over else districts:
+            head = self._heads[district] = max(self._heads.get(district, -1), window if chained else -1)
+            chain = self._chains.setdefault(district, Chain())
+            for seen in (*self._own, window):
+                chain.note(seen, head)
+
+    def note(self, window: int, chained: bool) -> None:
+        """For a window of the present cell."""
+        self._over |= chained
+        if self._over:
+            self._chains, self._own = {}, set()
+            return
+        self._own.add(window)
+        for district, chain in self._chains.items():
+            chain.note(window, self._heads[district])
+
+    def places(self, window: int, begun: bool) -> set[Place]:
+        return {chain.place(window, self._heads[name], begun) for name, chain in self._chains.items()}

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from vicinal.alerts import lifecycle
-from vicinal.alerts.chain import PATIENCE_WINDOWS, Chain, Place
+from vicinal.alerts.chain import PATIENCE_WINDOWS, Chain, Lineage, Place
 from vicinal.alerts.corrections import Unannounced
 from vicinal.alerts.ledger import Key, Ledger, is_lasting
 from vicinal.alerts.lifecycle import Policy
@@ -45,6 +45,7 @@ class Watch:
     def __init__(self, layout: Layout, rules: Sequence[Rule] = DEFAULT_RULES, shared: bool = False) -> None:
         """`shared` says that others publish this cell too, so a window not yet seen may hold anything."""
         self._chain = Chain() if shared else None
+        self._lineage = Lineage()
         self._era, self._begun = 0, False
         self._layout = layout
         self._terms = tuple(map(terms_of, rules))
@@ -75,12 +76,18 @@ class Watch:
             average.note(summary.window, summary.districts, layout or self._layout)
         if self._chain:
             self._chain.note(summary.window, self._ledger.head)
-        if (state := decode(summary.alerts)) is None:
+        state, inherited = decode(summary.alerts), layout is not None and layout is not self._layout
+        if layout is not None and inherited:
+            held = {layout.city.district_ids[district] for district in set(layout.total_district.tolist())}
+            self._lineage.inherit(held & self._names, summary.window, bool(state and state.chained))
+        else:
+            self._lineage.note(summary.window, bool(state and state.chained))
+        if state is None:
             return
         self._ledger.add(state)
         self._era = max(self._era, state.era)
         self._begun |= state.live and state.begun
-        if layout is not None and layout is not self._layout:
+        if inherited:
             state = replace(state, changes=tuple(c for c in state.changes if c.district in self._names))
         elif state.live:
             self._origin = state.origin if self._origin is None else min(self._origin, state.origin)
@@ -155,7 +162,10 @@ class Watch:
 
     def _place(self, window: int) -> Place:
         head = self._ledger.head
-        return self._chain.place(window, head, self._begun) if self._chain and window > head else Place.NEXT
+        if not self._chain or window <= head:
+            return Place.NEXT
+        places = {self._chain.place(window, head, self._begun), *self._lineage.places(window, self._begun)}
+        return next(place for place in (Place.APART, Place.RESTART, Place.NEXT) if place in places)
 
     def _standing(self, state: State, judged: NDArray[np.void]) -> NDArray[np.uint8]:
         """Each line's verdict on record. A rule that has been edited since cannot correct it."""
