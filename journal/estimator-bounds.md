@@ -4,6 +4,9 @@ The problem: bounds calibrated on average miss in single outages. With shadow qu
 19 of 47 runs missed at some confidence (four were fires inside the hole, and faulty neighbours were not yet screened). Methods are as in
 [estimator.md](estimator.md).
 
+The rules in the sections from Slack to What starts inside the hole have been replaced, by [fitted widths](#fitted-widths) and by
+[room for an unseen fire](estimator-unseen.md).
+
 ## Surprise
 
 I recorded the errors in the real holes of 22 runs, and regressed their variance on candidate signals, with a Student-t likelihood.
@@ -129,6 +132,29 @@ score, and the factor would only fit this generator's fires. The rim's rise is c
 
 Ordinary puffs look like a fire's first smoke. At the threshold that calm outages nearly allow, 70% of the missed results come before the rim shows anything.
 **So this stays a miss**, and the limits say so. A front that enters through a hole at the city's edge is the same case: one such run held 70–85% for three minutes.
+
+## Fitted widths
+
+The hand-set rules had grown to about 20 constants, each chosen with the others fixed. They are now one log-linear rule for each kind and scope, fitted
+on simulated runs of two generators. A run's loss is the log of its interval score, plus a price on the factor by which it would miss its coverage.
+
+The trials used 850 runs, with a third kept out of the fit. Scores are districts', over the hand rules' on the same errors.
+
+| Rule | Score | Runs that miss: in the fit, outside it |
+|---|---|---|
+| By hand | 1 | 9.8%, 8.5% |
+| Fitted with no regard to fires | 0.83 | 8.7%, 11.4%; without fires, 0.2% against 1.5–2.5% |
+| With room for fires: the shadows' misfit as the only sign | 1.24 | 3.9%, 3.7% |
+| Nine signs | 1.22 | 2.0%, 3.1% |
+| 26 signs | 1.19 | 2.0%, 3.3% |
+
+- **Signs are worth little.** I had hoped that the city's own spread, its kurtosis and the size of the estimated change would tell a bad run
+  from a good one. Together they gave 2%. Ten were kept, and most may only push the way that reason says.
+- **The shadows get an exponent of 0.3 or less**, not 1: a run's few district errors are mostly noise. That would be dangerous on data that the
+  model fits badly, so beyond a misfit of 1.5 they are believed in full, and they are always a floor.
+- A sharp price, on misses alone, overfitted: 0.7% of runs missed in the fit and 6.2% outside it. Charging for near misses too gave 0.4% and 1.4%.
+- Fitting each confidence freely gave more room at 90% than at 95%, since the score at 90% counted for little. The knots are now fitted as rising steps.
+- Whether errors are soon replaced, which the hand rules used, gained under 1% and was removed.
 
 ## Unknown
 

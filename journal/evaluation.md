@@ -99,3 +99,21 @@ campaign, six of the ten misses outside `inside` included a district's Leq; in t
 What remains is mostly events that begin inside the hole. More slack is a poor cure for those: a bound must be as large
 as the event in every calm outage too. The scores for the second estimator reuse the first campaign's seeds, as the peers'
 predictions were cached; nobody tuned on them.
+
+## Two more, with room for a fire
+
+| | Seeds from 30000 | From 40000, with sensors' PM2.5 wider |
+|---|---|---|
+| Runs that hold, of 210 | 207 | 210 |
+| District and sensor score, at our coverage in each scenario | 1.87, 1.37 | 1.79, 1.29 |
+| At our pooled coverage | 0.73, 0.81 | 1.00, 0.70 |
+| At 93% in every run in which we reach it | 0.70, 0.73 | 0.80, 0.79 |
+| The same, with a factor for each side | 0.97, 0.92 | 1.04, 0.96 |
+
+District bounds were the same in both, so their columns show how far 67 runs leave these ratios to chance.
+
+Now that we hold in the fires, the third row is the fairest to us, and I was tempted to make it the headline. It stays the one that was fixed
+before any result. I also added the last row: fires only raise readings, so a peer that must widen both sides alike is handicapped.
+
+A third generator, `varied`, was written without sight of the estimator or of the second. It served in development, so it is not held out.
+Nobody read or ran the second until the widths were final, but its earlier misses had suggested learning each street's liveliness.
