@@ -4,7 +4,8 @@ The central tier's protocol is our own. A model and a simulation share their aut
 neither the read service, the gateways nor SQLite. This check was written from the promises and the docs. Its
 author did not read `replication`, `central`, `publisher`, `api` or `storage`, but did read the gateway. The last
 round was run by a second checker, who wrote neither the system nor the judge, and read code to explain failures.
-A third, who did not write the system either, added several cells, changes of nodes and restores.
+A third, who did not write the system either, added several cells, changes of nodes and restores. A fourth, who wrote
+neither, repeated the check at full load after the last fixes.
 
 ## What is promised
 
@@ -111,6 +112,21 @@ published.
 process and workers fail at every start, 150 times in 6 minutes. Only the plan's header was checked on opening. The other
 nodes carried on. No earlier run could show it, since their nodes shared the operator's plans. Mended in `bfe6c06`.
 
+**Alerts changed their story when a plan began without a majority.** One run in 19 at `d6349df` failed: seed 519, with 200
+gateways and 13 plans. Its 3,795 violations were reads of four alerts. No result was wrong.
+
+- All disks were slow from a plan's first window. Two alerts that opened in the old cell's last window were served as
+  withdrawn for up to 10 s, and then one was open again. Readers took a new cell's first block to have dropped them,
+  though it had yet to inherit anything.
+- A blackout began 9 s before three cells became four. Two alerts cleared in the old cell, and again 15 s later in the
+  new one. A cell that is cut from several took a window of one to stand for all of them.
+
+Both were mended in `63b28d3`.
+
+**The check could not start where ephemeral ports begin at 16,384.** Nodes were given ports up to 32,767, and a gateway's
+outgoing connection took one first in 11 runs of 19. No fault had struck, so those seeds were started again, with the
+ports held below 16,384 and nothing else changed. Mended in `e9bab52`.
+
 **A backlog slows live windows.** 800 gateways first drained an hour in 256 s, and live windows waited up to 6.7 s,
 against 3.6 s before and after. That was at a load average over 100. A second run, on later code and a machine that was
 still short of cores, took 115 s and waited 2.8 s against 2.1 s.
@@ -123,7 +139,8 @@ that mended it takes 32 s.
 
 ## Every run
 
-All but the last on one shared 32-core machine, whose load average ran from 20 to over 100.
+Down to the separate machines, on one shared 32-core machine, whose load average ran from 20 to over 100. After them,
+each run had an 8-core machine and its disk to itself, for 15 minutes.
 
 | When | Runs | Faults | Outcome |
 |---|---|---|---|
@@ -147,7 +164,13 @@ All but the last on one shared 32-core machine, whose load average ran from 20 t
 | 405 again. It got through its `restore-all` | 1 | 26 | Failed on the damaged plan, with 144 violations, all on that node |
 | `7a1da7e` with the rejoining of `045aa49`: seeds 410 and 411 | 2 | 46 | Passed |
 | `bfe6c06`: seed 412, with `damage` narrowed to the learned plans for that one run. It struck them seven times | 1 | 9 | Passed |
+| 405 once more, with the plans mended | 1 | 49 | Passed |
 | Separate machines with real power loss and partitions, at `c4b4a6e`, run by the system's author | 1 | 6 | Passed |
+| `d6349df`: seeds 502, 505, 506, 508, 509, 511, 512, 514 and 516 to 518 | 11 | 0 | Did not start, for a port in use |
+| `d6349df` at 800 gateways: seeds 501 to 513 | 13 | 563 | Passed |
+| The same by `growing.py`, 514 and 516 with changing nodes and 515 on four cells, and 517 by `changing.py` | 4 | 169 | Passed |
+| `d6349df`, `growing.py` at 200 gateways and 5 s: seed 518 | 1 | 63 | Passed. Worst wait 10.3 s, on a machine that was at times out of cores |
+| The same, seed 519 | 1 | 75 | Failed, on alerts alone |
 
 ## Tests that were replaced
 
@@ -167,6 +190,10 @@ The first of these had failed once and hung once, and its author blamed the shel
 while one of its processes is paused, this machine sends that process SIGHUP and SIGCONT, as a paused `sleep` shows. We
 made the shell exit during the test's pause. The paused node died of signal 1, with the same gateway warnings as in the
 failed run. Under `nohup` it woke early, and the test waited out its 90 s. Under `setsid` it passed 12 times of 12.
+
+The fourth checker read every change to `tests/` from `6a14304` to `63b28d3`. No fault test was loosened, and the judge
+did not change. Two limits on the estimator were: a bound's width went from 8 to 10 and then 11 times the RMS error,
+and the clusters' share of a district's variance, measured another way, from 0.95 to 0.9.
 
 ## Our own mistakes
 
