@@ -73,6 +73,16 @@ We chose it because coverage comes first, and a peer that must keep the same pro
 The Intel lab, 40 m across, first got room too, which took its district score from 0.38 to 0.95. A fire that touches one sensor there touches
 all, so networks under 500 m get none. No generator makes so small a town, so the campaigns above were not run again.
 
+## Processor time
+
+Old and new in turn on an idle machine, three runs each, in core-seconds a window: the three means, and the slowest window.
+The rise is from the likelihood fit and from factoring ahead, which also pays for the room on the way to publication.
+
+| Gateways dark | To a block: old | New | All estimating and learning: old | New |
+|---|---|---|---|---|
+| 60 | 0.125, 0.124, 0.126; 0.178 | 0.116, 0.115, 0.105; 0.199 | 0.200, 0.198, 0.201; 0.399 | 0.363, 0.365, 0.328; 0.689 |
+| 400 | 0.477, 0.440, 0.447; 0.695 | 0.358, 0.353, 0.329; 0.633 | 0.552, 0.510, 0.520; 0.851 | 0.824, 0.809, 0.757; 1.175 |
+
 ## Ablation
 
 `benchmarks/estimator/ablate.sh` at e9bab52: 20 runs of 200 gateways and 20 minutes over nine scenarios, four of them with a fire inside, on
