@@ -121,7 +121,18 @@ gateways and 13 plans. Its 3,795 violations were reads of four alerts. No result
 - A blackout began 9 s before three cells became four. Two alerts cleared in the old cell, and again 15 s later in the
   new one. A cell that is cut from several took a window of one to stand for all of them.
 
-Both were mended in `63b28d3`.
+Both were mended in `63b28d3`, and did not come back. But the seed failed again. One read showed six closed alerts as
+open, on a node that had just restarted, with another replica down and a plan 7 s old. The cause is not known.
+
+**A gateway whose clock leaps ahead seems to delete what it had delivered.** Three runs at `63b28d3` broke "nothing counts
+twice": results had more readings than the spools showed as sent. None differed from the truth. Each had set a tenth of
+the gateways 1 or 40 days ahead, as had only one of the other 31 runs. The violations began at the first windows, and
+came to 3,200 to 4,000 for each window before that fault, or in one run before the hour's new spool file. A spool that is tidied by such a
+clock does delete its acknowledged files, which should stay for 6 hours, and the judge takes what was sent from them. We
+released the machines without keeping the spools, so this is inferred, and those runs stand as failed.
+
+**Eight cells on one 8-core machine missed the deadline.** In seed 540, after a retirement cut 800 gateways into eight
+cells, nodes were late seven times. The three waits that the report lists were 19 to 22 s. The machine was at times out of cores.
 
 **The check could not start where ephemeral ports begin at 16,384.** Nodes were given ports up to 32,767, and a gateway's
 outgoing connection took one first in 11 runs of 19. No fault had struck, so those seeds were started again, with the
@@ -171,6 +182,10 @@ each run had an 8-core machine and its disk to itself, for 15 minutes.
 | The same by `growing.py`, 514 and 516 with changing nodes and 515 on four cells, and 517 by `changing.py` | 4 | 169 | Passed |
 | `d6349df`, `growing.py` at 200 gateways and 5 s: seed 518 | 1 | 63 | Passed. Worst wait 10.3 s, on a machine that was at times out of cores |
 | The same, seed 519 | 1 | 75 | Failed, on alerts alone |
+| `63b28d3` at 800 gateways: seeds 532 to 536, 538 and 539, and 541 and 542 by `growing.py` | 9 | 393 | Passed |
+| The same: 531 and 537, and 540 by `growing.py` | 3 | 123 | Failed, with 356,982 rows above what the spools showed. 540 also missed the deadline |
+| `63b28d3`, `growing.py` at 200 gateways: 543 and 544, mostly with no majority across changes | 2 | 77 | Passed |
+| The same, seed 519 again | 1 | 76 | Failed, on one read of alerts |
 
 ## Tests that were replaced
 
