@@ -221,3 +221,6 @@ and the clusters' share of a district's variance, measured another way, from 0.9
   more on two other cores, it drained in 20 s and passed.
 - A fault could begin before any window had closed since a majority returned, and its length then counted as time
   to resume. The next fault now waits for a new window.
+
+The gateway's early deletion was fixed after this check. Its chores asked whether the clock had been vouched for, but not whether it had
+leapt since. Only a unit test covers the fix: the check has not been repeated on it.
