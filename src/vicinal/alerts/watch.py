@@ -72,16 +72,18 @@ class Watch:
 
     def note(self, summary: Summary, layout: Layout | None = None) -> None:
         """Takes every committed summary, in any order. For one of an earlier cell, pass its `layout`."""
+        layout = layout or self._layout
         for average in self._judge.averages:
-            average.note(summary.window, summary.districts, layout or self._layout)
+            average.note(summary.window, summary.districts, layout)
         if self._chain:
             self._chain.note(summary.window, self._ledger.head)
-        state, inherited = decode(summary.alerts), layout is not None and layout is not self._layout
-        if layout is not None and inherited:
+        state, inherited = decode(summary.alerts), layout is not self._layout
+        chained = state is not None and state.chained
+        if inherited:
             held = {layout.city.district_ids[district] for district in set(layout.total_district.tolist())}
-            self._lineage.inherit(held & self._names, summary.window, bool(state and state.chained))
+            self._lineage.inherit(held & self._names, summary.window, chained)
         else:
-            self._lineage.note(summary.window, bool(state and state.chained))
+            self._lineage.note(summary.window, chained)
         if state is None:
             return
         self._ledger.add(state)
