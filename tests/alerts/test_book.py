@@ -3,15 +3,12 @@ from dataclasses import replace
 
 import pytest
 
-from tests.alerts.site import just_after, make_book, make_site
-from tests.alerts.town import HEAT, Cell, open_alerts, town
+from tests.alerts.site import just_after, make_book, make_site, replan
+from tests.alerts.town import open_alerts
 from vicinal.alerts.bulletin import read_bulletin
 from vicinal.alerts.state import Event
 from vicinal.alerts.watch import Watch
 from vicinal.core.errors import Unavailable
-from vicinal.site.cells import cut_cells
-from vicinal.site.folder import Site
-from vicinal.site.plan import Header, read_plans, write_plan
 
 
 def read(book, now_s):
@@ -51,6 +48,8 @@ def test_the_past_is_found_across_a_gap_and_ends_where_history_was_deleted(tmp_p
         cell.run(3)
         cell.window += 10
     first, second, third = cell.records()
+    cell.window += 86_400 // cell.layout.timing.window_s
+    cell.run(1)
     del cell.summaries[first.window]
     book, _ = make_book(site, cells)
     standing = read(book, just_after(cell)).standing
@@ -92,17 +91,6 @@ def test_a_cell_without_a_majority_is_named_and_does_not_silence_the_others(tmp_
     reads.down = {one, other}
     with pytest.raises(Unavailable):
         read(book, just_after(cell))
-
-
-def replan(site, cells, districts):
-    """The site with a new plan from the next window, and that plan's publisher."""
-    old, number = list(cells.values())[-1], len(site.plans) + 1
-    city = town(districts).city
-    [cell] = cut_cells(city, ["node"], number)
-    write_plan(site.path, Header(site.id, site.settings.timing, number, old.window, [cell]), city)
-    site = Site(site.path, site.settings, read_plans(site.path))
-    cells[cell.id] = Cell([HEAT], site.layout(cell.id), old.window)
-    return site, cells[cell.id]
 
 
 def test_a_district_that_returns_starts_afresh_and_keeps_its_history(tmp_path):

@@ -37,6 +37,7 @@ def open_views(book: Book, standing: Standing) -> list[AlertView]:
         for cell, state in standing.states.items()
         if busy.intersection(book.site.cell(cell).districts)
         for verdict in views.verdicts(book.site.layout(cell), state)
+        if verdict.district not in standing.unavailable
     }
     return [views.alert(a, latest.get((a.rule, a.district)), a.district in unseen) for a in alerts]
 

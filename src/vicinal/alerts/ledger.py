@@ -1,43 +1,16 @@
-"""The standing of every rule in every district, merged from committed states.
+"""How two tellings of a track are merged.
 
 States can fork where their `chain` starts again after a gap. Merging keeps, for each track, whichever has
 got furthest. So a stale publisher can neither drop an open alert nor revive a closed one, whatever order the
 states arrive in.
 """
 
-from collections.abc import Container
-
 from msgspec.structs import replace
 
-from vicinal.alerts.state import State, Track
+from vicinal.alerts.state import Track
 
 Key = tuple[str, str]
 """A rule's name and a district's id."""
-
-
-class Ledger:
-    def __init__(self, districts: Container[str] | None = None) -> None:
-        self._districts = districts
-        self.window = self.head = -1
-        """The newest live window, and the newest chained one."""
-        self.tracks: dict[Key, Track] = {}
-
-    def add(self, state: State) -> None:
-        if not state.live:
-            return
-        added = {
-            (track.rule, track.district): track
-            for track in state.tracks
-            if self._districts is None or track.district in self._districts
-        }
-        head = state.window if state.chained else -2
-        newer, older = (added, self.tracks) if head > self.head else (self.tracks, added)
-        for key, track in older.items():
-            if (rival := newer.get(key)) is not None:
-                newer[key] = merged(rival, track)
-            elif head == self.head or is_lasting(track):
-                newer[key] = track
-        self.window, self.head, self.tracks = max(self.window, state.window), max(self.head, head), newer
 
 
 def is_lasting(track: Track) -> bool:

@@ -4,17 +4,17 @@ Everything here follows from committed summaries, so any replica can publish the
 and `correct` change nothing, since their block may lose the vote.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from functools import partial
 
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from vicinal.alerts import lifecycle
-from vicinal.alerts.chain import PATIENCE_WINDOWS, Chain, Lineage, Place
+from vicinal.alerts import chain, lifecycle
+from vicinal.alerts.chain import PATIENCE_WINDOWS, Chain, Place
 from vicinal.alerts.corrections import Unannounced
-from vicinal.alerts.ledger import Key, Ledger, is_lasting
+from vicinal.alerts.ledger import Key, is_lasting
 from vicinal.alerts.lifecycle import Policy
 from vicinal.alerts.rules import DARK, DEFAULT_RULES, Rule
 from vicinal.alerts.state import (
@@ -42,11 +42,19 @@ VERDICTS = tuple(Verdict)
 
 
 class Watch:
-    def __init__(self, layout: Layout, rules: Sequence[Rule] = DEFAULT_RULES, shared: bool = False) -> None:
-        """`shared` says that others publish this cell too, so a window not yet seen may hold anything."""
-        self._chain = Chain() if shared else None
-        self._lineage = Lineage()
-        self._era, self._begun = 0, False
+    def __init__(
+        self,
+        layout: Layout,
+        rules: Sequence[Rule] = DEFAULT_RULES,
+        shared: bool = False,
+        since: Mapping[str, int] | None = None,
+    ) -> None:
+        """`shared` says that others publish this cell too, so a window not yet seen may hold anything.
+
+        A cell that follows others is given `since`: see `lines.inherited_since`.
+        """
+        self._shared = shared
+        self._era, self._begun = 0, since is not None
         self._layout = layout
         self._terms = tuple(map(terms_of, rules))
         self._judge = Judge(layout, self._terms)
@@ -60,8 +68,7 @@ class Watch:
             rule.name: Policy(terms, windows(rule.duration_s), windows(rule.clear_s), trust)
             for rule, terms in zip(rules, self._terms, strict=True)
         }
-        self._names = set(names)
-        self._ledger = Ledger(self._names)
+        self._chains = {name: Chain(since[name] if since else 0) for name in names}
         self._origin: int | None = None
         self._unannounced = Unannounced(layout.timing.window_s)
 
@@ -75,25 +82,27 @@ class Watch:
         layout = layout or self._layout
         for average in self._judge.averages:
             average.note(summary.window, summary.districts, layout)
-        if self._chain:
-            self._chain.note(summary.window, self._ledger.head)
-        state, inherited = decode(summary.alerts), layout is not self._layout
-        chained = state is not None and state.chained
-        if inherited:
+        state, chains = decode(summary.alerts), self._chains
+        if inherited := layout is not self._layout:
             held = {layout.city.district_ids[district] for district in set(layout.total_district.tolist())}
-            self._lineage.inherit(held & self._names, summary.window, chained)
-        else:
-            self._lineage.note(summary.window, chained)
+            chains = {
+                name: chains[name] for name in held & chains.keys() if chains[name].first <= summary.window
+            }
+        chain.note(chains, summary.window, state)
         if state is None:
             return
-        self._ledger.add(state)
         self._era = max(self._era, state.era)
         self._begun |= state.live and state.begun
         if inherited:
-            state = replace(state, changes=tuple(c for c in state.changes if c.district in self._names))
+            state = replace(state, changes=tuple(c for c in state.changes if c.district in chains))
         elif state.live:
             self._origin = state.origin if self._origin is None else min(self._origin, state.origin)
-        self._unannounced.note(state, self._ledger.tracks)
+        self._unannounced.note(state, self._tracks)
+
+    def owed(self, begins: int) -> int | None:
+        """The oldest window of the cells before `begins` that alerts may still be waiting for."""
+        waiting = [each for each in self._chains.values() if each.run_before(begins) is not None]
+        return min((each.head + 1 for each in waiting), default=None)
 
     def wanted(self, window: int) -> list[int]:
         """The windows to `note` before `correct` can judge this one in full."""
@@ -111,20 +120,21 @@ class Watch:
 
         A long gap is read in full when it is met and before it is given up, not in each window between.
         """
-        place, head = self._place(window), self._ledger.head
-        if not self._chain or place == Place.NEXT:
+        if (place := self._place(window)) == Place.NEXT:
             return None
-        waiting = place == Place.APART and head >= 0 and self._chain.holds(window - 1)
+        chains = self._chains.values()
+        head = min(each.head for each in chains)
+        waiting = place == Place.APART and head >= 0 and all(each.holds(window - 1) for each in chains)
         return max(head + 1, window - 2 * PATIENCE_WINDOWS) if waiting else head + 1
 
     def decide(self, window: int, districts: DistrictRows) -> bytes:
         """The state for a block's first version."""
         judged = self._judge.judge(window, districts)
         origin = window if self._origin is None else self._origin
-        state = State(window, window > self._ledger.window, origin, self._terms, judged.tobytes())
+        state = State(window, window > self._newest, origin, self._terms, judged.tobytes())
         if not state.live:
             return encode(state)
-        tracks, records = dict(self._ledger.tracks), []
+        tracks, records = self._tracks, []
         if (place := self._place(window)) != Place.NEXT:
             apart = place == Place.APART
             era = window if self._begun and not apart else self._era
@@ -156,18 +166,24 @@ class Watch:
                 VERDICTS[standing[line]],
                 VERDICTS[judged["verdict"][line]],
                 Known.of(window, judged[line]),
-                noticed=max(window, self._ledger.window),
+                noticed=max(window, self._newest),
             )
             for line in np.flatnonzero(changed).tolist()
         ]
         return encode(replace(state, changes=(*state.changes, *changes)))
 
+    @property
+    def _newest(self) -> int:
+        return max(each.window for each in self._chains.values())
+
+    @property
+    def _tracks(self) -> dict[Key, Track]:
+        return {key: track for each in self._chains.values() for key, track in each.tracks.items()}
+
     def _place(self, window: int) -> Place:
-        head = self._ledger.head
-        if not self._chain or window <= head:
+        if not self._shared:
             return Place.NEXT
-        places = {self._chain.place(window, head, self._begun), *self._lineage.places(window, self._begun)}
-        return next(place for place in (Place.APART, Place.RESTART, Place.NEXT) if place in places)
+        return max(each.place(window, self._begun) for each in self._chains.values())
 
     def _standing(self, state: State, judged: NDArray[np.void]) -> NDArray[np.uint8]:
         """Each line's verdict on record. A rule that has been edited since cannot correct it."""
@@ -192,9 +208,10 @@ class Watch:
         verdicts, lacks = judged["verdict"].tolist(), lacking.tolist() + [False] * len(self._districts)
 
         over = np.flatnonzero(judged["verdict"] == Verdict.OVER.value).tolist()
-        stirring = {key for key, track in self._ledger.tracks.items() if track.phase != Phase.QUIET}
+        tracks = self._tracks
+        stirring = {key for key, track in tracks.items() if track.phase != Phase.QUIET}
         for key in sorted(stirring.union(self._keys[line] for line in over)):
-            track = self._ledger.tracks.get(key) or Track(*key)
+            track = tracks.get(key) or Track(*key)
             if (line := self._line.get(key)) is None:
                 yield key, *lifecycle.close(track, Event.WITHDRAWN, Known(window))
                 continue

@@ -50,7 +50,10 @@ def letters(
             told.message.alert = view
             yield told
 
-    found = [told for alert in bulletin.standing.open for told in steps(alert)]
+    confirmed = (
+        alert for alert in bulletin.standing.open if alert.district not in bulletin.standing.unavailable
+    )
+    found = [told for alert in confirmed for told in steps(alert)]
     for link in bulletin.recent:
         if views.timing.close_s(link.window) < since_s:
             break

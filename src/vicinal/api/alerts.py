@@ -31,7 +31,7 @@ ATOM, CAP = "application/atom+xml", "application/cap+xml"
 
 class Answer(msgspec.Struct):
     as_of: datetime | None
-    """The close of the newest window that every answering cell has judged."""
+    """The close of the newest window that every district has been judged in, but for the unavailable."""
     stale: list[str]
     """Districts with no fresh verdicts. That they have no alert means nothing."""
     unavailable: list[str]
@@ -107,7 +107,7 @@ async def verdicts(node: ReadNode, request: web.Request) -> web.Response:
         standing.states = {cell: state for cell, state in zip(standing.states, fresh, strict=True) if state}
     else:
         window = views.timing.window_at(time_s(at, "at")) - 1
-        standing = Standing(await book.states_at(window))
+        standing = Standing(await book.states_at(window), as_of=window)
         if not standing.states:
             raise NotPublished(f"no verdicts were published at {views.time(window).isoformat()}")
         missing = [cell for cell in node.site.plan_at(window).cells if cell.id not in standing.states]
@@ -116,7 +116,7 @@ async def verdicts(node: ReadNode, request: web.Request) -> web.Response:
         verdict
         for cell, state in standing.states.items()
         for verdict in views.verdicts(node.site.layout(cell), state)
-        if chosen.has(verdict.rule, verdict.district)
+        if chosen.has(verdict.rule, verdict.district) and verdict.district not in standing.unavailable
     ]
     return json_response(Verdicts(*_freshness(views, standing), found))
 
@@ -135,13 +135,16 @@ async def cap_feed(node: ReadNode, request: web.Request) -> web.Response:
 async def cap_message(node: ReadNode, request: web.Request) -> web.Response:
     office, wanted = _office(node), request.match_info["identifier"]
     window = wanted.rpartition(".")[2]
-    links: list[Link] = list((await office.book.standing(time.time())).orphans)
+    standing = await office.book.standing(time.time())
+    links: list[Link] = list(standing.orphans)
     if window.isascii() and window.isdigit() and len(window) <= 12:
         for state in (await office.book.states_at(int(window))).values():
             links += [*state.records, *(cap.link_of(track.alert) for track in state.tracks if track.alert)]
     for link in links:
         if cap.identifier(link) == wanted:
             return web.Response(body=office.cap_writer().message(link), content_type=CAP, charset="utf-8")
+    if standing.unavailable or standing.unread:
+        raise Unavailable("a cell cannot be confirmed, and may have that message")
     raise NotFound(f"there is no CAP message {wanted!r}")
 
 
@@ -188,8 +191,8 @@ class _Chosen:
             raise NotFound(f"there is no district {district!r}")
         return cls(request.query.get("rule"), district)
 
-    def has(self, rule: str, district: str) -> bool:
-        return self.rule in (None, rule) and self.district in (None, district)
+    def has(self, rule: str | None, district: str) -> bool:
+        return (rule is None or self.rule in (None, rule)) and self.district in (None, district)
 
 
 def _closing_from(node: ReadNode, request: web.Request, name: str) -> int | None:
@@ -200,8 +203,11 @@ def _closing_from(node: ReadNode, request: web.Request, name: str) -> int | None
 
 
 def _freshness(views: Views, standing: Standing) -> tuple[datetime | None, list[str], list[str]]:
-    window = min((state.window for state in standing.states.values()), default=None)
-    return None if window is None else views.time(window), standing.stale, standing.unavailable
+    return (
+        None if standing.as_of is None else views.time(standing.as_of),
+        standing.stale,
+        standing.unavailable,
+    )
 
 
 CHOICE = (Param("district", "Only this district"), Param("rule", "Only this rule, or `dark`"))

@@ -51,6 +51,15 @@ class Inherit(Message, frozen=True):
     snapshot: bytes | None
 
 
+class AskOwed(Message, frozen=True):
+    """Answered by `Owed`."""
+
+
+class Owed(Message, frozen=True):
+    first: int | None
+    """The oldest window of earlier plans that the alerts may still be waiting for."""
+
+
 class Learn(Message, frozen=True):
     """Answered by `Health`."""
 
@@ -77,5 +86,5 @@ class Unreadable(Message, frozen=True):
     window: int
 
 
-Job = Warm | Build | Absorb | Recall | Inherit | Learn | Save | Snapshot
-Answer = Warmed | Built | Health | Snapped | Unreadable | Done
+Job = Warm | Build | Absorb | Recall | Inherit | AskOwed | Learn | Save | Snapshot
+Answer = Warmed | Built | Owed | Health | Snapped | Unreadable | Done

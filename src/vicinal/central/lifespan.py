@@ -91,6 +91,7 @@ class LifelongBuilder:
             for cell in earlier
             if site.span(cell.id)[1] > since and not set(cell.districts).isdisjoint(ours.districts)
         }
+        forebears = dict(owed)
         last = [cell for cell in earlier if site.span(cell.id)[1] == begins]
         teacher = max(last, key=lambda cell: len(set(cell.gateways) & set(ours.gateways)), default=None)
         for attempt in itertools.count():
@@ -104,6 +105,11 @@ class LifelongBuilder:
                 break
             await asyncio.sleep(self._window_s * (1 if self._inherited.is_set() else POLL_SHARE))
         self._inherited.set()
+        # A window below those that they have given may be decided late, and may have moved the alerts on.
+        while forebears and (first := (await self.worker.do(jobs.AskOwed())).first) is not None:
+            for cell, oldest in forebears.items():
+                await self._recall(site.cell(cell), max(first, oldest), replica)
+            await asyncio.sleep(self._window_s)
         await asyncio.Event().wait()
 
     async def _recall(self, cell: Cell, first: int, replica: Replica) -> int:

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import msgspec
 
+from vicinal.alerts.lines import inherited_since
 from vicinal.alerts.rules import Rule
 from vicinal.central import jobs
 from vicinal.central.channel import Channel
@@ -35,7 +36,7 @@ class Worker:
         self._data_dir = data_dir
         self._archive = Archive(data_dir, cell)
         self._reading = 0
-        self._publisher = Publisher(site.layout(cell), rules, shared=True)
+        self._publisher = Publisher(site.layout(cell), rules, shared=True, since=inherited_since(site, cell))
 
     async def handle(self, job: jobs.Job) -> jobs.Answer:
         try:
@@ -66,11 +67,9 @@ class Worker:
             case jobs.Recall(windows):
                 self._recall(windows)
             case jobs.Inherit(cell, summaries, snapshot):
-                for summary in summaries:
-                    publisher.recall(summary, self._site.layout(cell))
-                if snapshot:
-                    publisher.restore(snapshot)
-                    publisher.learn()
+                self._inherit(cell, summaries, snapshot)
+            case jobs.AskOwed():
+                return jobs.Owed(publisher.watch.owed(self._site.span(self._cell)[0]))
             case jobs.Save():
                 self._save()
         return Done()
@@ -83,6 +82,13 @@ class Worker:
             self._recall(list(range(end - self._publisher.watch.history_windows, end - WARM_WINDOWS)))
             for window in range(end - WARM_WINDOWS, end):
                 self._absorb(window, [])
+            self._publisher.learn()
+
+    def _inherit(self, cell: str, summaries: list[bytes], snapshot: bytes | None) -> None:
+        for summary in summaries:
+            self._publisher.recall(summary, self._site.layout(cell))
+        if snapshot:
+            self._publisher.restore(snapshot)
             self._publisher.learn()
 
     def _absorb(self, window: int, halo: list[bytes]) -> None:

@@ -7,6 +7,8 @@ from vicinal.core.errors import InputError
 READINGS_MAX = 3600
 FOREVER = 1 << 48
 """A window later than any other, to end an open range."""
+SPAN = 360
+"""Replicas compare their histories by digests of this many windows, aligned to the epoch."""
 
 
 class Timing(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -2,7 +2,7 @@
 
 import logging
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
 
@@ -36,11 +36,17 @@ class Publisher:
     An error in the estimator or in the alerts is logged and counted, and never holds back real readings.
     """
 
-    def __init__(self, layout: Layout, rules: Sequence[Rule], shared: bool = False) -> None:
-        """`shared` says that other replicas publish this cell too."""
+    def __init__(
+        self,
+        layout: Layout,
+        rules: Sequence[Rule],
+        shared: bool = False,
+        since: Mapping[str, int] | None = None,
+    ) -> None:
+        """`shared` says that other replicas publish this cell too. `since` is as for `Watch`."""
         self.layout = layout
         self.estimator = Estimator(layout)
-        self.watch = Watch(layout, rules, shared)
+        self.watch = Watch(layout, rules, shared, since)
         self.errors = Counter(estimator=0, alerts=0)
         self.skipped_reports = 0
         self._wiring = Wiring(layout)

@@ -7,9 +7,8 @@ from typing import Protocol
 import msgspec
 
 from vicinal.core.timing import FOREVER as FOREVER
+from vicinal.core.timing import SPAN as SPAN
 
-SPAN = 360
-"""Replicas compare their histories by digests of this many windows, aligned to the epoch."""
 ID_BYTES = 8
 
 Ballot = tuple[int, str]
