@@ -160,11 +160,3 @@ def test_a_reading_stamped_just_before_the_clock_was_set_is_not_taken_for_a_late
     desk.step(set_s + 11)
     assert [entry.window for entry in desk.due(10, set_s + 11, set())] == [set_s // 10]
     assert desk.withheld() == 1 and "jumped by +86,400 s" in desk.notices.current()["jump"]
-
-
-def test_a_leap_of_the_clock_ages_no_acknowledged_report(desk, monkeypatch):
-    desk.spool.vouch(desk.clock.origin)
-    assert desk.sure_now_s() == pytest.approx(time.time(), abs=60)
-    true_time = time.time
-    monkeypatch.setattr(time, "time", lambda: true_time() + 86_400)
-    assert desk.sure_now_s() is None

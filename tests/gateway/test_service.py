@@ -18,7 +18,7 @@ from vicinal.core.errors import InputError
 from vicinal.core.report import Outcome
 from vicinal.core.reportcheck import decode_report
 from vicinal.core.timing import Timing
-from vicinal.gateway import control
+from vicinal.gateway import control, service
 from vicinal.gateway.closer import Closer
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.service import Gateway
@@ -165,6 +165,37 @@ def test_a_wrong_clock_files_nothing_under_the_wrong_time(play, monkeypatch, err
             monkeypatch.setattr(time, "time", true_time)
             await until(lambda: centre.windows() and "withheld" in centre.notices())
         assert all(began_s - 1 <= window <= true_time() for window in centre.windows())
+
+    play(story)
+
+
+@pytest.mark.parametrize("wrong_s", [86_400, 40 * 86_400, 3650 * 86_400])
+@pytest.mark.parametrize("wrong", ["ahead", "ahead with the centre", "behind at the last write"])
+def test_no_clock_makes_it_delete_an_acknowledged_report_early(play, monkeypatch, wrong, wrong_s):
+    monkeypatch.setattr(service, "STATUS_S", 0.0)
+    monkeypatch.setattr(service, "CHORES_S", 0.05)
+
+    async def tidied_twice(centre):
+        for _ in range(3):
+            (centre.data / control.STATUS).unlink(missing_ok=True)
+            await until((centre.data / control.STATUS).exists)
+
+    async def story(centre):
+        old = int(true_time()) - 1000
+        spool = Spool(centre.data, Notices("g"))
+        spool.settle([(spool.add(old, 7, b"report", b""), Outcome.STORED)], true_time())
+        if wrong == "behind at the last write":
+            os.utime(next(centre.data.glob("spool/*")), (0, true_time() - wrong_s))
+        else:
+            monkeypatch.setattr(time, "time", lambda: true_time() + wrong_s)
+        for replica in centre.replicas:
+            replica.skew_s = wrong_s if wrong == "ahead with the centre" else 0
+        for _ in range(2):
+            async with gateway_of(centre):
+                await tidied_twice(centre)
+                monkeypatch.setattr(time, "time", lambda: true_time() + 2 * wrong_s)
+                await tidied_twice(centre)
+            assert old in spooled(centre, Outcome.STORED)
 
     play(story)
 

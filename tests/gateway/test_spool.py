@@ -105,25 +105,47 @@ def test_a_full_disk_holds_reports_in_memory_and_writes_them_later(tmp_path, mon
     assert due(spool) == [3] and 3 in due(open_spool(tmp_path)[0])
 
 
-def test_only_long_acknowledged_files_are_deleted(tmp_path):
+def let_pass(monkeypatch, seconds):
+    later_s = time.monotonic() + seconds
+    monkeypatch.setattr(time, "monotonic", lambda: later_s)
+
+
+def test_only_long_acknowledged_files_are_deleted(tmp_path, monkeypatch):
     spool, _ = open_spool(tmp_path)
     old, recent, refused, _ = fill(spool, [0, 400, 800, 1200])
-    spool.settle([(old, Outcome.STORED), (recent, Outcome.STORED), (refused, Outcome.REFUSED)], 0)
-    for number in (0, 2, 3):
-        os.utime(tmp_path / f"spool/{number}.spool", (0, time.time() - KEEP_S - 1))
-    spool.tidy(None)
+    spool.settle([(old, Outcome.STORED), (refused, Outcome.REFUSED)], 0)
+    let_pass(monkeypatch, KEEP_S - 600)
+    spool.settle([(recent, Outcome.STORED)], 0)
+    spool.tidy(ORIGIN)
     assert len(read_spool(tmp_path)) == 4
-    spool.tidy(time.time())
+    let_pass(monkeypatch, 601)
+    spool.tidy(ORIGIN)
     assert [entry.window for entry in read_spool(tmp_path)] == [400, 800, 1200]
+
+    spool, _ = open_spool(tmp_path)
+    for passed_s, windows in ((KEEP_S - 1, [400, 800, 1200]), (2, [800, 1200])):
+        let_pass(monkeypatch, passed_s)
+        spool.tidy(ORIGIN)
+        assert [entry.window for entry in read_spool(tmp_path)] == windows
+
+
+def test_at_its_limit_what_a_fast_clock_filed_goes_before_what_can_be_sent(tmp_path):
+    spool, notices = open_spool(tmp_path, bytes_max=200)
+    fill(spool, [400_000, 400_400], origin=ORIGIN + 40 * 86_400)
+    fill(spool, [400, 800])
+    fill(spool, [1200], origin=ORIGIN + 12_000)
+    spool.tidy(ORIGIN + 12_000)
+    assert [entry.window for entry in read_spool(tmp_path)] == [400, 800, 1200]
+    assert "dropped" in notices.current()
 
 
 def test_at_its_limit_it_sheds_acknowledged_reports_first_and_says_when_it_drops_others(tmp_path):
     spool, notices = open_spool(tmp_path, bytes_max=200)
     spool.settle([(fill(spool, [400, 800, 1200, 1600])[2], Outcome.STORED)], 0)
-    spool.tidy(None)
+    spool.tidy(ORIGIN)
     assert due(spool) == [400, 800, 1600] and not notices.current()
     fill(spool, [2000])
-    spool.tidy(None)
+    spool.tidy(ORIGIN)
     assert due(spool) == [800, 1600, 2000] and "dropped" in notices.current()
 
 
@@ -153,6 +175,7 @@ def test_a_passing_failure_to_read_drops_no_report(tmp_path, monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr(os, "pread", refuse)
         assert due(spool) == []
-        spool.tidy(time.time() + KEEP_S + 1)
+        let_pass(patch, KEEP_S + 1)
+        spool.tidy(ORIGIN)
     assert due(spool) == [1, 2, 3]
     assert "unreadable" in notices.current()

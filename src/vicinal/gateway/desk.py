@@ -5,7 +5,6 @@ It touches the spool's files but no socket or timer, so a test can drive it by h
 
 import math
 import sys
-import time
 from collections import Counter
 
 from vicinal.core.errors import InputError
@@ -48,11 +47,6 @@ class Desk:
     @property
     def vouched(self) -> bool:
         return self.spool.trusts(self.clock.origin)
-
-    def sure_now_s(self) -> float | None:
-        """None if the clock is in doubt, or has leapt since it was vouched for."""
-        now_s = time.time()
-        return now_s if self.vouched and not self.clock.jump_s() else None
 
     def follow(self, file: GatewayFile) -> None:
         """Takes up a new list of sensors from its first window on. Earlier windows keep the old list."""

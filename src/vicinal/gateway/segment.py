@@ -1,6 +1,7 @@
 """One file of the spool: the reports of a run of windows, and what became of each."""
 
 import os
+import time
 from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
@@ -34,6 +35,8 @@ class Segment:
         self.pending: Counter[int] = Counter()
         """How many reports wait, for each clock origin."""
         self.vouched: set[int] = set()
+        self.touched_s = time.monotonic()
+        """When this process found the file, or last added to it."""
         self._items: dict[int, Item] | None = None
 
     @property
@@ -62,7 +65,7 @@ class Segment:
 
     def append(self, records: list[Record]) -> int:
         """Returns the first one's offset. They are in the file, but not yet synced."""
-        chunks = [pack(record) for record in records]
+        chunks, self.touched_s = [pack(record) for record in records], time.monotonic()
         with self.path.open("ab") as file:
             first = file.tell()
             if self._items is None or first < self.size:

@@ -149,7 +149,7 @@ class Gateway(asyncio.DatagramProtocol):
                 if time.monotonic() - tidied_s >= STATUS_S:
                     tidied_s = time.monotonic()
                     self._write_status(desk)
-                    desk.spool.tidy(desk.sure_now_s())
+                    desk.spool.tidy(desk.clock.origin)
                     desk.spool.save_unsaved()
             except OSError as error:
                 desk.notices.tell("disk", f"cannot write the spool: {error.strerror}")

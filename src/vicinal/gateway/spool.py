@@ -1,6 +1,7 @@
 """A gateway's reports on disk, from before they are sent until well after they are acknowledged."""
 
 import os
+import time
 from collections import defaultdict
 from collections.abc import Collection, Iterator
 from dataclasses import dataclass
@@ -164,21 +165,26 @@ class Spool:
     def size(self) -> int:
         return sum(segment.size for segment in self._segments.values())
 
-    def tidy(self, now_s: float | None) -> None:
+    def tidy(self, origin: int) -> None:
         """Deletes files that were wholly acknowledged long ago, or at all if room is short.
 
-        `now_s` is None while the clock is in doubt.
+        No wall clock has a say in their age. Past the limit, files that would not be sent go first, since a
+        wrong clock may have made them look the newest. `origin` is the present clock's.
         """
-        done = [
-            n for n, s in sorted(self._segments.items()) if not (s.error or s.refused or s.pending.total())
-        ]
-        for number in done:
-            path = self._segments[number].path
-            expired = now_s is not None and (not path.exists() or now_s - path.stat().st_mtime > KEEP_S)
-            if expired or self._unsaved or self.size() > self._bytes_max:
+
+        def worth(number: int) -> tuple[bool, int]:
+            segment = self._segments[number]
+            return bool(segment.error) or any(
+                self.trusts(o) or abs(o - origin) <= 1 for o in +segment.pending
+            ), number
+
+        for number, segment in sorted(self._segments.items()):
+            done = not (segment.error or segment.refused or segment.pending.total())
+            expired = time.monotonic() - segment.touched_s > KEEP_S
+            if done and (expired or self._unsaved or self.size() > self._bytes_max):
                 self._delete(number)
         while self.size() > self._bytes_max and len(self._segments) > 1:
-            self._delete(min(self._segments))
+            self._delete(min(self._segments, key=worth))
             self._notices.tell("dropped", "the spool is full: the oldest undelivered reports were dropped")
 
     def save_unsaved(self) -> None:
