@@ -57,7 +57,7 @@ class Node:
         self._rules = rules.load(site.path, site.settings.ranges).rules
         self._background = background = Background()
         # Looked up at each call, so that it follows `time.time` wherever that is replaced.
-        self._clock = AgreedClock(lambda: time.time(), alone=len(site.settings.nodes) == 1)
+        self._clock = AgreedClock(lambda: time.time(), alone=lambda: site.is_alone(name))
         access = Access(site.path, data_dir)
         self._mesh = mesh = Mesh(site, name, access, background)
         self._cells: dict[str, HeldCell] = {}

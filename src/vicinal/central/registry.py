@@ -202,7 +202,7 @@ class Registry:
             raise Unavailable(f"{self._name} is alone, and waits until a gateway confirms its plan")
 
     def _alone(self) -> bool:
-        return self._succession.registrars == (self._name,)
+        return self._site.is_alone(self._name)
 
     def _unwitnessed(self) -> bool:
         """From a bundle, a first start looks just like a lost disk in a site that has since grown."""
@@ -230,7 +230,7 @@ class Registry:
             self._background.spawn(self._follow_news(peer))
 
     async def _follow_news(self, peer: str) -> None:
-        """Credentials, and the time for a node that has no cell to get it from."""
+        """Credentials, and the time for a node that shares no cell to get it from."""
         while True:
             with suppress(Unavailable):
                 await self._ask_news(peer)
@@ -248,7 +248,7 @@ class Registry:
                 await self.call(peer, Grants(self._access.data), succession.ASK_S)
             self._mesh.hang_up(peer)  # The next call may show a new certificate, or meet new credentials.
         elif news:
-            if all(self._name not in replicas for replicas in self.quorums()):
+            if self._alone() or all(self._name not in replicas for replicas in self.quorums()):
                 self._clock.hear_peer(peer, news.wall_s, asked_s, monotonic_s())
             if news.grants:
                 await self.adopt(news.grants)

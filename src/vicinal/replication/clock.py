@@ -21,7 +21,8 @@ class AgreedClock:
     gateways do not. Nodes tend to share a source of time, and a window of the future cannot be unpublished.
     """
 
-    def __init__(self, wall_s: Callable[[], float], alone: bool = False) -> None:
+    def __init__(self, wall_s: Callable[[], float], alone: Callable[[], bool] = lambda: False) -> None:
+        """While the node is `alone`, its own clock is the time."""
         self.wall_s = wall_s
         self._alone = alone
         self._offset_s: float | None = None
@@ -32,7 +33,7 @@ class AgreedClock:
 
     def now_s(self, monotonic_s: float) -> float | None:
         """None until this machine has heard a clock that can vouch for the time."""
-        if self._alone:
+        if self._alone():
             return self.wall_s()
         return None if self._offset_s is None else monotonic_s + self._offset_s
 

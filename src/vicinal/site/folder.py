@@ -94,6 +94,10 @@ class Site:
         """Those of which the node is a replica, in every plan."""
         return [cell for _, cell in self._cells.values() if node in cell.replicas]
 
+    def is_alone(self, node: str) -> bool:
+        """Whether the newest plan has only this node, whichever others are waiting to join."""
+        return self.plans[-1].cells[0].replicas == (node,)
+
     def layout(self, cell_id: str) -> Layout:
         if cell_id not in self._layouts:
             index, cell = self._cells[cell_id]
