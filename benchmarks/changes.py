@@ -18,9 +18,10 @@ from tests.central.tier import until
 from vicinal.central.routes import routes_of
 from vicinal.core.timing import Timing
 from vicinal.site import changes
+from vicinal.site.authority import Authority
 from vicinal.site.cells import cut_cells
 from vicinal.site.folder import create_site
-from vicinal.site.plan import Header, pack_plan, write_packed_plan
+from vicinal.site.plan import Header, checked_header, pack_plan, write_packed_plan
 from vicinal.synth import make_city
 
 
@@ -94,7 +95,9 @@ def size(root, gateways):
     nodes = site.settings.nodes
     cells = timed("cut", cut_cells, city, [node.name for node in nodes], 2)
     timed("compare", changes.describe, site, city, nodes, cells)
-    packed = timed("pack", pack_plan, Header(site.id, site.settings.timing, 2, 9, cells, tuple(nodes)), city)
+    header = Header(site.id, site.settings.timing, 2, 9, cells, tuple(nodes))
+    packed = timed("pack", pack_plan, header, city, Authority.load(site.path).sign)
+    timed("check", checked_header, packed, site.plans[0], site.path)
     print(f"{len(city):,} sensors in {len(packed) / 1e6:.1f} MB")
     site.extend([timed("store", write_packed_plan, site.path, packed)])
     timed("a node's routes", routes_of, site.plans[1])

@@ -8,6 +8,7 @@ from vicinal.central import mending
 from vicinal.core.errors import Unavailable
 from vicinal.replication.succession_messages import Packed
 from vicinal.replication.tasks import Background
+from vicinal.site.authority import Authority
 from vicinal.site.folder import Site, create_site
 from vicinal.site.plan import Header, pack_plan, write_packed_plan
 from vicinal.synth import make_city
@@ -44,7 +45,8 @@ def test_a_running_node_names_the_damage_until_a_peer_answers(tmp_path, monkeypa
     monkeypatch.setattr(mending, "CHECK_S", 0.01)
     monkeypatch.setattr(mending, "RETRY_S", 0.01)
     first = create_site(tmp_path / "site", make_city(4, 1)).plans[0]
-    packed = pack_plan(Header(first.site, first.timing, 2, 100, first.cells), first.city)
+    sign = Authority.load(tmp_path / "site").sign
+    packed = pack_plan(Header(first.site, first.timing, 2, 100, first.cells), first.city, sign)
     path = write_packed_plan(tmp_path / "data" / "site", packed).path.with_suffix(suffix)
     site, whole, running = Site.open(tmp_path / "site", tmp_path / "data"), path.read_bytes(), set()
 

@@ -3,7 +3,6 @@
 import asyncio
 import math
 from collections.abc import Callable, Sequence
-from contextlib import suppress
 from dataclasses import dataclass
 from datetime import UTC, datetime
 
@@ -16,12 +15,10 @@ from vicinal.replication.succession import TRANSFER_S
 from vicinal.replication.succession_messages import AskNotes, AskPlan, Notes, Packed, Turn
 from vicinal.replication.tasks import monotonic_s
 from vicinal.site import changes, paths
-from vicinal.site.access import Access
 from vicinal.site.cells import CELL_SENSORS, cut_cells
-from vicinal.site.files import SECRET, write_atomic
 from vicinal.site.folder import Site, check_city
 from vicinal.site.locks import lock_folder
-from vicinal.site.plan import Cell, Header, pack_plan, write_packed_plan
+from vicinal.site.plan import Cell, Header, checked_header, pack_plan, write_packed_plan
 
 LEAD_S = 60
 DECISION_S = 45.0
@@ -83,7 +80,7 @@ async def _apply(line: Line, wish: Wish, say: Say) -> None:
         raise InputError(f"plan {old.number} only begins at {_start(site)}; apply the next change after that")
     first_window = math.ceil((now_s + wish.lead_s) / timing.window_s)
     header = Header(site.id, timing, old.number + 1, first_window, cells, tuple(nodes), sensors_max)
-    await _propose(line, pack_plan(header, city), notes, say)
+    await _propose(line, pack_plan(header, city, line.authority.sign), notes, say)
     say(f"Plan {header.number} applies from {_start(site)}.")
     await asyncio.sleep(0.5)
     notes = await line.call_all(AskNotes(False), list(notes))
@@ -97,22 +94,25 @@ async def _apply(line: Line, wish: Wish, say: Say) -> None:
 async def _catch_up(line: Line, say: Say, names: list[str] | None = None) -> dict[str, Notes]:
     """Brings the folder up to the nodes' plans and credentials. Returns the notes of those that answer."""
     site = line.site
-    notes: dict[str, Notes] = await line.call_all(AskNotes(False), names)
+    answered = await line.fetch_credentials(names)
+    notes: dict[str, Notes] = await line.call_all(AskNotes(False), answered)
+    for name in line.strangers() if names is None else ():
+        say(f"The certificate of {name} is revoked or unknown, so it counts as down.")
     if not notes:
         raise Unavailable("no node answers, and changes are made through running nodes; see `vicinal status`")
     ahead = max(notes, key=lambda name: notes[name].turn)
     while len(site.plans) < notes[ahead].turn[0]:
         packed: Packed = await line.call(ahead, AskPlan(len(site.plans) + 1), TRANSFER_S)
+        try:
+            checked_header(packed.plan, site.plans[-1], site.path)
+        except InputError as error:
+            raise InputError(
+                f"node {ahead} cannot be trusted: {error}; revoke and replace that node"
+            ) from None
         site.extend([write_packed_plan(site.path, packed.plan)])
-    for name in notes:
-        with lock_folder(site.path / paths.NODES), suppress(Unavailable):
-            access = Access(site.path)
-            news: News = await line.call(name, AskNews(access.revision))
-            if news.grants and access.accepts(news.grants):
-                write_atomic(site.path / paths.GRANTS, news.grants, SECRET)
     if issued := changes.follow_plan(site):
         say(f"New gateways need their files: {changes.some(issued)}. See `vicinal bundle SITE --gateway ID`.")
-    await line.send_credentials(list(notes))
+    await line.send_credentials(answered)
     return notes
 
 
@@ -135,7 +135,7 @@ def _check_majorities(cells: Sequence[Cell], notes: dict[str, Notes]) -> None:
 
 
 async def _now_s(line: Line, names: list[str]) -> float:
-    news: dict[str, News] = await line.call_all(AskNews(Access(line.site.path).revision), names)
+    news: dict[str, News] = await line.call_all(AskNews(line.access.revision), names)
     times = sorted(each.now_s for each in news.values() if each.now_s is not None)
     if not times:
         raise Unavailable("the nodes do not yet agree on the time; see `vicinal status`")

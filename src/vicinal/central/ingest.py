@@ -76,7 +76,7 @@ class Ingest:
         if not math.isfinite(batch.sent_s):
             return HTTPStatus.BAD_REQUEST, b"sent_s must be a time"
         self._clock.hear_gateway(gateway, batch.sent_s, monotonic_s())
-        self._registry.hear_gateway(gateway, batch.plan)
+        self._registry.hear_gateway(gateway, batch.plan, batch.proof)
         now_s = self._clock.now_s(monotonic_s())
         if now_s is None:
             return HTTPStatus.SERVICE_UNAVAILABLE, b"no majority: no peer has vouched for this node's clock"
@@ -160,7 +160,7 @@ class Ingest:
             if 0 < batch.plan < plan.number and (route := self._routes.under(plan, batch.gateway)):
                 links = links_to(route.replicas, self._site.settings)
                 addresses = tuple((link.name, link.host, link.port) for link in links)
-                return Assignment(plan.number, plan.first_window, route.roster(), addresses)
+                return Assignment(plan.number, plan.first_window, route.roster(), addresses, plan.proof)
         return None
 
     def _note(self, batch: Batch, now_s: float, ours: str) -> None:

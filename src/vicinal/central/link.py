@@ -14,7 +14,7 @@ from vicinal.central.channel import Channel, Handler
 from vicinal.central.ingest import Ingest
 from vicinal.central.inlet import Inlet
 from vicinal.central.mesh import REQUESTS, ToCell
-from vicinal.central.news import AskNews, Grants, SiteRequest, Stranger
+from vicinal.central.news import AskNews, Grants, Propose, SiteRequest, Stranger
 from vicinal.central.registry import Registry
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.replication.messages import Done
@@ -81,11 +81,13 @@ class Link:
         self._peers[peer] = Channel(peer, REQUESTS, partial(self._from_peer, peer, certificate))
         return self._peers[peer]
 
-    async def _from_peer(self, peer: str, certificate: dict[str, Any] | None, request: object) -> object:
+    async def _from_peer(self, peer: str, certificate: dict[str, Any] | None, routed: ToCell) -> object:
         if self._access.peer(certificate) is None:
             self._peers[peer].close()
             raise Unavailable(f"the certificate of {peer} is revoked")
-        return await self._on_peer_request(request)
+        if isinstance(routed.request, Propose):
+            raise InputError(f"only the operator may propose a plan, and this certificate is node {peer}'s")
+        return await self._on_peer_request(routed)
 
     async def _from_stranger(self, certificate: dict[str, Any], routed: ToCell) -> Stranger | Done:
         if self._access.peer(certificate) is not None:

@@ -13,7 +13,7 @@ from vicinal.replication.succession_messages import AskPlan, Packed
 from vicinal.replication.tasks import Background, first_good
 from vicinal.site import paths
 from vicinal.site.folder import Site
-from vicinal.site.plan import Plan, write_packed_plan
+from vicinal.site.plan import Plan, checked_header, write_packed_plan
 
 log = logging.getLogger(__name__)
 CHECK_S = 60.0
@@ -62,4 +62,6 @@ class Mender:
         if peers:
             calls = [partial(self._mesh.call, peer, SITE, AskPlan(plan.number), TRANSFER_S) for peer in peers]
             packed: Packed = await first_good(self._background, calls, stagger_s=HEDGE_S)
+            previous = self._site.plans[plan.number - 2]
+            await asyncio.to_thread(checked_header, packed.plan, previous, self._site.path)
             await asyncio.to_thread(write_packed_plan, self._learned, packed.plan)

@@ -1,20 +1,26 @@
-"""The operator's line to the running nodes, over their link ports."""
+"""The operator's line to the running nodes, over their link ports.
+
+A *stranger* shows a certificate that the folder's credentials lack. As between nodes, only credentials pass.
+"""
 
 import asyncio
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from typing import Any
 
 import msgspec
 
 from vicinal.central.channel import Channel
-from vicinal.central.news import Grants, SiteReply, SiteRequest
-from vicinal.core.errors import Unavailable
+from vicinal.central.news import AskNews, Grants, News, SiteReply, SiteRequest
+from vicinal.core.errors import InputError, Unavailable
 from vicinal.replication.messages import Done
 from vicinal.site import paths
+from vicinal.site.access import Access
 from vicinal.site.authority import Authority
 from vicinal.site.credentials import require_authority
+from vicinal.site.files import SECRET, write_atomic
 from vicinal.site.folder import Site
+from vicinal.site.locks import lock_folder
 
 CONNECT_S = 3.0
 ASK_S = 5.0
@@ -25,15 +31,23 @@ class Line:
     def __init__(self, site: Site) -> None:
         require_authority(site)
         self.site = site
-        self._context = Authority.load(site.path).operator_context()
+        self.authority = Authority.load(site.path)
+        self.access = Access(site.path)
+        self._context = self.authority.operator_context()
         self._channels: dict[str, Channel] = {}
+        self._certificates: dict[str, dict[str, Any]] = {}
 
-    async def call(self, name: str, request: SiteRequest, timeout_s: float = ASK_S) -> Any:
+    def strangers(self) -> list[str]:
+        return sorted(name for name, shown in self._certificates.items() if self.access.peer(shown) != name)
+
+    async def call(
+        self, name: str, request: SiteRequest, timeout_s: float = ASK_S, anyone: bool = False
+    ) -> Any:
         if name not in self._channels or self._channels[name].closed.is_set():
             node = self.site.node(name)
             try:
                 async with asyncio.timeout(CONNECT_S):
-                    _, self._channels[name] = await asyncio.get_running_loop().create_connection(
+                    transport, self._channels[name] = await asyncio.get_running_loop().create_connection(
                         lambda: Channel(name, _REPLIES),
                         node.host,
                         node.link_port,
@@ -42,14 +56,19 @@ class Line:
                     )
             except OSError as error:
                 raise Unavailable(f"cannot reach {name}: {str(error) or 'timed out'}") from None
+            self._certificates[name] = transport.get_extra_info("peercert")
+        if not anyone and name in self.strangers():
+            raise Unavailable(f"the certificate of {name} is revoked or unknown")
         return await self._channels[name].call(request, timeout_s)
 
-    async def call_all(self, request: SiteRequest, names: list[str] | None = None) -> dict[str, Any]:
+    async def call_all(
+        self, request: SiteRequest, names: list[str] | None = None, anyone: bool = False
+    ) -> dict[str, Any]:
         """The answers of those that give one."""
 
         async def call(name: str) -> Any:
             try:
-                return await self.call(name, request)
+                return await self.call(name, request, anyone=anyone)
             except Unavailable:
                 return None
 
@@ -57,9 +76,21 @@ class Line:
         answers = zip(names, await asyncio.gather(*map(call, names)), strict=True)
         return {name: answer for name, answer in answers if answer is not None}
 
+    async def fetch_credentials(self, names: list[str] | None = None) -> list[str]:
+        """Brings the folder's up to the nodes', in case it is an old copy. Returns those that answered."""
+        news: dict[str, News] = await self.call_all(AskNews(self.access.revision), names, anyone=True)
+        for grants in filter(None, (each.grants for each in news.values())):
+            with lock_folder(self.site.path / paths.NODES), suppress(InputError):
+                self.access.reload()
+                if self.access.accepts(grants, from_stranger=bool(self.strangers())):
+                    write_atomic(self.site.path / paths.GRANTS, grants, SECRET)
+        self.access.reload()
+        return list(news)
+
     async def send_credentials(self, names: list[str] | None = None) -> list[str]:
         """Returns the nodes that now have the folder's credentials, or newer ones."""
-        return list(await self.call_all(Grants((self.site.path / paths.GRANTS).read_bytes()), names))
+        grants = Grants((self.site.path / paths.GRANTS).read_bytes())
+        return list(await self.call_all(grants, names, anyone=True))
 
     def close(self) -> None:
         for channel in self._channels.values():

@@ -20,13 +20,14 @@ from vicinal.replication.clock import GATEWAY_MEMORY_S, AgreedClock
 from vicinal.replication.messages import Done
 from vicinal.replication.store import FOREVER
 from vicinal.replication.succession import Succession
-from vicinal.replication.succession_messages import Notes
+from vicinal.replication.succession_messages import Notes, Poll
 from vicinal.replication.tasks import Background, monotonic_s
 from vicinal.replication.trust import GATEWAY_WAIT_S
 from vicinal.site import paths
 from vicinal.site.access import Access
 from vicinal.site.folder import NOTICE_S, Site
-from vicinal.site.plan import Plan, keep_plans, packed_header, write_packed_plan
+from vicinal.site.plan import Header, Plan, checked_header, keep_plans, write_packed_plan
+from vicinal.site.proof import proves
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
@@ -63,6 +64,7 @@ class Registry:
         """It runs from the operator's own folder, which every change rewrites, or has heard a gateway."""
         self._refused_by: set[str] = set()
         """Peers that do not accept this node's certificate."""
+        self._plan_refusal = ""
         self._adopting = asyncio.Lock()
         self.booted_s = monotonic_s()
 
@@ -86,11 +88,11 @@ class Registry:
             case Grants(data):
                 await self.adopt(data)
             case Propose(turn, packed):
-                header = await asyncio.to_thread(packed_header, packed)
-                if (header.site, header.number) != (self._site.id, turn[0] + 1):
-                    raise InputError("the plan does not follow this site's")
+                header = await self._checked(packed, turn[0])
                 await self._succession.propose(turn, header.first_window, packed)
             case _:
+                if isinstance(request, Poll) and request.choice:
+                    await self._checked(request.choice, request.turn[0])
                 return await self._succession.handle(request)
         return Done()
 
@@ -110,8 +112,11 @@ class Registry:
         if self._site.outdates(plan, now_s):
             raise Unavailable("this node is still taking up a new plan")
 
-    def hear_gateway(self, gateway: str, plan: int) -> None:
+    def hear_gateway(self, gateway: str, plan: int, proof: bytes) -> None:
         self._vouched = True
+        known = max(self.plan(), self._succession.rumoured_plan)
+        if plan > known and proof and self._alone() and proves(proof, plan, self._site.path):
+            self._succession.rumoured_plan = plan
         if plan:
             self._witnesses[gateway] = (monotonic_s(), plan)
             self._highest_witnessed = max(self._highest_witnessed, plan)
@@ -135,6 +140,7 @@ class Registry:
             f"{peer} does not accept this node's certificate; run `vicinal apply`, or renew this bundle"
             for peer in sorted(self._refused_by)
         ]
+        found += [self._plan_refusal] if self._plan_refusal else []
         return found + self._plan_problems()
 
     def _plan_problems(self) -> list[str]:
@@ -181,12 +187,23 @@ class Registry:
         return await self._on_disk(self._site.plans[number - 1].packed)
 
     async def install(self, packed: bytes) -> None:
+        try:
+            await self._checked(packed, self.plan())
+        except InputError as error:
+            self._plan_refusal = f"a peer offers a plan that cannot be taken: {error}"
+            raise Unavailable(self._plan_refusal) from None
+        self._plan_refusal = ""
         plan = await self._on_disk(write_packed_plan, self._data_dir / paths.LEARNED, packed)
         self._site.extend([plan])
         self._informed = False
         log.info("plan %d applies from window %d", plan.number, plan.first_window)
         self._on_plan(plan)
         self._follow_nodes()
+
+    async def _checked(self, packed: bytes, follows: int) -> Header:
+        if not 0 < follows <= self.plan():
+            raise Unavailable(f"{self._name} is behind that change")
+        return await asyncio.to_thread(checked_header, packed, self._site.plans[follows - 1], self._site.path)
 
     def _check_informed(self) -> None:
         """One lost disk cannot hide a change, as every replica sealed. After more, gateways can tell.
@@ -209,7 +226,7 @@ class Registry:
         return not self._vouched and self._alone()
 
     def _outdated(self) -> bool:
-        """It takes most of the gateways, so that no single one can stop a node."""
+        """Without a proof it takes most of the gateways, so that no single one can stop a node."""
         plan, now_s = self.plan(), monotonic_s()
         if self._highest_witnessed > plan and now_s - self._witnessed[0] > WITNESS_S:
             plans = [each for at_s, each in self._witnesses.values() if now_s - at_s < GATEWAY_MEMORY_S]

@@ -39,7 +39,7 @@ class Report(msgspec.Struct, array_like=True, frozen=True):
     """float32 a part-filled noise sensor."""
 
 
-class Batch(msgspec.Struct, frozen=True):
+class Batch(msgspec.Struct, frozen=True, omit_defaults=True):
     gateway: str
     sent_s: float
     """The time of sending, by the clock that the gateway files its windows under."""
@@ -51,6 +51,8 @@ class Batch(msgspec.Struct, frozen=True):
     """What the operator should know, such as a damaged spool or a wrong clock."""
     plan: int = 0
     """The newest plan that the gateway knows. With 0 it gets no `Assignment`."""
+    proof: bytes = b""
+    """That plan's, from its `Assignment`. Once on each connection is enough."""
 
 
 class Outcome(StrEnum):
@@ -62,7 +64,7 @@ class Outcome(StrEnum):
     """It can never be stored. `Receipt.detail` says why."""
 
 
-class Assignment(msgspec.Struct, frozen=True):
+class Assignment(msgspec.Struct, frozen=True, omit_defaults=True):
     """A gateway's part in a plan that it does not know yet."""
 
     plan: int
@@ -70,6 +72,8 @@ class Assignment(msgspec.Struct, frozen=True):
     roster: Roster
     links: tuple[tuple[str, str, int], ...]
     """The name, host and link port of each replica, in the order to try them."""
+    proof: bytes = b""
+    """It shows any node that the plan exists."""
 
 
 class Receipt(msgspec.Struct, frozen=True):

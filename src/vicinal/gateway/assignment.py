@@ -38,6 +38,7 @@ class Kept(msgspec.Struct, frozen=True):
         return msgspec.structs.replace(
             file,
             plan=given.plan,
+            proof=given.proof,
             roster=given.roster,
             links=tuple(known.get(link[0], Link(*link)) for link in given.links),
             first_window=given.first_window,

@@ -45,6 +45,10 @@ class Desk:
         return self._file.plan
 
     @property
+    def proof(self) -> bytes:
+        return self._file.proof
+
+    @property
     def vouched(self) -> bool:
         return self.spool.trusts(self.clock.origin)
 

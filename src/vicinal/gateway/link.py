@@ -39,7 +39,7 @@ def tls_context(ca_pem: str) -> ssl.SSLContext:
 
 class _Connection(asyncio.Protocol):
     def __init__(self) -> None:
-        self.reusable, self.used_s = False, 0.0
+        self.reusable, self.used_s, self.fresh = False, 0.0, True
         self._transport: asyncio.Transport | None = None
         self._parser: httptools.HttpResponseParser | None = None
         self._answer: asyncio.Future[tuple[int, bytes]] | None = None
@@ -50,7 +50,7 @@ class _Connection(asyncio.Protocol):
         if self._transport is None or self._transport.is_closing():
             self.abort()
             raise ConnectionError("the connection was closed")
-        self.reusable, self._body, self._received = False, b"", 0
+        self.reusable, self.fresh, self._body, self._received = False, False, b"", 0
         self._parser = httptools.HttpResponseParser(self)
         self._answer = asyncio.get_running_loop().create_future()
         self._transport.write(request)
@@ -126,13 +126,16 @@ class Link:
 
     async def post(self, replica: int, batch: Batch) -> Receipt:
         """Raises `Unavailable` unless the replica answers with a receipt for this batch."""
-        link, body = self._file.links[replica], msgspec.msgpack.encode(batch)
+        link, connection = self._file.links[replica], self._idle[replica].pop()
+        # A node that has forgotten the plan has restarted, so it is met on a new connection.
+        body = msgspec.msgpack.encode(
+            batch if connection.fresh else msgspec.structs.replace(batch, proof=b"")
+        )
         head = (
             f"POST /v1/reports HTTP/1.1\r\nHost: {authority(link.host, link.port)}\r\n"
             f"Authorization: Bearer {self._file.token}\r\n"
             f"Content-Type: {CONTENT_TYPE}\r\nContent-Length: {len(body)}\r\n\r\n"
         )
-        connection = self._idle[replica].pop()
         try:
             async with asyncio.timeout(REQUEST_S_MAX):
                 status, answer = await connection.exchange(head.encode() + body)

@@ -147,7 +147,8 @@ class Uplink:
                 return False
             origin, notices = desk.clock.origin, desk.notices.current()
             backlog, reports = max(desk.spool.backlog() - len(entries), 0), [e.report for e in entries]
-            batch = Batch(desk.gateway, time.time(), reports, backlog, list(notices.values()), desk.plan)
+            texts = list(notices.values())
+            batch = Batch(desk.gateway, time.time(), reports, backlog, texts, desk.plan, desk.proof)
             started_s = time.monotonic()
             receipt = await link.post(replica, batch)
         except Unavailable as error:

@@ -89,7 +89,8 @@ def follow_plan(site: Site) -> list[str]:
         file, links = GatewayFile.load(site.path, roster.gateway, settings), links_to(replicas, settings)
         taken.add(file.udp_port)
         if (file.roster, set(file.links)) != (roster, set(links)):
-            write_atomic(path, file.assigned(plan.number, plan.first_window, roster, links).encode(), SECRET)
+            file = file.assigned(plan.number, plan.proof, plan.first_window, roster, links)
+            write_atomic(path, file.encode(), SECRET)
     if new:
         ca_pem = (site.path / paths.AUTHORITY).read_text(encoding="latin-1")
         udp_ports = ports.radio_ports(len(new), is_local(settings.nodes), taken)

@@ -171,10 +171,10 @@ def create_site(
     with new_folder(Path(path)) as draft:
         cells = cut_cells(city, [node.name for node in named], 1, sensors_max)
         header = Header(secrets.token_hex(8), settings.timing, 1, 0, cells, tuple(named), sensors_max)
-        write_plan(draft, header, city)
         for secret in (paths.NODES, paths.GATEWAYS, paths.READERS):
             (draft / secret).mkdir(0o700)
         issuer = Authority.create(draft, header.site)
+        write_plan(draft, header, city, issuer.sign)
         token, grant = new_token(Role.READER, paths.DEFAULT_READER)
         write_new(paths.reader_file(draft, paths.DEFAULT_READER), f"{token}\n".encode(), SECRET)
         grants = [grant, *_write_gateways(draft, header, city, settings, issuer.pem)]
@@ -231,6 +231,7 @@ def new_gateway(
         ranges=settings.ranges,
         lateness_days=settings.lateness_days,
         first_window=plan.first_window,
+        proof=plan.proof,
     )
     return file, grant
 

@@ -57,6 +57,8 @@ class GatewayFile(msgspec.Struct, frozen=True):
     """The window from which `roster` applies."""
     previous: Roster | None = None
     """The roster before that."""
+    proof: bytes = b""
+    """Of `plan`."""
 
     @classmethod
     def load(cls, site_path: Path | str, gateway_id: str, settings: Settings | None = None) -> "GatewayFile":
@@ -87,10 +89,10 @@ class GatewayFile(msgspec.Struct, frozen=True):
         )
 
     def assigned(
-        self, plan: int, first_window: int, roster: Roster, links: tuple[Link, ...]
+        self, plan: int, proof: bytes, first_window: int, roster: Roster, links: tuple[Link, ...]
     ) -> "GatewayFile":
         """The file under a later plan."""
-        file = msgspec.structs.replace(self, plan=plan, links=links)
+        file = msgspec.structs.replace(self, plan=plan, proof=proof, links=links)
         if roster == self.roster:
             return file
         return msgspec.structs.replace(file, roster=roster, first_window=first_window, previous=self.roster)

@@ -1,5 +1,6 @@
 """Which sensors exist, and which nodes hold them, from some window on."""
 
+import hashlib
 import logging
 import zlib
 from dataclasses import dataclass, field
@@ -11,10 +12,11 @@ import numpy as np
 
 from vicinal.core.arrays import Ints
 from vicinal.core.city import City
-from vicinal.core.errors import Damaged
+from vicinal.core.errors import Damaged, InputError
 from vicinal.core.timing import Timing
 from vicinal.site import paths
 from vicinal.site.files import make_folder, seal, unseal, write_atomic
+from vicinal.site.proof import Sign, make_proof, proves
 from vicinal.site.settings import Node
 
 log = logging.getLogger(__name__)
@@ -51,6 +53,8 @@ class Header(msgspec.Struct, frozen=True):
     nodes: tuple[Node, ...] = ()
     """Those that cells may be placed on. An address in `site.toml` wins over one here."""
     sensors_max: int | None = None
+    proof: bytes = b""
+    """See `vicinal.site.proof`. Empty in a plan from before they were signed."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -64,6 +68,7 @@ class Plan:
     timing: Timing
     nodes: tuple[Node, ...]
     sensors_max: int | None
+    proof: bytes
     path: Path = field(repr=False)
 
     @classmethod
@@ -125,20 +130,32 @@ def read_learned_plans(data_dir: Path, after: int) -> list[Plan]:
     return plans
 
 
-def write_plan(site_path: Path, header: Header, city: City) -> None:
-    _write(site_path, *_encode(header, city))
+def write_plan(site_path: Path, header: Header, city: City, sign: Sign | None = None) -> None:
+    _write(site_path, *_encode(header, city, sign))
 
 
-def pack_plan(header: Header, city: City) -> bytes:
-    return _pack(*_encode(header, city))
+def pack_plan(header: Header, city: City, sign: Sign | None) -> bytes:
+    return _pack(*_encode(header, city, sign))
 
 
-def packed_header(packed: bytes) -> Header:
-    return _header(_unpack(packed)[0], Path("a plan that was sent"))
+def checked_header(packed: bytes, previous: Plan, site_path: Path) -> Header:
+    """Raises `InputError` unless the plan can follow `previous`. A signed one demands a signature."""
+    source = Path("a plan that was sent")
+    try:
+        sealed, compressed = _unpack(packed)
+        header, sensors = _header(sealed, source), zlib.decompress(compressed)
+    except (msgspec.DecodeError, zlib.error, Damaged) as error:
+        raise InputError(f"{source} cannot be read: {error}") from None
+    if (header.site, header.number) != (previous.site, previous.number + 1):
+        raise InputError("the plan does not follow this site's")
+    whole = header.proof.startswith(_digest(unseal(_PLAN_MAGIC, FORMAT, sealed, source), sensors))
+    if previous.proof and not (whole and proves(header.proof, header.number, site_path)):
+        raise InputError(f"plan {header.number} is refused, as the site's authority did not sign it")
+    return header
 
 
 def write_packed_plan(site_path: Path, packed: bytes) -> Plan:
-    """Only for a plan that the nodes have decided on."""
+    """Only for a plan that the nodes have decided on. Check one from elsewhere with `checked_header`."""
     header, city = _unpack(packed)
     return Plan.read(_write(site_path, header, zlib.decompress(city)))
 
@@ -166,10 +183,19 @@ def _unpack(packed: bytes) -> tuple[bytes, bytes]:
     return msgspec.msgpack.decode(packed, type=tuple[bytes, bytes])
 
 
-def _encode(header: Header, city: City) -> tuple[bytes, bytes]:
+def _digest(header: bytes | memoryview, sensors: bytes) -> bytes:
+    """It covers the fields that the header was written with, which a later release may add to."""
+    fields = msgspec.msgpack.decode(header) | {"proof": b""}
+    return hashlib.sha256(msgspec.msgpack.encode(fields) + sensors).digest()
+
+
+def _encode(header: Header, city: City, sign: Sign | None) -> tuple[bytes, bytes]:
     ids = {"sensor_ids": city.sensor_ids, "gateway_ids": city.gateway_ids, "district_ids": city.district_ids}
     columns = {name: getattr(city, name).astype(kind).tobytes() for name, kind in _COLUMNS.items()}
     sensors = seal(_CITY_MAGIC, FORMAT, msgspec.msgpack.encode(ids | columns))
+    if sign:
+        proof = make_proof(header.number, _digest(msgspec.msgpack.encode(header), sensors), sign)
+        header = msgspec.structs.replace(header, proof=proof)
     return seal(_PLAN_MAGIC, FORMAT, msgspec.msgpack.encode(header)), sensors
 
 
