@@ -19,9 +19,14 @@ class Town:
     places: np.ndarray = field(repr=False)
     spacing_m: float
     style: str
+    street: np.ndarray | None = field(repr=False)
+    """In a town of stretches: each gateway's street, and"""
+    along_m: np.ndarray | None = field(repr=False)
+    """how far along it each sensor stands."""
 
 
-def draw_town(gateways: int, rng: Generator) -> Town:
+def draw_town(gateways: int, rng: Generator, stretches: bool = False) -> Town:
+    """With `stretches`, each gateway serves one stretch of a street."""
     spacing_m = rng.uniform(200, 600)
     siting = rng.choice(["grid", "uneven"])
     service = rng.choice(["patches", "discs", "streets"])
@@ -32,7 +37,12 @@ def draw_town(gateways: int, rng: Generator) -> Town:
     usual = rng.uniform(20, 80)
     counts = np.clip(usual * (1 + rng.choice([0, 0.2, 0.5]) * rng.uniform(-1, 1, gateways)), 20, 80)
     gateway = np.repeat(np.arange(gateways), counts.astype(int))
-    places = {"patches": _patches, "discs": _discs, "streets": _streets}[service](masts, gateway, rng)
+    street = along_m = None
+    if stretches:
+        masts, places, street, along = _stretches(gateways, gateway, siting == "grid", rng)
+        service, along_m = "stretches", along * spacing_m
+    else:
+        places = {"patches": _patches, "discs": _discs, "streets": _streets}[service](masts, gateway, rng)
 
     districts = max(2, round(gateways / log_uniform(rng, 5, 40)))
     district = (_boxes if borders == "grid" else _cells)(
@@ -52,7 +62,7 @@ def draw_town(gateways: int, rng: Generator) -> Town:
         lon + np.degrees(places.real / EARTH_RADIUS_M) / np.cos(np.radians(lat)),
     )
     style = f"{siting} gateways, {service}, {borders} districts" + (" of whole gateways" if aligned else "")
-    return Town(city, masts, places, spacing_m, style)
+    return Town(city, masts, places, spacing_m, style, street, along_m)
 
 
 def _grid(count: int, rng: Generator) -> np.ndarray:
@@ -98,6 +108,31 @@ def _streets(masts: np.ndarray, gateway: np.ndarray, rng: Generator) -> np.ndarr
     heading = first[gateway] * np.exp(1j * np.pi * rng.integers(streets, size=count) / streets)
     along = rng.uniform(0.4, 0.8) * rng.uniform(-1, 1, count)
     return masts[gateway] + heading * along + 0.015 * complex_normal(rng, count)
+
+
+def _stretches(count: int, gateway: np.ndarray, square: bool, rng: Generator) -> tuple[np.ndarray, ...]:
+    """Masts, places, each mast's street, and each place's distance along it.
+
+    Streets of a few stretches each run both ways. Unless the plan is `square`, each is turned and bent.
+    """
+    length, run = log_uniform(rng, 0.7, 3.5), rng.integers(1, 2 + min(4, count // 20))
+    street, turn = np.divmod(np.arange(count), run)
+    streets = street[-1] + 1
+    way, number = np.arange(streets) % 2, np.arange(streets) // 2
+    columns = max(1, round(np.sqrt(count) / (run * length)))
+    row, column = np.divmod(number, columns)
+    middle = column * run * length + 2j / length * (row + rng.uniform(-0.25, 0.25, streets))
+    middle = (middle - middle.mean()) * 1j**way
+    heading = 1j**way * np.exp(1j * rng.normal(0, 0 if square else 0.5, streets))
+    bend = rng.normal(0, 0 if square else 0.3 / (run * length), streets)
+
+    def at(street: np.ndarray, along: np.ndarray) -> np.ndarray:
+        off = along - run * length / 2
+        return middle[street] + heading[street] * (off + 1j * bend[street] * off**2)
+
+    along, bearing = (turn[gateway] + rng.random(len(gateway))) * length, bearings(rng)
+    places = at(street[gateway], along) + rng.uniform(0.005, 0.03) * complex_normal(rng, len(gateway))
+    return at(street, (turn + 0.5) * length) * bearing, places * bearing, street, along
 
 
 def _boxes(places: np.ndarray, count: int, rng: Generator) -> np.ndarray:

@@ -9,6 +9,7 @@ from numpy.random import Generator
 from benchmarks.accuracy.varied.draws import log_uniform
 from benchmarks.accuracy.varied.events import Front, Release
 from benchmarks.accuracy.varied.fields import Field, Term, Wind, draw_terms
+from benchmarks.accuracy.varied.traffic import Streets, Traffic
 from vicinal.core.kinds import Kind
 
 Span = tuple[float, float]
@@ -62,6 +63,7 @@ class Physics:
     shared_burst_db: float
     front: Front | None = None
     releases: tuple[Release, ...] = ()
+    traffic: Traffic | None = None
 
 
 def draw_physics(kind: Kind, wind: Wind, uneven: bool, rng: Generator) -> Physics:
@@ -92,7 +94,15 @@ def draw_physics(kind: Kind, wind: Wind, uneven: bool, rng: Generator) -> Physic
 class Readings:
     """One kind's sensors, a second at a time. Each call of `advance` goes on from the last."""
 
-    def __init__(self, physics: Physics, places: np.ndarray, gateway: np.ndarray, rng: Generator) -> None:
+    def __init__(
+        self,
+        physics: Physics,
+        places: np.ndarray,
+        gateway: np.ndarray,
+        streets: Streets | None,
+        rng: Generator,
+    ) -> None:
+        self._streets = streets
         self._physics, self._places, self._rng, self._time_s = physics, places, rng, 0
         count, front, seeds = len(places), physics.front, rng.spawn(3)
         self._field = Field(physics.terms, physics.wind, places, seeds[0])
@@ -110,6 +120,8 @@ class Readings:
         physics, time_s = self._physics, self._time_s + np.arange(seconds)
         self._time_s += seconds
         air = self._air(time_s)
+        if self._streets:
+            air = self._streets.over(physics.kind, air, physics.level, time_s)
         errors = self._bias + np.array([self._own_noise() for _ in time_s])
         if physics.error_follows_level:
             errors *= np.sqrt(0.3 + 0.7 * air / 20)

@@ -13,6 +13,7 @@ from benchmarks.accuracy.varied.events import Front, Release
 from benchmarks.accuracy.varied.fields import Wind, draw_terms, draw_wind
 from benchmarks.accuracy.varied.layout import Town, draw_town
 from benchmarks.accuracy.varied.readings import SPANS, Physics, Readings, draw_physics
+from benchmarks.accuracy.varied.traffic import Streets, draw_traffic
 from vicinal.core.city import City
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kind
@@ -20,7 +21,17 @@ from vicinal.core.timing import Timing
 from vicinal.recording.periods import Outage, Phase
 from vicinal.recording.source import Frame, window_range
 
-SCENARIOS = ("substation", "scattered", "front", "upwind", "inside", "blackout", "cold")
+SCENARIOS = (
+    "substation",
+    "scattered",
+    "front",
+    "upwind",
+    "inside",
+    "blackout",
+    "cold",
+    "streets",
+    "streets-hole",
+)
 START_S = 1_780_012_800
 AFTER_S = 60
 CHUNK_S = 60
@@ -58,7 +69,10 @@ class Scenario:
                 np.flatnonzero(city.kind == physics.kind),
                 np.random.default_rng([self.key, physics.kind]),
             )
-            streams.append((mine, Readings(physics, self.town.places[mine], city.gateway[mine], rng)))
+            seconds = self.end_s - self.start_s + CHUNK_S
+            streets = physics.traffic and Streets(physics.traffic, self.town, mine, seconds, rng)
+            readings = Readings(physics, self.town.places[mine], city.gateway[mine], streets, rng)
+            streams.append((mine, readings))
         while True:
             chunk = np.empty((CHUNK_S, len(city)), np.float32)
             for mine, readings in streams:
@@ -84,7 +98,7 @@ def build(name: str, gateways: int = 200, minutes: int = 30, seed: int = 0) -> S
     if gateways < GATEWAYS_MIN or minutes < MINUTES_MIN:
         raise InputError(f"a run needs at least {GATEWAYS_MIN} gateways and {MINUTES_MIN} minutes")
     layout, weather, plot = np.random.default_rng([seed, zlib.crc32(name.encode())]).spawn(3)
-    town = draw_town(gateways, layout)
+    town = draw_town(gateways, layout, stretches=name.startswith("streets"))
     hole = _hole(name, town, minutes, plot)
     if name == "upwind":
         from_town = np.angle(hole.places.mean() - town.places.mean()) + weather.uniform(-1, 1)
@@ -93,6 +107,8 @@ def build(name: str, gateways: int = 200, minutes: int = 30, seed: int = 0) -> S
         wind = draw_wind(weather, bearings(weather))
     uneven = weather.random() < 0.5
     physics = [draw_physics(kind, wind, uneven, weather) for kind in Kind]
+    if name.startswith("streets"):
+        physics = [_in_streets(each, weather) for each in physics]
     if event := {"front": _front, "upwind": _upwind, "inside": _inside}.get(name):
         physics = event(physics, hole, wind, plot)
     dark = Phase("outage", START_S + hole.start_s, START_S + hole.start_s + hole.length_s)
@@ -114,6 +130,8 @@ def _hole(name: str, town: Town, minutes: int, rng: Generator) -> Hole:
     distance = np.hypot(turned.real, turned.imag * rng.choice([1, 1, 1.5, 2.5]))
     if name == "blackout" and rng.random() < 0.6:
         distance = turned.real
+    if name == "streets":
+        distance = rng.permutation(distance)
     share = 0.5 if name == "blackout" else rng.uniform(0.04, 0.12)
     gateways = np.argsort(distance)[: max(2, round(share * len(distance)))]
     return Hole(gateways, town.places[np.isin(town.city.gateway, gateways)], start_s, length_s)
@@ -131,6 +149,21 @@ def _scattered(city: City, dark: Phase, rng: Generator) -> list[Outage]:
             late = target == "gateway" and rng.random() < 0.5
             outages += [Outage(target, each, *span, late) for span in edges_s.reshape(-1, 2).tolist()]
     return outages
+
+
+def _in_streets(physics: Physics, rng: Generator) -> Physics:
+    """Traffic makes most of the noise, so the field and the sensors' own errors make less."""
+    physics = replace(physics, traffic=draw_traffic(physics.kind, rng))
+    if physics.kind != Kind.NOISE:
+        return physics
+    calm = log_uniform(rng, 0.15, 0.8)
+    return replace(
+        physics,
+        terms=tuple(replace(term, sd=calm * term.sd) for term in physics.terms),
+        white_sd=calm * physics.white_sd,
+        wander_sd=calm * physics.wander_sd,
+        bursts_per_s=calm * physics.bursts_per_s,
+    )
 
 
 def _front(physics: list[Physics], hole: Hole, wind: Wind, rng: Generator) -> list[Physics]:
