@@ -53,6 +53,43 @@ readers were already refused for that long, and a 5-minute average is unknown fo
 What remains: the same three faults, lasting over 30 windows. And a replica that publishes four windows in a row
 without receiving any block from a peer takes the site for new, and can open an alert under a second id.
 
+## One chain for each district
+
+A history check saw one read, on a node that had just restarted, list six closed alerts as open. A replica was down and a
+plan was 7 s old. The logs were lost, so the cause is inferred: it gives that symptom under those conditions in a test.
+
+The reader kept a ledger for each cell and merged them in the order of their plans. It minded errors only from the current
+and later cells. A restarted node cannot vouch for the cell that has just ended, so it skipped that one. The new cell had not
+inherited yet, and an older cell, on other nodes, answered with the alerts that were open when it ended.
+
+Marking every district of a failed earlier cell would have mended that read, but a cell that ended a month ago could then
+stop all alerts. Instead builders and readers now share one `Chain` for each stay of a district, across cells. A reader needs
+exactly the cells that may hold a window after the head. That replaced `Lineage`, `Ledger`, the merging across cells and the
+timer for ended cells. A fresh reader no longer reads every cell of every plan. With the repairs below it is 140 lines longer.
+
+Going through the class found more, each now with a test in `tests/alerts/test_plans.py` or `test_worker.py`:
+
+| Fault | Now |
+|---|---|
+| A new cell whose forebear never answered took the site for new after two windows | It waits 30 |
+| It never asked again for a gap below a forebear's newest window, so it waited 30 windows and could repeat an event | It asks each window |
+| A cell cut from two took stale counts from one of them | Each district has its own head |
+| A district that returned within an hour inherited the alert that had been withdrawn | Its chain starts at its return |
+| A retired district's alert was withdrawn while its last window could still clear it | Withdrawal waits for that window |
+| A retired district's past was left out if its cell did not answer | 503 |
+| A reader looked back 30 windows at most, and then believed a block that was apart | It reads back to a chained one |
+| A closing's window that was decided but not yet confirmed was cached as empty | 503, and nothing is cached |
+| Webhooks were sent the open alerts of unavailable districts | They are left out |
+| A reader that knew more than the publishers overruled them for ever | For 30 chained windows |
+| `as_of` went back when one new cell began after its sibling | It is the least over districts |
+
+`tests/alerts/test_schedules.py` runs the real builders and readers through seeded plans, stalls, restarts and unreadable cells,
+and gives their answers to the history check's judge. The earlier code failed 37 of its 40 seeds. This passes 400
+(`ALERT_SCHEDULES=400`). It fakes replication, and keeps each spell of faults under the 30 windows.
+
+Not done: a node that cannot read one of the last day's endings delivers nothing at all. It could deliver the other
+tracks and keep each one's order.
+
 ## The past is a linked list
 
 Listing past alerts by scanning summaries costs 8,640 reads for each day. An index beside the store would need
@@ -82,10 +119,11 @@ to have been delivered. A node with an empty disk can take over.
 - It also merged the tracks of all cells that ever held a district. A district that came back, with no closings,
   would have had its new alert outranked by its old, closed track. Both faults were found by reading the code.
 - A new cell took a window as seen once any of the cells before it had given it. A history check, with no majority across a change
-  from three cells to four, then saw two alerts clear twice. Each district now has its own chain until the new cell has one. An
-  earlier cell that never answered at all is still taken for no earlier cell.
+  from three cells to four, then saw two alerts clear twice. The first repair gave each district a second chain until the new cell
+  had one, and took an earlier cell that never answered for no earlier cell.
 - In the same run, readers were told for 7 to 10 s that two alerts were withdrawn, since the new cell had published before it had
-  inherited them. They now wait for its first chained window.
+  inherited them.
+- Those two repairs were patches, and the same seed failed again. See "One chain for each district".
 
 ## Cost
 

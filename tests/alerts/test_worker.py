@@ -1,14 +1,20 @@
 """A node's worker finds the alerts on its disk, however long ago they last moved."""
 
 import asyncio
+from types import SimpleNamespace
 
-from tests.alerts.town import open_alerts
+from tests.alerts.site import add_plan
+from tests.alerts.town import open_alerts, town
 from tests.publisher.town import WINDOW, make_publisher, make_readings, reports
 from tests.site.cities import grid_city
 from vicinal.alerts.rules import DEFAULT_RULES
 from vicinal.alerts.state import decode
 from vicinal.central import jobs
+from vicinal.central.lifespan import LifelongBuilder
+from vicinal.central.mesh import Legacy
 from vicinal.central.worker import Worker
+from vicinal.core.timing import Timing
+from vicinal.publisher.publisher import Publisher
 from vicinal.replication.store import SPAN, Value
 from vicinal.results.codec import decode_summary
 from vicinal.site.folder import create_site
@@ -41,3 +47,44 @@ def test_a_worker_that_started_on_an_empty_disk_keeps_the_alerts_of_before_a_lon
 
     assert alerts_in(values[-1].summary)
     assert alerts_in(asyncio.run(catch_up_and_build())) == alerts_in(values[-1].summary)
+
+
+def test_a_new_cells_worker_asks_again_for_a_window_that_its_forebear_decides_late(tmp_path):
+    site = create_site(tmp_path / "site", town().city, timing=Timing(1, 1))
+    [old], begins, late = site.plans[0].cells, WINDOW + 8, WINDOW + 5
+    site = add_plan(site, ("north", "south"), begins)
+    [new] = site.plans[1].cells
+    publisher, summaries = Publisher(site.layout(old.id), DEFAULT_RULES, shared=True), {}
+    for window in range(WINDOW, begins):
+        summaries[window] = publisher.build(window, None, [], [])[0]
+        if window != late:
+            publisher.recall(summaries[window])
+    decided, worker = set(summaries) - {late}, Worker(site, new.id, tmp_path / "data", DEFAULT_RULES)
+
+    async def ask(node, cell, asked, timeout_s):
+        held = [summaries[window] for window in sorted(decided) if asked.first <= window < asked.end]
+        return Legacy(held, None, begins - 1, True)
+
+    async def chained():
+        await asyncio.sleep(0.05)
+        built = await worker.handle(jobs.Build(begins, None, [], []))
+        return decode(decode_summary(built.summary).alerts).chained
+
+    async def story():
+        replica = SimpleNamespace(
+            seat=SimpleNamespace(cell=new.id, node="node", first_window=begins),
+            ledger=SimpleNamespace(newest_window=-1),
+            peers=SimpleNamespace(heard=dict),
+        )
+        link = SimpleNamespace(do=worker.handle, history_windows=SPAN, run=lambda _, beside: beside())
+        running = asyncio.create_task(LifelongBuilder(link, site, ask, lambda: False).run(replica))
+        assert not await chained()
+        decided.add(late)
+        async with asyncio.timeout(60):
+            while not await chained():
+                assert not running.done()
+        running.cancel()
+
+    store = asyncio.run(SqliteStore.open(tmp_path / "data", new.id))
+    asyncio.run(store.close())
+    asyncio.run(story())
