@@ -122,8 +122,16 @@ def test_local_covariances_equal_the_definition():
     power = random.random((200, geometry.terms))
     power[:, 1:-1] *= geometry.ranges < 4 * geometry.cluster_spacing
     clusters = geometry.sensors + geometry.beside[:200, :4]
-    sites = geometry.sites.take(np.hstack([clusters, geometry.tree.query(geometry.clusters.xy[:200], 20)[1]]))
-    found, apart = Local(geometry, power).among(sites, 4), ~np.eye(24, dtype=bool)
+    columns = np.hstack([clusters, geometry.tree.query(geometry.clusters.xy[:200], 20)[1]])
+    sites, home, confined = (
+        geometry.sites.take(columns),
+        geometry.home[columns],
+        power * random.random(power.shape),
+    )
+    found, apart = Local(geometry, power, confined).among(sites, home, 4), ~np.eye(24, dtype=bool)
     for group in range(200):
-        expected = np.tensordot(power[group], geometry.correlation(sites.take(group)), 1)
+        whole, part = np.tensordot(
+            [power[group], confined[group]], geometry.correlation(sites.take(group)), 1
+        )
+        expected = whole - part * (home[group, :, None] != home[group])
         np.testing.assert_allclose(found[group][apart], expected[apart], atol=1e-4)

@@ -76,6 +76,8 @@ class Inputs:
     """(groups, n). NaN leaves a predictor out."""
     power: Floats
     """(groups, terms): the variance of a change under each spatial term."""
+    confined: Floats
+    """The part of that which stays within a cluster."""
     doubt: Floats
     """(groups, clusters, clusters): the covariance of the clusters' errors."""
     lively: Floats
@@ -137,11 +139,9 @@ def _covariances(
     """For each group: among its predictors, between those and its members, and among its members."""
     count, power, used = groups.clusters.shape[1], inputs.power, ~np.isnan(inputs.change)
     size, seated = used.shape[1], groups.members >= 0
-    sites = geometry.sites.take(
-        np.hstack([geometry.sensors + groups.clusters, groups.rim, targets[groups.members]])
-    )
-    kernel = Local(geometry, power)
-    joint = kernel.among(sites, count)
+    columns = np.hstack([geometry.sensors + groups.clusters, groups.rim, targets[groups.members]])
+    sites, kernel = geometry.sites.take(columns), Local(geometry, power, inputs.confined)
+    joint = kernel.among(sites, geometry.home[columns], count)
     variance = power.sum(axis=1, keepdims=True) + kernel.jitter + np.zeros(sites.size.shape)
     blobs = geometry.self_correlation(geometry.clusters.take(groups.clusters))
     variance[:, :count] = np.einsum("lgp,gl->gp", blobs, power) + kernel.jitter

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from vicinal.core.arrays import Floats, Ints
+from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.estimator import events, liveliness
 from vicinal.estimator.changes import (
     SHARE_MIN,
@@ -22,6 +22,7 @@ from vicinal.estimator.kernel import Kernel, Spans
 
 PRIVATE = 5
 """Neighbours supply most of the fine grain too, so a baseline is chosen mainly for a sensor's own noise."""
+PEERS = 200
 LACKING = 0.2
 """The share of its sensors that a live cluster may lack."""
 
@@ -124,7 +125,7 @@ def _pose(
     present = history.columns(values)
     live, count = ~np.isnan(present), len(geometry.clusters)
     groups = gather(geometry, targets, live) if geometry.clustered else None
-    rim = np.unique(groups.rim) if groups else targets[:0]
+    rim = np.union1d(groups.rim, _peers(live[: geometry.sensors])) if groups else targets[:0]
     columns = np.concatenate([geometry.sensors + np.arange(count), rim, targets])
     own = np.arange(count + len(rim), len(columns))
     touched = np.unique(geometry.cluster[targets])
@@ -154,6 +155,11 @@ def _pose(
     coarse = estimate_clusters(geometry, spans, known, dark, geometry.cluster[targets], weights)
     age = np.append(past.edges[:-1], np.inf)[last]
     return _Problem(targets, groups, rim, past, age, level, means, spans, weights, coarse, passing.doubt)
+
+
+def _peers(live: Bools) -> Ints:
+    """Sensors from all over the cell, so that liveliness is not judged against the next few streets alone."""
+    return np.flatnonzero(live)[:: live.sum() // PEERS + 1]
 
 
 def _as_clusters(geometry: Geometry, problem: _Problem) -> Field:
@@ -242,5 +248,8 @@ def _inputs(problem: _Problem, groups: Groups, clusters: Floats, typical: Floats
     place = coarse.place[groups.clusters]
     used = ~np.isnan(change[:, : place.shape[1]])
     doubt = coarse.doubt[place[:, :, None], place[:, None]] * (used[:, :, None] & used[:, None])
-    power = ((typical @ problem.spans.in_place) * typical).sum(axis=2).T.clip(0)
-    return Inputs(change, power, doubt, lively[rim])
+    power, confined = (
+        ((typical @ in_time) * typical).sum(axis=2).T.clip(0)
+        for in_time in (problem.spans.in_place, problem.spans.confined)
+    )
+    return Inputs(change, power, confined, doubt, lively[rim])

@@ -5,6 +5,7 @@ needs only the history, so a replica that has never learned can make one at once
 """
 
 import numpy as np
+from scipy.linalg import block_diag
 
 from vicinal.core.arrays import Floats
 from vicinal.estimator.flow import FlowFitter
@@ -31,8 +32,13 @@ class Fitter:
         self._geometry = geometry
         self._spectrum, self._flow = Spectrum(geometry), FlowFitter(geometry)
         ranges = np.arange(geometry.terms - 2)
-        self._leak = np.eye(geometry.terms)
-        self._leak[1:-1, 1:-1] = np.triu(LEAK ** np.abs(ranges - ranges[:, None]))
+        leak = np.eye(geometry.terms)
+        leak[1:-1, 1:-1] = np.triu(LEAK ** np.abs(ranges - ranges[:, None]))
+        confinable = np.r_[False, geometry.ranges < geometry.cluster_spacing, True] & geometry.clustered
+        self._leak = block_diag(leak, leak[:, confinable])
+        heights = geometry.self_correlation(geometry.clusters).mean(axis=1)
+        self._as_noise = heights / heights[0]
+        """To the flow, whatever is confined is a cluster's own noise."""
 
     def fit(
         self, history: History, window: int, columns: Floats, before: Kernel | None = None
@@ -49,14 +55,16 @@ class Fitter:
         design = np.kron(energies.in_space @ self._leak, energies.in_time)
         samples = energies.samples.ravel()
         powers = _match(energies.energy.ravel(), samples / (samples + TRUSTED), design)
-        still = self._leak @ powers.reshape(-1, TIME_TERMS)
-        still[0, 0] += RESOLUTION**2
+        free, confined = np.split(self._leak @ powers.reshape(-1, TIME_TERMS), 2)
+        free[0, 0] += RESOLUTION**2
+        still = free + confined
+        free[0] += self._as_noise @ confined
         clusters = past.first(count)
         last = before.flow if before and 0 <= window - before.window <= RECENT else None
         try:
-            return Kernel(window, still, self._flow.fit(clusters, still, window, last))
+            return Kernel(window, still, self._flow.fit(clusters, free, window, last), confined)
         except np.linalg.LinAlgError:
-            return Kernel(window, still, Flow(still))
+            return Kernel(window, still, Flow(free), confined)
 
 
 def _match(energy: Floats, trust: Floats, design: Floats) -> Floats:

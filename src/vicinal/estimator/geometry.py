@@ -1,6 +1,6 @@
 """Where one channel's sensors stand, and how places co-vary at each range.
 
-A *cluster* is a compact group of sensors, usually a gateway's, whose mean is tracked as a series of its own.
+A *cluster* is a contiguous group of sensors, usually a gateway's, whose mean is tracked as its own series.
 A *site* is a sensor or the mean of a group. The sensors and then the clusters are the history's columns.
 """
 
@@ -17,6 +17,8 @@ from vicinal.core.arrays import Floats, Ints
 UNCLUSTERED_MAX = 128
 """In a network this small, each sensor is a cluster of its own."""
 CLUSTER_SIZE = 20
+CONTIGUOUS = 0.4
+"""The share of sensors that must have the same gateway as their nearest, for gateways to be the clusters."""
 RANGE_STEP = 2.0
 RANGES_MAX = 12
 BESIDE = 8
@@ -60,7 +62,8 @@ class Geometry:
         self.sensors = len(xy_m)
         self.spacing_m = _spacing(xy_m)
         xy = (xy_m - xy_m.mean(axis=0)) / self.spacing_m
-        self.cluster = _clusters(xy, gateway)
+        self.tree = KDTree(xy)
+        self.cluster = _clusters(self.tree, gateway)
         self.clusters = _blobs(xy, self.cluster)
         self.clustered = len(self.clusters) < self.sensors
         self.sites = Sites(
@@ -68,9 +71,10 @@ class Geometry:
             np.concatenate([np.zeros(self.sensors), self.clusters.blur]),
             np.concatenate([np.ones(self.sensors), self.clusters.size]),
         )
+        self.home = np.r_[self.cluster, : len(self.clusters)]
+        """Each site's cluster."""
         self.cluster_size = np.bincount(self.cluster)
         self.cluster_spacing = _spacing(self.clusters.xy)
-        self.tree = KDTree(xy)
         self.cluster_tree = KDTree(self.clusters.xy)
         pairs = self.cluster_tree.query_pairs(ISLAND_GAP * self.cluster_spacing, output_type="ndarray")
         self.island = joined(pairs, len(self.clusters))
@@ -130,17 +134,17 @@ def _spacing(xy: Floats) -> float:
     return float(np.median(distance.mean(axis=1)))
 
 
-def _clusters(xy: Floats, gateway: Ints) -> Ints:
-    """Gateways fail whole, so they make the best clusters, if they are compact and of a useful size."""
-    count = len(xy)
+def _clusters(tree: KDTree, gateway: Ints) -> Ints:
+    """Gateways fail whole, so they make the best clusters, of any shape, unless they are tiny or mingled."""
+    xy, count = tree.data, tree.n
     if count <= UNCLUSTERED_MAX:
         return np.arange(count)
-    by_map = _labels(halve(xy, np.arange(count), CLUSTER_SIZE), count)
     members = np.split(np.argsort(gateway, kind="stable"), np.flatnonzero(np.diff(np.sort(gateway))) + 1)
-    by_gateway = _labels([part for own in members for part in halve(xy, own, 3 * CLUSTER_SIZE)], count)
-    mapped, served = (_blobs(xy, labels) for labels in (by_map, by_gateway))
-    compact = np.median(served.blur / served.size) <= 3 * np.median(mapped.blur / mapped.size)
-    return by_gateway if compact and np.median(served.size) >= 4 else by_map
+    served = [part for own in members for part in halve(xy, own, 3 * CLUSTER_SIZE)]
+    pairs = gateway[tree.query(xy, 2)[1]]
+    if np.mean(pairs[:, 0] == pairs[:, 1]) >= CONTIGUOUS and np.median([len(part) for part in served]) >= 4:
+        return _labels(served, count)
+    return _labels(halve(xy, np.arange(count), CLUSTER_SIZE), count)
 
 
 def halve(xy: Floats, members: Ints, size_max: int) -> list[Ints]:

@@ -87,6 +87,8 @@ class Kernel:
     still: Floats
     """(spatial terms, TIME_TERMS): all that a sensor sees, as if nothing travelled."""
     flow: Flow
+    confined: Floats
+    """The part of `still` that is not shared between clusters, as a street's noise stays in the street."""
     solvers: dict[tuple[bytes, ...], Any] = field(default_factory=dict, init=False, compare=False, repr=False)
     """What `conditioning` last built from it. No result depends on these."""
 
@@ -96,8 +98,8 @@ class Kernel:
         return self.flow.wind
 
     def over(self, edges: Ints) -> "Spans":
-        still = np.tensordot(self.still, time_correlation(edges), 1)
-        return Spans(self, edges, still, still.copy())
+        still, confined = np.tensordot([self.still, self.confined], time_correlation(edges), 1)
+        return Spans(self, edges, still, still.copy(), confined)
 
 
 @dataclass(frozen=True)
@@ -108,4 +110,5 @@ class Spans:
     edges: Ints
     still: Floats
     in_place: Floats
+    confined: Floats
     """(terms, n, n)"""

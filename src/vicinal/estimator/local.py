@@ -17,17 +17,18 @@ PAIRS_MAX = 30_000
 class Local:
     """Ranges far longer than a group is wide act only through their curvature, so one term stands for all."""
 
-    def __init__(self, geometry: Geometry, power: Floats) -> None:
-        """`power` is (groups, terms)."""
+    def __init__(self, geometry: Geometry, power: Floats, confined: Floats) -> None:
+        """`power` is (groups, terms). Its `confined` part joins only the sites of one cluster."""
+        power = np.stack([power, power - confined], axis=1)
         kept = max(int(np.searchsorted(geometry.ranges, RANGE_MAX * geometry.cluster_spacing)), 1)
         widths = geometry.ranges[:kept] ** 2
-        heights = power[:, 1 : kept + 1].copy()
-        heights[:, -1] = power[:, kept:-1] @ (widths[-1] / geometry.ranges[kept - 1 :] ** 2)
-        self._widths, self._heights = widths.astype(np.float32)[:, None], heights.astype(np.float32)[:, None]
-        self._constant = power[:, 1:].sum(axis=1) - heights.sum(axis=1)
-        self.jitter = JITTER * heights.sum(axis=1, keepdims=True) + 1e-10 * self._constant[:, None]
+        heights = power[:, :, 1 : kept + 1].copy()
+        heights[:, :, -1] = power[:, :, kept:-1] @ (widths[-1] / geometry.ranges[kept - 1 :] ** 2)
+        self._widths, self._heights = widths.astype(np.float32)[:, None], heights.astype(np.float32)
+        self._constant = power[:, :, 1:].sum(axis=2) - heights.sum(axis=2)
+        self.jitter = JITTER * heights[:, :1].sum(axis=2) + 1e-10 * self._constant[:, :1]
 
-    def among(self, sites: Sites, blobs: int) -> Floats:
+    def among(self, sites: Sites, home: Ints, blobs: int) -> Floats:
         """(groups, n, n), apart from its diagonal. Only a group's first `blobs` sites have any blur."""
         groups, count = sites.size.shape
         first, second, place = _pairs(count)
@@ -45,13 +46,9 @@ class Local:
             terms[:, :, :blurred] *= left
             np.exp(terms.clip(-30, 0, out=terms), out=terms)
             terms[:, :, :blurred] *= left
-            np.take(
-                (self._heights[some] @ terms)[:, 0] + self._constant[some, None],
-                place,
-                1,
-                result[some],
-                "clip",
-            )
+            within, across = (self._heights[some] @ terms + self._constant[some, :, None]).transpose(1, 0, 2)
+            together = home[some].take(first, axis=1) == home[some].take(second, axis=1)
+            np.take(np.where(together, within, across), place, 1, result[some], "clip")
         return result.reshape(groups, count, count)
 
 

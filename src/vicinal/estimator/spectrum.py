@@ -19,6 +19,9 @@ TRIPLES = 600
 PAIRS = 2
 """Temporal filters for each octave."""
 SHARE_MIN = 0.5
+BORDER = 0.3
+"""The share of sensors that stand nearest to another cluster."""
+BORDER_RANKS = range(2, 18)
 WHOLE = 200
 """Clusters that stand for the whole cell."""
 
@@ -34,7 +37,7 @@ class Energies:
     """(spatial octaves, temporal octaves)"""
     samples: Floats
     in_space: Floats
-    """(spatial octaves, spatial terms)"""
+    """(spatial octaves, 2 · spatial terms): each term, and then each as if it were confined to a cluster."""
     in_time: Floats
     """(temporal octaves, TIME_TERMS)"""
 
@@ -150,24 +153,43 @@ def _octaves(geometry: Geometry) -> list[Ints]:
         triples = np.column_stack([centre, left, right])[(left != centre) & (right != centre)]
         if len(triples):
             octaves.append(first_column + np.unique(triples, axis=0))
-    return octaves
+    return octaves + (_borders(geometry, random) if geometry.clustered else [])
+
+
+def _borders(geometry: Geometry, random: np.random.Generator) -> list[Ints]:
+    """Two octaves that tell what is confined.
+
+    One pairs sensors with their nearest in another cluster, and the other with one as far away in their own.
+    """
+    centre = random.permutation(geometry.sensors)[: round(TRIPLES / BORDER)]
+    distance, near = geometry.tree.query(geometry.sites.xy[centre], BORDER_RANKS)
+    foreign = geometry.cluster[near] != geometry.cluster[centre, None]
+    gap = np.where(foreign, distance, np.inf).min(axis=1)
+    rows = np.flatnonzero((gap <= np.sort(gap)[int(BORDER * len(gap))]) & np.isfinite(gap))
+    off = np.abs(distance[rows] - gap[rows, None])
+    sides = (near[rows, np.where(which[rows], off, np.inf).argmin(axis=1)] for which in (foreign, ~foreign))
+    return [np.column_stack([centre[rows], side, side]) for side in sides if len(rows)]
 
 
 def _whole_response(geometry: Geometry) -> tuple[Floats, Floats]:
-    """(terms, clusters), twice: of a cluster less the mean of all, and of the cell's course.
+    """(2 · terms, clusters), twice: of a cluster less the mean of all, and of the cell's course.
 
     The course is one sample however large the cell, so it informs only the term that the whole cell shares.
     """
     clusters = geometry.clusters
     some = geometry.correlation(clusters.take(np.arange(0, len(clusters), len(clusters) // WHOLE + 1)))
-    apart = some.diagonal(axis1=1, axis2=2).mean(axis=1) - some.mean(axis=(1, 2))
-    return np.outer(apart, np.ones(len(clusters))), np.outer(np.eye(len(apart))[-1], np.ones(len(clusters)))
+    alone = some.diagonal(axis1=1, axis2=2).mean(axis=1)
+    apart = np.r_[alone - some.mean(axis=(1, 2)), alone * (1 - 1 / len(clusters))]
+    course = np.eye(len(apart))[geometry.terms - 1]
+    return np.outer(apart, np.ones(len(clusters))), np.outer(course, np.ones(len(clusters)))
 
 
 def _response(geometry: Geometry, triples: Ints) -> Floats:
-    """(terms, n): the variance of each filter under each spatial term."""
+    """(2 · terms, n): the variance of each filter under each spatial term, free and then confined."""
     centre, left, right = (geometry.sites.take(corner) for corner in triples.T)
     own = geometry.self_correlation
     across = np.where(triples[:, 1] == triples[:, 2], own(left), geometry.pair_correlation(left, right))
-    toward = geometry.pair_correlation(centre, left) + geometry.pair_correlation(centre, right)
-    return own(centre) + (own(left) + own(right)) / 4 + across / 2 - toward
+    shared = np.array([across / 2, *(-geometry.pair_correlation(centre, side) for side in (left, right))])
+    home, alone = geometry.home[triples.T], own(centre) + (own(left) + own(right)) / 4
+    together = home[[1, 0, 0]] == home[[2, 1, 2]]
+    return np.vstack([alone + shared.sum(axis=0), alone + (shared * together[:, None]).sum(axis=0)])
