@@ -93,7 +93,8 @@ def test_the_wind_is_found_and_sharpens_estimates(monkeypatch):
         estimator = taught(layout, values[:69], dark_from(values, dark, 45), learn_every=0)
         errors.append(rms(judge(layout, estimator.estimate(69, seen(values[69], dark)), values[69]).error))
     model = estimator._models[0]
-    assert abs(model.by_kernel.kernel.wind * model.geometry.spacing_m - wind_m) < 0.4 * abs(wind_m)
+    found_m = wind.prevailing(model.by_kernel.kernel.flow.drifts) * model.geometry.spacing_m
+    assert abs(found_m - wind_m) < 0.4 * abs(wind_m)
     assert errors[1] < 0.8 * errors[0]
 
 

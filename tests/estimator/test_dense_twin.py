@@ -22,7 +22,7 @@ def known_kernel(geometry: Geometry, wind: complex) -> Kernel:
     along, across = (geometry.ranges[term - 1] ** 2 * stretch for stretch in ((1, 1), (1, 9)))
     blurred = [squared + 2 * geometry.blur for squared in (along, across)]
     power = np.outer(np.sqrt(along * across / np.prod(blurred, axis=0)), MOVING == 3)
-    return Kernel(0, whole, Flow(still, (Drift(wind, *blurred, power),), wind), 0 * whole)
+    return Kernel(0, whole, Flow(still, (Drift(wind, *blurred, power),)), 0 * whole)
 
 
 def dense_covariance(geometry: Geometry, kernel: Kernel) -> np.ndarray:
@@ -34,8 +34,8 @@ def dense_covariance(geometry: Geometry, kernel: Kernel) -> np.ndarray:
         total = np.eye(len(xy)) * (kernel.flow.still[0] @ lagged)
         for power, length in zip(kernel.flow.still[1:-1], geometry.ranges, strict=True):
             total += power @ lagged * np.exp(-(np.abs(apart) ** 2) / (2 * length**2))
-        drifted = (apart - kernel.wind * (first - second)) * np.exp(-1j * np.angle(kernel.wind))
         for drift in kernel.flow.drifts:
+            drifted = (apart - drift.velocity * (first - second)) * np.exp(-1j * np.angle(drift.velocity))
             unblurred = np.array([drift.along, drift.across]) - 2 * geometry.blur
             for along, across in unblurred.T:
                 total += lagged[3] * np.exp(-(drifted.real**2) / (2 * along) - drifted.imag**2 / (2 * across))

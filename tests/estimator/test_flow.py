@@ -14,6 +14,7 @@ from vicinal.estimator.geometry import Geometry
 from vicinal.estimator.history import History
 from vicinal.estimator.kernel import MOVING, TIME_TERMS, Drift, Flow
 from vicinal.estimator.likelihood import Likelihood, Tile
+from vicinal.estimator.routes import KernelRoute
 
 
 def fitted(layout, values, last=1):
@@ -60,7 +61,9 @@ def test_the_slope_equals_differences_of_the_likelihood_under_the_solvers_covari
 def test_a_wind_is_found_steadily_from_any_side(seed):
     layout, wind_m = town(10, 5, seed), (25 + 15 * seed) * np.exp(1j * (np.pi + 1.7 * seed))
     geometry, _, kernels = fitted(layout, weather(layout, 70, seed, wind_m), last=8)
-    ratios = np.array([kernel.wind for kernel in kernels]) * geometry.spacing_m / wind_m
+    ratios = (
+        np.array([wind.prevailing(kernel.flow.drifts) for kernel in kernels]) * geometry.spacing_m / wind_m
+    )
     assert np.abs(ratios[1:] - 1).max() < 0.25
 
 
@@ -68,7 +71,28 @@ def test_a_wind_is_found_steadily_from_any_side(seed):
 def test_a_field_that_stays_put_has_no_wind(seed):
     layout = town(10, 5, seed)
     _, _, kernels = fitted(layout, weather(layout, 70, seed), last=6)
-    assert not any(kernel.wind for kernel in kernels)
+    assert not any(wind.prevailing(kernel.flow.drifts) for kernel in kernels)
+
+
+def test_drifts_that_agree_add_up_to_a_wind_and_eddies_outrank_a_front():
+    def drift(velocity, clarity, front=False):
+        return Drift(velocity, np.ones(1), np.ones(1), np.ones((1, len(MOVING))), front, clarity=clarity)
+
+    weak = drift(2 + 0.2j, 0.6)
+    assert wind.prevailing([]) == wind.prevailing([weak]) == wind.prevailing([weak, drift(-2, -5)]) == 0
+    assert wind.prevailing([drift(2, 1.2), drift(-2, 0.6)]) == 0
+    assert wind.prevailing([weak, drift(2 - 0.2j, 0.6, front=True)]) == pytest.approx(2)
+    assert wind.prevailing([weak, drift(2 - 0.2j, 0.6), drift(12j, 9, front=True)]) == pytest.approx(2)
+
+
+@pytest.mark.parametrize("wind_m", [0j, 40j])
+def test_two_kinds_of_a_small_town_tell_wind_from_calm_within_three_minutes(wind_m):
+    layout, found_m = town(8, 5), []
+    for seed in range(0, 16, 2):
+        fits = [fitted(layout, weather(layout, 18, seed + kind, wind_m), last=4) for kind in (0, 1)]
+        drifts = [drift for _, _, kernels in fits for drift in kernels[-1].flow.drifts]
+        found_m.append(wind.prevailing(drifts) * fits[0][0].spacing_m)
+    assert np.mean(np.abs(np.array(found_m) - wind_m) <= 0.5 * abs(wind_m)) >= 7 / 8
 
 
 def test_the_wind_sharpens_estimates(monkeypatch):
@@ -107,6 +131,22 @@ def test_a_trend_of_the_whole_city_changes_no_estimate(seed):
         field = solve(geometry, history, kernel, 89, values[-1], targets)
         errors.append(rms(field.mean - values[-1, targets]))
     assert errors[1] < 1.1 * errors[0]
+
+
+@pytest.mark.parametrize(("every", "count"), [(1, 6), (2, 6), (6, 2)])
+def test_refits_and_shadows_take_turns_unless_windows_are_skipped(every, count):
+    layout, random = town(6, 5), np.random.default_rng(0)
+    route, dark = KernelRoute(Geometry(layout.city.xy_m, layout.city.gateway)), hole(layout, 4)
+    refitted, shadowed = set(), set()
+    for window, row in enumerate(np.where(dark, np.nan, weather(layout, 48))):
+        route.history.add(window, row)
+        field = None if window % every else route.rehearse(window, row, 5.0 * dark, random)
+        if window >= 36 and route.kernel.window == window:
+            refitted.add(window)
+        if window >= 36 and field:
+            shadowed.add(window)
+    assert len(refitted) == len(shadowed) == count
+    assert refitted.isdisjoint(shadowed) == (every == 1)
 
 
 def test_energies_of_very_different_sizes_are_all_matched():

@@ -10,6 +10,7 @@ from vicinal.core.spread import CONFIDENCE_DEFAULT, NORMAL_CURVE
 from vicinal.estimator import snapshot
 from vicinal.estimator.exchange import Estimates, Observations
 from vicinal.estimator.model import Model
+from vicinal.estimator.wind import prevailing
 
 
 class Estimator:
@@ -19,7 +20,7 @@ class Estimator:
 
     def estimate(self, window: int, seen: Observations) -> Estimates:
         """Every silent sensor and its district's share. Uses only windows before this one, and `seen`."""
-        wind_m_s = next((model.wind_m_s for model in self._models if model.wind_m_s), 0j)
+        wind_m_s = prevailing([drift for model in self._models for drift in model.drifts_m_s])
         found = [model.estimate(window, seen, wind_m_s) for model in self._models]
         answers = [answer for some in found for answer in some.answers]
         suspect = seen.suspect.copy()

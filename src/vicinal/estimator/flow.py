@@ -35,7 +35,9 @@ class Family:
 EDDIES = Family((8, 16, 32), (0.6, 1.2, 2.4, 4.8, 9.6), 1, 0.3)
 FRONTS = Family((2, 4, 8), (1, 2, 4), 6, 0.1)
 KEPT, CLEAR = 15, 50
-"""The evidence for a drift to be kept whatever the vane says, and to be given out as the wind."""
+"""The evidence for a drift to be kept whatever the vane says, and to count as the wind."""
+SETTLED = 48
+"""Windows. A shorter history gives less evidence by chance, so it needs less."""
 ASTRAY = 0.8
 """An unclear drift starts again if the complex logarithm of its velocity is this far from the vane's."""
 RANGE_MIN = 0.3
@@ -88,17 +90,17 @@ class FlowFitter:
             still, drifts = _unpacked(now, still, drifts)
         if not np.isfinite(now).all():
             raise np.linalg.LinAlgError("the fit is not finite")
+        clear = CLEAR * min(int(edges[-1]) / SETTLED, 1) ** 0.5
         drifts = [
-            replace(drift, evidence=each) for drift, each in zip(drifts, evidence.tolist(), strict=True)
+            replace(drift, evidence=each, clarity=each / clear)
+            for drift, each in zip(drifts, evidence.tolist(), strict=True)
         ]
         powers = np.zeros_like(matched)
         powers[terms], powers[-1] = still, matched[-1]
         powers[0, 0] = max(powers[0, 0], RESOLUTION**2)
-        clear = 0.6 * CLEAR if before and before.wind else CLEAR
-        wind = next((drift.velocity for drift in drifts if drift.evidence > clear), 0j)
         fitted = len(now) - cho_solve(factor, np.diag(restraint), check_finite=False).trace()
         share = min(fitted / sum(np.count_nonzero(~np.isnan(tile.values)) for tile in sample), FITTED_MAX)
-        return Flow(powers, tuple(drifts), wind, float((1 + share) / (1 - share)))
+        return Flow(powers, tuple(drifts), float((1 + share) / (1 - share)))
 
     def _expected(self, matched: Floats) -> Floats:
         expected, fine = matched[self._terms], slice(1, self._terms[1])
@@ -113,7 +115,7 @@ class FlowFitter:
         guessed, starts = [], []
         for family in EDDIES, FRONTS:
             guess = self._guess(family, expected, self._vane.guess(clusters, family.lengths))
-            last = next((drift for drift in before if np.array_equal(drift.along, guess.along)), None)
+            last = next((drift for drift in before if drift.front == guess.front), None)
             if not guess.velocity:
                 if last is None or last.evidence < KEPT:
                     continue
@@ -130,7 +132,8 @@ class FlowFitter:
         along, across = (2 * geometry.blur + (ranges * factor) ** 2 for factor in (1, family.stretch))
         changing = np.log(expected[1:, 2:-1].sum(axis=1) * self._heights[terms])
         power = family.share * np.exp(np.interp(np.log(ranges), np.log(geometry.ranges[terms - 1]), changing))
-        return Drift(velocity, along, across, np.outer(power, np.ones(len(MOVING)) / len(MOVING)))
+        power = np.outer(power, np.ones(len(MOVING)) / len(MOVING))
+        return Drift(velocity, along, across, power, family is FRONTS)
 
 
 def _ends(still: Floats, drifts: list[Drift]) -> Ints:
@@ -149,11 +152,11 @@ def _unpacked(packed: Floats, still: Floats, drifts: list[Drift]) -> tuple[Float
     """In the shapes of `still` and `drifts`."""
     first, *parts = np.split(packed, _ends(still, drifts)[:-1])
     return np.exp(first).reshape(still.shape), [
-        Drift(
-            complex(np.exp(complex(*part[-2:]))),
-            drift.along,
-            drift.across * np.exp(part[-FORM]) / drift.across[0],
-            np.exp(part[:-FORM]).reshape(drift.power.shape),
+        replace(
+            drift,
+            velocity=complex(np.exp(complex(*part[-2:]))),
+            across=drift.across * np.exp(part[-FORM]) / drift.across[0],
+            power=np.exp(part[:-FORM]).reshape(drift.power.shape),
         )
         for drift, part in zip(drifts, parts, strict=True)
     ]

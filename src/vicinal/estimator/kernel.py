@@ -61,8 +61,11 @@ class Drift:
     """Each shape's two ranges between clusters, squared."""
     power: Floats
     """(shapes, len(MOVING))"""
+    front: bool = False
     evidence: float = 0.0
     """How much better it fits than its reverse, as a log likelihood."""
+    clarity: float = 0.0
+    """That, as a share of what it takes to count as the wind."""
 
 
 @dataclass(frozen=True)
@@ -72,8 +75,6 @@ class Flow:
     still: Floats
     """(spatial terms, TIME_TERMS)"""
     drifts: tuple[Drift, ...] = ()
-    wind: complex = 0j
-    """The velocity of the eddies, or else of a front, if the evidence for it is clear. Otherwise zero."""
     optimism: float = 1.0
     """The factor on a variance, for errors in data that it was not fitted to: (n + p) / (n − p)."""
 
@@ -91,11 +92,6 @@ class Kernel:
     """The part of `still` that is not shared between clusters, as a street's noise stays in the street."""
     solvers: dict[tuple[bytes, ...], Any] = field(default_factory=dict, init=False, compare=False, repr=False)
     """What `conditioning` last built from it. No result depends on these."""
-
-    @property
-    def wind(self) -> complex:
-        """Sensor spacings a window, east + i·north."""
-        return self.flow.wind
 
     def over(self, edges: Ints) -> "Spans":
         still, confined = np.tensordot([self.still, self.confined], time_correlation(edges), 1)

@@ -1,7 +1,7 @@
 """Everything that is learned about one kind of sensor."""
 
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -14,6 +14,7 @@ from vicinal.estimator.channel import Channel, LeqChannel
 from vicinal.estimator.exchange import Evidence, Observations, Reason
 from vicinal.estimator.geometry import Geometry
 from vicinal.estimator.history import SPAN_MAX
+from vicinal.estimator.kernel import Drift
 from vicinal.estimator.lanes import Lanes
 from vicinal.estimator.rises import risen
 from vicinal.estimator.routes import KernelRoute, PairsRoute
@@ -21,6 +22,7 @@ from vicinal.estimator.screening import Screen
 from vicinal.estimator.totals import by_label
 from vicinal.estimator.unseen import FIRES, SPACING_MAX_M, SPAN_MIN_M, Room, room_for
 from vicinal.estimator.vouching import FRESH, without_past
+from vicinal.estimator.wind import prevailing
 
 FIRST_SHADOWS_MAX = 40
 
@@ -53,10 +55,11 @@ class Model:
         self._rehearsed: int | None = None
 
     @property
-    def wind_m_s(self) -> complex:
-        """Zero unless this kind clearly rides a wind."""
-        kernel = self.by_kernel.kernel
-        return kernel.wind * self.geometry.spacing_m / self._window_s if kernel and self._fire else 0j
+    def drifts_m_s(self) -> list[Drift]:
+        """What this kind shows of the wind, with velocities in m/s."""
+        kernel, unit = self.by_kernel.kernel, self.geometry.spacing_m / self._window_s
+        drifts = kernel.flow.drifts if kernel and self._fire else ()
+        return [replace(drift, velocity=drift.velocity * unit) for drift in drifts]
 
     def observe(self, window: int, seen: Observations) -> None:
         newest = self._newest[0] if self._newest else window - 1
@@ -72,7 +75,7 @@ class Model:
             self._newest = window, seen, values
 
     def estimate(self, window: int, seen: Observations, wind_m_s: complex) -> Found:
-        """The wind is another kind's, for when this one has found none."""
+        """The wind is that of all kinds' kernels, before any refit that this call makes."""
         sensors, edges = self.members.sensors, self.by_kernel.history.edges
         silent = seen.count[sensors] == 0
         targets = np.flatnonzero(self.members.owned & silent)
@@ -95,7 +98,7 @@ class Model:
             if not edges and self._rehearsed != window:
                 self._rehearse_in_the_present(window, seen, values, age)
             reason = route.vouch(field, values)
-            room = self._room(window, values, targets, age[targets], self.wind_m_s or wind_m_s)
+            room = self._room(window, values, targets, age[targets], wind_m_s or prevailing(self.drifts_m_s))
             answers = [channel.answer(window, field, reason, number, room) for channel in self.channels]
             if not edges:
                 answers = [without_past(found, self.members, targets) for found in answers]

@@ -34,6 +34,7 @@ class KernelRoute:
         self.kernel: Kernel | None = None
         self._geometry = geometry
         self._fitter = Fitter(geometry)
+        self._rehearsed = -np.inf
 
     def estimate(self, window: int, values: Floats, targets: Ints, age: Floats) -> Field | None:
         """None while there is too little to fit."""
@@ -46,13 +47,20 @@ class KernelRoute:
         return solve(self._geometry, self.history, self.kernel, window, values, targets)
 
     def rehearse(self, window: int, values: Floats, age: Floats, random: np.random.Generator) -> Field | None:
-        """Refits, and estimates a shadow outage."""
+        """Refits, or estimates a shadow outage in the window after that.
+
+        It does both at once if it is not called in every window, or must refit in each.
+        """
+        in_step, self._rehearsed = window == self._rehearsed + 1, window
         since = abs(window - self.kernel.window) if self.kernel else KERNEL_AGE_MAX
         busy_every = 1 if len(self.history.rows) < YOUNG else BUSY_EVERY
-        if since < (busy_every if (age > 0).any() else IDLE_EVERY):
-            return None
-        self._refit(window, values)
-        return self.shadow(window, values, age, random)
+        every = busy_every if (age > 0).any() else IDLE_EVERY
+        due = since >= every
+        if due:
+            self._refit(window, values)
+        if in_step and every > 1:
+            due = since == 1
+        return self.shadow(window, values, age, random) if due else None
 
     def shadow(self, window: int, values: Floats, age: Floats, random: np.random.Generator) -> Field | None:
         shadow = shadows.choose(self._geometry, ~np.isnan(values), age, random)

@@ -1,13 +1,16 @@
-"""A first guess at how changes travel, by optical flow (Lucas and Kanade, 1981).
+"""A first guess at how changes travel, by optical flow (Lucas and Kanade, 1981), and the verdict on the wind.
 
 If a pattern drifts at v, its rate of change r obeys ∂r/∂t = −v·∇r. Rates are used, not levels, so that what
 never changes drops out. Running time backward flips the fitted v, so a field that stays put gives none.
 """
 
+from collections.abc import Sequence
+
 import numpy as np
 
 from vicinal.estimator.geometry import Geometry
 from vicinal.estimator.history import Past
+from vicinal.estimator.kernel import Drift
 from vicinal.estimator.tiles import centred
 
 AROUND = 9
@@ -16,6 +19,19 @@ CLARITY_MIN, SINGLES_MORE = 2.0, 1.5
 """A standard score, low since the likelihood follows. Single sensors, with their own quirks, need more."""
 RIDGE = 0.1
 """Motion along a straight edge cannot be seen, and is taken to be none."""
+
+
+def prevailing(drifts: Sequence[Drift]) -> complex:
+    """The velocity on which the eddies clearly agree, or else they and the fronts. Otherwise zero.
+
+    The drifts may be of several kinds, in one unit. Those that go the same way add up, and others cancel.
+    """
+    for voters in [drift for drift in drifts if not drift.front], drifts:
+        velocity = np.array([drift.velocity for drift in voters])
+        weight = np.array([max(drift.clarity, 0) for drift in voters])
+        if abs(weight @ np.exp(1j * np.angle(velocity))) > 1:
+            return complex(weight @ velocity / weight.sum())
+    return 0j
 
 
 class Vane:
@@ -28,7 +44,9 @@ class Vane:
         )
 
     def guess(self, clusters: Past, lengths: tuple[int, ...]) -> complex:
-        """The velocity seen between runs of these lengths, or zero."""
+        """The velocity seen between runs of these lengths, or zero. A short history shortens them."""
+        while lengths[0] > 2 and clusters.edges[-1] < 4 * lengths[0]:
+            lengths = tuple(length // 2 for length in lengths)
         velocities, scores = np.array([self._over(clusters, length) for length in lengths]).T
         weights = scores.real**4
         if not weights.any() or scores.real[weights > 0].mean() < self._clarity:
