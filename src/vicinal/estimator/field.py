@@ -193,21 +193,26 @@ def _to_sensors(geometry: Geometry, problem: _Problem, groups: Groups) -> Field:
     # A live cluster that lacks many members no longer stands for its whole area.
     lacking = np.bincount(cluster, minlength=count) > LACKING * geometry.cluster_size
     evidence = np.where((lacking & (coarse.place == len(coarse.surprise) - 1))[:, None], np.nan, clusters)
-    fine = downscale(geometry, targets, groups, _inputs(problem, groups, evidence, typical, lively.sensors))
+    inputs = _inputs(problem, groups, evidence, typical, lively.sensors)
+    fine = downscale(geometry, targets, groups, inputs)
 
     baseline = -(weights[:, 1:] * np.nan_to_num(problem.means[-len(targets) :, 1:])).sum(axis=1)
     # Where a target's past is not its group's, its cluster makes up the difference.
     baseline += ((weights - typical[group]) * np.nan_to_num(clusters[cluster])).sum(axis=1)
 
     home, mates, depth = coarse.place[cluster], groups.members[group], groups.depth / geometry.cluster_spacing
+    confined = inputs.confined.sum(axis=1) / (
+        inputs.power[:, :-1].sum(axis=1) + inputs.confined[:, -1] + 1e-300
+    )
     of_noise, of_grain, of_shared = liveliness.factors(
-        lively, cluster, fine.surprise, coarse.surprise[home], depth
+        lively, cluster, fine.surprise, coarse.surprise[home], depth, confined[group]
     )
     noise = np.minimum(((weights @ problem.spans.still[0]) * weights).sum(axis=1), fine.own)
     own = noise * of_noise + (fine.own - noise) * of_grain
     stretch = np.sqrt(own / fine.own)
     kept = np.ones(len(coarse.surprise))
-    kept[home] = fine.kept * of_shared / coarse.surprise[home]
+    together = np.bincount(home, np.sqrt(fine.kept * of_shared))[home] / np.bincount(home)[home]
+    kept[home] = together**2 / coarse.surprise[home]
     covariance = coarse.covariance(kept)
 
     passing = problem.passing[cluster] * fine.kept

@@ -42,23 +42,30 @@ class Liveliness:
     """Against the clusters beside them."""
     within: Floats
     """For each cluster, that of its sensors together."""
+    sway: Floats
+    """How far each sensor strays from its own mean, quickly or slowly, against the clusters around."""
 
 
-def factors(lively: Liveliness, cluster: Ints, of_rim: Floats, of_cluster: Floats, depth: Floats) -> Floats:
+def factors(
+    lively: Liveliness, cluster: Ints, of_rim: Floats, of_cluster: Floats, depth: Floats, confined: Floats
+) -> Floats:
     """(3, targets): on the variance of a sensor's own noise, of the fine grain, and of its cluster's error.
 
-    The targets are the last sensors of `lively`. `depth` is in cluster spacings.
+    The targets are the last sensors of `lively`. `depth` is in cluster spacings. Neighbours say nothing
+    about the `confined` share of a variance, so that share follows the sensor's own sway alone.
     """
     past = lively.sensors[-len(cluster) :], lively.within[cluster], lively.clusters[cluster]
-    return np.asarray(np.exp(POWERS @ np.log([*past, of_rim, of_rim ** np.tanh(depth), of_cluster])))
+    free = POWERS @ np.log([*past, of_rim, of_rim ** np.tanh(depth), of_cluster])
+    return np.asarray(np.exp((1 - confined) * free) * lively.sway[-len(cluster) :] ** confined)
 
 
 def measure(geometry: Geometry, kernel: Kernel, past: Past, sensors: Ints) -> Liveliness:
     """The columns of `past` are all the clusters, and then `sensors`."""
     count, home = len(geometry.clusters), geometry.cluster[sensors]
     if count < 2:
-        return Liveliness(np.ones(len(sensors)), np.ones(count), np.ones(count))
-    steps = np.diff(past.total / np.where(past.count > 0, past.count, np.nan), axis=0)
+        return Liveliness(np.ones(len(sensors)), np.ones(count), np.ones(count), np.ones(len(sensors)))
+    means = past.total / np.where(past.count > 0, past.count, np.nan)
+    steps = np.diff(means, axis=0)
     power = kernel.over(STEP).in_place @ (1, -1) @ (1, -1)
     if geometry not in _RESPONSES:
         _RESPONSES[geometry] = _responses(geometry)
@@ -69,7 +76,20 @@ def measure(geometry: Geometry, kernel: Kernel, past: Past, sensors: Ints) -> Li
     pooled = np.array([np.bincount(home, part, count) for part in (*total, *seen)], np.float64)
     within = _shrunk(pooled[:3], pooled[3:])
     each = within[home] * _shrunk(total / within[home], seen)
-    return Liveliness(*(np.maximum(size**2, RATIO_MIN) for size in (each, clusters, within)))
+    sway = _shrunk(*_sizes(_strayed(means[:, count:], steps[:, geometry.beside[:, 1:].T], home)))
+    return Liveliness(*(np.maximum(size**2, RATIO_MIN) for size in (each, clusters, within, sway)))
+
+
+def _strayed(means: Floats, around: Floats, home: Ints) -> Floats:
+    """The sensors' `means`, less the course of the steps `around` each cluster, and less their own mean."""
+    apart = means.copy()
+    apart[1:] -= _mean_seen(around, 1).cumsum(axis=0).take(home, axis=1)
+    return np.asarray(apart - _mean_seen(apart, 0))
+
+
+def _mean_seen(values: Floats, axis: int) -> Floats:
+    seen = ~np.isnan(values)
+    return np.asarray(np.where(seen, values, 0).sum(axis) / seen.sum(axis, np.float32).clip(1))
 
 
 def _responses(geometry: Geometry) -> tuple[Floats, Floats]:

@@ -1,0 +1,68 @@
+"""Towns in which a gateway serves one long street, and noise is not shared with the streets that cross it."""
+
+import numpy as np
+import pytest
+
+from tests.estimator.test_sensors import outage, scattered
+from tests.estimator.towns import layout_at, rms, town, weather
+from vicinal.estimator.field import solve
+from vicinal.estimator.geometry import Geometry
+
+STREETS, EACH, LENGTH_M = 100, 16, 900
+
+
+def street_town(seed: int = 0):
+    random, gateway = np.random.default_rng(seed), np.repeat(np.arange(STREETS), EACH)
+    middle = (np.stack(np.divmod(gateway, 10), axis=1) + random.random((STREETS, 2))[gateway]) * 300
+    heading = np.eye(2)[random.integers(2, size=STREETS)][gateway]
+    along_m = LENGTH_M * random.uniform(-0.5, 0.5, (len(gateway), 1))
+    return layout_at(middle + heading * along_m, gateway, gateway // 25)
+
+
+def traffic(layout, seed: int) -> np.ndarray:
+    """(80, sensors), of variance 1: new in every window, and smooth along each street."""
+    random, city = np.random.default_rng(seed), layout.city
+    waves = np.exp(1j * city.xy_m.sum(axis=1)[:, None] * random.normal(size=(STREETS, 8))[city.gateway] / 200)
+    sizes = random.normal(size=(80, STREETS, 8, 2)) @ (1, 1j)
+    return (sizes[:, city.gateway] * waves).real.sum(axis=2) / np.sqrt(8)
+
+
+def test_long_thin_gateways_are_the_clusters_and_mingled_ones_are_not():
+    city = street_town().city
+    np.testing.assert_array_equal(Geometry(city.xy_m, city.gateway).cluster, city.gateway)
+    mingled = Geometry(city.xy_m, np.random.default_rng(0).permutation(city.gateway))
+    assert mingled.blur < Geometry(city.xy_m, city.gateway).blur
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_crossing_street_is_not_taken_as_evidence(seed):
+    layout = street_town(seed)
+    values, errors, scores = 60 + traffic(layout, seed), [], []
+    for last in range(70, 80):
+        dark = scattered(layout, last)
+        field = solve(*outage(layout, values[: last + 1], dark, 60))
+        errors.append((values[last, dark] - field.mean, values[last, dark] - values[:60, dark].mean(axis=0)))
+        scores.append(errors[-1][0] / np.sqrt(field.variance))
+    ours, by_own_past = np.concatenate(errors, axis=1)
+    assert rms(ours) < 1.04 * rms(by_own_past)
+    assert 0.85 < rms(scores) < 1.15
+
+
+def test_a_street_with_slow_spells_gets_a_wider_bound_than_a_steady_one():
+    layout, steady, unsteady = street_town(), [], []
+    for seed in range(12):
+        random, dark = np.random.default_rng(seed), scattered(layout, seed)
+        restless = (random.random(STREETS) < 0.3)[layout.city.gateway]
+        spells = np.repeat(random.normal(0, 2, (10, STREETS)), 8, axis=0)[:, layout.city.gateway]
+        values = 60 + traffic(layout, seed) + restless * spells
+        field = solve(*outage(layout, values, dark, 60))
+        steady.extend(field.variance[~restless[dark]])
+        unsteady.extend(field.variance[restless[dark]])
+    assert 0.8 < np.mean(steady) < 1.3
+    assert np.mean(unsteady) > 2.5 * np.mean(steady)
+
+
+def test_weather_is_not_taken_to_be_confined():
+    layout = town()
+    kernel = outage(layout, weather(layout, 60), scattered(layout, 0), 50)[2]
+    assert kernel.confined[:, :-1].sum() < 0.05 * kernel.still[1:-1, :-1].sum()
