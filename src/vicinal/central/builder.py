@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Callable, Coroutine
-from contextlib import suppress
+from contextlib import AsyncExitStack, nullcontext, suppress
 from typing import Any
 
 import msgspec
@@ -11,21 +11,32 @@ import msgspec
 from vicinal.central import jobs
 from vicinal.central.channel import Channel
 from vicinal.central.child import child
+from vicinal.central.crew import POLL_S, Crew
 from vicinal.central.mesh import AskModel, Mesh
 from vicinal.core.errors import Unavailable
-from vicinal.replication.ledger import Ledger
 from vicinal.replication.replica import Replica
 from vicinal.replication.store import SPAN, Value
 from vicinal.replication.tasks import Signal, monotonic_s, together
 
 log = logging.getLogger(__name__)
+WORKER = "vicinal.central.worker"
 JOB_S = 60.0
 WARM_S = 300.0
 MODEL_S = 3.0
 RESTART_S = 1.0
+NICENESS = 3
+"""When the machine is short of CPU, taking reports in comes first: each one saves estimating it."""
+HEAD_START_S = 0.5
+"""Lets the workers that will publish start first."""
+START_WAIT_S = 60.0
+NEEDED_S = 2.0
+"""A worker that is needed gets this long to finish loading gently."""
 SETTLE_SHARE = 0.1
 """Of a window: the pause after a commit, which leaves the cores to its readers."""
 STANDBY_LEARN_WINDOWS = 6
+"""No worker goes longer without learning, however short of cores."""
+LEARN_WAIT_SHARE = 0.4
+"""Of a window: how long learning gives way to the node's other workers."""
 CHECKPOINT_WINDOWS = 30
 HALO_WINDOWS = 3
 _ANSWERS: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(jobs.Answer)
@@ -34,16 +45,21 @@ _ANSWERS: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(jobs.Answer)
 class WorkerBuilder:
     """The replica's `Builder`. The worker keeps only what can be recomputed, so it is simply restarted."""
 
-    def __init__(self, arguments: list[str], mesh: Mesh, on_commit: Callable[[Value], None]) -> None:
+    def __init__(
+        self, arguments: list[str], mesh: Mesh, crew: Crew, on_commit: Callable[[Value], None]
+    ) -> None:
         self._on_commit = on_commit
         self._arguments = arguments
         self._mesh = mesh
+        self._crew = crew
         self._channel: Channel | None = None
-        self._ledger: Ledger
+        self._replica: Replica
         self._unseen: set[int] = set()
         self._fresh = Signal()
         self._halo: dict[int, dict[str, bytes]] = {}
         self._newest = self._learned = self._saved = -1
+        self._learning_s = 0.0
+        """How long the last learning took."""
         self.history_windows = SPAN
         self._ready_s = float("inf")
         self.health: dict[str, Any] = {}
@@ -57,10 +73,11 @@ class WorkerBuilder:
         return self.running and monotonic_s() > self._ready_s
 
     async def build(self, window: int, previous: Value | None, reports: list[bytes]) -> tuple[bytes, bytes]:
-        if previous is None and window - 1 in self._unseen:
-            await self._absorb(window - 1)
         earlier = (previous.summary, previous.detail) if previous else None
-        built: jobs.Built = await self.do(jobs.Build(window, earlier, reports, self._halo_of(window)))
+        with self._crew.busy() if self.running and window in self._replica.turns.live else nullcontext():
+            if previous is None and window - 1 in self._unseen:
+                await self._absorb(window - 1)
+            built: jobs.Built = await self.do(jobs.Build(window, earlier, reports, self._halo_of(window)))
         return built.summary, built.detail
 
     def committed(self, value: Value) -> None:
@@ -92,18 +109,42 @@ class WorkerBuilder:
 
     async def run(self, replica: Replica, beside: Callable[[], Coroutine[Any, Any, None]]) -> None:
         """`beside` is called as each worker has warmed, and what it returns runs for as long as that one."""
-        self._ledger = replica.ledger
+        self._replica = replica
         while True:
             channel = Channel("the publishing worker", _ANSWERS)
             try:
-                async with child("vicinal.central.worker", self._arguments, channel):
-                    await self._warm(channel, replica)
+                async with AsyncExitStack() as running:
+                    await self._start(channel, replica, running)
                     await together(self._follow(channel, replica), beside())
             except (Unavailable, OSError) as error:
                 log.error("restarting the worker of cell %s: %s", replica.seat.cell, error)
             finally:
                 self._channel = None
             await asyncio.sleep(RESTART_S)
+
+    async def _start(self, channel: Channel, replica: Replica, running: AsyncExitStack) -> None:
+        """A start costs more than many windows. It gives way, unless the next window is ours to publish."""
+        seat = replica.seat
+        place = seat.replicas.index(seat.node)
+
+        def can_wait() -> bool:
+            ahead = replica.peers.heard().keys() & seat.replicas[:place]
+            return bool(ahead) or not replica.turns.begun()
+
+        async def until_needed() -> None:
+            while can_wait():
+                await asyncio.sleep(POLL_S)
+            await asyncio.sleep(NEEDED_S)
+            raise Unavailable("it is needed now, and was still loading at a low priority")
+
+        await asyncio.sleep(HEAD_START_S if place and can_wait() else 0)
+        await self._crew.give_way(START_WAIT_S, place, can_wait)
+        with self._crew.busy(place):
+            gently = can_wait()
+            await running.enter_async_context(child(WORKER, self._arguments, channel, NICENESS, gently))
+            if gently:
+                await together(self._call(channel, jobs.Recall([]), WARM_S), until_needed())
+            await self._warm(channel, replica)
 
     async def _warm(self, channel: Channel, replica: Replica) -> None:
         """A peer that kept running knows more than our checkpoint does."""
@@ -130,7 +171,7 @@ class WorkerBuilder:
             elif self._unseen:
                 await self._absorb_older()
             if len(recent) <= 1:
-                await self._learn(leading=not replica.peers.ahead(replica.able()))
+                await self._learn(replica)
         raise Unavailable("it has stopped")
 
     async def _absorb(self, window: int) -> None:
@@ -147,10 +188,15 @@ class WorkerBuilder:
         self._unseen.difference_update(windows)
         await self.do(jobs.Recall(windows))
 
-    async def _learn(self, leading: bool) -> None:
-        if self._newest - self._learned >= (1 if leading else STANDBY_LEARN_WINDOWS):
-            self._learned = self._newest
-            self.health = (await self.do(jobs.Learn())).health
+    async def _learn(self, replica: Replica) -> None:
+        """A worker does one job at a time, so learning that would run into the next close is left out."""
+        behind, leading = self._newest - self._learned, not replica.peers.ahead(replica.able())
+        if behind >= (1 if leading else STANDBY_LEARN_WINDOWS):
+            await self._crew.give_way(replica.seat.timing.window_s * LEARN_WAIT_SHARE)
+            if behind >= STANDBY_LEARN_WINDOWS or replica.turns.calm_s() > self._learning_s:
+                self._learned, began_s = self._newest, monotonic_s()
+                self.health = (await self.do(jobs.Learn())).health
+                self._learning_s = monotonic_s() - began_s
         if self._newest - self._saved >= CHECKPOINT_WINDOWS:
             self._saved = self._newest
             await self.do(jobs.Save())
@@ -173,6 +219,7 @@ class WorkerBuilder:
                 channel.close()
             raise
         if isinstance(answer, jobs.Unreadable):
-            await self._ledger.read(self._ledger.store.scrub(answer.window, answer.window + SPAN))
+            ledger = self._replica.ledger
+            await ledger.read(ledger.store.scrub(answer.window, answer.window + SPAN))
             raise Unavailable(f"the publishing worker cannot read the history from window {answer.window}")
         return answer

@@ -12,6 +12,7 @@ import msgspec
 from vicinal.alerts.rules import Rule
 from vicinal.api.upstream import CellStatus
 from vicinal.central.builder import WorkerBuilder
+from vicinal.central.crew import Crew
 from vicinal.central.lifespan import IDLE_WINDOWS, Ask, LifelongBuilder
 from vicinal.central.mesh import AskLegacy, AskModel, CellRequest, Forward, Halo, Legacy, Mesh, Model
 from vicinal.core.errors import Damaged, Unavailable
@@ -51,6 +52,7 @@ class HeldCell:
         seat: Seat,
         data_dir: Path,
         mesh: Mesh,
+        crew: Crew,
         clock: AgreedClock,
         on_commit: Callable[[str, Value], None],
         ask: Ask,
@@ -74,6 +76,7 @@ class HeldCell:
         ]
         self._data_dir = data_dir
         self._mesh = mesh
+        self._crew = crew
         self._clock = clock
         self._on_commit = on_commit
         self._boot: tuple[SqliteStore, Replica, LifelongBuilder] | None = None
@@ -168,7 +171,7 @@ class HeldCell:
     async def _run_once(self) -> None:
         store = await SqliteStore.open(self._data_dir, self.seat.cell)
         try:
-            worker = WorkerBuilder(self._arguments, self._mesh, self._committed)
+            worker = WorkerBuilder(self._arguments, self._mesh, self._crew, self._committed)
             builder = LifelongBuilder(worker, self._site, self._ask, self._ended)
             booted_s, self._booted_s = self._booted_s, None
             replica = Replica(self.seat, store, self._mesh, builder, self._clock, SystemRandom(), booted_s)

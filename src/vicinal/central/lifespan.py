@@ -24,7 +24,7 @@ from vicinal.site.plan import Cell
 IDLE_WINDOWS = 6
 """An ended cell lets go of its worker, and then rests, when nothing has needed them for this long."""
 PATIENCE_S = 3.0
-"""How long the first block waits for the inheritance."""
+"""How long the first block waits for what the older cells have. It never waits for them to publish more."""
 PAGE_S = 2.0
 HEDGE_S = 0.3
 POLL_SHARE = 0.1
@@ -101,10 +101,10 @@ class LifelongBuilder:
                     del owed[cell]
             if teacher and not (attempt and owed):
                 await self._learn_from(teacher, replica)
+            self._inherited.set()
             if not owed or replica.ledger.newest_window >= begins + self.worker.history_windows:
                 break
-            await asyncio.sleep(self._window_s * (1 if self._inherited.is_set() else POLL_SHARE))
-        self._inherited.set()
+            await asyncio.sleep(self._window_s * (POLL_SHARE if replica.ledger.newest_window < 0 else 1))
         # A window below those that they have given may be decided late, and may have moved the alerts on.
         while forebears and (first := (await self.worker.do(jobs.AskOwed())).first) is not None:
             for cell, oldest in forebears.items():

@@ -21,6 +21,7 @@ from vicinal.central.cell import HeldCell, seat_of
 from vicinal.central.channel import Channel
 from vicinal.central.child import child
 from vicinal.central.courier import Courier
+from vicinal.central.crew import Crew
 from vicinal.central.ingest import Ingest
 from vicinal.central.link import Link
 from vicinal.central.mending import Mender
@@ -61,6 +62,7 @@ class Node:
         access = Access(site.path, data_dir)
         self._mesh = mesh = Mesh(site, name, access, background)
         self._cells: dict[str, HeldCell] = {}
+        self._crew = Crew()
         self._routes = Routes(site, background)
         self._mender = Mender(site, name, data_dir, mesh, background)
         self._registry = registry = Registry(
@@ -103,6 +105,7 @@ class Node:
                 seat,
                 self._data_dir,
                 self._mesh,
+                self._crew,
                 self._clock,
                 self._committed,
                 self._ask,

@@ -1,7 +1,6 @@
 """The process that runs one cell's publisher, so that arithmetic never holds up the protocol."""
 
 import logging
-import os
 import socket
 from pathlib import Path
 
@@ -22,8 +21,6 @@ from vicinal.storage import checkpoint
 from vicinal.storage.archive import Archive
 
 log = logging.getLogger(__name__)
-NICENESS = 3
-"""When the machine is short of CPU, taking reports in comes first: each one saves estimating it."""
 WARM_WINDOWS = 40
 """More than lie between two checkpoints."""
 CHAIN_SPANS_MAX = 4
@@ -126,7 +123,6 @@ class Worker:
 
 
 async def main(link: socket.socket, rules: str, site_path: str, node: str, cell: str, data_dir: str) -> None:
-    os.nice(NICENESS)
     start_logging(f"{node} {cell}")
     data = Path(data_dir)
     worker = Worker(Site.open(site_path, data), cell, data, msgspec.json.decode(rules, type=list[Rule]))

@@ -61,6 +61,11 @@ class Turns:
             return True
         return current - 1 in self.live and into_s < min(RUSH_AFTER_S, timing.window_s / 2)
 
+    def begun(self) -> bool:
+        """Whether the cell's first window may have begun."""
+        now_s = self._clock.now_s(monotonic_s())
+        return now_s is None or self._seat.timing.window_at(now_s) >= self._seat.first_window
+
     def calm_s(self) -> float:
         """How long until the next rush."""
         now_s, timing = self._clock.now_s(monotonic_s()), self._seat.timing
