@@ -71,6 +71,35 @@ It waits at every start, since an old disk knows no more than an empty one. A no
 folder needs no gateway, since growing rewrites that folder. Every request for news now carries the asker's address,
 so the node follows whoever calls, and fetches the plan in the usual way.
 
+### One informed gateway
+
+"Most gateways" was the rule because a gateway's word could not be checked, and one stolen token must not stop a node.
+But gateways that missed the change call only the first node, while the informed ones prefer the others. So that node
+hears just the wrong sample. In a test with seven of eight gateways held through the change, it published under the
+old plan although the eighth had told it.
+
+| Option | Trouble |
+|---|---|
+| Believe any one gateway | One bad gateway stops a true one-node site |
+| Believe any two | Still wrong with one, and two can be stolen |
+| Gateways tell the node that it has lost data | A true one-node site then needs an operator after a lost disk. An old disk from after their last receipt passes |
+| **Gateways carry the plan's signature** | About 100 bytes, once on each connection |
+
+**It cannot be closed.** Take a node whose bundle, disk and every message are those that it would have had if the site
+had never grown. A true one-node site must publish then, so this one does too. Nothing that `apply` does reaches a copy
+of the old bundle, and a lease on the bundle would stop every one-node site whose operator is away. That case is now
+all that is left: no peer, and no informed gateway since the start. A proof is not kept across a restart, as the disk
+is what cannot be trusted.
+
+### Its clock stayed alone
+
+Whether a node's own clock is the time was settled at its start, from the list of nodes. That was wrong both ways.
+A first node that kept running, or came back on its first bundle, never looked at its peers' clocks. And one that
+restarted on a bundle made between the two steps of growing had listed peers but no cell to hear them in, so it never
+had a time, and published nothing. The newest plan now decides, and a lone node listens to the waiting nodes' clocks,
+so it has an agreed time at the moment of the change. Which windows began after its start was never affected: that is
+worked out for each cell, from the cell's own peers.
+
 ## Gateways are not part of the decision
 
 They could have been made to switch at W exactly, but one may be offline for a month. Instead the centre rewrites

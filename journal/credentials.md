@@ -45,11 +45,22 @@ take a forged list with a huge revision and never hear a true one again. Reading
 gap: a revocation closed the connections that a node had accepted, but not those that it had dialled, over which it
 fetches plans. Each call now checks the certificate.
 
+## Plans are signed too
+
+A test wrote a made-up plan into one node's data folder. `vicinal apply` fetched it into the operator's folder, from
+which every bundle is made, even when that node was revoked. Nodes did refuse a revoked peer. But they took a plan, or
+a proposal, from any other, and so from a revoked one that an old bundle still names.
+
+Checking certificates in `apply` would have left that last way open, so both were done. The CA signs a digest of the
+plan with its number. `apply` first takes the newest signed credentials from anyone, in case its folder is an old
+copy, and then speaks only to the nodes that they name. A signature says that the operator made a plan, not that it
+was decided, which is why the certificate still matters.
+
 ## What is left open
 
 A wiped node believes its bundle's list until a peer reaches it. A revoked node that gets there first is a peer for
-that long. `vicinal apply` checks a list's signature, but takes a plan that its folder lacks from any certificate
-of the site.
+that long, though it cannot make up a plan. A node in good standing is trusted with results and votes, and can hold up
+a change, or a restarted peer, by claiming a plan that it cannot show.
 
 Gateways and readers do not see the allow-list, so a revoked node's key can still pose as that node to them, given
 control of the network. The CA cannot be rotated. Both need a way to push trust to every gateway.

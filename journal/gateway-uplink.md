@@ -19,6 +19,20 @@ price: a boot that never reaches the centre has its reports withheld until an op
 Missed at first: a reading stamped just before the clock is set arrives just after, and looks like a day-old
 backlog under the good clock. Older stamps are now refused for a minute after a jump.
 
+### The age of a spool file
+
+An acknowledged file's age was the wall clock minus the file's time. Asking that the clock be vouched for, and then
+that it had not leapt since, still left two ways to lose the six hours: the gateway and its node leap ahead together,
+or the last write meets a clock that is behind. Both failed a test, at 1 day, 40 days and 10 years. The receipts' time
+would fail the first too. So age is now monotonic, and starts again with the process. A gateway that never runs for six
+hours keeps its files until room is short, which harms nothing.
+
+The size limit had the opposite fault. It dropped the lowest windows first, so files from a fast clock, which are never
+sent, outlived reports that could be. They now go first.
+
+`vicinal chaos --gateways 40 --minutes 4 --fault gateway-clocks` then passed on seeds 2, 3 and 4. They were picked
+beforehand for leaping both 1 and 40 days ahead, which 9 of their 36 faults did.
+
 ## Late readings
 
 An incomplete window's readings go into its spool record, and complete windows keep none. A ring in memory would
