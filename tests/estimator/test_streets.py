@@ -5,6 +5,7 @@ import pytest
 
 from tests.estimator.test_sensors import outage, scattered
 from tests.estimator.towns import layout_at, rms, town, weather
+from vicinal.estimator import shadows
 from vicinal.estimator.field import solve
 from vicinal.estimator.geometry import Geometry
 
@@ -32,6 +33,30 @@ def test_long_thin_gateways_are_the_clusters_and_mingled_ones_are_not():
     np.testing.assert_array_equal(Geometry(city.xy_m, city.gateway).cluster, city.gateway)
     mingled = Geometry(city.xy_m, np.random.default_rng(0).permutation(city.gateway))
     assert mingled.blur < Geometry(city.xy_m, city.gateway).blur
+
+
+def test_a_small_network_has_its_gateways_as_clusters_only_if_asked_and_there_are_enough():
+    city = town(3).city
+    assert not Geometry(city.xy_m, city.gateway).clustered
+    np.testing.assert_array_equal(Geometry(city.xy_m, city.gateway, by_street=True).cluster, city.gateway)
+    assert not Geometry(city.xy_m, city.gateway // 3, by_street=True).clustered
+
+
+@pytest.mark.parametrize("side", [4, 10])
+def test_shadows_of_a_dead_gateway_hide_whole_gateways_even_if_those_are_not_the_clusters(side):
+    city, random = town(side).city, np.random.default_rng(0)
+    gateway = random.permutation(city.gateway)
+    geometry, dead = Geometry(city.xy_m, gateway), gateway == 3
+    for _ in range(30):
+        targets = shadows.choose(geometry, ~dead, 5.0 * dead, random).targets
+        np.testing.assert_array_equal(targets, np.flatnonzero(np.isin(gateway, gateway[targets])))
+
+
+def test_shadows_of_single_sensors_hide_single_sensors():
+    city, random = town().city, np.random.default_rng(0)
+    geometry, dead = Geometry(city.xy_m, city.gateway), np.arange(len(city)) % 80 == 0
+    hidden = [shadows.choose(geometry, ~dead, 5.0 * dead, random).targets for _ in range(30)]
+    assert np.median([np.bincount(city.gateway[targets]).max() for targets in hidden]) == 1
 
 
 @pytest.mark.parametrize("seed", range(3))

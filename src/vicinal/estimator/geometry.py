@@ -16,6 +16,7 @@ from vicinal.core.arrays import Floats, Ints
 
 UNCLUSTERED_MAX = 128
 """In a network this small, each sensor is a cluster of its own."""
+STREETS_MIN = 8
 CLUSTER_SIZE = 20
 CONTIGUOUS = 0.4
 """The share of sensors that must have the same gateway as their nearest, for gateways to be the clusters."""
@@ -58,13 +59,16 @@ def _blobs(xy: Floats, group: Ints) -> Sites:
 class Geometry:
     """Lengths are in units of `spacing_m`, the usual distance between neighbouring sensors."""
 
-    def __init__(self, xy_m: Floats, gateway: Ints) -> None:
+    def __init__(self, xy_m: Floats, gateway: Ints, by_street: bool = False) -> None:
+        """A quantity that goes `by_street` needs its gateways as clusters even in a small network."""
         self.sensors = len(xy_m)
         self.spacing_m = _spacing(xy_m)
         xy = (xy_m - xy_m.mean(axis=0)) / self.spacing_m
         self.tree = KDTree(xy)
-        self.cluster = _clusters(self.tree, gateway)
+        self.cluster = _clusters(self.tree, gateway, by_street)
         self.clusters = _blobs(xy, self.cluster)
+        self.gateway: Ints = np.unique(gateway, return_inverse=True)[1]
+        self.gateways = _blobs(xy, self.gateway)
         self.clustered = len(self.clusters) < self.sensors
         self.sites = Sites(
             np.concatenate([xy, self.clusters.xy]),
@@ -134,17 +138,17 @@ def _spacing(xy: Floats) -> float:
     return float(np.median(distance.mean(axis=1)))
 
 
-def _clusters(tree: KDTree, gateway: Ints) -> Ints:
+def _clusters(tree: KDTree, gateway: Ints, by_street: bool) -> Ints:
     """Gateways fail whole, so they make the best clusters, of any shape, unless they are tiny or mingled."""
-    xy, count = tree.data, tree.n
-    if count <= UNCLUSTERED_MAX:
-        return np.arange(count)
+    xy, count, small = tree.data, tree.n, tree.n <= UNCLUSTERED_MAX
     members = np.split(np.argsort(gateway, kind="stable"), np.flatnonzero(np.diff(np.sort(gateway))) + 1)
     served = [part for own in members for part in halve(xy, own, 3 * CLUSTER_SIZE)]
-    pairs = gateway[tree.query(xy, 2)[1]]
-    if np.mean(pairs[:, 0] == pairs[:, 1]) >= CONTIGUOUS and np.median([len(part) for part in served]) >= 4:
-        return _labels(served, count)
-    return _labels(halve(xy, np.arange(count), CLUSTER_SIZE), count)
+    enough = not small or (by_street and len(served) >= STREETS_MIN)
+    if enough and np.median(list(map(len, served))) >= 4:
+        pairs = gateway[tree.query(xy, 2)[1]]
+        if np.mean(pairs[:, 0] == pairs[:, 1]) >= CONTIGUOUS:
+            return _labels(served, count)
+    return np.arange(count) if small else _labels(halve(xy, np.arange(count), CLUSTER_SIZE), count)
 
 
 def halve(xy: Floats, members: Ints, size_max: int) -> list[Ints]:

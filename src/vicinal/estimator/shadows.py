@@ -29,16 +29,24 @@ def choose(geometry: Geometry, live: Bools, age: Floats, random: np.random.Gener
     if len(silent) and random.random() < 0.9:
         model = random.choice(silent)
         size, windows = _hole_size(geometry, silent, model), age[model]
+        mates = age[geometry.gateway == geometry.gateway[model]]
+        served = len(mates) if mates.all() else geometry.sensors
     else:
         size = int(random.choice([DRILL_SHARE * geometry.sensors, np.median(geometry.cluster_size)]))
-        windows = random.choice(DRILL_AGES)
-    size = int(np.clip(size, 1, min(SENSORS_MAX, (len(alive) + 1) // 3)))
+        windows, served = random.choice(DRILL_AGES), int(np.median(geometry.gateways.size))
+    size_max = min(SENSORS_MAX, (len(alive) + 1) // 3)
+    # What is lost whole is hidden whole, since a sensor's mates tell the most about it.
+    if served <= size_max:
+        size, unit, sites = max(size, served), geometry.gateway, geometry.gateways
+    elif size >= np.median(geometry.cluster_size) / 2:
+        unit, sites = geometry.cluster, geometry.clusters
+    else:
+        unit, sites = np.arange(geometry.sensors), geometry.sites
+    size = int(np.clip(size, 1, size_max))
     holes = int(np.clip(len(alive) // (40 * size), 1, SMALL_HOLES_MAX))
-    whole = size >= np.median(geometry.cluster_size) / 2
-    xy = (geometry.clusters.xy[geometry.cluster] if whole else geometry.sites.xy)[alive]
-    hidden = []
+    xy, hidden = sites.xy[unit[alive]], []
     for centre in xy[random.choice(len(alive), holes)]:
-        distance = ((xy - centre) ** 2).sum(axis=1) + 1e-9 * geometry.cluster[alive]
+        distance = ((xy - centre) ** 2).sum(axis=1) + 1e-9 * unit[alive]
         hidden.append(alive[distance <= np.partition(distance, size - 1)[size - 1]])
     targets = np.unique(np.concatenate(hidden))
     return Shadow(targets, int(min(windows, 1 << 30))) if len(targets) < len(alive) else None
