@@ -25,10 +25,9 @@ def covariances(
     known_ends, wanted_ends = (np.r_[0, mask.sum(axis=1).cumsum()] for mask in (known, wanted))
     prior, cross = np.zeros((len(known_at),) * 2), np.empty((len(wanted_at), len(known_at)))
     for p in range(intervals):
-        block = np.tensordot(still[:, p, : p + 1], in_space, (0, 0))
+        block = (still[:, p, : p + 1].T @ in_space.reshape(-1, count**2)).reshape(-1, count)
         for drift in drifts:
-            block += drift.between(p)
-        block = block.transpose(0, 2, 1).reshape((p + 1) * count, count)
+            block += drift.between(p).reshape(-1, count)
         (known_from, known_to), (wanted_from, wanted_to) = known_ends[p : p + 2], wanted_ends[p : p + 2]
         with_known = block[known_at[:known_to]].T
         prior[known_from:known_to, :known_to] = with_known[known[p]]
@@ -48,20 +47,20 @@ class _Drifting:
         shift, smear = passing(edges, abs(drift.velocity))
         along = drift.along[:, None, None]
         heights = np.tensordot(drift.power, in_time[MOVING], 1) * np.sqrt(along / (along + smear))
-        apart = sites.apart() * np.exp(-1j * np.angle(drift.velocity))
+        apart = -sites.apart() * np.exp(-1j * np.angle(drift.velocity))
         across = apart.imag**2 * (-0.5 / drift.across[:, None, None])
         self._along, self._across, self._shift, self._rates, self._heights = (
             x.astype(np.float32) for x in (apart.real, across, shift, -0.5 / (along + smear), heights)
         )
 
     def between(self, p: int) -> Floats:
-        """(p + 1, sites, sites): [q, i, j] joins site i in interval p to site j in interval q."""
+        """(p + 1, sites, sites): [q, j, i] joins site i in interval p to site j in interval q."""
         squared = (self._along + self._shift[p, : p + 1, None, None]) ** 2
         total, term = np.zeros_like(squared), np.empty_like(squared)
         for rate, across, height in zip(self._rates, self._across, self._heights, strict=True):
             np.multiply(squared, rate[p, : p + 1, None, None], out=term)
             term += across
-            np.exp(np.maximum(term, -25, out=term), out=term)
+            np.exp(term.clip(-25, 0, out=term), out=term)
             term *= height[p, : p + 1, None, None]
             total += term
         return np.asarray(total)

@@ -65,5 +65,6 @@ def _eventfulness(clusters: Past) -> float:
         return 0.0
     apart = clusters.total[np.ix_(blocks, whole)] / clusters.count[np.ix_(blocks, whole)]
     apart -= np.median(apart, axis=1, keepdims=True)
-    cubes = (apart - np.median(apart, axis=0)).astype(np.float64) ** 3
+    strays = (apart - np.median(apart, axis=0)).astype(np.float64)
+    cubes = strays * strays**2  # NumPy is slow at any power but 2.
     return float(np.interp(cubes.sum() / (cubes.clip(0).sum() + 1e-300), LOPSIDED, (0, 1)))

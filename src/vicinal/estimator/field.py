@@ -107,7 +107,7 @@ def prepare(
     geometry: Geometry, history: History, kernel: Kernel, window: int, values: Floats, targets: Ints
 ) -> None:
     """Leaves in the kernel what will speed up `solve`, if the same sensors are silent in `window`."""
-    _pose(geometry, history, kernel, window, values, targets, 0)
+    _pose(geometry, history, kernel, window, values, targets, 0, ahead=True)
 
 
 def _pose(
@@ -118,13 +118,14 @@ def _pose(
     values: Floats,
     targets: Ints,
     hidden_for: int,
+    ahead: bool = False,
 ) -> _Problem | None:
-    """All up to and including the first stage."""
+    """All up to and including the first stage. Working `ahead` needs nothing for the second."""
     values = values.copy()
     values[targets] = np.nan
     present = history.columns(values)
     live, count = ~np.isnan(present), len(geometry.clusters)
-    groups = gather(geometry, targets, live) if geometry.clustered else None
+    groups = gather(geometry, targets, live) if geometry.clustered and not ahead else None
     rim = np.union1d(groups.rim, _peers(live[: geometry.sensors])) if groups else targets[:0]
     columns = np.concatenate([geometry.sensors + np.arange(count), rim, targets])
     own = np.arange(count + len(rim), len(columns))

@@ -118,7 +118,7 @@ class Geometry:
         width = (self.ranges**2).reshape(-1, *[1] * squared.ndim)
         inverse = 1 / (width + blur)
         terms = np.multiply(squared * -0.5, inverse, out=result[1:-1])
-        np.exp(np.maximum(terms, -40, out=terms), out=terms)
+        np.exp(terms.clip(-40, 0, out=terms), out=terms)
         inverse *= width
         terms *= inverse
         return result

@@ -133,7 +133,7 @@ class _Drifting:
         squared = ahead**2
         shapes = squared[:, None] * self._rate
         shapes += aside**2 * self._across
-        np.exp(np.maximum(shapes, -25, out=shapes), out=shapes)
+        np.exp(shapes.clip(-25, 0, out=shapes), out=shapes)
         total, narrow, smeared, across = (self._mixes @ shapes).transpose(1, 0, 2)
         by_speed = smeared * squared - narrow * (ahead * self._shift + self._smear)
         by_bearing = (across * along - narrow * ahead) * aside

@@ -7,7 +7,9 @@ never changes drops out. Running time backward flips the fitted v, so a field th
 from collections.abc import Sequence
 
 import numpy as np
+from scipy.sparse import csr_array
 
+from vicinal.core.arrays import Floats, Ints
 from vicinal.estimator.geometry import Geometry
 from vicinal.estimator.history import Past
 from vicinal.estimator.kernel import Drift
@@ -37,11 +39,11 @@ def prevailing(drifts: Sequence[Drift]) -> complex:
 class Vane:
     def __init__(self, geometry: Geometry) -> None:
         xy, self._clarity = geometry.clusters.xy, CLARITY_MIN + SINGLES_MORE * (not geometry.clustered)
-        self._around = geometry.cluster_tree.query(xy, range(1, min(AROUND, len(xy)) + 1))[1]
-        apart = xy[self._around] - xy[self._around].mean(axis=1, keepdims=True)
-        self._slope = np.linalg.solve(
-            apart.mT @ apart + 0.3 * geometry.cluster_spacing**2 * np.eye(2), apart.mT
-        )
+        around = geometry.cluster_tree.query(xy, range(1, min(AROUND, len(xy)) + 1))[1]
+        apart = xy[around] - xy[around].mean(axis=1, keepdims=True)
+        slope = np.linalg.solve(apart.mT @ apart + 0.3 * geometry.cluster_spacing**2 * np.eye(2), apart.mT)
+        self._slopes = [_stencil(around, slope[:, axis]) for axis in (0, 1)]
+        self._smooth = _stencil(around, 0.15 * (around == around[:, :1]) + 0.85 / around.shape[1])
 
     def guess(self, clusters: Past, lengths: tuple[int, ...]) -> complex:
         """The velocity seen between runs of these lengths, or zero. A short history shortens them."""
@@ -58,14 +60,18 @@ class Vane:
         edges = clusters.edges[cuts]
         time = -(edges[1:, None] + edges[:-1, None]) / 2
         rate = centred(np.diff(clusters.means(cuts[:-1], cuts[1:], 0.9), axis=0) / np.diff(time, axis=0))
-        quickening = (np.diff(rate, axis=0) * 2 / (time[2:] - time[:-2]))[:, self._around]
-        quickening = 0.15 * quickening[..., 0] + 0.85 * quickening.mean(axis=2)
-        slope = np.einsum("iaj,tij->tia", self._slope, ((rate[1:] + rate[:-1]) / 2)[:, self._around])
-        seen = ~np.isnan(slope[..., 0] + quickening)
-        slope, quickening = slope[seen], quickening[seen]
-        pull, spread = -quickening @ slope, slope.T @ slope
+        quickening = self._smooth @ (np.diff(rate, axis=0) * 2 / (time[2:] - time[:-2])).T
+        seen, middle = ~np.isnan(quickening), (rate[1:] + rate[:-1]).T / 2
+        slope, quickening = np.array([(each @ middle)[seen] for each in self._slopes]), quickening[seen]
+        pull, spread = -slope @ quickening, slope @ slope.T
         if not pull.any():
             return 0j, 0.0
         velocity = np.linalg.solve(spread + RIDGE * spread.trace() * np.eye(2), pull)
-        votes = -quickening * (slope @ velocity)
+        votes = -quickening * (velocity @ slope)
         return complex(*velocity), float(votes.sum() / np.linalg.norm(votes))
+
+
+def _stencil(around: Ints, weights: Floats) -> csr_array:
+    """The matrix that gives each cluster a weighted sum of those `around` it."""
+    count, each = around.shape
+    return csr_array((weights.ravel(), around.ravel(), each * np.arange(count + 1)), shape=(count, count))
