@@ -14,9 +14,9 @@ from vicinal.estimator.members import Members
 from vicinal.estimator.totals import totals
 
 
-def outage(layout, values, dark, heard: int):
+def outage(layout, values, dark, heard: int, by_street=False):
     """The arguments of `solve` for the last window, if the `dark` sensors gave only the first `heard`."""
-    geometry, last = Geometry(layout.city.xy_m, layout.city.gateway), len(values) - 1
+    geometry, last = Geometry(layout.city.xy_m, layout.city.gateway, by_street), len(values) - 1
     history, seen = History(geometry), values.copy()
     seen[heard:, dark] = np.nan
     for window in range(last):

@@ -28,11 +28,13 @@ def traffic(layout, seed: int) -> np.ndarray:
     return (sizes[:, city.gateway] * waves).real.sum(axis=2) / np.sqrt(8)
 
 
-def test_long_thin_gateways_are_the_clusters_and_mingled_ones_are_not():
+def test_long_thin_gateways_are_the_clusters_of_what_goes_by_street_unless_they_are_mingled():
     city = street_town().city
-    np.testing.assert_array_equal(Geometry(city.xy_m, city.gateway).cluster, city.gateway)
-    mingled = Geometry(city.xy_m, np.random.default_rng(0).permutation(city.gateway))
-    assert mingled.blur < Geometry(city.xy_m, city.gateway).blur
+    by_street, by_map = (Geometry(city.xy_m, city.gateway, flag) for flag in (True, False))
+    mingled = Geometry(city.xy_m, np.random.default_rng(0).permutation(city.gateway), by_street=True)
+    np.testing.assert_array_equal(by_street.cluster, city.gateway)
+    np.testing.assert_array_equal(mingled.cluster, by_map.cluster)
+    assert by_map.blur < by_street.blur / 2
 
 
 def test_a_small_network_has_its_gateways_as_clusters_only_if_asked_and_there_are_enough():
@@ -65,7 +67,7 @@ def test_a_crossing_street_is_not_taken_as_evidence(seed):
     values, errors, scores = 60 + traffic(layout, seed), [], []
     for last in range(70, 80):
         dark = scattered(layout, last)
-        field = solve(*outage(layout, values[: last + 1], dark, 60))
+        field = solve(*outage(layout, values[: last + 1], dark, 60, by_street=True))
         errors.append((values[last, dark] - field.mean, values[last, dark] - values[:60, dark].mean(axis=0)))
         scores.append(errors[-1][0] / np.sqrt(field.variance))
     ours, by_own_past = np.concatenate(errors, axis=1)
@@ -80,10 +82,10 @@ def test_a_street_with_slow_spells_gets_a_wider_bound_than_a_steady_one():
         restless = (random.random(STREETS) < 0.3)[layout.city.gateway]
         spells = np.repeat(random.normal(0, 2, (10, STREETS)), 8, axis=0)[:, layout.city.gateway]
         values = 60 + traffic(layout, seed) + restless * spells
-        field = solve(*outage(layout, values, dark, 60))
+        field = solve(*outage(layout, values, dark, 60, by_street=True))
         steady.extend(field.variance[~restless[dark]])
         unsteady.extend(field.variance[restless[dark]])
-    assert 0.8 < np.mean(steady) < 1.3
+    assert 0.8 < np.mean(steady) < 1.5  # It has been 1, but a spell may yet come.
     assert np.mean(unsteady) > 2.5 * np.mean(steady)
 
 

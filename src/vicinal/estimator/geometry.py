@@ -60,7 +60,7 @@ class Geometry:
     """Lengths are in units of `spacing_m`, the usual distance between neighbouring sensors."""
 
     def __init__(self, xy_m: Floats, gateway: Ints, by_street: bool = False) -> None:
-        """A quantity that goes `by_street` needs its gateways as clusters even in a small network."""
+        """A quantity that goes `by_street` needs its gateways as clusters, however long or few they are."""
         self.sensors = len(xy_m)
         self.spacing_m = _spacing(xy_m)
         xy = (xy_m - xy_m.mean(axis=0)) / self.spacing_m
@@ -139,16 +139,23 @@ def _spacing(xy: Floats) -> float:
 
 
 def _clusters(tree: KDTree, gateway: Ints, by_street: bool) -> Ints:
-    """Gateways fail whole, so they make the best clusters, of any shape, unless they are tiny or mingled."""
+    """Gateways fail whole, so they make the best clusters, unless they are tiny or mingled.
+
+    A long thin one is a poor blob, which costs more than it gains unless the quantity goes `by_street`.
+    """
     xy, count, small = tree.data, tree.n, tree.n <= UNCLUSTERED_MAX
     members = np.split(np.argsort(gateway, kind="stable"), np.flatnonzero(np.diff(np.sort(gateway))) + 1)
-    served = [part for own in members for part in halve(xy, own, 3 * CLUSTER_SIZE)]
-    enough = not small or (by_street and len(served) >= STREETS_MIN)
-    if enough and np.median(list(map(len, served))) >= 4:
-        pairs = gateway[tree.query(xy, 2)[1]]
-        if np.mean(pairs[:, 0] == pairs[:, 1]) >= CONTIGUOUS:
-            return _labels(served, count)
-    return np.arange(count) if small else _labels(halve(xy, np.arange(count), CLUSTER_SIZE), count)
+    parts = [part for own in members for part in halve(xy, own, 3 * CLUSTER_SIZE)]
+    by_map = np.arange(count) if small else _labels(halve(xy, np.arange(count), CLUSTER_SIZE), count)
+    if np.median([len(part) for part in parts]) < 4 or (
+        small and not (by_street and len(parts) >= STREETS_MIN)
+    ):
+        return by_map
+    by_gateway, pairs = _labels(parts, count), gateway[tree.query(xy, 2)[1]]
+    mapped, served = (_blobs(xy, labels) for labels in (by_map, by_gateway))
+    compact = np.median(served.blur / served.size) <= 3 * np.median(mapped.blur / mapped.size)
+    contiguous = np.mean(pairs[:, 0] == pairs[:, 1]) >= CONTIGUOUS
+    return by_gateway if contiguous and (compact or by_street) else by_map
 
 
 def halve(xy: Floats, members: Ints, size_max: int) -> list[Ints]:

@@ -18,6 +18,8 @@ NOISE_MIN, SPREAD_MIN = 0.5, 0.001
 """Variances of a step's size: by chance, which is 0.57 for a normal step, and between columns."""
 RATIO_MIN = 0.1
 """What has been still so far may yet move."""
+UNSEEN = 0.3
+"""A street that has been quiet may yet have a spell, so its sway is raised this far toward the usual."""
 ALONE_POWER = 0.6
 """Of a sensor's liveliness, where each is a cluster."""
 POWERS = np.array(
@@ -56,7 +58,8 @@ def factors(
     """
     past = lively.sensors[-len(cluster) :], lively.within[cluster], lively.clusters[cluster]
     free = POWERS @ np.log([*past, of_rim, of_rim ** np.tanh(depth), of_cluster])
-    return np.asarray(np.exp((1 - confined) * free) * lively.sway[-len(cluster) :] ** confined)
+    sway = lively.sway[-len(cluster) :]
+    return np.asarray(np.exp((1 - confined) * free) * (sway + UNSEEN * (1 - sway).clip(0)) ** confined)
 
 
 def measure(geometry: Geometry, kernel: Kernel, past: Past, sensors: Ints) -> Liveliness:

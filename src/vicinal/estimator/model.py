@@ -38,7 +38,8 @@ class Found:
 class Model:
     def __init__(self, layout: Layout, kind: Kind) -> None:
         city, window_s = layout.city, layout.timing.window_s
-        self.geometry = Geometry(city.xy_m[city.kind == kind], city.gateway[city.kind == kind])
+        mine = city.kind == kind
+        self.geometry = Geometry(city.xy_m[mine], city.gateway[mine], by_street=kind == Kind.NOISE)
         self.channels = [Channel(layout, kind, self.geometry)]
         if kind == Kind.NOISE:
             self.channels.append(LeqChannel(layout, self.geometry))
