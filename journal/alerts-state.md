@@ -87,6 +87,17 @@ Going through the class found more, each now with a test in `tests/alerts/test_p
 and gives their answers to the history check's judge. The earlier code failed 37 of its 40 seeds. This passes 400
 (`ALERT_SCHEDULES=400`). It fakes replication, and keeps each spell of faults under the 30 windows.
 
+Every run of `benchmarks/recovery/growing.py` for this change, by its author, on a shared 32-core machine at a load of 30 to 90:
+
+| Code | Run | Faults | Alerts | Reads of alerts: answered / 503 | Outcome |
+|---|---|---|---|---|---|
+| `dbaa8d9` | Seed 519, 200 gateways, 5 s windows, 15 minutes | 72 | 315 | 3,544 / 107 | Passed |
+| `dbaa8d9` | Seed 601, 24 gateways, 2 s, 12 minutes: `fast-clock-one-down`, `blackout`, `old-disk` | 53 | 136 | 1,999 / 751 | Passed |
+| `ecf6052`, before the change | The same | 58 | 141 | 1,915 / 622 | Passed |
+| `dbaa8d9` | Seed 602, 24 gateways, 2 s, 7 minutes, four cells on five nodes: `fast-clock-one-down`, `empty-disk`, `kill` | 42 | 96 | 1,569 / 261 | Passed |
+
+The earlier code passed too, so these runs show no harm but do not confirm the cause. That rests on the tests.
+
 Not done: a node that cannot read one of the last day's endings delivers nothing at all. It could deliver the other
 tracks and keep each one's order.
 
