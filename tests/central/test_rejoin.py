@@ -53,6 +53,7 @@ def check_it_counts_again(tier, first):
     tier.ready()
     tier.check_each_window_has_one_plan(first, now())
     until(lambda: not problems(tier, "n1"))
+    tier.ready()  # Before it had the plan, n1 could be ready in its old cell alone.
     tier.kill("n2")
     exact_throughout(tier.client("n1"), next(iter(tier.rows)), first, now() + 3)
 
