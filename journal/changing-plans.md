@@ -100,6 +100,10 @@ had a time, and published nothing. The newest plan now decides, and a lone node 
 so it has an agreed time at the moment of the change. Which windows began after its start was never affected: that is
 worked out for each cell, from the cell's own peers.
 
+One run of the test of an old disk failed afterwards. It killed a second node about half a second after the first had
+fetched the plan, and three older windows then stayed unrevised, as they must if that one had not caught up. Its wait
+for readiness could pass on the old cell alone, so it now waits again once the plan is there.
+
 ## Gateways are not part of the decision
 
 They could have been made to switch at W exactly, but one may be offline for a month. Instead the centre rewrites
@@ -147,6 +151,50 @@ stop. A heartbeat must not wake it, or two replicas would keep each other awake 
 
 The read process had a leak of the same kind: finding a sensor loaded every plan's list. It now keeps 12 bytes a
 sensor for each plan, and the lists of five.
+
+## What a recut costs
+
+Seed 540 of the [history check](history-check.md) missed the deadline after a cut into eight cells. To repeat it, the
+same check ran 200 gateways on five nodes, with 10 reads a second, all pinned to **two** cores. It retired a node, which
+turns five cells into eight, 15 s ahead. That is four times as many starts for each core as in seed 540. Other work
+shared those cores, at load averages of 50 to 135 on 32, so the runs differ by more than their code.
+
+| Work, with each job timed | Core-seconds |
+|---|---|
+| Starting 24 workers: nearly all imports, a quarter of it for want of cached bytecode | 22.7 |
+| Inheriting models and summaries | 3.4 |
+| The first learning and checkpoints | 3.7 |
+| The first window's builds | 1.4 |
+| A usual window's builds | 0.3 |
+
+Live windows did not come first:
+
+- A worker lowered its priority only after its imports. So 24 starts outranked every build, and the read processes
+  most of all. The window that closed during them was built within 7 s, but took up to 34 s to read.
+- All started at once, so no new cell had a worker until nearly all had three.
+- Learning took no notice of the node's other cells, or of the next close, and a build queues behind it.
+- A first window waited 3 s for an older cell that was late.
+
+All four are mended. If a run recovered in time, the check retired a second node 2 s after the new cells' first close,
+which starts 18 more workers. The code before never got that far.
+
+| Code | Cores | Changes | Violations | Slowest listed read | Worst wait on the first node to serve |
+|---|---|---|---|---|---|
+| Before | 2 | 1 | 4, 4 | 34.0, 29.3 s | 18.4, 18.4 s |
+| Standbys start in turn, at the workers' priority | 2 | 1 | 1 | 18.6 s | 7.6 s |
+| All start in turn | 2 | 1 | 1, 0 | 18.4 s, none late | 7.2, 4.8 s |
+| And load below the reader, in the first change only | 2 | 2 | 1 | 15.8 s | 4.1 s |
+| And in both | 2 | 2 | 8 | 28.7 s | 16.9 s |
+| And no start waits for a standby's, as now | 2 | 2 | 10, 4 | 65.8, 26.0 s | 10.0, 9.1 s |
+| As now | 4 | 2 | 0 | None late | 2.7 s |
+
+**Two cores still fail.** With loading below the reader, every listed violation is for a window that closed 2 s before
+the second change or later. In the run that we traced, the late window was built within 4 s, and the read processes
+then answered "no majority confirmed" for 30 s. They have the lowest priority of a node's processes, and a slow read is
+put to every replica, which we suspect keeps them behind. That is not mended. Seed 540 itself was not run again.
+
+Forking workers from one loaded process would remove the cost in place of ordering it. It was not tried: it adds a
+process that can hang, and workers could no longer be told apart by their command lines.
 
 ## Measurements
 
