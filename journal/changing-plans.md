@@ -170,7 +170,7 @@ shared those cores, at load averages of 50 to 135 on 32, so the runs differ by m
 Live windows did not come first:
 
 - A worker lowered its priority only after its imports. So 24 starts outranked every build, and the read processes
-  most of all. The window that closed during them was built within 7 s, but took up to 34 s to read.
+  most of all. The window that closed during them was built within 8 s, but took up to 34 s to read.
 - All started at once, so no new cell had a worker until nearly all had three.
 - Learning took no notice of the node's other cells, or of the next close, and a build queues behind it.
 - A first window waited 3 s for an older cell that was late.
