@@ -69,7 +69,7 @@ score fell 1.2%.
 Scattered outages now need about 1.03 and holes 0.90, probably since the rim is counted in both stages. Raising the share of variance
 that the rim leaves to the power 0.75 gave 0.95 and 0.89 for a score 0.6% worse, so that is left to calibration.
 
-**Where gateways are not compact, clusters are cut from the map, and a dark gateway is split among several live clusters.** Forcing that,
+**Where gateways are mingled, or for air not compact, clusters are cut from the map, and a dark gateway is split among several live clusters.** Forcing that,
 districts needed 1.04–1.24 in scattered outages. Leaving out a live cluster that lacks many members brought it to 1.01–1.23, and
 lowered the district score over all outages by 1.5%. Errors are still taken to be independent between such groups.
 
@@ -105,6 +105,62 @@ district score in scattered cold starts. In those two runs 4–6% of noise senso
 
 At first the added variance raised the estimate of a district's Leq, which then held 74% at 0.8 in run 20106. That part of the
 variance only points down, so it is now left out of the energy average.
+
+## Streets
+
+Noise missed its coverage where a few gateways, each serving a stretch of street, were dead. The varied generator's `streets` and
+`streets-hole` were written from that description, without reading the held-out generator. They have vehicles, surges and spells that a
+street shares and its crossing streets do not. I made them to show this weakness, and developed on them.
+
+I expected the fault to lie in the variances. **It lay mostly in the means**: in most runs a sensor's own past mean beat the estimator, often by
+10%. Close sensors agree along a street, so the isotropic fit took crossing streets for good evidence, and was sure of the result.
+
+These are noise in 36 runs, before calibration and measured as above. Each row includes those before it.
+
+| Over the old estimator | Scattered: sensor MAE | Score | Need | District score | Holes: sensor score | District score |
+|---|---|---|---|---|---|---|
+| Old | 1 | 1 | 1.35 | 1 | 1 | 1 |
+| Terms confined to a cluster | 0.92 | 0.69 | 1.03 | 0.91 | 0.80 | 1.01 |
+| Long thin gateways stay clusters | 0.91 | 0.68 | 1.00 | 0.78 | 0.80 | 0.93 |
+| The confined share follows the sensor's sway | 0.91 | 0.65 | 1.01 | 0.78 | 0.76 | 0.86 |
+| A quiet past is raised 30% toward the usual | 0.91 | 0.65 | 0.98 | 0.77 | 0.76 | 0.87 |
+
+**Confined terms.** The energy match has a second copy of the short ranges and of the constant, which joins only sites of one cluster.
+Two more octaves tell them apart: pairs across a border, and pairs as far apart within one. The median confined share is 0.78 for noise on
+streets and 0.01 on the other scenarios, where these scores moved by 2% or less.
+
+**Sway** is how far a sensor's blocks lie from its own mean, less its neighbours' course. Steps miss slow spells. Fitted by likelihood, the confined
+share's powers were about 1 on sway and about 0 on both surprises. The blocks gained as much as the deviation of every past
+window (0.024 nats against 0.023), so nothing new is stored. Squares and medians gained less than absolute values.
+The quietest 5% of streets then had a 97.5% point of 3.7 deviations, against 2.1–2.4 for most. Raising them narrowed by 1–7% the
+width that 99% of three-gateway outages need. Also drawing lively streets down gained a little more, but left those with too little variance.
+
+**Clusters.** Gateways are the clusters only if 40% of sensors share one with their nearest. With three gateways mingled (about 30%), they
+lost 12% of the sensor score for air and 57% for districts. I first dropped the test of compactness for all kinds, since the uncalibrated
+scores allowed it. Whole runs did not: air's sensor scores rose by up to 79% where the clusters changed, so air keeps that test.
+In networks of up to 128 sensors, gateway clusters took noise's missed runs from 9 of 44 to 1. They cost ordinary noise 1% of MAE and air
+6–8%, so only noise has them.
+
+**Shadows hide whole gateways** when whole gateways are dead. With clusters forced to come from the map, missed runs fell from 18 of 36 to 8, and in
+small networks from 12 of 44 to 9. So noise that goes by street still misses where gateways are mingled or have under 4 sensors of the kind,
+or in a small network with under 8 gateways. Errors are still independent between the groups of one such gateway.
+
+Whole runs, under the widths that were fitted before these changes. The first row's seeds were used only for the choice about air.
+
+| Runs | Missed | Noise: sensor MAE | Sensor score | District MAE | District score | Air's scores |
+|---|---|---|---|---|---|---|
+| 48 street runs, 30–200 gateways | 17 to 0 | 0.89 | 0.92 | 0.90 | 1.33 | 1.01–1.05 |
+| 40 street runs, 10–16 gateways, noise only | 12 to 0 | 0.85 | 0.95 | 0.84 | 1.25 | |
+| 15 other varied runs | 0 to 0 | 1.00 | 1.00 | 0.99 | 1.01 | 0.99–1.02 |
+| 15 of the first generator | 0 to 0 | 1.00 | 1.01 | 1.00 | 1.04 | 1.01–1.03 |
+
+District scores on streets rose because the slack now multiplies a variance that is no longer too small. With half of 800 gateways dark,
+an estimate took 348–364 ms against 301–317. With 60 dark no difference showed on a busy machine.
+
+| Tried | Result |
+|---|---|
+| Exact covariances with a cluster's mean for the confined terms, and longer confined ranges | No change in any score |
+| Refitting the other powers of liveliness | Sensor scores up to 0.9% better, districts up to 1.2% worse |
 
 ## What lost
 
