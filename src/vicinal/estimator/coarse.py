@@ -9,7 +9,7 @@ from vicinal.core.arrays import Floats, Ints
 from vicinal.estimator.conditioning import solvers_for
 from vicinal.estimator.geometry import Geometry
 from vicinal.estimator.kernel import Spans
-from vicinal.estimator.patches import Patch, cut_patches, nearest
+from vicinal.estimator.patches import NEAR_EACH, Patch, cut_patches, nearest
 
 ACROSS_PATCHES = 0.7
 GAP_CLOSED, GAP_OPEN = 2 * np.pi / 3, np.pi
@@ -41,11 +41,11 @@ def estimate_clusters(
 ) -> Coarse:
     """`means` is NaN where unknown. `home` and `weights` are each target's cluster and change."""
     xy, live = geometry.clusters.xy, np.flatnonzero(~np.isnan(means[:, 0]))
-    depth = np.zeros(len(xy))
-    depth[dark] = nearest(xy, live, xy[dark], 1)[0].min(axis=1, initial=geometry.span)
+    depth, (distance, around) = np.zeros(len(xy)), nearest(xy, live, xy[dark], NEAR_EACH)
+    depth[dark] = distance.min(axis=1, initial=geometry.span)
     openness = np.zeros(len(xy))
     openness[dark] = _openness(xy[dark], xy[live]) if len(live) else 1
-    patches = cut_patches(geometry, dark, live) if len(dark) else []
+    patches = cut_patches(geometry, dark, live, around) if len(dark) else []
     order = np.concatenate([dark[:0]] + [patch.dark for patch in patches])
     place = np.full(len(xy), len(dark))
     place[order] = np.arange(len(dark))

@@ -31,22 +31,21 @@ class Patch:
         return np.concatenate([self.dark, self.near, self.far])
 
 
-def cut_patches(geometry: Geometry, dark: Ints, live: Ints) -> list[Patch]:
+def cut_patches(geometry: Geometry, dark: Ints, live: Ints, around: Ints) -> list[Patch]:
+    """`dark` is in rising order, and `around` has each one's nearest live clusters."""
     xy = geometry.clusters.xy
-    around = np.zeros((len(xy), min(NEAR_EACH, len(live))), np.int64)
-    around[dark] = nearest(xy, live, xy[dark], NEAR_EACH)[1]
     if len(xy) <= LOOSE_MAX:
         return [Patch(dark, live, live[:0])]
     patches, pending = [], [dark]
     while pending:
         part = pending.pop()
-        near = np.unique(around[part])
+        near = np.unique(around[np.searchsorted(dark, part)])
         size = len(part) + len(near)
         if size > (LOOSE_MAX if len(near) > 3 * len(part) else CLUSTERS_MAX):
             pending += halve(xy, part, len(part) - 1)
         else:
             ranks = FAR_RANKS if size > LOOSE_MAX else FAR_RANKS[:1]
-            patches.append(Patch(part, near, _far(xy, np.setdiff1d(live, near), part, ranks)))
+            patches.append(Patch(part, near, _far(xy, np.setdiff1d(live, near, True), part, ranks)))
     return patches
 
 
