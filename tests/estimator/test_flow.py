@@ -149,6 +149,19 @@ def test_refits_and_shadows_take_turns_unless_windows_are_skipped(every, count):
     assert refitted.isdisjoint(shadowed) == (every == 1)
 
 
+@pytest.mark.parametrize(("ages", "ahead"), [((1, 1), True), ((2, 9), True), ((1, 2), False)])
+def test_patches_are_factored_ahead_unless_sensors_keep_falling_silent(ages, ahead):
+    layout = town(6, 5)
+    age = np.choose(layout.city.gateway % 2, ages) * hole(layout, 8)
+    values = np.where(np.arange(30, 0, -1)[:, None] <= age, np.nan, weather(layout, 30))
+    geometry, history, (kernel,) = fitted(layout, values)
+    route = KernelRoute(geometry)
+    route.history, route.kernel = history, kernel
+    history.add(29, values[29])
+    route.prepare(30, values[29], age)
+    assert bool(kernel.solvers) == ahead
+
+
 def test_energies_of_very_different_sizes_are_all_matched():
     random = np.random.default_rng(0)
     for _ in range(30):

@@ -73,20 +73,20 @@ def measure(geometry: Geometry, kernel: Kernel, past: Past, sensors: Ints) -> Li
     if geometry not in _RESPONSES:
         _RESPONSES[geometry] = _responses(geometry)
     of_sensors, of_clusters = (np.sqrt(power @ each).astype(np.float32) for each in _RESPONSES[geometry])
-    around = steps[:, geometry.beside[:, 1 : 1 + BESIDE].T].mean(axis=1)
+    around = steps.take(geometry.beside[:, 1 : 1 + BESIDE].T, axis=1).mean(axis=1)
     clusters = _shrunk(*_sizes((steps[:, :count] - around) / of_clusters))
     total, seen = _sizes((steps[:, count:] - steps.take(home, axis=1)) / of_sensors[sensors])
     pooled = np.array([np.bincount(home, part, count) for part in (*total, *seen)], np.float64)
     within = _shrunk(pooled[:3], pooled[3:])
     each = within[home] * _shrunk(total / within[home], seen)
-    sway = _shrunk(*_sizes(_strayed(means[:, count:], steps[:, geometry.beside[:, 1:].T], home)))
+    sway = _shrunk(*_sizes(_strayed(means[:, count:], steps, geometry.beside[:, 1:], home)))
     return Liveliness(*(np.maximum(size**2, RATIO_MIN) for size in (each, clusters, within, sway)))
 
 
-def _strayed(means: Floats, around: Floats, home: Ints) -> Floats:
-    """The sensors' `means`, less the course of the steps `around` each cluster, and less their own mean."""
-    apart = means.copy()
-    apart[1:] -= _mean_seen(around, 1).cumsum(axis=0).take(home, axis=1)
+def _strayed(means: Floats, steps: Floats, around: Ints, home: Ints) -> Floats:
+    """The sensors' `means`, less the course of the `steps` `around` each cluster, and less their own mean."""
+    apart, (homes, place) = means.copy(), np.unique(home, return_inverse=True)
+    apart[1:] -= _mean_seen(steps.take(around[homes].T, axis=1), 1).cumsum(axis=0).take(place, axis=1)
     return np.asarray(apart - _mean_seen(apart, 0))
 
 
@@ -118,7 +118,7 @@ def _sizes(steps: Floats) -> tuple[Floats, Floats]:
     Both are (3, columns): the newer half, the older half, and the step between, which overlaps both.
     """
     seen = ~np.isnan(steps)
-    sizes = np.where(seen, np.abs(steps), 0)
+    sizes = np.fmax(np.abs(steps), 0)
     usual = sizes.sum(axis=1, keepdims=True) / seen.sum(axis=1, keepdims=True, dtype=np.float32).clip(1)
     seen &= usual > 0
     sizes /= np.where(usual > 0, usual, 1)

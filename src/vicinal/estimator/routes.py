@@ -69,8 +69,9 @@ class KernelRoute:
         return solve(self._geometry, self.history, self.kernel, window, values, shadow.targets, shadow.age)
 
     def prepare(self, window: int, values: Floats, age: Floats) -> None:
-        """Factors the coming window's systems, unless the silent sensors keep changing."""
-        if self.kernel and age.any() and (age == 1).sum() <= NEWLY_SILENT_MAX * np.count_nonzero(age):
+        """Factors the coming window's systems, unless many sensors fell silent in each of the last two."""
+        newly = min(np.count_nonzero(age == windows) for windows in (1, 2))
+        if self.kernel and age.any() and newly <= NEWLY_SILENT_MAX * np.count_nonzero(age):
             prepare(self._geometry, self.history, self.kernel, window, values, np.flatnonzero(age))
 
     def vouch(self, field: Field, values: Floats) -> Ints:
