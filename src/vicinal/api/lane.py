@@ -115,6 +115,10 @@ class Lane(asyncio.Protocol):
             self.passed_on += 1
             self._inner.data_received(data)
 
+    def hang_up(self) -> None:
+        """Cancels whatever is being answered."""
+        self._transport.abort()
+
     def _take(self, read: _Read) -> None:
         """A refusal is sent at once, so that it costs far less than an answer."""
         self._keep_open(time.perf_counter())
@@ -157,7 +161,7 @@ class Lane(asyncio.Protocol):
         oldest = itertools.islice(self._open, limits.SUBSCRIBERS_MAX + limits.WAITERS_MAX + 1)
         idle = next((lane for lane in oldest if not lane._answering and lane.passed_on <= 0), self)
         del self._open[idle]
-        idle._transport.abort()
+        idle.hang_up()
 
     def _keep_open(self, now_s: float) -> None:
         """aiohttp would take the connection for idle, so its timer gives way to ours until it answers."""
@@ -174,7 +178,7 @@ class Lane(asyncio.Protocol):
         ):
             self.timer = asyncio.get_running_loop().call_later(IDLE_S, self._close_if_idle)
         else:
-            self._transport.abort()
+            self.hang_up()
 
 
 @lru_cache(maxsize=1)

@@ -1,13 +1,14 @@
 """Calls the read services of other nodes, with this node's token."""
 
-from functools import cache
+from functools import cache, partial
 from typing import Any
 
 import aiohttp
 import msgspec
 
 from vicinal.api.desk import Desk
-from vicinal.api.questions import AnyQuestion, Question
+from vicinal.api.lines import Lines
+from vicinal.api.questions import AnyQuestion, Heavy, Pulse, Question
 from vicinal.api.route import MSGPACK
 from vicinal.core.errors import Unavailable
 from vicinal.site.access import node_token
@@ -16,6 +17,7 @@ from vicinal.site.tls import client_context
 ASK_PATH = "/v1/cells/{cell}/ask"
 PLAN_HEADER = "Vicinal-Plan"
 """The newest plan that the asking node knows."""
+QUICK_LINES = 16
 
 
 class Peers:
@@ -23,21 +25,34 @@ class Peers:
         self._desk = desk
         self._name = name
         self._token: str | None = None
+        self._lines: dict[tuple[str, str | None], Lines] = {}
         connector = aiohttp.TCPConnector(limit=0, limit_per_host=64, ssl=client_context(desk.site.path))
         self._session = aiohttp.ClientSession(connector=connector)
 
     async def ask(self, peer: str, cell: str, question: AnyQuestion) -> Any:
-        body = await self._call(peer, ASK_PATH.format(cell=cell), msgspec.msgpack.encode(question))
+        call = partial(self._call, peer, ASK_PATH.format(cell=cell), msgspec.msgpack.encode(question))
+        if isinstance(question, Heavy):
+            body = await call()  # Its work costs more than a connection, so it ends when its reader leaves.
+        else:
+            body = await self._lines_to(peer, cell if isinstance(question, Pulse) else None).call(call)
         try:
             return _decoder(type(question)).decode(body)
         except msgspec.DecodeError as error:
             raise Unavailable(f"node {peer} may run another release: {error}") from error
 
     async def get(self, peer: str, path: str) -> bytes:
-        return await self._call(peer, path, None)
+        return await self._lines_to(peer).call(partial(self._call, peer, path, None))
 
     async def close(self) -> None:
+        for lines in self._lines.values():
+            lines.close()
         await self._session.close()
+
+    def _lines_to(self, peer: str, followed: str | None = None) -> Lines:
+        """A pulse holds its line while it waits for a commit, so each followed cell has one of its own."""
+        if (peer, followed) not in self._lines:
+            self._lines[peer, followed] = Lines(peer, 1 if followed else QUICK_LINES)
+        return self._lines[peer, followed]
 
     async def _call(self, peer: str, path: str, body: bytes | None) -> bytes:
         site = self._desk.site

@@ -27,7 +27,9 @@ class Stored(msgspec.Struct, array_like=True, frozen=True):
 class Question(msgspec.Struct, frozen=True, tag=True):
     answer: ClassVar[Any]
     patience_s: ClassVar[float] = 0.15
-    """How long to wait for one replica before asking another too."""
+    """The least time to wait for one replica before asking another too."""
+    hold_s: ClassVar[float] = 0.0
+    """How long a replica may keep the question on purpose."""
     deadline_s: ClassVar[float] = 3.0
 
 

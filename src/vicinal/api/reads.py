@@ -9,7 +9,7 @@ from typing import Any, TypeVar
 
 from vicinal.api.cache import Cache
 from vicinal.api.desk import Desk
-from vicinal.api.hedge import hedge
+from vicinal.api.hedge import Pace, hedge
 from vicinal.api.limits import Gate
 from vicinal.api.peers import Peers
 from vicinal.api.questions import AnyQuestion, Blocks, Fetch, Heavy, Mark, Pulse, Serials, Spans, Stored
@@ -68,6 +68,7 @@ class Reads:
         self._replicas = replicas
         self._peers = peers
         self._loads = loads
+        self._pace = Pace()
         self._first_choice: dict[str, tuple[str, float]] = {}
         self._rounds: Cache[Rounds[bool, Entry | None]] = Cache(1024)
         self._newest: dict[tuple[str, bool], Entry] = {}
@@ -134,19 +135,25 @@ class Reads:
         if isinstance(question, Heavy):
             await self.newest(cell)
 
+        asked_s: dict[str, float] = {}
+
         def put(source: str) -> Awaitable[Any]:
+            asked_s[source] = time.monotonic()
             if source == self._name:
                 return self._replicas(cell).answer(question)
             return self._peers.ask(source, cell, question)
 
         sources = self._sources(cell)
+        patience_s = max(question.patience_s, question.hold_s + self._pace.slow_s(time.monotonic()))
         try:
             async with asyncio.timeout(question.deadline_s):
-                source, answer = await hedge(sources, put, question.patience_s)
+                source, answer = await hedge(sources, put, patience_s)
         except TimeoutError:
             raise Unavailable(f"no majority confirmed cell {cell} in {question.deadline_s:g} s") from None
-        if source != sources[0] and not isinstance(question, Pulse | Heavy):
-            self._first_choice[cell] = (source, time.monotonic())
+        if not isinstance(question, Pulse | Heavy):
+            self._pace.note(asked_s[source], time.monotonic())
+            if source != sources[0]:
+                self._first_choice[cell] = (source, time.monotonic())
         self.borrowed += source != self._name
         return answer
 

@@ -31,6 +31,8 @@ MODULES = ("newest", "windows", "history", "changes", "cells", "status", "metric
 """Those of this package that have routes or background work. See `route`."""
 LINE_BYTES_MAX = 32 << 10
 RESTART_S = 1.0
+STOP_S = 2.0
+"""For cancelled handlers to end. If one ends just as this runs out, aiohttp logs an `InvalidStateError`."""
 GC_S = 20.0
 SWITCH_S = 0.0005
 """How long the event loop may wait for a thread to give up the interpreter lock."""
@@ -51,14 +53,15 @@ async def serve(site: Site, node_name: str, data_dir: Path, upstream: Upstream) 
         application(node),
         access_log_class=Finished,
         handler_cancellation=True,
-        shutdown_timeout=0.05,
+        shutdown_timeout=STOP_S,
         keepalive_timeout=IDLE_S,
         max_line_size=LINE_BYTES_MAX,
         max_field_size=LINE_BYTES_MAX,
     )
     await runner.setup()
     assert runner.server is not None
-    lane, listener = partial(Lane, node, runner.server, OrderedDict()), None
+    connections: OrderedDict[Lane, None] = OrderedDict()
+    lane, listener = partial(Lane, node, runner.server, connections), None
     try:
         try:
             loop, host = asyncio.get_running_loop(), address.listen_host
@@ -75,6 +78,8 @@ async def serve(site: Site, node_name: str, data_dir: Path, upstream: Upstream) 
     finally:
         if listener:
             listener.close()
+        for connection in list(connections):
+            connection.hang_up()
         await runner.cleanup()
         await node.close()
 
