@@ -47,6 +47,7 @@ def test_a_running_node_names_the_damage_until_a_peer_answers(tmp_path, monkeypa
     first = create_site(tmp_path / "site", make_city(4, 1)).plans[0]
     sign = Authority.load(tmp_path / "site").sign
     packed = pack_plan(Header(first.site, first.timing, 2, 100, first.cells), first.city, sign)
+    offers = [pack_plan(Header(first.site, first.timing, 2, 90, first.cells), first.city, None)]
     path = write_packed_plan(tmp_path / "data" / "site", packed).path.with_suffix(suffix)
     site, whole, running = Site.open(tmp_path / "site", tmp_path / "data"), path.read_bytes(), set()
 
@@ -54,7 +55,7 @@ def test_a_running_node_names_the_damage_until_a_peer_answers(tmp_path, monkeypa
         async def call(self, peer, *_):
             if peer not in running:
                 raise Unavailable("down")
-            return Packed(packed)
+            return Packed(offers.pop() if offers else packed)  # The unsigned one must be refused.
 
     async def story():
         background = Background()

@@ -196,6 +196,9 @@ def test_no_clock_makes_it_delete_an_acknowledged_report_early(play, monkeypatch
                 monkeypatch.setattr(time, "time", lambda: true_time() + 2 * wrong_s)
                 await tidied_twice(centre)
             assert old in spooled(centre, Outcome.STORED)
+        monkeypatch.setattr("vicinal.gateway.spool.KEEP_S", 0)
+        async with gateway_of(centre):
+            await until(lambda: old not in spooled(centre, Outcome.STORED))
 
     play(story)
 
