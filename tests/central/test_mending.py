@@ -47,15 +47,17 @@ def test_a_running_node_names_the_damage_until_a_peer_answers(tmp_path, monkeypa
     first = create_site(tmp_path / "site", make_city(4, 1)).plans[0]
     sign = Authority.load(tmp_path / "site").sign
     packed = pack_plan(Header(first.site, first.timing, 2, 100, first.cells), first.city, sign)
-    offers = [pack_plan(Header(first.site, first.timing, 2, 90, first.cells), first.city, None)]
+    unsigned = pack_plan(Header(first.site, first.timing, 2, 90, first.cells), first.city, None)
     path = write_packed_plan(tmp_path / "data" / "site", packed).path.with_suffix(suffix)
     site, whole, running = Site.open(tmp_path / "site", tmp_path / "data"), path.read_bytes(), set()
 
     class Mesh:
         async def call(self, peer, *_):
+            if peer == "n2":
+                return Packed(unsigned)  # It must be refused, and must not keep n3 from being asked.
             if peer not in running:
                 raise Unavailable("down")
-            return Packed(offers.pop() if offers else packed)  # The unsigned one must be refused.
+            return Packed(packed)
 
     async def story():
         background = Background()

@@ -7,7 +7,7 @@ from functools import partial
 from pathlib import Path
 
 from vicinal.central.mesh import SITE, Mesh
-from vicinal.core.errors import Damaged, VicinalError
+from vicinal.core.errors import Damaged, Unavailable, VicinalError
 from vicinal.replication.succession import TRANSFER_S
 from vicinal.replication.succession_messages import AskPlan, Packed
 from vicinal.replication.tasks import Background, first_good
@@ -60,8 +60,15 @@ class Mender:
     async def _fetch(self, plan: Plan) -> None:
         peers = [node.name for node in self._site.settings.nodes if node.name != self._name]
         if peers:
-            calls = [partial(self._mesh.call, peer, SITE, AskPlan(plan.number), TRANSFER_S) for peer in peers]
-            packed: Packed = await first_good(self._background, calls, stagger_s=HEDGE_S)
-            previous = self._site.plans[plan.number - 2]
-            await asyncio.to_thread(checked_header, packed.plan, previous, self._site.path)
+            calls = [partial(self._ask, peer, plan.number) for peer in peers]
+            packed = await first_good(self._background, calls, stagger_s=HEDGE_S)
             await asyncio.to_thread(write_packed_plan, self._learned, packed.plan)
+
+    async def _ask(self, peer: str, number: int) -> Packed:
+        packed: Packed = await self._mesh.call(peer, SITE, AskPlan(number), TRANSFER_S)
+        previous = self._site.plans[number - 2]
+        try:
+            await asyncio.to_thread(checked_header, packed.plan, previous, self._site.path)
+        except VicinalError as error:
+            raise Unavailable(f"{peer} offered a plan that was refused: {error}") from error
+        return packed
