@@ -2,13 +2,15 @@
 
 import asyncio
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
 
-from tests.api.rig import W, until
+from tests.api.rig import Rig, W, small_city, until
 from verification.simulation.loop import VirtualLoop
 from vicinal.api import hedge, lines, peers, reads, service
+from vicinal.api.alerts import RECEIVERS_PATH
 from vicinal.api.desk import Desk
 from vicinal.api.lane import Lane
 from vicinal.api.limits import Gate
@@ -138,6 +140,69 @@ def test_abandoned_questions_cost_a_slow_peer_no_connections_and_little_work(rig
 
     rig.run(scene())
     assert (len(connections), len(heard)) == (peers.QUICK_LINES, 3 * peers.QUICK_LINES)
+
+
+def test_a_line_gives_an_abandoned_answer_to_nobody_and_leaves_no_task():
+    async def scene():
+        line = lines.Lines("n2", 1)
+        sent, unsent, kept = (
+            asyncio.create_task(line.call(partial(asyncio.sleep, 1, number))) for number in range(3)
+        )
+        await asyncio.sleep(0.5)
+        sent.cancel()
+        unsent.cancel()
+        return await kept, asyncio.get_running_loop().time() - began_s, len(asyncio.all_tasks())
+
+    with asyncio.Runner(loop_factory=VirtualLoop) as runner:
+        began_s = runner.get_loop().time()
+        assert runner.run(scene()) == (2, pytest.approx(2), 1)
+
+
+@pytest.fixture
+def spread(tmp_path, monkeypatch):
+    """Five cells on five nodes. No line is given up, so one that is stuck stays so."""
+    monkeypatch.setattr(lines, "HOLD_S", NEVER_S)
+    with Rig(tmp_path / "site", nodes=5, city=small_city(10), sensors_max=12) as rig:
+        rig.publish(W)
+        yield rig
+
+
+def test_a_paused_peer_with_every_line_taken_holds_up_no_read(spread):
+    cell = next(cell for cell in spread.site.plans[0].cells if "n1" not in cell.replicas)
+    for paused in cell.replicas:
+        spread.paused = {paused}
+        with ThreadPoolExecutor(3 * peers.QUICK_LINES) as pool:
+            answers = pool.map(spread.get, [f"/v1/cells/{cell.id}/spans"] * 100)
+            assert [sum(spans.values()) for spans in answers] == [1] * 100
+
+
+def test_a_cell_that_is_stuck_takes_no_line_from_another(spread, monkeypatch):
+    stuck, well = (cell.id for cell in spread.site.cells_of("n2")[:2])
+    heard, answer = [], Replica.answer
+
+    async def answer_unless_stuck(replica, question):
+        if replica.cell == stuck:
+            heard.append(question)
+            await asyncio.sleep(NEVER_S)
+        return await answer(replica, question)
+
+    monkeypatch.setattr(Replica, "answer", answer_unless_stuck)
+
+    async def scene():
+        caller = peers.Peers(Desk(spread.site, spread.site.data_dir("n1")), "n1")
+        asks = [asyncio.create_task(caller.ask("n2", stuck, NEWEST)) for _ in range(100)]
+        try:
+            async with asyncio.timeout(10):
+                while len(heard) < peers.QUICK_LINES:
+                    await asyncio.sleep(0.001)
+                return await caller.ask("n2", well, NEWEST), await caller.get("n2", RECEIVERS_PATH)
+        finally:
+            for ask in asks:
+                ask.cancel()
+            await caller.close()
+
+    newest, receivers = spread.run(scene())
+    assert (newest.window, receivers) == (W, b"[]")
 
 
 def test_a_service_that_stops_waits_for_no_reader(rig, monkeypatch):

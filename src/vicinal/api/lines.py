@@ -29,7 +29,8 @@ class Lines:
         call = asyncio.create_task(self._hear_out(exchange))
         self._calls.add(call)
         call.add_done_callback(self._release)
-        return await asyncio.shield(call)
+        await asyncio.wait([call])  # From Python 3.14, `shield` logs the error of each abandoned call.
+        return call.result()
 
     def close(self) -> None:
         for call in self._calls:

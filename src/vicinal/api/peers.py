@@ -17,7 +17,8 @@ from vicinal.site.tls import client_context
 ASK_PATH = "/v1/cells/{cell}/ask"
 PLAN_HEADER = "Vicinal-Plan"
 """The newest plan that the asking node knows."""
-QUICK_LINES = 16
+QUICK_LINES = 8
+"""To each replica of each cell. A peer may sit on one cell's questions, and must still hear the others'."""
 
 
 class Peers:
@@ -25,7 +26,7 @@ class Peers:
         self._desk = desk
         self._name = name
         self._token: str | None = None
-        self._lines: dict[tuple[str, str | None], Lines] = {}
+        self._lines: dict[tuple[str, str], Lines] = {}
         connector = aiohttp.TCPConnector(limit=0, limit_per_host=64, ssl=client_context(desk.site.path))
         self._session = aiohttp.ClientSession(connector=connector)
 
@@ -33,26 +34,27 @@ class Peers:
         call = partial(self._call, peer, ASK_PATH.format(cell=cell), msgspec.msgpack.encode(question))
         if isinstance(question, Heavy):
             body = await call()  # Its work costs more than a connection, so it ends when its reader leaves.
+        elif isinstance(question, Pulse):  # It holds its line while it waits for a commit.
+            body = await self._lines_to(peer, f"{cell} pulse", 1).call(call)
         else:
-            body = await self._lines_to(peer, cell if isinstance(question, Pulse) else None).call(call)
+            body = await self._lines_to(peer, cell, QUICK_LINES).call(call)
         try:
             return _decoder(type(question)).decode(body)
         except msgspec.DecodeError as error:
             raise Unavailable(f"node {peer} may run another release: {error}") from error
 
     async def get(self, peer: str, path: str) -> bytes:
-        return await self._lines_to(peer).call(partial(self._call, peer, path, None))
+        return await self._lines_to(peer, path, 1).call(partial(self._call, peer, path, None))
 
     async def close(self) -> None:
         for lines in self._lines.values():
             lines.close()
         await self._session.close()
 
-    def _lines_to(self, peer: str, followed: str | None = None) -> Lines:
-        """A pulse holds its line while it waits for a commit, so each followed cell has one of its own."""
-        if (peer, followed) not in self._lines:
-            self._lines[peer, followed] = Lines(peer, 1 if followed else QUICK_LINES)
-        return self._lines[peer, followed]
+    def _lines_to(self, peer: str, subject: str, count: int) -> Lines:
+        if (peer, subject) not in self._lines:
+            self._lines[peer, subject] = Lines(peer, count)
+        return self._lines[peer, subject]
 
     async def _call(self, peer: str, path: str, body: bytes | None) -> bytes:
         site = self._desk.site
