@@ -70,14 +70,16 @@ def rows(window, revised, sensors=False):
     return found
 
 
-def alerts(as_of_s, open_ids=(), closed_ids=()):
+def alerts(as_of_s, open_ids=(), closed_ids=(), next_s=None, unavailable=()):
+    """Each alert closes 30 s into the story."""
+
     def alert(name, closed):
         return {"type": "alert", "id": name, "rule": "loud", "district": "d", "opened": stamp(START_S)} | {
             "closed": stamp(START_S + 30) if closed else None
         }
 
     lists = {"open": [alert(n, False) for n in open_ids], "past": [alert(n, True) for n in closed_ids]}
-    return {"as_of": stamp(as_of_s), "unavailable": [], "next": None, **lists}
+    return {"as_of": stamp(as_of_s), "unavailable": unavailable, "next": next_s and stamp(next_s), **lists}
 
 
 @dataclass
@@ -158,4 +160,6 @@ def faultless():
             record.answers.append(Answer(Ask.FEED, "n2", close_s + after_s, body, window))
     record.answers.append(Answer(Ask.ALERTS, "n1", START_S + 21, alerts(START_S + 20, open_ids=["a"])))
     record.answers.append(Answer(Ask.ALERTS, "n2", START_S + 41, alerts(START_S + 40, closed_ids=["a"])))
+    for node in NODES:
+        record.answers.append(Answer(Ask.ALERTS, node, FINAL_S + 3, alerts(FINAL_S, closed_ids=["a"])))
     return record

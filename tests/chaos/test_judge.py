@@ -5,7 +5,19 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from tests.chaos.histories import CITY, FINAL_S, FIRST, NODES, START_S, Answer, alerts, faultless, row, rows
+from tests.chaos.histories import (
+    CITY,
+    FINAL_S,
+    FIRST,
+    NODES,
+    START_S,
+    Answer,
+    alerts,
+    faultless,
+    row,
+    rows,
+    stamp,
+)
 from vicinal.chaos.record import Ask, Fault, load_faults
 from vicinal.chaos.verdict import Promise
 from vicinal.core.errors import InputError
@@ -194,6 +206,43 @@ def forgets_an_alert(record):
     record.answers.append(Answer(Ask.ALERTS, "n3", START_S + 22, alerts(START_S + 20)))
 
 
+def leaves_an_open_alert_off_a_page(record):
+    record.answers.append(Answer(Ask.ALERTS, "n3", START_S + 22, alerts(START_S + 20, next_s=START_S + 10)))
+
+
+def leaves_a_closed_alert_off_its_page(record):
+    record.answers.append(Answer(Ask.ALERTS, "n3", START_S + 42, alerts(START_S + 40, next_s=START_S + 30)))
+
+
+def forgets_an_alert_while_another_district_is_unavailable(record):
+    record.answers.append(Answer(Ask.ALERTS, "n3", START_S + 42, alerts(START_S + 40, unavailable=["e"])))
+
+
+def drops_an_alert_that_never_closed(record):
+    for asked_s, names in ((FINAL_S + 4, ["b"]), (FINAL_S + 5, [])):
+        page = alerts(FINAL_S, open_ids=names, next_s=START_S + 90)
+        page["open"] = [alert | {"opened": stamp(START_S + 50)} for alert in page["open"]]
+        record.answers.append(Answer(Ask.ALERTS, "n3", asked_s, page))
+
+
+def older_page(record, to_s, page):
+    record.answers.append(Answer(Ask.OLDER_ALERTS, "n3", FINAL_S + 4, page, path=f"/v1/alerts?to={to_s}"))
+
+
+def loses_an_alert_from_an_older_page(record):
+    older_page(record, START_S + 40, alerts(FINAL_S))
+
+
+def moves_a_closing_on_an_older_page(record):
+    page = alerts(FINAL_S, closed_ids=["a"])
+    page["past"][0]["closed"] = stamp(START_S + 20)
+    older_page(record, START_S + 40, page)
+
+
+def never_lists_the_oldest_alerts(record):
+    record.answers[-1].body["next"] = stamp(START_S + 30)
+
+
 SPOILERS = {
     Promise.KEPT: [loses_an_acknowledged_report, leaves_a_window_out_of_an_hour],
     Promise.DELIVERED: [never_takes_a_report, keeps_a_gateway_waiting, refuses_a_good_report],
@@ -206,11 +255,21 @@ SPOILERS = {
     Promise.ONCE: [counts_what_was_never_sent, counts_a_window_twice_in_an_hour],
     Promise.DEADLINE: [misses_a_deadline, misses_it_on_a_healthy_node],
     Promise.REFUSES: [answers_alone, hangs_alone, acknowledges_alone],
-    Promise.FILLED: [leaves_a_gap],
+    Promise.FILLED: [leaves_a_gap, never_lists_the_oldest_alerts],
     Promise.RESUMES: [resumes_late],
     Promise.RECOVERS: [never_catches_up],
     Promise.FEED: [keeps_a_revision_from_the_feed, feeds_versions_backwards],
-    Promise.ALERTS: [reopens_an_alert, renames_an_alert, forgets_an_alert],
+    Promise.ALERTS: [
+        reopens_an_alert,
+        renames_an_alert,
+        forgets_an_alert,
+        leaves_an_open_alert_off_a_page,
+        leaves_a_closed_alert_off_its_page,
+        forgets_an_alert_while_another_district_is_unavailable,
+        drops_an_alert_that_never_closed,
+        loses_an_alert_from_an_older_page,
+        moves_a_closing_on_an_older_page,
+    ],
 }
 
 
@@ -233,6 +292,17 @@ def test_a_good_history_passes_with_its_waits_by_fault():
     assert (verdict.verdict, verdict.exit_code, verdict.faults, verdict.violations) == ("pass", 0, 2, 0)
     assert verdict.kinds["pause"].wait_max_s == verdict.wait_max_s == 3.01 + 2
     assert verdict.kinds["no fault"].wait_max_s == 0.51
+
+
+def test_a_page_owes_only_the_alerts_of_its_own_time_and_confirmed_districts():
+    record = faultless()
+    for page in (alerts(START_S + 40, next_s=START_S + 40), alerts(START_S + 40, unavailable=["d"])):
+        record.answers.append(Answer(Ask.ALERTS, "n3", START_S + 42, page))
+    older_page(record, START_S + 30, alerts(FINAL_S))
+    older_page(record, START_S + 40, alerts(FINAL_S, closed_ids=["a"]))
+    verdict = record.verdict()
+    assert verdict.verdict == "pass"
+    assert (verdict.evidence["reads of alerts"], verdict.evidence["reads that owed an alert"]) == (9, 5)
 
 
 def test_an_outage_without_a_majority_has_no_deadline_but_a_time_to_resume():

@@ -26,6 +26,7 @@ def test_a_short_seeded_run_passes_and_leaves_nothing_behind(tmp_path):
     verdict = json.loads(done.stdout)
     assert (verdict["verdict"], verdict["violations"]) == ("pass", 0)
     assert verdict["faults"] >= 2
+    assert verdict["evidence"]["reads that owed an alert"] > verdict["evidence"]["reads of alerts"] / 2
     assert 0 < verdict["wait_max_s"] <= 15
     assert not list(tmp_path.iterdir())
     assert not [

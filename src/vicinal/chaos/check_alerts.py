@@ -10,7 +10,7 @@ from vicinal.chaos.record import Read
 from vicinal.chaos.verdict import Findings, Promise
 
 
-class _Alert(msgspec.Struct, frozen=True):
+class Alert(msgspec.Struct, frozen=True):
     type: str
     id: str
     rule: str
@@ -22,8 +22,8 @@ class _Alert(msgspec.Struct, frozen=True):
 class _Answer(msgspec.Struct, frozen=True):
     as_of: datetime | None
     unavailable: list[str]
-    open: list[_Alert]
-    past: list[_Alert]
+    open: list[Alert]
+    past: list[Alert]
     next: str | float | None
 
 
@@ -32,8 +32,8 @@ class _Known:
 
     def __init__(self) -> None:
         self.as_of: datetime | None = None
-        self.open: dict[str, _Alert] = {}
-        self.closed: dict[str, _Alert] = {}
+        self.open: dict[str, Alert] = {}
+        self.closed: dict[str, Alert] = {}
 
     def learn(self, answer: _Answer) -> None:
         if not answer.unavailable:
@@ -56,7 +56,7 @@ class _Known:
 def alerts_tell_one_story(answers: Iterable[tuple[Read, bytes]], findings: Findings) -> None:
     """The answers come in the order in which they were asked for."""
     known, running = _Known(), list[tuple[float, int, _Answer]]()
-    firsts: dict[object, _Alert] = {}
+    firsts: dict[object, Alert] = {}
     for number, (read, body) in enumerate(answers):
         try:
             answer = msgspec.json.decode(body, type=_Answer)
@@ -71,7 +71,7 @@ def alerts_tell_one_story(answers: Iterable[tuple[Read, bytes]], findings: Findi
     findings.evidence["alerts"] = len({alert.id for alert in firsts.values()})
 
 
-def _contradictions(answer: _Answer, firsts: dict[object, _Alert]) -> list[str]:
+def _contradictions(answer: _Answer, firsts: dict[object, Alert]) -> list[str]:
     """An id stands for one opening, and an opening has one id and one end."""
     found = []
     for alert in answer.open + answer.past:

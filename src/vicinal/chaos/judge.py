@@ -12,6 +12,7 @@ import numpy as np
 
 from vicinal.chaos import check_reads, record
 from vicinal.chaos.check_alerts import alerts_tell_one_story
+from vicinal.chaos.check_pages import no_alert_vanishes
 from vicinal.chaos.check_results import RowChecks
 from vicinal.chaos.check_times import Times
 from vicinal.chaos.parts import Held, parts_of
@@ -30,6 +31,7 @@ from vicinal.site.folder import Site
 ABSORB_S = 5.0
 """A report that was acknowledged less than this before the last reads began need not show in them."""
 NEEDED = ("acknowledged reports", "exact rows", "revisions", "reads of the newest", "deadlines")
+ALERT_ASKS = (Ask.ALERTS, Ask.OLDER_ALERTS)
 
 
 @dataclass(frozen=True)
@@ -52,6 +54,11 @@ class History:
     parts: Mapping[str, int] | None = None
     """`parts_of` the site. By default it is all one."""
     joined_s: Mapping[str, float] = field(default_factory=dict)
+
+    @property
+    def final_s(self) -> float:
+        """When the last reads began."""
+        return min((read.asked_s for read in self.reads if read.ask is Ask.FINAL), default=math.inf)
 
 
 def judge(site_path: Path, folders: Sequence[Path], faults: Path, ended: Sequence[str] = ()) -> Verdict:
@@ -93,8 +100,7 @@ def check(history: History) -> Verdict:
     check_reads.newest_never_goes_back(reads, held, parts, findings)
     check_reads.lone_nodes_refuse(reads, faults, findings)
     check_reads.acknowledgements_need_a_majority(history.sent, faults, story.timing, findings)
-    alerts = sorted((r for r in reads if r.ask is Ask.ALERTS and r.status == 200), key=lambda r: r.asked_s)
-    alerts_tell_one_story(((read, history.body(read)) for read in alerts), findings)
+    _check_alerts(history, findings)
     nodes = {node: history.joined_s.get(node, -math.inf) for node in history.nodes}
     times = Times(story, nodes, reads, held, len(set(parts.values())), faults)
     times.check(findings)
@@ -123,6 +129,16 @@ def check(history: History) -> Verdict:
     )
 
 
+def _check_alerts(history: History, findings: Findings) -> None:
+    reads = sorted(
+        (r for r in history.reads if r.ask in ALERT_ASKS and r.status == 200), key=lambda r: r.asked_s
+    )
+    alerts_tell_one_story(((read, history.body(read)) for read in reads if read.ask is Ask.ALERTS), findings)
+    no_alert_vanishes(
+        ((read, history.body(read)) for read in reads), history.nodes, history.final_s, findings
+    )
+
+
 class _Results:
     """Goes through the windows in turn, so that only one window's large answers are in memory."""
 
@@ -134,8 +150,7 @@ class _Results:
         self._part = np.concatenate([of_districts[history.city.district], of_districts.repeat(len(Kind))])
         self._held: dict[int, dict[int, set[int]]] = {}
         self._parsed: dict[tuple[int, int], Rows] = {}
-        finals_s = [read.asked_s for read in history.reads if read.ask is Ask.FINAL]
-        self._settled_s = min(finals_s, default=math.inf) - ABSORB_S
+        self._settled_s = history.final_s - ABSORB_S
 
     def check(self) -> Held:
         story, timing = self._history.story, self._timing
@@ -173,7 +188,7 @@ class _Results:
         for place, read in enumerate(self._history.reads):
             if read.status == 200 and read.whole:
                 large[read.windows[0]].append(place)
-            elif read.status == 200 and read.ask is not Ask.ALERTS:
+            elif read.status == 200 and read.ask not in ALERT_ASKS:
                 small.append(self._rows(place))
         return np.concatenate(small), large
 

@@ -13,6 +13,7 @@ from vicinal.live.story import Story
 
 RECENT_WINDOWS = 8
 SENSORS_OF_EACH_SORT = 3
+FINAL_PAGE = 200
 
 
 class Question(NamedTuple):
@@ -80,6 +81,14 @@ class Questions:
             yield self.whole(Ask.FINAL, window)
         for subject in self._sensors + self._districts:
             yield Question(Ask.FINAL_SPAN, f"{subject}/history?step=hour&from={self._story.start_s}")
+
+    def final_alerts(self, to: datetime | None) -> Question:
+        path = f"/v1/alerts?limit={FINAL_PAGE}"
+        return (
+            Question(Ask.OLDER_ALERTS, f"{path}&to={to.timestamp():.0f}")
+            if to
+            else Question(Ask.ALERTS, path)
+        )
 
     def _window(self, ask: Ask, window: int, more: str = "") -> Question:
         path = f"/v1/windows/{self._timing.start_s(window)}?scope=district&stat=avg,leq&format=arrow{more}"

@@ -52,6 +52,8 @@ class Ask(StrEnum):
     SPAN = "span"
     """Hours, days and rolling values."""
     ALERTS = "alerts"
+    OLDER_ALERTS = "older alerts"
+    """Any page but the first."""
     FEED = "feed"
     """One event. It counts as asked when its stream was opened."""
     FINAL = "final"

@@ -18,6 +18,7 @@ import msgspec
 import uvloop
 
 from vicinal.chaos import health
+from vicinal.chaos.check_pages import Page
 from vicinal.chaos.questions import Question, Questions
 from vicinal.chaos.record import WATCH, Ask, Read, ReadLog, Watch, load_joined
 from vicinal.live.http import FAILURES, node_urls, open_session
@@ -96,6 +97,9 @@ class _Recorder:
         self._failure = self._failure or (None if task.cancelled() else task.exception())
 
     async def _ask(self, question: Question, node: str, timeout_s: float = ANSWER_S) -> int:
+        return (await self._get(question, node, timeout_s))[0]
+
+    async def _get(self, question: Question, node: str, timeout_s: float) -> tuple[int, bytes]:
         asked_s, status, body = time.time(), 0, b""
         with contextlib.suppress(*FAILURES):
             async with (
@@ -106,7 +110,7 @@ class _Recorder:
         ask, path, windows, whole, district = question
         read = Read(ask, node, path, asked_s, time.time(), status, windows, whole, district=district)
         self._writer.submit(self._log.add, read, body)
-        return status
+        return status, body
 
     async def _tour(self, question: Question, but: str = "") -> None:
         """The same question to one node after another, which is when a stale answer shows."""
@@ -184,6 +188,19 @@ class _Recorder:
                     return
                 await asyncio.sleep(0.2)
             await asyncio.wrap_future(self._writer.submit(lambda: None))
+        await self._list_alerts(node)
+
+    async def _list_alerts(self, node: str) -> None:
+        """Page by page, back to the first that ended."""
+        to, until_s = None, time.time() + FINAL_S
+        while time.time() < until_s:
+            status, body = await self._get(self._questions.final_alerts(to), node, FINAL_S)
+            with contextlib.suppress(msgspec.DecodeError):
+                if status == 200 and not (page := msgspec.json.decode(body, type=Page)).unavailable:
+                    if not (to := page.next):
+                        return
+                    continue
+            await asyncio.sleep(0.2)
 
     async def _feel_stalls(self) -> None:
         while (before_s := time.time()) < self._story.end_s:
