@@ -14,7 +14,7 @@ from vicinal.api.alerts import RECEIVERS_PATH
 from vicinal.api.desk import Desk
 from vicinal.api.lane import Lane
 from vicinal.api.limits import Gate
-from vicinal.api.questions import Fetch, Pulse, Serials
+from vicinal.api.questions import Blocks, Fetch, Pulse, Serials
 from vicinal.api.replica import Replica
 from vicinal.core.errors import Unavailable
 
@@ -176,7 +176,10 @@ def test_a_paused_peer_with_every_line_taken_holds_up_no_read(spread):
             assert [sum(spans.values()) for spans in answers] == [1] * 100
 
 
-def test_a_cell_that_is_stuck_takes_no_line_from_another(spread, monkeypatch):
+@pytest.mark.parametrize(
+    ("question", "sent"), [(NEWEST, peers.QUICK_LINES), (Blocks(W, W + 1), peers.HEAVY_CALLS)]
+)
+def test_a_cell_that_is_stuck_takes_no_line_from_another(spread, monkeypatch, question, sent):
     stuck, well = (cell.id for cell in spread.site.cells_of("n2")[:2])
     heard, answer = [], Replica.answer
 
@@ -190,10 +193,10 @@ def test_a_cell_that_is_stuck_takes_no_line_from_another(spread, monkeypatch):
 
     async def scene():
         caller = peers.Peers(Desk(spread.site, spread.site.data_dir("n1")), "n1")
-        asks = [asyncio.create_task(caller.ask("n2", stuck, NEWEST)) for _ in range(100)]
+        asks = [asyncio.create_task(caller.ask("n2", stuck, question)) for _ in range(100)]
         try:
             async with asyncio.timeout(10):
-                while len(heard) < peers.QUICK_LINES:
+                while len(heard) < sent:
                     await asyncio.sleep(0.001)
                 return await caller.ask("n2", well, NEWEST), await caller.get("n2", RECEIVERS_PATH)
         finally:
@@ -202,7 +205,7 @@ def test_a_cell_that_is_stuck_takes_no_line_from_another(spread, monkeypatch):
             await caller.close()
 
     newest, receivers = spread.run(scene())
-    assert (newest.window, receivers) == (W, b"[]")
+    assert (newest.window, receivers, len(heard)) == (W, b"[]", sent)
 
 
 def test_a_service_that_stops_waits_for_no_reader(rig, monkeypatch):

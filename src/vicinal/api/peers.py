@@ -1,5 +1,7 @@
 """Calls the read services of other nodes, with this node's token."""
 
+import asyncio
+from collections import defaultdict
 from functools import cache, partial
 from typing import Any
 
@@ -19,6 +21,8 @@ PLAN_HEADER = "Vicinal-Plan"
 """The newest plan that the asking node knows."""
 QUICK_LINES = 8
 """To each replica of each cell. A peer may sit on one cell's questions, and must still hear the others'."""
+HEAVY_CALLS = 64
+"""To each peer. The pool of connections has no limit, which would let one kind of call shut out the rest."""
 
 
 class Peers:
@@ -27,13 +31,15 @@ class Peers:
         self._name = name
         self._token: str | None = None
         self._lines: dict[tuple[str, str], Lines] = {}
-        connector = aiohttp.TCPConnector(limit=0, limit_per_host=64, ssl=client_context(desk.site.path))
+        self._heavy: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(HEAVY_CALLS))
+        connector = aiohttp.TCPConnector(limit=0, ssl=client_context(desk.site.path))
         self._session = aiohttp.ClientSession(connector=connector)
 
     async def ask(self, peer: str, cell: str, question: AnyQuestion) -> Any:
         call = partial(self._call, peer, ASK_PATH.format(cell=cell), msgspec.msgpack.encode(question))
-        if isinstance(question, Heavy):
-            body = await call()  # Its work costs more than a connection, so it ends when its reader leaves.
+        if isinstance(question, Heavy):  # Its work costs more than a connection, so it ends with its reader.
+            async with self._heavy[peer]:
+                body = await call()
         elif isinstance(question, Pulse):  # It holds its line while it waits for a commit.
             body = await self._lines_to(peer, f"{cell} pulse", 1).call(call)
         else:
