@@ -177,7 +177,7 @@ def test_a_paused_peer_with_every_line_taken_holds_up_no_read(spread):
 
 
 @pytest.mark.parametrize(
-    ("question", "sent"), [(NEWEST, peers.QUICK_LINES), (Blocks(W, W + 1), peers.HEAVY_CALLS)]
+    ("question", "sent"), [(NEWEST, peers.QUICK_LINES), (Blocks(W, W + 1), peers.CONNECTIONS_MAX)]
 )
 def test_a_cell_that_is_stuck_takes_no_line_from_another(spread, monkeypatch, question, sent):
     stuck, well = (cell.id for cell in spread.site.cells_of("n2")[:2])

@@ -1,7 +1,5 @@
 """Calls the read services of other nodes, with this node's token."""
 
-import asyncio
-from collections import defaultdict
 from functools import cache, partial
 from typing import Any
 
@@ -21,8 +19,8 @@ PLAN_HEADER = "Vicinal-Plan"
 """The newest plan that the asking node knows."""
 QUICK_LINES = 8
 """To each replica of each cell. A peer may sit on one cell's questions, and must still hear the others'."""
-HEAVY_CALLS = 64
-"""To each peer. The pool of connections has no limit, which would let one kind of call shut out the rest."""
+CONNECTIONS_MAX = 64
+"""To each peer. Heavy questions have as many again, so that they cannot shut out the quick ones."""
 
 
 class Peers:
@@ -31,45 +29,45 @@ class Peers:
         self._name = name
         self._token: str | None = None
         self._lines: dict[tuple[str, str], Lines] = {}
-        self._heavy: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(HEAVY_CALLS))
-        connector = aiohttp.TCPConnector(limit=0, ssl=client_context(desk.site.path))
-        self._session = aiohttp.ClientSession(connector=connector)
+        tls = client_context(desk.site.path)
+        pools = (aiohttp.TCPConnector(limit=0, limit_per_host=CONNECTIONS_MAX, ssl=tls) for _ in range(2))
+        self._quick, self._heavy = (aiohttp.ClientSession(connector=pool) for pool in pools)
 
     async def ask(self, peer: str, cell: str, question: AnyQuestion) -> Any:
         call = partial(self._call, peer, ASK_PATH.format(cell=cell), msgspec.msgpack.encode(question))
         if isinstance(question, Heavy):  # Its work costs more than a connection, so it ends with its reader.
-            async with self._heavy[peer]:
-                body = await call()
+            body = await call(self._heavy)
         elif isinstance(question, Pulse):  # It holds its line while it waits for a commit.
-            body = await self._lines_to(peer, f"{cell} pulse", 1).call(call)
+            body = await self._lines_to(peer, f"{cell} pulse", 1).call(partial(call, self._quick))
         else:
-            body = await self._lines_to(peer, cell, QUICK_LINES).call(call)
+            body = await self._lines_to(peer, cell, QUICK_LINES).call(partial(call, self._quick))
         try:
             return _decoder(type(question)).decode(body)
         except msgspec.DecodeError as error:
             raise Unavailable(f"node {peer} may run another release: {error}") from error
 
     async def get(self, peer: str, path: str) -> bytes:
-        return await self._lines_to(peer, path, 1).call(partial(self._call, peer, path, None))
+        return await self._lines_to(peer, path, 1).call(partial(self._call, peer, path, None, self._quick))
 
     async def close(self) -> None:
         for lines in self._lines.values():
             lines.close()
-        await self._session.close()
+        await self._quick.close()
+        await self._heavy.close()
 
     def _lines_to(self, peer: str, subject: str, count: int) -> Lines:
         if (peer, subject) not in self._lines:
             self._lines[peer, subject] = Lines(peer, count)
         return self._lines[peer, subject]
 
-    async def _call(self, peer: str, path: str, body: bytes | None) -> bytes:
+    async def _call(self, peer: str, path: str, body: bytes | None, session: aiohttp.ClientSession) -> bytes:
         site = self._desk.site
         names = [node.name for node in site.settings.nodes]
         if peer not in names:
             raise Unavailable(f"node {peer} has left the site")
         try:
             self._token = self._token or node_token(site.path, self._name)
-            async with self._session.request(
+            async with session.request(
                 "GET" if body is None else "POST",
                 site.reader_urls()[names.index(peer)] + path,
                 data=body,
