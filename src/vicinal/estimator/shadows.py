@@ -36,18 +36,19 @@ def choose(geometry: Geometry, live: Bools, age: Floats, random: np.random.Gener
         windows, served = random.choice(DRILL_AGES), int(np.median(geometry.gateways.size))
     size_max = min(SENSORS_MAX, (len(alive) + 1) // 3)
     # What is lost whole is hidden whole, since a sensor's mates tell the most about it.
-    if served <= size_max:
-        size, unit, sites = max(size, served), geometry.gateway, geometry.gateways
+    among, small = alive, alive[geometry.gateways.size[geometry.gateway[alive]] <= size_max]
+    if served <= size_max and len(small) >= min(max(size, served), size_max):
+        size, unit, sites, among = max(size, served), geometry.gateway, geometry.gateways, small
     elif size >= np.median(geometry.cluster_size) / 2:
         unit, sites = geometry.cluster, geometry.clusters
     else:
         unit, sites = np.arange(geometry.sensors), geometry.sites
     size = int(np.clip(size, 1, size_max))
     holes = int(np.clip(len(alive) // (40 * size), 1, SMALL_HOLES_MAX))
-    xy, hidden = sites.xy[unit[alive]], []
-    for centre in xy[random.choice(len(alive), holes)]:
-        distance = ((xy - centre) ** 2).sum(axis=1) + 1e-9 * unit[alive]
-        hidden.append(alive[distance <= np.partition(distance, size - 1)[size - 1]])
+    xy, hidden = sites.xy[unit[among]], []
+    for centre in xy[random.choice(len(among), holes)]:
+        distance = ((xy - centre) ** 2).sum(axis=1) + 1e-9 * unit[among]
+        hidden.append(among[distance <= np.partition(distance, size - 1)[size - 1]])
     targets = np.unique(np.concatenate(hidden))
     return Shadow(targets, int(min(windows, 1 << 30))) if len(targets) < len(alive) else None
 
