@@ -7,7 +7,8 @@ from tests.estimator.towns import assert_run_holds, dark_from, hole, layout_at, 
 from vicinal.core.kinds import Kind
 from vicinal.core.spread import offsets_at
 from vicinal.estimator.lanes import Catchment, Lanes
-from vicinal.estimator.unseen import FIRES, room_for
+from vicinal.estimator.rises import Rises
+from vicinal.estimator.unseen import FIRES, PLUMES, room_for
 
 SMOKE = FIRES[Kind.PM25]
 
@@ -23,7 +24,7 @@ def room_in(layout, dark, wind_m_s, dark_s=600.0):
     targets = np.flatnonzero(dark)
     lanes = Lanes(layout.city.xy_m, targets, ~dark, wind_m_s)
     everyone = [np.arange(len(targets))]
-    return room_for(SMOKE, lanes, np.zeros(lanes.shape), np.full(len(targets), dark_s), everyone)
+    return room_for(SMOKE, lanes, Rises.none(lanes), np.full(len(targets), dark_s), everyone)
 
 
 def upper_offsets(estimates) -> np.ndarray:
@@ -68,12 +69,13 @@ def test_a_catchment_agrees_with_adding_up_a_plume_sensor_by_sensor(seed):
     assert found == pytest.approx(plume(xy_m[targets], origin, wind_m_s, age_s, 200).sum(), rel=0.1)
 
 
-def test_room_grows_with_a_holes_size_and_age_and_a_single_gateway_gets_none():
+def test_room_grows_with_a_holes_size_and_age_and_a_single_gateway_gets_next_to_none():
     layout = town(14, 20)
     single, small, large = (room_in(layout, hole(layout, size), 2 + 0j) for size in (1, 12, 40))
     young = room_in(layout, hole(layout, 40), 2 + 0j, dark_s=90)
-    assert not single.sensors.any()
-    assert not single.districts.any()
+    assert not single.sensors[:, :PLUMES].any()
+    assert not single.districts[:, :PLUMES].any()
+    assert single.sensors.max() < 0.03 * SMOKE.peak
     assert 0 < small.districts.sum() < large.districts.sum() / 2
     assert 0 < young.districts.sum() < large.districts.sum() / 2
 
@@ -85,6 +87,15 @@ def test_a_hole_gets_more_room_when_its_smoke_would_blow_out_of_town():
     assert outward.sensors.sum() > 2 * inward.sensors.sum()
 
 
+def test_a_strong_wind_clears_the_plumes_but_leaves_room_for_a_pool_that_stays():
+    layout = town(14, 20)
+    calm, windy = (room_in(layout, hole(layout, 20), wind_m_s).districts[0] for wind_m_s in (0j, 100 + 0j))
+    assert calm[:PLUMES].all()
+    assert not windy[:PLUMES].any()
+    assert windy[PLUMES] == pytest.approx(calm[PLUMES])
+    assert windy[PLUMES] > 0
+
+
 def test_a_faint_rise_at_the_rim_opens_the_room_in_that_very_window():
     layout = town(14, kind=Kind.PM25)
     values, dark = 20 + 0.1 * (weather(layout, 50) - 20), hole(layout, 6)
@@ -92,7 +103,7 @@ def test_a_faint_rise_at_the_rim_opens_the_room_in_that_very_window():
     fire = 100 * plume(layout.city.xy_m, 0j, 0j, 0, 130)
     calm, smoky = (estimator.estimate(49, seen(now, dark)) for now in (values[49], values[49] + fire))
     assert fire[~dark].max() < 10
-    assert upper_offsets(smoky).max() > 3 * upper_offsets(calm).max()
+    assert upper_offsets(smoky).max() > 2.5 * upper_offsets(calm).max()
 
 
 @pytest.mark.parametrize(("kind", "stretch"), [(Kind.NOISE, 1), (Kind.PM25, 100), (Kind.PM25, 0.01)])

@@ -19,10 +19,10 @@ RULES = pytest.mark.parametrize(
 
 def drawn(seed: int, misfit=1.0, rows=500) -> Doubt:
     random = np.random.default_rng(seed)
-    sd, depth, age, samples, size = random.lognormal(0, 2, (5, rows))
+    sd, depth, age, samples, size, surprise = random.lognormal(0, 2, (6, rows))
     openness, shared = random.random((2, rows))
     quantiles = misfit * (sd * random.uniform(0.8, 1.25, (2, rows))).T[:, :, None] * KNOT_Z
-    standing = Standing(depth, age, openness, samples, 5.0 * 3**seed, 1.0 + seed, size, shared)
+    standing = Standing(depth, age, openness, samples, 5.0 * 3**seed, 1.0 + seed, size, shared, surprise)
     return doubt_of(
         sd, quantiles, standing, random.exponential(1, (rows, TERMS)) * (random.random((rows, 1)) < 0.5)
     )

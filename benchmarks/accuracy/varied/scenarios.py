@@ -198,7 +198,8 @@ def _upwind(physics: list[Physics], hole: Hole, wind: Wind, rng: Generator) -> l
     place = aim - (edge_m + gap_m) * velocity / speed
     kinds = [Kind.PM25] if rng.random() < 0.6 else list(PEAKS)
     shape = rng.choice(["plume", "plume", "puff"])
-    return _released(physics, kinds, (str(shape), complex(place), arrival_s - gap_m / speed), velocity, rng)
+    origin = str(shape), complex(place), arrival_s - gap_m / speed
+    return _released(physics, releases(kinds, origin, velocity, rng))
 
 
 def _inside(physics: list[Physics], hole: Hole, wind: Wind, rng: Generator) -> list[Physics]:
@@ -206,18 +207,22 @@ def _inside(physics: list[Physics], hole: Hole, wind: Wind, rng: Generator) -> l
         hole.time_s(rng, 0.02, 0.6),
         [[Kind.PM25], [Kind.TEMPERATURE], list(PEAKS)][rng.integers(3)],
     )
-    velocity = complex(wind.at(start_s) or rng.uniform(0.3, 1.5) * bearings(rng))
-    shape = rng.choice(["blob", "plume", "puff"], p=[0.45, 0.4, 0.15])
-    return _released(physics, kinds, (str(shape), complex(rng.choice(hole.places)), start_s), velocity, rng)
+    velocity, shape = drift_and_shape(wind.at(start_s), rng)
+    origin = shape, complex(rng.choice(hole.places)), start_s
+    return _released(physics, releases(kinds, origin, velocity, rng))
 
 
-def _released(
-    physics: list[Physics],
-    kinds: list[Kind],
-    origin: tuple[str, complex, float],
-    velocity: complex,
-    rng: Generator,
-) -> list[Physics]:
+def drift_and_shape(wind_m_s: complex, rng: Generator) -> tuple[complex, str]:
+    velocity = complex(wind_m_s or rng.uniform(0.3, 1.5) * bearings(rng))
+    return velocity, str(rng.choice(["blob", "plume", "puff"], p=[0.45, 0.4, 0.15]))
+
+
+def releases(
+    kinds: list[Kind], origin: tuple[str, complex, float], velocity: complex, rng: Generator
+) -> dict[Kind, Release]:
     course = (*origin, log_uniform(rng, 30, 300), rng.uniform(100, 600), velocity, rng.uniform(0.03, 0.2))
-    releases = {kind: (Release(*course, log_uniform(rng, *PEAKS[kind])),) for kind in kinds}
-    return [replace(each, releases=releases.get(each.kind, ())) for each in physics]
+    return {kind: Release(*course, log_uniform(rng, *PEAKS[kind])) for kind in kinds}
+
+
+def _released(physics: list[Physics], found: dict[Kind, Release]) -> list[Physics]:
+    return [replace(each, releases=(found[each.kind],)) if each.kind in found else each for each in physics]

@@ -1,6 +1,6 @@
 """Runs the estimator, and keeps a sample of its errors with what it knew about each.
 
-python -m benchmarks.estimator.tuning.collect ROWS [--rounds 80]
+python -m benchmarks.estimator.tuning.collect ROWS [--rounds 120]
 
 Nothing that is kept depends on the widths, so they can be fitted again without another run.
 """
@@ -9,6 +9,7 @@ import argparse
 import os
 import tempfile
 from collections import defaultdict
+from copy import deepcopy
 from dataclasses import fields, replace
 from pathlib import Path
 from unittest.mock import patch
@@ -17,8 +18,9 @@ import numpy as np
 from threadpoolctl import threadpool_limits
 
 from benchmarks.accuracy.cases import in_parallel
-from benchmarks.estimator.runs import load
-from benchmarks.estimator.tuning.plan import names
+from benchmarks.estimator.runs import Run, load
+from benchmarks.estimator.tuning.fires import flammable, outage, with_fires
+from benchmarks.estimator.tuning.plan import FIRE, fires, names
 from vicinal.core.layout import LEQ
 from vicinal.estimator import channel
 from vicinal.estimator.answers import answer
@@ -26,7 +28,7 @@ from vicinal.estimator.engine import Estimator
 
 ROWS = 400
 """For each run, channel and scope. A run that has fewer repeats them."""
-WINDOWS = 72
+WINDOWS, WINDOWS_IN_A_FIRE = 72, 24
 SENSORS_EACH_WINDOW = 30
 
 
@@ -69,13 +71,12 @@ class Recorder:
         return found
 
 
-def collect(name: str, cache: Path, folder: Path) -> None:
-    threadpool_limits(1)
-    run, recorder = load(name, cache), Recorder()
-    estimator, dark = Estimator(run.layout), np.flatnonzero(run.silent.any(axis=1))
-    stride = max(round(len(dark) / WINDOWS), 1)
+def play(estimator: Estimator, run: Run, steps: range, windows: int, recorder: Recorder) -> None:
+    """About so many `windows` of the whole outage are estimated and recorded."""
+    dark = np.flatnonzero(run.silent.any(axis=1))
+    stride = max(round(len(dark) / windows), 1)
     with patch.object(channel, "answer", recorder):
-        for step in range(dark[-1] + 1):
+        for step in steps:
             seen = run.observations(step)
             if step in dark[stride // 2 :: stride]:
                 recorder.truth = run.mean[step], run.leq[step]
@@ -83,13 +84,28 @@ def collect(name: str, cache: Path, folder: Path) -> None:
                 recorder.truth = None
             estimator.observe(run.first + step, seen)
             estimator.learn()
+
+
+def collect(name: str, cache: Path, folder: Path) -> None:
+    threadpool_limits(1)
+    run, recorder = load(name, cache), Recorder()
+    end = np.flatnonzero(run.silent.any(axis=1))[-1] + 1
+    if fires(name):
+        calm, before = flammable(run), Recorder()
+        warm, start = Estimator(calm.layout), outage(calm)[0]
+        play(warm, calm, range(start), WINDOWS_IN_A_FIRE, before)
+        for number, burning in zip(range(fires(name)), with_fires(calm, name), strict=False):
+            estimator, during = deepcopy((warm, before))
+            play(estimator, burning, range(start, end), WINDOWS_IN_A_FIRE, during)
+            np.savez(folder / f"{FIRE}{name}:{number}.npz", **during.sample())
+    play(Estimator(run.layout), run, range(end), WINDOWS, recorder)
     np.savez(folder / f"{name}.npz", **recorder.sample())
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("folder", type=Path, help="one file a run; runs already there are skipped")
-    parser.add_argument("--rounds", type=int, default=80)
+    parser.add_argument("--rounds", type=int, default=120)
     parser.add_argument("--cache", type=Path, default=Path(tempfile.gettempdir()) / "vicinal-runs")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     options = parser.parse_args()

@@ -6,17 +6,36 @@ from pathlib import Path
 
 import numpy as np
 
+from benchmarks.estimator.tuning.plan import FIRE, VARIED
 from vicinal.core.spread import CONFIDENCES
 from vicinal.estimator.doubts import Doubt
 from vicinal.replay.verdict import COVERAGE_SLACK
 
 LEVELS = np.array(CONFIDENCES)
 VARIED_SHARE = 0.4
+BURNING_SHARE = 0.1
+
+
+def weights(names: list[str]) -> np.ndarray:
+    """(runs, 2): of each run's score, and of its miss. A generator's scenarios count alike.
+
+    A run with an added fire counts only if it misses. All fires inside a hole have one share between them.
+    """
+    scenarios = np.array([name.split(":")[0] for name in names])
+    runs, added = Counter(scenarios), np.char.startswith(scenarios, FIRE)
+    score, varied = ~added / np.array([runs[name] for name in scenarios]), np.isin(scenarios, VARIED)
+    for which, share in (varied, VARIED_SHARE), (~varied, 1 - VARIED_SHARE):
+        score[which] *= share / score[which].sum()
+    burning = added | np.char.endswith(scenarios, "inside")
+    if not added.any():
+        return np.column_stack([score, score])
+    calm = score * (1 - BURNING_SHARE) / score[~burning].sum()
+    return np.column_stack([score, np.where(burning, BURNING_SHARE / burning.sum(), calm)])
 
 
 @dataclass(frozen=True)
 class Sample:
-    names: np.ndarray
+    names: list[str]
     doubt: Doubt
     """Run after run, with as many rows for each."""
     error: np.ndarray
@@ -32,20 +51,12 @@ class Sample:
                     for name, parts in columns.items():
                         parts.append(stored[f"{key}/{name}"])
         error = np.stack(columns.pop("error"))
-        return cls(np.array(names), Doubt(**{name: np.concatenate(x) for name, x in columns.items()}), error)
+        return cls(names, Doubt(**{name: np.concatenate(x) for name, x in columns.items()}), error)
 
-    @property
-    def scenarios(self) -> np.ndarray:
-        return np.array([name.split(":")[0] for name in self.names])
-
-    @property
-    def weights(self) -> np.ndarray:
-        """For each run. A generator's scenarios count alike."""
-        runs, varied = Counter(self.scenarios), np.char.startswith(self.scenarios, "varied-")
-        weights = np.array([1 / runs[name] for name in self.scenarios])
-        for which, share in (varied, VARIED_SHARE), (~varied, 1 - VARIED_SHARE):
-            weights[which] *= share / weights[which].sum()
-        return weights
+    def take(self, first: int, runs: int) -> "Sample":
+        rows = slice(first * self.error.shape[1], (first + runs) * self.error.shape[1])
+        doubt = Doubt(**{name: column[rows] for name, column in vars(self.doubt).items()})
+        return Sample(self.names[first : first + runs], doubt, self.error[first : first + runs])
 
     def by_run(self, offsets: np.ndarray) -> np.ndarray:
         return offsets.reshape(*self.error.shape, *offsets.shape[1:])

@@ -25,13 +25,18 @@ SIGNS = {
     "crowd": -1,  # How many separate errors the outage holds.
     "size": 0,  # How many clusters' worth of a district is silent.
     "shared": 0,  # How much of the error is common to a hole.
+    "surprise": 1,  # How much livelier than the model the neighbours are.
+    "lasting": 0,  # How far the outage has run on since it was ripe.
 }
 """In the order of `Doubt.signs`. A rise may only widen a bound (1), only narrow it (-1), or do either."""
+ROOM_SIGNS = "depth", "age", "crowd", "size", "lasting"
+"""Those that the room for a fire follows too."""
 MISFIT_MAX = 1.5
 """Beyond this, the shadows' errors are believed in full."""
-RIPE = 72
-"""Windows, after which age no longer counts."""
+RIPE, LASTING_MAX = 72, 1000
+"""In windows."""
 FEW_SAMPLES, FEW_CLUSTERS = 5, 10
+SURPRISES = 0.1, 50
 SIDES = np.array([[-1], [1]])
 
 
@@ -69,6 +74,7 @@ class Standing(NamedTuple):
     crowd: float
     size: Floats | float
     shared: Floats
+    surprise: Floats
 
 
 def of_sensors(geometry: Geometry, scale: Scale, field: Field, trials: Trials, room: Room) -> Doubt:
@@ -83,6 +89,7 @@ def of_sensors(geometry: Geometry, scale: Scale, field: Field, trials: Trials, r
         crowd=_clusters_in(geometry, len(field.targets)) / 4,
         size=1,
         shared=np.sqrt((1 - field.own / field.variance).clip(0)),
+        surprise=field.surprise,
     )
     return doubt_of(
         sd * scale.slope(field.mean), SIDES * (ends - scale.backward(mean)), standing, room.sensors
@@ -94,12 +101,13 @@ def of_districts(
 ) -> Doubt:
     weight = scale.weight(field.mean)
     each = np.sqrt(field.variance) * weight
-    sd, together, openness, depth, age, size = np.array(
+    sd, together, openness, surprise, depth, age, size = np.array(
         [
             (
                 np.sqrt(total.covariance.sum()),
                 each[total.which].sum() * scale.gain(weight[total.which]),
                 field.openness[total.which].mean(),
+                np.exp(np.log(field.surprise[total.which].clip(*SURPRISES)).mean()),
                 total.depth,
                 total.age,
                 _clusters_in(geometry, len(total.which)),
@@ -117,6 +125,7 @@ def of_districts(
         crowd=len(districts),
         size=size,
         shared=sd / together,
+        surprise=surprise,
     )
     return doubt_of(sd, sd[:, None, None] * trials.quantiles[DISTRICT, pool], standing, room.districts)
 
@@ -126,7 +135,7 @@ def _clusters_in(geometry: Geometry, sensors: int) -> float:
 
 
 def doubt_of(sd: Floats, quantiles: Floats, standing: Standing, room: Floats) -> Doubt:
-    depth, age, openness, samples, clusters, crowd, size, shared = standing
+    depth, age, openness, samples, clusters, crowd, size, shared, surprise = standing
     misfit = quantiles[:, :, 2].mean(axis=1) / (sd * KNOT_Z[2])
     ripeness = np.log(age.clip(1, RIPE)) / np.log(RIPE)
     signs = np.broadcast_arrays(
@@ -140,5 +149,7 @@ def doubt_of(sd: Floats, quantiles: Floats, standing: Standing, room: Floats) ->
         np.log(np.clip(crowd, 1, 16)) / 2,
         np.log(np.clip(size, 0.05, 20)) / 2,
         np.log(shared.clip(0.15, 1)),
+        np.log(surprise.clip(*SURPRISES)) / 2,
+        np.log(age.clip(RIPE, LASTING_MAX) / RIPE) / 2,
     )
     return Doubt(sd * np.maximum(misfit / MISFIT_MAX, 1), quantiles, np.column_stack(signs), room)

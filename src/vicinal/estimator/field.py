@@ -49,6 +49,8 @@ class Field:
     """From 0 to 1: how freely air can reach it without passing a live sensor."""
     age: Floats
     """Windows since it was last seen. Infinite if never."""
+    surprise: Floats
+    """The factor that its neighbours' liveliness has put on the variance of its cluster's error."""
     home: Ints
     """Its cluster's place in"""
     covariance: Floats
@@ -178,6 +180,7 @@ def _as_clusters(geometry: Geometry, problem: _Problem) -> Field:
         coarse.depth[targets] / geometry.cluster_spacing,
         coarse.openness[targets],
         problem.age,
+        np.ones(len(targets)),
         home,
         covariance,
         [Neighbours(patch.dark, targets[:0], np.r_[patch.near, patch.far]) for patch in coarse.patches],
@@ -234,6 +237,7 @@ def _to_sensors(geometry: Geometry, problem: _Problem, groups: Groups) -> Field:
         depth,
         coarse.openness[cluster],
         problem.age,
+        of_shared,
         home,
         covariance,
         [

@@ -56,6 +56,10 @@ class Lanes:
         cells = (self.cells[self.targets] + AROUND[:, None]).clip(0, np.array(self.shape) - 1)
         return cells[..., 0], cells[..., 1]
 
+    def beside_targets(self) -> Bools:
+        """A map of the cells that hold a target, or touch one that does."""
+        return np.asarray(ndimage.maximum_filter(self.sums(self.targets, np.ones(len(self.targets))) > 0, 3))
+
     def dark_area_m2(self) -> float:
         blocks = np.unique((self.cells[self.targets] // BLOCK) @ (self.shape[1], 1))
         return len(blocks) * (BLOCK * self.cell_m) ** 2

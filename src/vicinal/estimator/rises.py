@@ -1,5 +1,7 @@
 """Where live sensors have risen beyond the rest of the city: the first sign of a fire nearby."""
 
+from dataclasses import dataclass
+
 import numpy as np
 from scipy import ndimage
 
@@ -10,21 +12,37 @@ from vicinal.estimator.scales import Scale
 
 RECENT = (4, 10)
 """A rise is measured from these windows ago, and from before the outage."""
-DEVIATIONS = 2.5
-"""Only what exceeds this many robust deviations of the city's rises counts."""
+
+
+@dataclass(frozen=True)
+class Rises:
+    """In the kind's unit, for each span that a rise could be measured over."""
+
+    maps: Floats
+    """(spans, along, across)"""
+    deviations: Floats
+    """(spans,): the robust deviation of the city's rises."""
+
+    @classmethod
+    def none(cls, lanes: Lanes) -> "Rises":
+        return cls(np.zeros((0, *lanes.shape)), np.zeros(0))
+
+    def beyond(self, deviations: float) -> Floats:
+        """A map of the most by which any span exceeds so many."""
+        return np.asarray((self.maps - deviations * self.deviations[:, None, None]).max(axis=0, initial=0))
 
 
 def risen(
     lanes: Lanes, history: History, scale: Scale, window: int, values: Floats, dark_for: float
-) -> Floats:
-    """A map, in the kind's unit. Watchers are averaged over nine cells, so that one alone says little."""
-    past, excess = history.before(window, lanes.watchers), np.zeros(lanes.shape)
+) -> Rises:
+    """Watchers are averaged over nine cells, so that one alone says little."""
+    past = history.before(window, lanes.watchers)
     if not past.count.size:
-        return excess
+        return Rises.none(lanes)
     lags = np.array([RECENT, (dark_for, dark_for + max(RECENT[1], dark_for / 2))])
     first, end = np.searchsorted(past.edges, lags.T, "right") - 1
     first = first.clip(0, len(past.fullest) - 1)
-    now = scale.backward(values[lanes.watchers])
+    now, maps, deviations = scale.backward(values[lanes.watchers]), [], []
     for before in past.means(first, np.maximum(end, first + 1), 0):
         rise = now - scale.backward(before)
         if (known := ~np.isnan(rise)).any():
@@ -33,6 +51,6 @@ def risen(
                 for each in (np.ones(known.sum()), rise[known] - np.median(rise[known]))
             )
             local = total / (count + 0.5)
-            np.maximum(excess, local - DEVIATIONS * 1.48 * np.median(np.abs(local[count > 0.5])), out=excess)
-    watched = lanes.distance_m == 0
-    return np.asarray(ndimage.maximum_filter(ndimage.maximum_filter(excess, 3) * watched, 3))
+            maps.append(ndimage.maximum_filter(ndimage.maximum_filter(local, 3) * (lanes.distance_m == 0), 3))
+            deviations.append(1.48 * np.median(np.abs(local[count > 0.5])))
+    return Rises(np.reshape(maps, (-1, *lanes.shape)), np.array(deviations))

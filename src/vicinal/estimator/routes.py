@@ -35,6 +35,8 @@ class KernelRoute:
         self._geometry = geometry
         self._fitter = Fitter(geometry)
         self._rehearsed = -np.inf
+        self._untried = False
+        """A refit has left its shadow outage to a later call."""
 
     def estimate(self, window: int, values: Floats, targets: Ints, age: Floats) -> Field | None:
         """None while there is too little to fit."""
@@ -55,11 +57,10 @@ class KernelRoute:
         since = abs(window - self.kernel.window) if self.kernel else KERNEL_AGE_MAX
         busy_every = 1 if len(self.history.rows) < YOUNG else BUSY_EVERY
         every = busy_every if (age > 0).any() else IDLE_EVERY
-        due = since >= every
-        if due:
+        if stale := since >= every:
             self._refit(window, values)
-        if in_step and every > 1:
-            due = since == 1
+        due = since == 1 if in_step and every > 1 else stale or self._untried
+        self._untried = stale and not due
         return self.shadow(window, values, age, random) if due else None
 
     def shadow(self, window: int, values: Floats, age: Floats, random: np.random.Generator) -> Field | None:
@@ -150,6 +151,7 @@ class PairsRoute:
             depth,
             zeros,
             age,
+            np.ones(len(targets)),
             home,
             padded,
             neighbours,

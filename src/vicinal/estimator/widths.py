@@ -5,7 +5,8 @@ errors. So each side of a bound, at each confidence, is
 
     offset = max(sd · exp(base + weights · signs), the shadows' quantile)
 
-and the upper side also gets, in quadrature, the room that `unseen` asks for. The signs are in `doubts`.
+and the upper side also gets, in quadrature, the room that `unseen` asks for. Its alarms and its other terms
+each have a factor exp(gates · signs). The signs are in `doubts`.
 The numbers are in `widths.json`, which `benchmarks.estimator.tuning` writes: they give the lowest interval
 score at which nearly every simulated run holds.
 """
@@ -19,6 +20,7 @@ import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
 from vicinal.estimator.doubts import Doubt
+from vicinal.estimator.unseen import IS_ALARM
 
 SHAPE_STEPS = np.array([0.12, 0.25, 0.25])
 """Rows share a curve if their lean, and their upper side's far and near ends, agree to these logarithms."""
@@ -36,6 +38,8 @@ class Rule:
     """(SIGNS, 2)"""
     room: Floats
     """(TERMS, KNOTS)"""
+    gates: Floats
+    """(SIGNS, 2)"""
 
     def usual(self, doubt: Doubt) -> Floats:
         """(n, 2, KNOTS), before the shadows' floor and the room."""
@@ -43,9 +47,13 @@ class Rule:
             doubt.sd[:, None, None] * np.exp(self.base + (doubt.signs @ self.weights)[:, :, None])
         )
 
+    def gated(self, doubt: Doubt) -> Floats:
+        """(n, TERMS)"""
+        return np.asarray(doubt.room * np.exp(doubt.signs @ self.gates)[:, IS_ALARM])
+
     def offsets(self, doubt: Doubt) -> Floats:
         offsets = np.maximum(self.usual(doubt), doubt.quantiles)
-        offsets[:, 1] = np.hypot(offsets[:, 1], doubt.room @ self.room)
+        offsets[:, 1] = np.hypot(offsets[:, 1], self.gated(doubt) @ self.room)
         return np.maximum.accumulate(offsets, axis=2)
 
 

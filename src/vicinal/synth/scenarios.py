@@ -98,12 +98,16 @@ def _blackout(stage: Stage) -> Script:
     return _substation(stage, start=0.35, end=0.95)._replace(outages=stage.silence(dark, 0.35, 0.95))
 
 
-def _fire(stage: Stage, origin: complex, start_s: float) -> Script:
-    rng, end_s = stage.rng, stage.at_s(0.85)
-    sources = [
+def releases(rng: np.random.Generator, origin: complex, start_s: float, end_s: float) -> list[Release]:
+    """The smoke and the heat of a fire of random size."""
+    return [
         Release(Kind.PM25, origin, start_s, end_s, rng.uniform(60, 250), rng.uniform(120, 300)),
         Release(Kind.TEMPERATURE, origin, start_s, end_s, rng.uniform(2, 5), rng.uniform(200, 400)),
     ]
+
+
+def _fire(stage: Stage, origin: complex, start_s: float) -> Script:
+    sources = releases(stage.rng, origin, start_s, stage.at_s(0.85))
     return _substation(stage, World(stage.city, stage.seed, sources=sources))
 
 
