@@ -128,7 +128,16 @@ Curvature fails because a fast, smeared drift also mimics noise and anisotropy. 
 | Turn from one fit to the next, 90th percentile | 11–45° | 5–8° |
 
 A drift too unclear to be given out as the wind still helps: asking the optical flow for a score of 3, not 2, cost 0.5%.
-Lending one kind's wind to another was not tried.
+
+**Pooling the kinds.** Each kind's drift had to pass the test alone, so a small town often went without a wind, and its room for a fire was
+that of calm air. Drifts that go the same way now add their evidence, and a short history needs less. These are from development runs of 60 and
+100 gateways, whose records were not kept.
+
+| Fits with a wind | Each kind alone | Pooled |
+|---|---|---|
+| Windy, in the first four minutes | 6–20% | 35–60% |
+| Windy, later, in two sets of runs | 89%, 69% | 96%, 74% |
+| Windless | 0.4% | 0.8% |
 
 In `front:20015:200:30` the front is now followed at 11.7 to 12.7 m/s (11.7 in truth), beside eddies that turn from the old wind
 to the new. The hole's mean is still overestimated by 0.6 °C, or 4 deviations, for six minutes. That error comes after the front has
