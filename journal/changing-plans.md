@@ -185,16 +185,56 @@ which starts 18 more workers. The code before never got that far.
 | All start in turn | 2 | 1 | 1, 0 | 18.4 s, none late | 7.2, 4.8 s |
 | And load below the reader, in the first change only | 2 | 2 | 1 | 15.8 s | 4.1 s |
 | And in both | 2 | 2 | 8 | 28.7 s | 16.9 s |
-| And no start waits for a standby's, as now | 2 | 2 | 10, 4 | 65.8, 26.0 s | 10.0, 9.1 s |
-| As now | 4 | 2 | 0 | None late | 2.7 s |
+| And no start waits for a standby's | 2 | 2 | 10, 4 | 65.8, 26.0 s | 10.0, 9.1 s |
+| The same | 4 | 2 | 0 | None late | 2.7 s |
 
-**Two cores still fail.** With loading below the reader, every listed violation is for a window that closed 2 s before
+**Two cores still failed.** With loading below the reader, every listed violation is for a window that closed 2 s before
 the second change or later. In the run that we traced, the late window was built within 4 s, and the read processes
 then answered "no majority confirmed" for 30 s. They have the lowest priority of a node's processes, and a slow read is
-put to every replica, which we suspect keeps them behind. That is not mended. Seed 540 itself was not run again.
+put to every replica, which we suspected kept them behind. Seed 540 itself was not run again.
 
 Forking workers from one loaded process would remove the cost in place of ordering it. It was not tried: it adds a
 process that can hang, and workers could no longer be told apart by their command lines.
+
+## Two cores still fail
+
+[Reads between nodes](reads.md#questions-to-slow-peers) did feed their own overload. The command above was not kept. This
+one makes the same two changes, to eight cells and then six, though its seed and window are guesses:
+
+```sh
+taskset -c 0,1 python benchmarks/recovery/growing.py --gateways 200 --nodes 5 --cells 5 --no-changes \
+    --fault retire-node --seed 540 --reads 10 --window 5 --minutes 2
+```
+
+With the two cores to itself, even the old code passes. So a busy loop joined it on those cores, in a session of its
+own, from 5 s before the first change: either for 60 ms in every 100, or all the time, which leaves about one core.
+No bytecode was cached for Vicinal's own code. Each figure is one run's slowest read of a window on any node, in
+seconds, and bold ones failed.
+
+| Code | No loop | Loop, 60% | Loop, 100% |
+|---|---|---|---|
+| Before, `5cdc58c` | 5.3, 4.7 | **32.9**, 14.8, **32.9**, **38.8**, **24.9**, **33.1** | **113**, **123**, **105** |
+| `b105ab9`: 16 lines to a peer | | | **34.6** |
+| `bc4680b`: 8 lines a cell, from one pool of 64 | | 5.5 | **22.3**, **18.8**, **35.3** |
+| `4cbd36a`: no limit on the pool | 3.4, 3.0 | 9.4, 3.7, 6.0, 3.8, 7.1, 4.4 | **90.6**, **121**, **31.4** |
+| `d9172a9`: two pools of 64, as now | 5.5 | 14.7, 6.3, **90.7**, **29.0**, 14.7 | **100**, **94.7**, **133** |
+
+At 60%, the old code alternated with `bc4680b` and `4cbd36a`. It refused or timed out 10 to 18% of reads, and they 0.2 to
+2.5%. So hearing questions out does help.
+
+**The last row is worse, and we do not know why.** It ran later, with no old code beside it. Other work on the machine
+was not all held off these cores, and may have grown. Or the second pool costs handshakes that a shared one saves.
+Alternating it with `4cbd36a` on a quiet machine would tell.
+
+It came from a wrong guess. The first two runs of `4cbd36a` at 100% were far worse than those of `bc4680b`, and we blamed
+the unlimited pool. With the limit back they were no better.
+
+No code passes at 100%. In one of the best runs, reads were answered but the new cells had not published: their workers
+were still loading, and were started again at the usual priority. That needs cheaper starts, such as forking. In the
+worst, the read processes still refused for a minute or more.
+
+The old code also passed with no loop and 10 s windows, at 10 and at 40 reads a second. With 4, 8 or 14 loops it failed
+before any change was made, and a run with 2 was stopped for the same reason.
 
 ## Measurements
 

@@ -22,6 +22,30 @@ A range of windows is claimed whole, and cut in eight where the claim is false. 
 windows that it is revising. An hour or a day cannot be cut, as its version is a sum. Across a change of plan no
 claim covers both cells, so the tallies are collected until two collects agree.
 
+## Questions to slow peers
+
+A question that lost its race was cancelled, which closed its TLS connection. Short of cores, every question was put to
+every replica, and most then needed a handshake that was cancelled in turn. Now a quick question that has been sent is
+heard out on its **line**, one that is abandoned while it waits is never sent, and patience follows the usual answer.
+
+| Bound | Trouble |
+|---|---|
+| 16 lines to each peer | A cell with no majority, or one that the peer has yet to learn of, held all 16, and healthy cells waited |
+| 8 lines to each replica of a cell, from one pool of 64 a peer | 64 slow reads of history left no connection for the newest results |
+| The same with no limit on the pool | Three plans' cells may open over 100 connections to a peer |
+| **The same, with a second pool for heavy questions** | Eight stuck cells still take a peer's whole quick pool, for up to 5 s |
+
+[Changing plans](changing-plans.md#two-cores-still-fail) has the runs, which do not show that the last is the best.
+With five nodes, five cells and 60 gateways it passed 34 pauses, kills, partitions and slow links, with a worst wait of 2.2 s.
+
+Ordinary reads did not change. These are three alternating *quiet* runs of `tail.py` at 10,000 reads a second, in which
+every node holds the one cell. The later changes to the pools were not timed.
+
+| Code | A district's p50 | p99 | Core-s a window |
+|---|---|---|---|
+| Before, `5cdc58c` | 9 ms | 42, 27, 26 ms | 15.6, 15.3, 15.1 |
+| With lines, `bb22d77` | 9 ms | 30, 26, 43 ms | 15.1, 15.0, 17.2 |
+
 ## Pacing confirms
 
 The first version began a confirm at most every 4 ms. At 500 reads a second that was nearly a confirm a read.
