@@ -5,13 +5,14 @@ neither the read service, the gateways nor SQLite. This check was written from t
 author did not read `replication`, `central`, `publisher`, `api` or `storage`, but did read the gateway. The last
 round was run by a second checker, who wrote neither the system nor the judge, and read code to explain failures.
 A third, who did not write the system either, added several cells, changes of nodes and restores. A fourth, who wrote
-neither, repeated the check at full load after the last fixes.
+neither, repeated the check at full load after the last fixes. A fifth and a sixth, who did not write the system,
+repeated it at `d58bbf1` and `baa81d7`.
 
 ## What is promised
 
 | Promise | Stated in | Checked |
 |---|---|---|
-| Every window of every sensor is published within 15 s, as exact, partial or unknown | README, guarantees | Yes, on every node that no fault touched |
+| Every window of every sensor is published within 15 s, as exact, partial or unknown | README, guarantees | Yes, on every node that no fault touched. Districts are timed; sensors are in the same block, and are read next |
 | Bounds hold the truth at their confidence | README | No: `vicinal bench` and replay do |
 | An acknowledged report is never lost, while at most one disk is | guarantees | Yes. `fsync` itself needs a real power loss |
 | Success means that a majority has it, so two full disks acknowledge nothing | api, guarantees | Yes |
@@ -25,7 +26,9 @@ neither, repeated the check at full load after the last fixes.
 | One wrong clock changes nothing. A gateway's files nothing under the wrong time | guarantees, gateway | Yes |
 | Damage is found and repaired. A full disk resumes by itself | storage | Yes, by the results |
 | The feed delivers every revision at least once, and resumes on any node | api | Yes, for districts |
-| An alert keeps its id whichever node publishes | alerts | Yes. Delivery to webhooks is not checked |
+| An alert keeps its id whichever node publishes | alerts | Yes. Delivery to webhooks, Alertmanager and CAP are not checked |
+| A page lists every alert of its time, and `next` leads to the rest | alerts | Yes. Corrections only apart from the judge, at `baa81d7`: none of 9,909 vanished |
+| Only a plan that the CA signed is taken | changes | No: no fault forges one. Left to `tests/central` |
 | A gateway delivers every intact report after a crash | gateway | After a kill. Not after a torn write |
 | Alerts wait 30 windows for a gap, and may then tell an event twice | alerts | Gaps of up to 45 s. Not the case past the limit |
 | An hour's backlog drains in 5 minutes, and catch-up holds nobody up | | `benchmarks/recovery/` |
@@ -56,9 +59,11 @@ could not differ.
 
 ## Does it catch anything?
 
-- 32 spoilt histories must each break their own promise and no other. Seven more do so for cells that publish apart.
+- 39 spoilt histories must each break their own promise and no other. Seven more do so for cells that publish apart.
 - On real processes, with a `--node-command` that wipes the disk at each start, four blackouts gave 10,632
   violations of eight promises.
+- One alert was taken out of one answer of a real record, 40 times over. The check of pages caught 39, and the check
+  before it none. An alert is owed only once an earlier read has shown it.
 
 Two changes to the check were reviewed by the second checker, and both stand.
 
@@ -122,17 +127,30 @@ gateways and 13 plans. Its 3,795 violations were reads of four alerts. No result
   new one. A cell that is cut from several took a window of one to stand for all of them.
 
 Both were mended in `63b28d3`, and did not come back. But the seed failed again. One read showed six closed alerts as
-open, on a node that had just restarted, with another replica down and a plan 7 s old. The cause is not known.
+open, on a node that had just restarted, with another replica down and a plan 7 s old. The cause was not established. The seed has passed
+since [each district has one chain](alerts-state.md).
 
 **A gateway whose clock leaps ahead seems to delete what it had delivered.** Three runs at `63b28d3` broke "nothing counts
 twice": results had more readings than the spools showed as sent. None differed from the truth. Each had set a tenth of
 the gateways 1 or 40 days ahead, as had only one of the other 31 runs. The violations began at the first windows, and
 came to 3,200 to 4,000 for each window before that fault, or in one run before the hour's new spool file. A spool that is tidied by such a
 clock does delete its acknowledged files, which should stay for 6 hours, and the judge takes what was sent from them. We
-released the machines without keeping the spools, so this is inferred, and those runs stand as failed.
+released the machines without keeping the spools, so this is inferred, and those runs stand as failed. The gateway's chores asked
+whether the clock had been vouched for, but not whether it had leapt since. Spool files now age by the monotonic clock.
+At `baa81d7` all three seeds set those gateways a day ahead, and passed.
 
 **Eight cells on one 8-core machine missed the deadline.** In seed 540, after a retirement cut 800 gateways into eight
 cells, nodes were late seven times. The three waits that the report lists were 19 to 22 s. The machine was at times out of cores.
+Since [workers start in turn](changing-plans.md#what-a-recut-costs), the seed makes the same cut and passes.
+
+**A blackout during a change of plan stops publishing until all three are back.** In seed 560 at `baa81d7`, all nodes
+were killed just as `vicinal apply` had sealed the cell. Two were started 12 s later. From the plan's first window they
+answered "waits for a change of plan to be decided". The check starts the third after 45 s, and publishing resumed 5 s
+later, with the change undone. No answer was wrong.
+
+A restarted registrar votes only once it has heard both others (`Succession._vote`), since it may have forgotten a vote
+that decided the change. So two cannot lift the seal. The page on changes listed this limit, but the guarantees promised
+30 s without it, and no earlier run had struck that moment. It is not mended. The run stands as failed, and was not repeated.
 
 **The check could not start where ephemeral ports begin at 16,384.** Nodes were given ports up to 32,767, and a gateway's
 outgoing connection took one first in 11 runs of 19. No fault had struck, so those seeds were started again, with the
@@ -186,6 +204,31 @@ each run had an 8-core machine and its disk to itself, for 15 minutes.
 | The same: 531 and 537, and 540 by `growing.py` | 3 | 123 | Failed, with 356,982 rows above what the spools showed. 540 also missed the deadline |
 | `63b28d3`, `growing.py` at 200 gateways: 543 and 544, mostly with no majority across changes | 2 | 77 | Passed |
 | The same, seed 519 again | 1 | 76 | Failed, on one read of alerts |
+| `d58bbf1`: 531, 537, 540 and 519 again. As the fifth checker reported them; the records were lost | 4 | 205 | Passed, with 40, 46, 42 and 77 faults, and worst waits of 5.0, 5.2, 5.3 and 3.9 s |
+| With the check of pages, before `a91cdd6`, on the shared machine for 6 minutes with 3 s windows: 901 by `growing.py` at 120 gateways, and 902 at 40 | 2 | 91 | Passed |
+| Trials of the commands below, there too, at 16 gateways: 531, 540, 559 and 560 at `a91cdd6`, and 551 at `baa81d7` | 5 | 30 | Passed |
+| `baa81d7`, as below | 14 | 654 | 13 passed. 560 failed, on the time to resume |
+
+The runs at `baa81d7` took `--minutes 15`, and `--gateways 800 --window 10` unless stated. The options of 519 and 540 had not
+been written down, and were taken from the accounts above. Seed 540 again cut five cells into eight.
+
+| Seeds | Command | Faults | Worst wait, s | Outcome |
+|---|---|---|---|---|
+| 531, 537 | `vicinal chaos` | 42, 45 | 5.3, 3.0 | Passed |
+| 551 to 555 | `vicinal chaos` | 42, 43, 47, 45, 44 | 4.7, 5.8, 3.4, 3.4, 4.1 | Passed |
+| 540, 556 to 558 | `growing.py` | 48, 43, 44, 47 | 5.1, 5.3, 5.1, 5.2 | Passed |
+| 559 | `growing.py --nodes 4 --cells 4 --no-changes` | 45 | 2.9 | Passed |
+| 560 | `changing.py`, which made 11 plans | 39 | 12.8 | Failed, with one violation |
+| 519 | `growing.py --gateways 200 --window 5` | 80 | 2.6 | Passed |
+
+The two full rounds before it:
+
+| Commit | Gateways | Seeds | Faults | Runs failed | Worst wait: no fault | Kill | Pause | Any fault |
+|---|---|---|---|---|---|---|---|---|
+| `d6349df` | 800 | 501 to 517 | 732 | 0 of 17 | 5.3 s | 4.0 s | 5.9 s | 6.9 s |
+| `d6349df` | 200, with 5 s windows | 518, 519 | 138 | 1 of 2 | 2.6 s | 2.4 s | 2.5 s | 10.3 s |
+| `63b28d3` | 800 | 531 to 542 | 516 | **3 of 12** | 5.4 s | 5.5 s | 5.4 s | 12.6 s |
+| `63b28d3` | 200, with 5 s windows | 519, 543, 544 | 153 | **1 of 3** | 1.5 s | 2.4 s | 2.4 s | 3.7 s |
 
 ## Tests that were replaced
 
@@ -210,6 +253,12 @@ The fourth checker read every change to `tests/` from `6a14304` to `63b28d3`. No
 did not change. Two limits on the estimator were: a bound's width went from 8 to 10 and then 11 times the RMS error,
 and the clusters' share of a district's variance, measured another way, from 0.95 to 0.9.
 
+The fifth reported no safety fault and no weakened fault test up to `d58bbf1`, that data stored by `ecf6052` opens, and that
+a rolling upgrade works. The sixth read on to `baa81d7`, outside the estimator, and found none either. The test of mending
+fails if the signature is not checked, and if a refusal keeps the next peer from being asked. Two limits on the estimator
+were eased: a rise at a hole's rim must widen the upper bound 2.5 times, down from 3, and a single dark gateway may get
+3% of a fire's peak as room, where it got none.
+
 ## Our own mistakes
 
 - A proxy delivered held bytes on a reset that should have lost them. Its test found that.
@@ -221,6 +270,6 @@ and the clusters' share of a district's variance, measured another way, from 0.9
   more on two other cores, it drained in 20 s and passed.
 - A fault could begin before any window had closed since a majority returned, and its length then counted as time
   to resume. The next fault now waits for a new window.
-
-The gateway's early deletion was fixed after this check. Its chores asked whether the clock had been vouched for, but not whether it had
-leapt since. Only a unit test covers the fix: the check has not been repeated on it.
+- Vanished alerts were looked for only in an answer that held the whole list, and readers ask for 50. The fifth checker
+  reported that this applied to 0 of 14,709 reads, and that none of 1,989 alerts vanished when checked apart. So runs before
+  `a91cdd6` say little about it. Each page now owes the alerts of its own time, which at `baa81d7` applied to 44,463 of 44,505 reads.
