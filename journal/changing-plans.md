@@ -51,6 +51,21 @@ stays, as a guard for when more disks than that are lost.
 The random schedules had hidden the hole: their nodes voted only after hearing every peer, which real ones need not.
 Without that condition the first 60 seeds still missed it, and seed 255 finds it.
 
+### A power cut in the middle of a change
+
+[The history check](history-check.md) struck this moment once, and two nodes waited for the third. They hold seals and no accepted plan.
+They would see the same if one of them had accepted the plan with the third, and then come back on an older disk. So they may not choose
+no change. These ways out were argued on paper, and none was built.
+
+| Option | Trouble |
+|---|---|
+| A plan needs all three to accept it, so that a pair with no accept may drop it | A pair that does hold one must wait, and now after a single kill too |
+| One more round before the plan is proposed, without which a pair may drop it | The same wait begins at that round. Any number of rounds has a last step that two pairs see differently |
+| Go on under the old plan, for windows since the restarts | `apply` may have confirmed the new plan, and cells on other nodes may be publishing under it |
+| A fourth registrar | It would work, but a site has three machines |
+
+The wait ends when the third node is back or replaced, and it costs no data. It still breaks the 30 s to resume.
+
 ## A node that began alone
 
 "Any two replicas include one that kept its disk" says nothing of a cell with one. An independent check grew a trial

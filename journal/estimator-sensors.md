@@ -135,6 +135,11 @@ window (0.024 nats against 0.023), so nothing new is stored. Squares and medians
 The quietest 5% of streets then had a 97.5% point of 3.7 deviations, against 2.1–2.4 for most. Raising them narrowed by 1–7% the
 width that 99% of three-gateway outages need. Also drawing lively streets down gained a little more, but left those with too little variance.
 
+That first left the confined share deaf to every surprise. When all streets grew ten times livelier at once, errors were
+6.7 to 9.2 deviations for three windows, against 3.1 to 3.8 before this work. The share now follows a surprise of over 3 in the clusters around,
+which gives 2.4 to 3.3, and cost 0.1% of the mean score in 20 ordinary runs. With 20,000 noise sensors on thin gateways of five, there are
+four times the clusters, and an estimate takes 0.58 s in place of 0.08.
+
 **Clusters.** Gateways are the clusters only if 40% of sensors share one with their nearest. With three gateways mingled (about 30%), they
 lost 12% of the sensor score for air and 57% for districts. I first dropped the test of compactness for all kinds, since the uncalibrated
 scores allowed it. Whole runs did not: air's sensor scores rose by up to 79% where the clusters changed, so air keeps that test.

@@ -73,6 +73,65 @@ We chose it because coverage comes first, and a peer that must keep the same pro
 The Intel lab, 40 m across, first got room too, which took its district score from 0.38 to 0.95. A fire that touches one sensor there touches
 all, so networks under 500 m get none. No generator makes so small a town, so the campaigns above were not run again.
 
+## More terms, signs and fires
+
+The rule above had met only 400 fires inside a hole, none in a long, scattered or half-city outage. I expected that the room could be halved by
+fitting it better, and that long outages were the place to cut. **Both guesses were wrong.** The old widths already held about 98% of fires
+added to such outages, so that room was in use. District scores ended where they began.
+
+Each run with no event of its own is now replayed two or four times with a fire added, from one warmed estimator (`tuning/fires.py`).
+The table is cross-validated on about 2,000 runs and 4,347 added fires, with every rule scaled to the same smoothed share of misses.
+Its records were not kept.
+
+| Rule | District PM2.5 | District temperature | Sensors' PM2.5 |
+|---|---|---|---|
+| The one above | 5.38 | 0.327 | 46.6 |
+| The same, fitted again | 5.1 | 0.33–0.34 | 38.6–39.8 |
+| **Six terms, a sign for surprise, and signs on the room too** | 4.86 | 0.322 | 36.5 |
+| 18 terms, about 50 signs, and a neural network | 5.10 | 0.302 | 36.7 |
+
+- The six are plumes at three limits of sight, a pool that stays put, and two alarms. Sources now lie only beside silent sensors.
+- With few fires the large rule looked 40% better in the fit. It had memorised them.
+- Signs for unrest and fronts, and an alarm at each lane's end, gained about 1%. No new sign helped noise, whose width is set by rare
+  hidden bursts of 8 to 19 deviations.
+- In the calm substation outage, room for hidden plumes multiplies the district PM2.5 score by 3.3, and false alarms by 1.35.
+- We tried to prove that the room is needed, by a floor on the width that assumes perfect detection of 1 µg/m³. It came to about 1 µg/m³
+  at 400 and 800 gateways, a small part of our width. So **nothing shows that the room is as small as it could be**, only that these rules reach no lower.
+
+On the final 10,560 runs, with the product's 12 signs ([`experiments/network`](../experiments/network)). Each pair is in the fit, and outside it.
+
+| Hidden units | District PM2.5 | District temperature | Sensors' PM2.5 |
+|---|---|---|---|
+| **None** | 4.41, 4.85 | 0.256, 0.268 | 34.5, 35.2 |
+| 8 | 4.37, 4.80 | 0.252, 0.268 | 34.0, 35.0 |
+| 32 | 4.32, 4.82 | 0.251, 0.270 | 34.3, 35.1 |
+
+**The price went up.** With more fires to try it on, 1,000 turned out to give only just 99%. These were fitted on two thirds of the seeds and tried
+on the rest, for runs like the campaign's.
+
+| Price; for sensors' PM2.5 | `inside` runs that miss | Other runs | Added fires | Misses to expect in 210 | District temperature, PM2.5, noise |
+|---|---|---|---|---|---|
+| 1,000; 2,000 | 4 of 61 | 2 of 333 | 3.1% | 2.2 | 0.278, 5.03, 1.51 |
+| **1,500; 2,000** | 4 of 61 | 1 of 333 | 2.6% | 1.6 | 0.300, 5.51, 1.72 |
+| 1,500; 3,000 | 3 of 61 | 1 of 333 | 2.4% | 1.3 | The same |
+
+The counts are too small to rank the rows surely. We paid about a tenth of the district score for slack on the promise, which used up
+what the new terms had gained. The last row broke a test's limit on a bound's width, so we took the second and left the limit alone.
+Two other limits were eased for the pool: one dark gateway gets up to 3% of a fire's peak where it got none, and a faint rise must widen
+a bound 2.5 times, down from 3. It gives 2.85.
+
+Old and new then ran once on the same fresh seeds, from 50000. Scores are over the best peer's, at our coverage in each scenario. The new
+estimator also has [streets](estimator-sensors.md#streets) and [the pooled wind](estimator.md#is-there-a-wind).
+
+| Generator | Runs that hold: `ecf6052` | `baa81d7` | District score | Sensor score |
+|---|---|---|---|---|
+| First | 208 of 210 | 209 | 1.76 to 1.78 | 1.33 to 1.29 |
+| `varied` | 84 of 90 | 89 | 1.59 to 1.54 | 1.48 to 1.26 |
+| `heldout` | 42 of 50 | 50 | 1.65 to 1.55 | 1.28 to 1.05 |
+
+Of the old one's 16 misses, 13 were in noise. In the first 56 runs, [`experiments/no-room`](../experiments/no-room) fitted afresh held 52 and
+scored 1.19 and 0.96, against 56, 1.81 and 1.29 with the room. Three of its misses were among the four fires.
+
 ## Processor time
 
 Old and new in turn on an idle machine, three runs each, in core-seconds a window: the three means, and the slowest window.
@@ -83,29 +142,37 @@ The rise is from the likelihood fit and from factoring ahead, which also pays fo
 | 60 | 0.125, 0.124, 0.126; 0.178 | 0.116, 0.115, 0.105; 0.199 | 0.200, 0.198, 0.201; 0.399 | 0.363, 0.365, 0.328; 0.689 |
 | 400 | 0.477, 0.440, 0.447; 0.695 | 0.358, 0.353, 0.329; 0.633 | 0.552, 0.510, 0.520; 0.851 | 0.824, 0.809, 0.757; 1.175 |
 
+Refits and shadows then got a window each, and the arithmetic was trimmed to pay for streets and the new terms. Timed in the same way, on
+seeds from 52000. With 60 dark each mean is of three seeds. The slowest window is better, and half a city is 13% slower to a block.
+
+| Gateways dark | To a block: `ecf6052` | `baa81d7` | All estimating and learning: `ecf6052` | `baa81d7` |
+|---|---|---|---|---|
+| 60 | 0.120, 0.114, 0.108; 0.191 | 0.120, 0.114, 0.108; 0.186 | 0.370, 0.358, 0.343; 0.732 | 0.346, 0.330, 0.311; 0.518 |
+| 400 | 0.329, 0.346, 0.324; 0.537 | 0.380, 0.389, 0.353; 0.605 | 0.801, 0.830, 0.780; 1.323 | 0.826, 0.840, 0.766; 1.276 |
+
 ## Ablation
 
-`benchmarks/estimator/ablate.sh` at e9bab52: 20 runs of 200 gateways and 20 minutes over nine scenarios, four of them with a fire inside, on
+`benchmarks/estimator/ablate.sh` at `baa81d7`: 20 runs of 200 gateways and 20 minutes over nine scenarios, four of them with a fire inside, on
 development seeds. The widths are not fitted again, so a part that is taken out may narrow bounds and lose runs.
 
 | Without | Runs that miss | Sensor score | District score | District MAE |
 |---|---|---|---|---|
-| Nothing | 0 | 12.7 | 1.11 | 0.0583 |
-| Wind | 0 | 14.6 | 1.07 | 0.0602 |
-| Surprise | 1 | 13.2 | 1.14 | 0.0583 |
-| The room | 4 | 9.97 | 0.751 | 0.0583 |
-| Rises at the rim | 3 | 11.8 | 0.944 | 0.0583 |
-| Shadow outages (the prior alone) | 0 | 13.2 | 1.11 | 0.0583 |
-| Screening | 0 | 14.3 | 1.21 | 0.0686 |
-| The root scale | 1 | 12.9 | 1.11 | 0.0597 |
-| Live sensors, bar one, in the second stage | 0 | 13.6 | 1.2 | 0.0644 |
+| Nothing | 0 | 11.7 | 1.08 | 0.0582 |
+| Wind | 0 | 13.0 | 1.08 | 0.0602 |
+| Surprise | 2 | 12.3 | 1.13 | 0.0582 |
+| The room | 4 | 9.77 | 0.836 | 0.0582 |
+| Rises at the rim | 3 | 11.1 | 0.964 | 0.0582 |
+| Shadow outages (the prior alone) | 0 | 12.4 | 1.14 | 0.0582 |
+| Screening | 0 | 13.4 | 1.21 | 0.0688 |
+| The root scale | 0 | 11.9 | 1.09 | 0.0597 |
+| Live sensors, bar one, in the second stage | 0 | 12.7 | 1.18 | 0.0646 |
 
 ## What is still wrong
 
 - **The room is most of a calm bound**, and it is sized for our generators' fires. A city may face larger ones, or none.
 - The slack is a share of a run, whose length nobody knows in advance. The rule counts on 12 minutes, so shorter runs miss more.
-- No run that the widths were fitted on has a fire in a long, scattered or half-city outage. The room there follows from the argument alone.
-- In long outages the weather drifts from where it was when the hole began, which probably passes for a rise. A shorter memory might save a good
-  part of the room there. It was not tried, since without fires in such runs the gain would have been free.
+- About one hidden fire in 15 still breaks its run, and one in 10 in a small town or a short run.
+- A front hardly widens PM2.5 or noise. In the ablation's runs their errors hardly grow with it either: sensors' MAE is 1.20 against 1.17, and 1.85
+  against 1.85. Temperature's rises from 0.15 to 0.25.
 - One test limited a bound's width to 8 times the RMS error. Without the room it is now up to 10.4, and with it from 24 to over 250 in that very quiet town.
   The limit was raised to 11, and the room is capped apart.
