@@ -237,11 +237,12 @@ seconds, and bold ones failed.
 At 60%, the old code alternated with `bc4680b` and `4cbd36a`. It refused or timed out 10 to 18% of reads, and they 0.2 to
 2.5%. So hearing questions out does help.
 
-**The last row is worse, and we do not know why.** It ran later, with no old code beside it. Other work on the machine
-was not all held off these cores, and may have grown. Or the second pool costs handshakes that a shared one saves.
-Alternating it with `4cbd36a` on a quiet machine would tell.
+**The last row is worse**, but it ran later, with no other code beside it. So `baa81d7` ran at 60% with the pools of each
+of the last two rows: ten runs at once, on a pair of cores each, and then again with the pairs swapped. **All 20 failed.**
+The slowest read took 34 to 114 s with two pools, and 26 to 104 s with one unlimited pool, with medians of 100 and 96 s. So the
+rest of the machine's load seems to decide the outcome, not the pools, and the passes above had little to spare.
 
-It came from a wrong guess. The first two runs of `4cbd36a` at 100% were far worse than those of `bc4680b`, and we blamed
+The second pool came from a wrong guess. The first two runs of `4cbd36a` at 100% were far worse than those of `bc4680b`, and we blamed
 the unlimited pool. With the limit back they were no better.
 
 No code passes at 100%. In one of the best runs, reads were answered but the new cells had not published: their workers
