@@ -87,6 +87,9 @@ No promise was broken, and no read was refused or failed. The records are `runs/
 **The wait followed the machines, not the code.** One set gave 0.83 and 0.85 s, and the other 0.93 and 0.97 s. So the
 new code may cost 0.04 s or nothing, which two pairs cannot tell apart. The margin to 1 s is thin.
 
+At `baa81d7` the same two cases ran once each on one machine, with every role pinned to its own cores (`runs/one-machine-*`). With 60 dead the
+median wait was 0.39 s and the worst 0.97 s, for 4.8 core-seconds a window. With 400 it was 0.49 and 1.09 s, for 4.6. No promise was broken.
+
 **The kill is not the slow moment.** Its window took 0.5 to 0.9 s. In five runs of six the worst window was the first of a
 silence, which waits out the grace.
 
