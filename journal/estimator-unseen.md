@@ -174,5 +174,5 @@ development seeds. The widths are not fitted again, so a part that is taken out 
 - About one hidden fire in 15 still breaks its run, and one in 10 in a small town or a short run.
 - A front hardly widens PM2.5 or noise. In the ablation's runs their errors hardly grow with it either: sensors' MAE is 1.20 against 1.17, and 1.85
   against 1.85. Temperature's rises from 0.15 to 0.25.
-- One test limited a bound's width to 8 times the RMS error. Without the room it is now up to 10.4, and with it from 24 to over 250 in that very quiet town.
+- One test limited a bound's width to 8 times the RMS error. With the first room's widths it was up to 10.4 without the room, and from 24 to over 250 with it, in that very quiet town.
   The limit was raised to 11, and the room is capped apart.
