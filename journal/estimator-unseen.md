@@ -130,7 +130,8 @@ estimator also has [streets](estimator-sensors.md#streets) and [the pooled wind]
 | `heldout` | 42 of 50 | 50 | 1.65 to 1.55 | 1.28 to 1.05 |
 
 Of the old one's 16 misses, 13 were in noise. In the first 56 runs, [`experiments/no-room`](../experiments/no-room) fitted afresh held 52 and
-scored 1.19 and 0.96, against 56, 1.81 and 1.29 with the room. Three of its misses were among the four fires.
+scored 1.19 and 0.96, against 56, 1.81 and 1.29 with the room. Three of its misses were among the four fires. It was also fitted at a price of 400, so that
+gap is not the room's alone: in the ablation, the room by itself costs 1.3 times the district score.
 
 ## Processor time
 
@@ -171,6 +172,7 @@ development seeds. The widths are not fitted again, so a part that is taken out 
 
 - **The room is most of a calm bound**, and it is sized for our generators' fires. A city may face larger ones, or none.
 - The slack is a share of a run, whose length nobody knows in advance. The rule counts on 12 minutes, so shorter runs miss more.
+- The second plume term has next to no weight in three of the four rules that have room. Dropping it needs a new fit, and was not tried.
 - About one hidden fire in 15 still breaks its run, and one in 10 in a small town or a short run.
 - A front hardly widens PM2.5 or noise. In the ablation's runs their errors hardly grow with it either: sensors' MAE is 1.20 against 1.17, and 1.85
   against 1.85. Temperature's rises from 0.15 to 0.25.
