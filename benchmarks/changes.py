@@ -13,15 +13,15 @@ from pathlib import Path
 
 import psutil
 
-from tests.central.changing import ChangingTier
-from tests.central.tier import until
-from vicinal.central.routes import routes_of
+from tests.node.changing import ChangingTier
+from tests.node.tier import until
 from vicinal.core.timing import Timing
+from vicinal.node.ingest.routing_table import routes_of
 from vicinal.site import changes
-from vicinal.site.authority import Authority
+from vicinal.site.auth.ca import Authority
 from vicinal.site.cells import cut_cells
-from vicinal.site.folder import create_site
 from vicinal.site.plan import Header, checked_header, pack_plan, write_packed_plan
+from vicinal.site.site import create_site
 from vicinal.synth import make_city
 
 

@@ -12,7 +12,7 @@ import numpy as np
 
 from vicinal.core.kinds import Ranges
 from vicinal.core.timing import Timing
-from vicinal.gateway.closer import Closer
+from vicinal.gateway.windowing.aggregate import Closer
 from vicinal.publisher.publisher import Publisher
 from vicinal.replay.run import Replay
 from vicinal.results import codec

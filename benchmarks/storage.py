@@ -11,7 +11,7 @@ from pathlib import Path
 
 import uvloop
 
-from vicinal.central.node import SWITCH_INTERVAL_S
+from vicinal.node.node import SWITCH_INTERVAL_S
 from vicinal.replication.store import FOREVER, SPAN, Filed, Value, Vote, digest_of
 from vicinal.storage.archive import Archive
 from vicinal.storage.store import SqliteStore

@@ -23,11 +23,11 @@ def pytest_xdist_auto_num_workers():
 @pytest.fixture(scope="session", autouse=True)
 def own_ports():
     """A stopped node's ports look free, so each worker's sites choose from a share of their own."""
-    from vicinal.site import ports
+    from vicinal.site import port_allocation
 
     worker = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(ports, "PORTS", ports.PORTS[worker % WORKERS_MAX :: WORKERS_MAX])
+        patch.setattr(port_allocation, "PORTS", port_allocation.PORTS[worker % WORKERS_MAX :: WORKERS_MAX])
         yield
 
 

@@ -9,8 +9,8 @@ import time
 import numpy as np
 from msgspec.structs import replace
 
+from vicinal.alerts.evaluator import Watch
 from vicinal.alerts.rules import DEFAULT_RULES
-from vicinal.alerts.watch import Watch
 from vicinal.core.layout import Layout
 from vicinal.core.spread import NORMAL_CURVE
 from vicinal.results.block import DistrictRows, Summary

@@ -14,10 +14,10 @@ from itertools import product
 
 import numpy as np
 
+from vicinal.alerts.evaluator import Watch
 from vicinal.alerts.rules import DARK, DEFAULT_RULES
 from vicinal.alerts.state import Verdict, decode
 from vicinal.alerts.verdicts import lines_of, windows_in
-from vicinal.alerts.watch import Watch
 from vicinal.core.layout import Layout
 from vicinal.core.timing import Timing
 from vicinal.replay.run import Replay

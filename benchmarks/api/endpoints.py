@@ -9,7 +9,7 @@ import time
 from urllib.parse import quote
 
 from vicinal.client import Client
-from vicinal.site.folder import Site
+from vicinal.site.site import Site
 
 READS = [
     "/v1/districts?confidence={confidence}",

@@ -25,9 +25,9 @@ import psutil
 import uvloop
 
 from vicinal.client import Client, Unavailable
-from vicinal.site.access import reader_token
-from vicinal.site.folder import Site
-from vicinal.site.tls import client_context
+from vicinal.site.auth.tls import client_context
+from vicinal.site.auth.tokens import reader_token
+from vicinal.site.site import Site
 
 CONNECTIONS = 256
 MAPS = 20

@@ -22,8 +22,8 @@ import msgspec
 from vicinal.replay.run import Replay
 from vicinal.replication.store import SPAN, Value
 from vicinal.results import codec
-from vicinal.site.folder import Site, create_site
 from vicinal.site.settings import write_settings
+from vicinal.site.site import Site, create_site
 from vicinal.storage.store import SqliteStore
 from vicinal.synth import scenarios
 

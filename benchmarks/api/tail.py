@@ -10,7 +10,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from vicinal.live import bench, crowd, harness
+from vicinal.live import bench, harness, load_generator
 
 PHASES_S = [0, 0.1, 0.2, 0.3, 0.4, 0.6, 0.8, 1, 1.5, 2, 2.5, 3, 4, 6, 8, 10]
 
@@ -27,8 +27,8 @@ def main():
     with tempfile.TemporaryDirectory() as folder:
         trial = bench.Trial(minutes=options.minutes, reads=options.reads, history=options.history)
         result = bench.run(trial, Path(folder))
-        files = Path(folder).rglob(f"*.{crowd.TALLY}")
-        tallies = [msgspec.msgpack.decode(file.read_bytes(), type=crowd.Tally) for file in files]
+        files = Path(folder).rglob(f"*.{load_generator.TALLY}")
+        tallies = [msgspec.msgpack.decode(file.read_bytes(), type=load_generator.Tally) for file in files]
     outcome, central = result.outcome, result.central
     print(f"{options.reads}/s: {central.core_s_per_window:.2f} core-s a window, {central.memory_mb:.0f} MB")
     print("core-s by process", *(usage.core_s_by_process[:5] for usage in central.nodes.values()))

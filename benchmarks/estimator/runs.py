@@ -8,10 +8,10 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.accuracy.varied import scenarios as varied
+from vicinal.core.estimates import Observations
 from vicinal.core.kinds import Kind
 from vicinal.core.layout import Layout
 from vicinal.core.timing import Timing
-from vicinal.estimator.exchange import Observations
 from vicinal.recording.folder import Recording
 from vicinal.recording.source import Source
 from vicinal.synth.scenarios import build

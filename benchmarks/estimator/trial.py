@@ -19,9 +19,9 @@ import numpy as np
 from threadpoolctl import threadpool_limits
 
 from benchmarks.estimator.runs import Run, load
+from vicinal.core.estimates import Estimates
 from vicinal.core.layout import LEQ
 from vicinal.estimator.engine import Estimator
-from vicinal.estimator.exchange import Estimates
 
 CONFIDENCES = np.array([0.8, 0.9, 0.95, 0.99])
 KNOTS = slice(1, 5)

@@ -7,7 +7,7 @@ import numpy as np
 from vicinal.core.kinds import Ranges
 from vicinal.core.reportcheck import RosterFacts, check_report
 from vicinal.core.timing import Timing
-from vicinal.gateway.closer import Closer
+from vicinal.gateway.windowing.aggregate import Closer
 from vicinal.synth.scenarios import build
 
 WINDOWS = 180

@@ -19,7 +19,7 @@ from vicinal.core.kinds import Ranges
 from vicinal.core.layout import LEQ, Layout
 from vicinal.core.spread import normal_half_width, offsets_at
 from vicinal.core.timing import Timing
-from vicinal.gateway.closer import Closer
+from vicinal.gateway.windowing.aggregate import Closer
 from vicinal.publisher.publisher import Publisher
 from vicinal.recording.folder import Recording
 from vicinal.synth.scenarios import build

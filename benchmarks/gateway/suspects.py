@@ -8,7 +8,7 @@ import numpy as np
 from vicinal.core.kinds import Kind, Ranges
 from vicinal.core.reportcheck import decode_report
 from vicinal.core.timing import Timing
-from vicinal.gateway.closer import Closer
+from vicinal.gateway.windowing.aggregate import Closer
 from vicinal.synth.scenarios import build
 from vicinal.synth.world import World
 

@@ -11,11 +11,11 @@ import msgspec
 import typer
 
 from vicinal.chaos import city, roles
-from vicinal.chaos.judge import judge as judge_record
-from vicinal.chaos.rig import Field
+from vicinal.chaos.checkers.checker import judge as judge_record
+from vicinal.chaos.cluster import Field
 from vicinal.core.timing import Timing
-from vicinal.live.agenda import sleep_until
 from vicinal.live.harness import BOOT_S, LiveCity
+from vicinal.live.schedule import sleep_until
 
 app = roles.new_app(__doc__)
 

@@ -18,24 +18,26 @@ import psutil
 import pyarrow as pa
 import typer
 
-from vicinal.chaos import city, judge, record
-from vicinal.chaos.rig import Field
-from vicinal.chaos.verdict import Verdict
+from vicinal.chaos import city
+from vicinal.chaos import history as record
+from vicinal.chaos.checkers import checker
+from vicinal.chaos.checkers.verdict import Verdict
+from vicinal.chaos.cluster import Field
 from vicinal.client import Client
 from vicinal.core.errors import Unavailable
 from vicinal.core.timing import Timing
 from vicinal.gateway.clock import Clock
-from vicinal.gateway.closer import Closer
 from vicinal.gateway.notices import Notices
-from vicinal.gateway.spool import Spool
+from vicinal.gateway.spool.spool import Spool
+from vicinal.gateway.windowing.aggregate import Closer
 from vicinal.live import warm
-from vicinal.live.agenda import sleep_until
 from vicinal.live.harness import BOOT_S
-from vicinal.live.story import Scene
+from vicinal.live.scenario import Scene
+from vicinal.live.schedule import sleep_until
 from vicinal.publisher.publisher import Publisher
 from vicinal.replication.store import Value
 from vicinal.site import paths
-from vicinal.site.folder import Site
+from vicinal.site.site import Site
 from vicinal.storage.store import SqliteStore
 
 SET_UP_S = 10
@@ -111,7 +113,7 @@ def measure(
         record.add_fault(faults, record.Fault("backlog", start_s, end_s, recovered_s=end_s))
         field.finish()
         wrong, hours_after = _wrong_windows(field, client, owed), _hours(field, client, owed)
-    verdict = judge.judge(folder, [field.records], faults)
+    verdict = checker.judge(folder, [field.records], faults)
     wait_s = verdict.kinds["backlog"].wait_max_s
     figures = (drain_s, wait_s, before_mb, peak_mb, hours_before, hours_after, wrong, verdict)
     return Result(gateways, gateways * backlog, *figures)

@@ -21,20 +21,22 @@ import msgspec
 import psutil
 import typer
 
-from vicinal.chaos import city, health, judge, record
-from vicinal.chaos.rig import Field
-from vicinal.chaos.verdict import Verdict
+from vicinal.chaos import city, health
+from vicinal.chaos import history as record
+from vicinal.chaos.checkers import checker
+from vicinal.chaos.checkers.verdict import Verdict
+from vicinal.chaos.cluster import Field
 from vicinal.core.timing import Timing
-from vicinal.gateway.closer import Closer
+from vicinal.gateway.windowing.aggregate import Closer
 from vicinal.live import warm
-from vicinal.live.agenda import sleep_until
 from vicinal.live.harness import BOOT_S
 from vicinal.live.http import node_urls, open_session
-from vicinal.live.story import Scene, Story
+from vicinal.live.scenario import Scene, Story
+from vicinal.live.schedule import sleep_until
 from vicinal.publisher.publisher import Publisher
 from vicinal.replication.store import Value
 from vicinal.results import codec
-from vicinal.site.folder import Site
+from vicinal.site.site import Site
 from vicinal.storage.store import SqliteStore
 
 SAMPLES = 300
@@ -139,7 +141,7 @@ def measure(folder: Path, gateways: int, days: float, minutes: float, seed: int 
         )
         field.finish()
         wrong = asyncio.run(_wrong_windows(field, past))
-    verdict = judge.check(dataclasses.replace(judge.load(folder, [field.records], faults), older=True))
+    verdict = checker.check(dataclasses.replace(checker.load(folder, [field.records], faults), older=True))
     wait_s, shown = verdict.kinds["catch-up"].wait_max_s, progress[:: max(1, len(progress) // 10)]
     return Result(gateways, len(past), size // 10**6, took_s, wait_s, peak_mb, shown, wrong, verdict)
 

@@ -22,9 +22,9 @@ import msgspec
 import typer
 
 from vicinal.chaos.run import Trial, run
-from vicinal.live.story import Story
+from vicinal.live.scenario import Story
 from vicinal.recording.sensors import write_sensors
-from vicinal.site.folder import Site
+from vicinal.site.site import Site
 
 FIRST_S = 20
 EVERY_S = 45

@@ -15,13 +15,15 @@ import msgspec
 import psutil
 import typer
 
-from vicinal.chaos import city, judge, record
-from vicinal.chaos.rig import Field
-from vicinal.chaos.verdict import Verdict
+from vicinal.chaos import city
+from vicinal.chaos import history as record
+from vicinal.chaos.checkers import checker
+from vicinal.chaos.checkers.verdict import Verdict
+from vicinal.chaos.cluster import Field
 from vicinal.core.timing import Timing
 from vicinal.live import warm
 from vicinal.live.harness import BOOT_S
-from vicinal.site.folder import Site
+from vicinal.site.site import Site
 from vicinal.storage.archive import Archive
 
 SET_UP_S = 10
@@ -69,7 +71,7 @@ def measure(folder: Path, gateways: int, hours: float, minutes: float, seed: int
         record.add_fault(faults, down)
         record.add_fault(faults, record.Fault("gap", start_s, end_s, recovered_s=end_s))
         field.finish()
-    verdict = judge.judge(folder, [field.records], faults)
+    verdict = checker.judge(folder, [field.records], faults)
     fill_s = round(end_s - start_s, 1) if filled == len(missed) else None
     return Result(gateways, len(missed), filled, fill_s, verdict.kinds["gap"].wait_max_s, core_s, verdict)
 

@@ -18,7 +18,7 @@ os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 import msgspec
 import typer
 
-from vicinal.chaos.faults import DECK
+from vicinal.chaos.faults.catalog import DECK
 from vicinal.chaos.run import Trial, run
 from vicinal.live.signals import interrupt_on_termination
 from vicinal.synth.city import SENSORS_PER_GATEWAY

@@ -14,18 +14,18 @@ import typer
 from vicinal.chaos import roles
 from vicinal.core.errors import InputError
 from vicinal.live import harness
-from vicinal.live.agenda import sleep_until
 from vicinal.live.bench import plan_fault
 from vicinal.live.costs import Costs
 from vicinal.live.display import measurements, verdict
 from vicinal.live.fault import Fault
 from vicinal.live.harness import LiveCity
 from vicinal.live.outcome import gather, gather_fed
+from vicinal.live.schedule import sleep_until
 from vicinal.site import paths
 from vicinal.site.cells import CELL_SENSORS
-from vicinal.site.folder import Site
 from vicinal.site.gateway_file import GatewayFile
-from vicinal.site.ports import PORTS
+from vicinal.site.port_allocation import PORTS
+from vicinal.site.site import Site
 from vicinal.synth.stage import SUBSTATION_SHARE
 
 app = roles.new_app(__doc__)

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from experiments.jetstream import server
 from experiments.jetstream.replica import LogReplica
-from vicinal.central import cell, node
+from vicinal.node import cell, node
 from vicinal.replication.tasks import together
 
 

@@ -10,12 +10,13 @@ import msgspec
 import numpy as np
 
 from experiments.jetstream.rig import JetStreamRig, OurRig
-from vicinal.chaos import faults, record, run
-from vicinal.chaos.record import Ask, Fault
-from vicinal.chaos.striker import Striker
+from vicinal.chaos import history, run
+from vicinal.chaos.faults import catalog
+from vicinal.chaos.history import Ask, Fault
+from vicinal.chaos.nemesis import Striker
 from vicinal.core.report import Outcome
+from vicinal.live.scenario import Story
 from vicinal.live.signals import interrupt_on_termination
-from vicinal.live.story import Story
 
 RIGS = {"ours": OurRig, "jetstream": JetStreamRig}
 CALM_S = 60
@@ -32,7 +33,7 @@ def calm(s: Striker) -> Fault:
     return Fault("", 0.0, 0.0)
 
 
-def at_leader(strike: faults.Strike) -> faults.Strike:
+def at_leader(strike: catalog.Strike) -> catalog.Strike:
     """Just before a window closes, which is the worst moment for both designs."""
 
     def aimed(s: Striker) -> Fault:
@@ -86,8 +87,8 @@ def two_back(s: Striker) -> Fault:
 
 STRIKES = {
     "calm": calm,
-    "kill-leader": at_leader(faults.kill),
-    "pause-leader": at_leader(faults.pause),
+    "kill-leader": at_leader(catalog.kill),
+    "pause-leader": at_leader(catalog.pause),
     "witness-old": lambda s: lose_witness(s, empty=False),
     "witness-empty": lambda s: lose_witness(s, empty=True),
     "two-back": two_back,
@@ -98,7 +99,7 @@ def acknowledgements(records: Path) -> dict[int, list[float]]:
     """By each window's close: the median, 99th percentile and longest wait of its steady gateways."""
     story, firsts_s = Story.load(records), {}
     unsteady = {*story.dark, *story.late}
-    for sent in record.load_sent([records]):
+    for sent in history.load_sent([records]):
         if sent.outcome is Outcome.STORED and sent.window in story.measured and sent.gateway not in unsteady:
             close_s = story.timing.close_s(sent.window)
             firsts_s.setdefault(close_s, {}).setdefault(sent.gateway, sent.settled_s - close_s)
@@ -110,7 +111,7 @@ def acknowledgements(records: Path) -> dict[int, list[float]]:
 
 def timings(rig: OurRig) -> None:
     """Adds each window's wait, and what readers got while only two nodes were back."""
-    reads, timing = record.load_reads(rig.records), rig.story.timing
+    reads, timing = history.load_reads(rig.records), rig.story.timing
     served_s: dict[int, float] = {}
     for read in reads:
         if read.ask is Ask.WATCH and read.status == 200:
@@ -138,7 +139,7 @@ def main() -> None:
         return rigs[0]
 
     interrupt_on_termination()
-    faults.STRIKES.update(STRIKES)
+    catalog.STRIKES.update(STRIKES)
     run.SLOW_KINDS.update(dict.fromkeys(("witness-old", "witness-empty", "two-back"), 55 // given.window))
     trial = run.Trial(
         given.gateways, given.minutes, given.seed, kinds=given.faults, window_s=given.window, history=0
@@ -146,7 +147,7 @@ def main() -> None:
     with mock.patch.object(run, "Rig", make_rig):
         verdict = run.run(trial, given.folder.absolute(), lambda line: print(line, file=sys.stderr))
     timings(rigs[0])
-    struck = record.load_faults(rigs[0].records / record.FAULTS)
+    struck = history.load_faults(rigs[0].records / history.FAULTS)
     result = {"design": given.design, "verdict": verdict, "faults": struck, **rigs[0].facts}
     print(msgspec.json.encode(result).decode())
 

@@ -4,14 +4,14 @@ import time
 from types import SimpleNamespace
 
 from tests.alerts.town import HEAT, Cell, town
-from vicinal.alerts.book import Book
+from vicinal.alerts.evaluator import Watch
 from vicinal.alerts.lines import inherited_since
-from vicinal.alerts.watch import Watch
+from vicinal.alerts.query import Book
 from vicinal.core.errors import Unavailable
 from vicinal.replication.store import SPAN
 from vicinal.site.cells import cut_cells
-from vicinal.site.folder import Site, create_site
 from vicinal.site.plan import Header, read_plans, write_plan
+from vicinal.site.site import Site, create_site
 
 
 class Reads:

@@ -10,8 +10,8 @@ from aiohttp.test_utils import TestServer as Server
 
 from tests.alerts.site import Reads, make_site
 from tests.alerts.town import UNKNOWN
+from vicinal.api.http.server import application
 from vicinal.api.node import ReadNode
-from vicinal.api.service import application
 
 
 def strict(text):

@@ -5,9 +5,9 @@ import pytest
 
 from tests.alerts.site import just_after, make_book, make_site, replan
 from tests.alerts.town import open_alerts
-from vicinal.alerts.bulletin import read_bulletin
+from vicinal.alerts.evaluator import Watch
+from vicinal.alerts.notify.snapshot import read_bulletin
 from vicinal.alerts.state import Event
-from vicinal.alerts.watch import Watch
 from vicinal.core.errors import Unavailable
 
 

@@ -5,7 +5,7 @@ import pytest
 
 from tests.alerts.site import make_site
 from tests.alerts.town import UNKNOWN, open_alerts
-from vicinal.alerts import cap
+from vicinal.alerts.notify import cap
 
 ALERT = """identifier sender sent status msgType source scope restriction addresses code note references
     incidents info"""

@@ -10,7 +10,7 @@ from msgspec.structs import replace as edit
 from tests.alerts.site import just_after, make_book, make_site
 from tests.alerts.town import HEAT, Cell, open_alerts, town
 from vicinal.alerts.chain import FIRST_PATIENCE_WINDOWS, PATIENCE_WINDOWS
-from vicinal.alerts.watch import Watch
+from vicinal.alerts.evaluator import Watch
 
 AT_ONCE = edit(HEAT, duration_s=0, clear_s=10)
 NORTH = ("heat", "north")

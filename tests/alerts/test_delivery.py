@@ -15,8 +15,8 @@ from aiohttp.test_utils import TestServer as Server
 
 from tests.alerts.site import make_book, make_site
 from tests.alerts.town import UNKNOWN
-from vicinal.alerts import book as book_module
-from vicinal.alerts.delivery import Courier, Pace
+from vicinal.alerts import query as book_module
+from vicinal.alerts.notify.dispatcher import Courier, Pace
 from vicinal.alerts.rules import AlertSettings
 
 PACE = Pace(poll_s=0.02, resend_s=0.3, turn_s=0.5, retry_s_max=0.1, post_s_max=5)

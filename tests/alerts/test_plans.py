@@ -6,9 +6,9 @@ import pytest
 
 from tests.alerts.site import just_after, make_book, make_site, replan, shared_watch
 from tests.alerts.town import open_alerts
-from vicinal.alerts import webhook
-from vicinal.alerts.bulletin import read_bulletin
 from vicinal.alerts.chain import PATIENCE_WINDOWS
+from vicinal.alerts.notify import webhook
+from vicinal.alerts.notify.snapshot import read_bulletin
 from vicinal.alerts.rules import AlertSettings
 from vicinal.alerts.state import Event
 from vicinal.alerts.views import Views

@@ -15,11 +15,11 @@ from msgspec.structs import replace as edit
 
 from tests.alerts.site import add_plan, make_book, make_site, shared_watch
 from tests.alerts.town import HEAT, Cell
-from vicinal.alerts.bulletin import open_views
+from vicinal.alerts.notify.snapshot import open_views
 from vicinal.alerts.state import decode
 from vicinal.alerts.views import Views
-from vicinal.chaos.check_alerts import alerts_tell_one_story
-from vicinal.chaos.verdict import Findings
+from vicinal.chaos.checkers.alerts import alerts_tell_one_story
+from vicinal.chaos.checkers.verdict import Findings
 from vicinal.core.errors import Unavailable
 
 RULES = (edit(HEAT, duration_s=10, clear_s=20),)

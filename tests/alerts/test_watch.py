@@ -8,9 +8,9 @@ from msgspec.structs import replace as edit
 from scipy.special import ndtr
 
 from tests.alerts.town import HEAT, START, UNKNOWN, Cell, open_alerts, town
+from vicinal.alerts.evaluator import Watch
 from vicinal.alerts.rules import DEFAULT_RULES, Rule
 from vicinal.alerts.state import Alert, Correction, Event, Verdict, decode
-from vicinal.alerts.watch import Watch
 from vicinal.core.errors import Damaged
 from vicinal.core.timing import Timing
 

@@ -9,15 +9,15 @@ from tests.publisher.town import WINDOW, make_publisher, make_readings, reports
 from tests.site.cities import grid_city
 from vicinal.alerts.rules import DEFAULT_RULES
 from vicinal.alerts.state import decode
-from vicinal.central import jobs
-from vicinal.central.lifespan import LifelongBuilder
-from vicinal.central.mesh import Legacy
-from vicinal.central.worker import Worker
 from vicinal.core.timing import Timing
+from vicinal.node.messages import worker as jobs
+from vicinal.node.rpc.peers import Legacy
+from vicinal.node.workers.handover import LifelongBuilder
+from vicinal.node.workers.main import Worker
 from vicinal.publisher.publisher import Publisher
 from vicinal.replication.store import SPAN, Value
 from vicinal.results.codec import decode_summary
-from vicinal.site.folder import create_site
+from vicinal.site.site import create_site
 from vicinal.storage.store import SqliteStore
 
 

@@ -4,10 +4,10 @@ from dataclasses import replace
 
 import numpy as np
 
+from vicinal.alerts.evaluator import Watch
 from vicinal.alerts.rules import Rule
 from vicinal.alerts.state import decode
 from vicinal.alerts.verdicts import lines_of
-from vicinal.alerts.watch import Watch
 from vicinal.core.city import City
 from vicinal.core.layout import Layout
 from vicinal.core.spread import NORMAL_CURVE

@@ -13,18 +13,18 @@ import msgspec
 import numpy as np
 
 from tests.publisher.town import make_publisher, make_readings, reports
-from vicinal.api.service import serve
-from vicinal.api.upstream import CellStatus, GatewayStatus, NodeStatus
+from vicinal.api.http.server import serve
 from vicinal.client import Client
 from vicinal.core.city import City
 from vicinal.core.errors import Unavailable
 from vicinal.replication.store import Value
 from vicinal.results import codec
-from vicinal.site.access import reader_token
-from vicinal.site.folder import Site, create_site
-from vicinal.site.ports import loopback_addresses
+from vicinal.schema.upstream import CellStatus, GatewayStatus, NodeStatus
+from vicinal.site.auth.tls import client_context
+from vicinal.site.auth.tokens import reader_token
+from vicinal.site.port_allocation import loopback_addresses
 from vicinal.site.settings import write_settings
-from vicinal.site.tls import client_context
+from vicinal.site.site import Site, create_site
 from vicinal.storage.store import SqliteStore
 
 START_S = 1_700_006_400

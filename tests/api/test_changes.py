@@ -9,8 +9,9 @@ import numpy as np
 import pytest
 
 from tests.api.rig import DARK, REMOTE, START_S, Rig, Stream, W, small_city, until
-from vicinal.api import changes, cursor, limits
-from vicinal.api.subscription import Subscription
+from vicinal.api.feed import cursor, sse
+from vicinal.api.feed.subscription import Subscription
+from vicinal.api.http import admission
 from vicinal.replication.store import SPAN
 from vicinal.site.cells import cut_cells
 from vicinal.site.plan import Header, read_plans, write_plan
@@ -18,7 +19,7 @@ from vicinal.site.plan import Header, read_plans, write_plan
 
 @pytest.fixture(autouse=True)
 def quick_heartbeats(monkeypatch):
-    monkeypatch.setattr(changes, "HEARTBEAT_S", 0.05)
+    monkeypatch.setattr(sse, "HEARTBEAT_S", 0.05)
 
 
 def mark(event):
@@ -154,8 +155,8 @@ def test_a_node_follows_cells_that_it_does_not_hold(tmp_path):
 
 
 def test_subscribers_are_bounded_and_one_that_does_not_read_is_dropped(tmp_path, monkeypatch):
-    monkeypatch.setattr(limits, "SUBSCRIBERS_MAX", 2)
-    monkeypatch.setattr(limits, "STALL_S_MAX", 1.0)
+    monkeypatch.setattr(admission, "SUBSCRIBERS_MAX", 2)
+    monkeypatch.setattr(admission, "STALL_S_MAX", 1.0)
     with Rig(tmp_path / "site", city=small_city(20, 20)) as rig, socket.socket() as stalled:
         stalled.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
         stalled.connect(("127.0.0.1", rig.site.node("n1").port))

@@ -9,9 +9,9 @@ from msgspec.structs import replace
 from tests.api.rig import Protocol, Rig, Stream, W, small_city, until
 from vicinal.core.timing import Timing
 from vicinal.site.cells import cut_cells
-from vicinal.site.folder import Site
 from vicinal.site.plan import Header, write_plan
 from vicinal.site.settings import write_settings
+from vicinal.site.site import Site
 
 DAY_S = 86_400
 SWITCH = W + 5

@@ -10,11 +10,12 @@ import pytest
 from msgspec.structs import replace
 
 from tests.api.rig import DARK, START_S, Rig, W, until
-from vicinal.api import hourly, tallies
-from vicinal.api.desk import Desk
-from vicinal.api.periods import days_from
-from vicinal.api.query import Selection
-from vicinal.api.questions import Tallies
+from vicinal.api.http.params import Selection
+from vicinal.api.query.catalog import Desk
+from vicinal.api.query.requests import Tallies
+from vicinal.api.rollups import cache as hourly
+from vicinal.api.rollups import loader
+from vicinal.api.rollups.periods import days_from
 from vicinal.core.timing import Timing
 from vicinal.replication.store import SPAN
 from vicinal.results.rollup_aqi import aqi
@@ -118,19 +119,19 @@ def test_the_cache_spares_the_blocks_and_damage_to_it_changes_no_answer(hours, t
     desk.archive(hours.cell)
     desk.data_dir = tmp_path
     pieces = [piece, (piece[0], piece[0] + 180), (piece[0] + 180, piece[1])]
-    monkeypatch.setattr(tallies, "JOB_S", 1000)
+    monkeypatch.setattr(loader, "JOB_S", 1000)
     question = Tallies([[piece]], "sensor", "s8", Selection(stats=("avg", "leq")))
-    computed = tallies.load(desk, hours.cell, question, pieces)
+    computed = loader.load(desk, hours.cell, question, pieces)
     monkeypatch.setattr(hourly, "CHUNK_ROWS", 16)
     hourly.build(desk, hours.cell, "sensor", piece[0] // SPAN)
     with monkeypatch.context() as patch:
-        patch.setattr(tallies, "_tally", None)
-        assert tallies.load(desk, hours.cell, question, pieces) == computed
+        patch.setattr(loader, "_tally", None)
+        assert loader.load(desk, hours.cell, question, pieces) == computed
     (file,) = (tmp_path / "hourly").glob("*.sqlite")
     whole = file.read_bytes()
     for at in np.random.default_rng(0).choice(np.flatnonzero(np.frombuffer(whole, np.uint8)), 60).tolist():
         file.write_bytes(whole[:at] + bytes([whole[at] ^ 0x10]) + whole[at + 1 :])
-        assert tallies.load(desk, hours.cell, question, pieces) == computed
+        assert loader.load(desk, hours.cell, question, pieces) == computed
 
 
 @pytest.mark.parametrize(

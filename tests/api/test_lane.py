@@ -10,7 +10,7 @@ from urllib.parse import quote
 import pytest
 
 from tests.api.rig import ODD_IDS, Rig, W, until
-from vicinal.api import lane
+from vicinal.api.http import fastpath
 from vicinal.client import Client, Unauthorized, Unavailable
 
 TARGETS = [
@@ -36,8 +36,8 @@ def plain(tmp_path_factory):
 @pytest.fixture
 def taken(monkeypatch):
     """The ids that the lane has answered for."""
-    names, body = [], lane.newest_body
-    monkeypatch.setattr(lane, "newest_body", lambda *args: names.append(args[2]) or body(*args))
+    names, body = [], fastpath.newest_body
+    monkeypatch.setattr(fastpath, "newest_body", lambda *args: names.append(args[2]) or body(*args))
     return names
 
 
@@ -91,8 +91,8 @@ def test_answers_keep_their_order_however_requests_are_cut_or_pipelined(plain):
 
 
 def test_a_busy_connection_stays_open_and_an_idle_one_is_closed(tmp_path, monkeypatch):
-    monkeypatch.setattr(lane, "IDLE_S", 1.5)
-    monkeypatch.setattr("vicinal.api.service.IDLE_S", 1.5)
+    monkeypatch.setattr(fastpath, "IDLE_S", 1.5)
+    monkeypatch.setattr("vicinal.api.http.server.IDLE_S", 1.5)
     with Rig(tmp_path / "site") as rig, connect(rig) as connection, connection.makefile("rb") as file:
         rig.publish(W)
         until_s = time.monotonic() + 2
@@ -119,7 +119,7 @@ def test_the_lane_checks_tokens_and_majorities(tmp_path, taken):
 
 
 def test_past_the_cap_the_longest_idle_connection_makes_room(tmp_path, monkeypatch):
-    monkeypatch.setattr(lane.limits, "CONNECTIONS_MAX", 2)
+    monkeypatch.setattr(fastpath.limits, "CONNECTIONS_MAX", 2)
 
     def read(connection):
         connection.sendall(request("/v1/sensors/s9"))
@@ -139,7 +139,7 @@ def test_readers_that_hang_up_give_their_places_back(plain):
     with connect(plain) as held:
         held.sendall(request("/v1/sensors/s9"))
         assert held.recv(12).endswith(b"200")
-        nodes = [each._node for each in list(lane._lanes.values())]
+        nodes = [each._node for each in list(fastpath._lanes.values())]
     node = next(each for each in nodes if each.site.path == plain.site.path)
     for _ in range(50):
         with connect(plain) as connection:

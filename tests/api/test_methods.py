@@ -1,12 +1,12 @@
 import socket
 
 from tests.api.rig import START_S, W
-from vicinal.api import transfer
-from vicinal.api.service import routes
+from vicinal.api.http import streaming
+from vicinal.api.http.server import routes
 
 
 def test_head_gives_the_headers_of_get_and_no_body(town, monkeypatch):
-    monkeypatch.setattr(transfer, "PIECE_BYTES", 4096)
+    monkeypatch.setattr(streaming, "PIECE_BYTES", 4096)
     for path in ("/v1/districts", "/v1/sensors/s9", "/v1/sensors/none", "/v1/windows/latest", "/v1/changes"):
         with town.open(path) as got, town.open(path, method="HEAD") as head:
             assert head.status == got.status
@@ -15,7 +15,7 @@ def test_head_gives_the_headers_of_get_and_no_body(town, monkeypatch):
 
 
 def test_nothing_follows_the_headers_of_head(rig, monkeypatch):
-    monkeypatch.setattr(transfer, "PIECE_BYTES", 4096)
+    monkeypatch.setattr(streaming, "PIECE_BYTES", 4096)
     rig.publish(W)
     for path in (b"/v1/districts", b"/v1/windows/latest", b"/v1/changes"):
         with socket.create_connection(("127.0.0.1", rig.site.node("n1").port), 30) as line:

@@ -9,13 +9,14 @@ import pytest
 
 from tests.api.rig import Rig, W, small_city, until
 from verification.simulation.loop import VirtualLoop
-from vicinal.api import hedge, lines, peers, reads, service
-from vicinal.api.alerts import RECEIVERS_PATH
-from vicinal.api.desk import Desk
-from vicinal.api.lane import Lane
-from vicinal.api.limits import Gate
-from vicinal.api.questions import Blocks, Fetch, Pulse, Serials
-from vicinal.api.replica import Replica
+from vicinal.api.http import server
+from vicinal.api.http.admission import Gate
+from vicinal.api.http.fastpath import Lane
+from vicinal.api.query import coordinator, hedge, lines, remote
+from vicinal.api.query.catalog import Desk
+from vicinal.api.query.local_replica import Replica
+from vicinal.api.query.requests import Blocks, Fetch, Pulse, Serials
+from vicinal.api.routes.alerts import RECEIVERS_PATH
 from vicinal.core.errors import Unavailable
 
 NEVER_S = 3600.0
@@ -31,7 +32,7 @@ class Cell:
         self.takes_s = dict.fromkeys(["n1", "n2", "n3"], 0.005)
         site = SimpleNamespace(cell=lambda _: SimpleNamespace(replicas=list(self.takes_s)))
         desk = SimpleNamespace(site=site, cells_over=None)
-        self.reads = reads.Reads(STRANGER, desk, None, self, Gate("loads", 1))
+        self.reads = coordinator.Reads(STRANGER, desk, None, self, Gate("loads", 1))
 
     async def ask(self, peer, cell, question):
         self.asked.append(peer)
@@ -56,7 +57,7 @@ class Cell:
 @pytest.fixture
 def cell(monkeypatch):
     loop = VirtualLoop()
-    monkeypatch.setattr(reads, "time", SimpleNamespace(monotonic=loop.time))
+    monkeypatch.setattr(coordinator, "time", SimpleNamespace(monotonic=loop.time))
     yield Cell(loop)
     loop.close()
 
@@ -124,11 +125,11 @@ def test_abandoned_questions_cost_a_slow_peer_no_connections_and_little_work(rig
     monkeypatch.setattr(Replica, "answer", answer_late)
 
     async def scene():
-        caller = peers.Peers(Desk(rig.site, rig.site.data_dir("n1")), "n1")
+        caller = remote.Peers(Desk(rig.site, rig.site.data_dir("n1")), "n1")
         for wave in range(1, 4):
             wake.clear()
             asks = [asyncio.create_task(caller.ask("n2", rig.cell, Serials(W, W + 1))) for _ in range(100)]
-            while len(heard) < wave * peers.QUICK_LINES:
+            while len(heard) < wave * remote.QUICK_LINES:
                 await asyncio.sleep(0.001)
             for ask in asks:
                 ask.cancel()
@@ -139,7 +140,7 @@ def test_abandoned_questions_cost_a_slow_peer_no_connections_and_little_work(rig
         await caller.close()
 
     rig.run(scene())
-    assert (len(connections), len(heard)) == (peers.QUICK_LINES, 3 * peers.QUICK_LINES)
+    assert (len(connections), len(heard)) == (remote.QUICK_LINES, 3 * remote.QUICK_LINES)
 
 
 def test_a_line_gives_an_abandoned_answer_to_nobody_and_leaves_no_task():
@@ -171,13 +172,13 @@ def test_a_paused_peer_with_every_line_taken_holds_up_no_read(spread):
     cell = next(cell for cell in spread.site.plans[0].cells if "n1" not in cell.replicas)
     for paused in cell.replicas:
         spread.paused = {paused}
-        with ThreadPoolExecutor(3 * peers.QUICK_LINES) as pool:
+        with ThreadPoolExecutor(3 * remote.QUICK_LINES) as pool:
             answers = pool.map(spread.get, [f"/v1/cells/{cell.id}/spans"] * 100)
             assert [sum(spans.values()) for spans in answers] == [1] * 100
 
 
 @pytest.mark.parametrize(
-    ("question", "sent"), [(NEWEST, peers.QUICK_LINES), (Blocks(W, W + 1), peers.CONNECTIONS_MAX)]
+    ("question", "sent"), [(NEWEST, remote.QUICK_LINES), (Blocks(W, W + 1), remote.CONNECTIONS_MAX)]
 )
 def test_a_cell_that_is_stuck_takes_no_line_from_another(spread, monkeypatch, question, sent):
     stuck, well = (cell.id for cell in spread.site.cells_of("n2")[:2])
@@ -192,7 +193,7 @@ def test_a_cell_that_is_stuck_takes_no_line_from_another(spread, monkeypatch, qu
     monkeypatch.setattr(Replica, "answer", answer_unless_stuck)
 
     async def scene():
-        caller = peers.Peers(Desk(spread.site, spread.site.data_dir("n1")), "n1")
+        caller = remote.Peers(Desk(spread.site, spread.site.data_dir("n1")), "n1")
         asks = [asyncio.create_task(caller.ask("n2", stuck, question)) for _ in range(100)]
         try:
             async with asyncio.timeout(10):
@@ -210,7 +211,7 @@ def test_a_cell_that_is_stuck_takes_no_line_from_another(spread, monkeypatch, qu
 
 def test_a_service_that_stops_waits_for_no_reader(rig, monkeypatch):
     """aiohttp logs a traceback for each read that ends just as that wait does."""
-    monkeypatch.setattr(service, "STOP_S", NEVER_S)
+    monkeypatch.setattr(server, "STOP_S", NEVER_S)
     rig.stop("n1")
     rig.start("n1")
     begun = []

@@ -4,8 +4,9 @@ import asyncio
 
 import pytest
 
-from vicinal.api import limits, rounds
-from vicinal.api.errors import Overloaded
+from vicinal.api.http import admission
+from vicinal.api.query import coalescer
+from vicinal.schema.errors import Overloaded
 
 NEVER_S = 3600.0
 
@@ -20,7 +21,7 @@ def pace(scene):
 
     async def run():
         async with asyncio.timeout(20):
-            await scene(rounds.Rounds(call, NEVER_S).join)
+            await scene(coalescer.Rounds(call, NEVER_S).join)
 
     asyncio.run(run())
     return sizes
@@ -30,13 +31,13 @@ def test_a_lone_reader_never_waits_for_others():
     async def scene(join):
         for key in range(5):
             assert await join(key) == key
-            await asyncio.sleep(key * rounds.RETURN_S)
+            await asyncio.sleep(key * coalescer.RETURN_S)
 
     assert pace(scene) == [1] * 5
 
 
 def test_readers_in_a_loop_never_wait_for_others(monkeypatch):
-    monkeypatch.setattr(rounds, "RETURN_S", NEVER_S)
+    monkeypatch.setattr(coalescer, "RETURN_S", NEVER_S)
 
     async def scene(join):
         for _ in range(5):
@@ -46,22 +47,22 @@ def test_readers_in_a_loop_never_wait_for_others(monkeypatch):
 
 
 def test_scattered_readers_wait_until_they_are_a_crowd(monkeypatch):
-    monkeypatch.setattr(rounds, "ALONE_S", NEVER_S)
+    monkeypatch.setattr(coalescer, "ALONE_S", NEVER_S)
 
     async def scene(join):
         await asyncio.gather(*map(join, range(3)))
         waiting = []
-        for key in range(rounds.CROWD):
-            await asyncio.sleep(2 * rounds.RETURN_S)
+        for key in range(coalescer.CROWD):
+            await asyncio.sleep(2 * coalescer.RETURN_S)
             waiting.append(join(key))
         await asyncio.gather(*waiting)
 
-    assert pace(scene) == [3, rounds.CROWD]
+    assert pace(scene) == [3, coalescer.CROWD]
 
 
 def test_a_long_queue_is_refused_only_while_the_loop_has_no_time_to_spare():
-    node = limits.Limits()
-    node.requests.inside = limits.BUSY_REQUESTS_MAX
+    node = admission.Limits()
+    node.requests.inside = admission.BUSY_REQUESTS_MAX
     node.admit("reader")
     node.busy_share = 1.0
     with pytest.raises(Overloaded):

@@ -8,9 +8,9 @@ import pytest
 
 from tests.api.rig import ODD_IDS, START_S, W, small_city
 from tests.publisher.town import make_readings
-from vicinal.api.arrow import table_of
-from vicinal.api.route import ARROW
+from vicinal.api.http.routing import ARROW
 from vicinal.results.table import SCHEMA
+from vicinal.schema.arrow import table_of
 
 ALL = "stat=avg,sum,leq"
 

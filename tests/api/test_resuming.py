@@ -7,14 +7,14 @@ import pytest
 
 from tests.api.rig import START_S, Rig, Stream, W, small_city
 from tests.api.test_changes import mark
-from vicinal.api import changes
+from vicinal.api.feed import sse
 
 QUERY = f"form=notice&from={START_S}"
 
 
 @pytest.fixture(autouse=True)
 def quick_heartbeats(monkeypatch):
-    monkeypatch.setattr(changes, "HEARTBEAT_S", 0.05)
+    monkeypatch.setattr(sse, "HEARTBEAT_S", 0.05)
 
 
 class Reader:

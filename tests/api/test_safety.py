@@ -9,12 +9,12 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from tests.api.rig import START_S, Rig, W, small_city, until
-from vicinal.api import replica
-from vicinal.api.rounds import Rounds
+from vicinal.api.query import local_replica
+from vicinal.api.query.coalescer import Rounds
 from vicinal.core.errors import Damaged
 from vicinal.site.cells import cut_cells
-from vicinal.site.folder import Site
 from vicinal.site.plan import Header, write_plan
+from vicinal.site.site import Site
 from vicinal.storage.archive import Archive
 
 READS = [
@@ -35,7 +35,7 @@ def versions(answer):
 
 @pytest.fixture
 def brief_retries(monkeypatch):
-    monkeypatch.setattr(replica, "RETRY_S", (0.001,))
+    monkeypatch.setattr(local_replica, "RETRY_S", (0.001,))
 
 
 def test_without_a_majority_nothing_is_served_even_from_the_cache(rig):

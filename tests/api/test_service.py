@@ -14,15 +14,16 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from tests.api.rig import DARK, REMOTE, START_S, Rig, Stream, W, until
-from vicinal.api import changes, limits, service
-from vicinal.api.errors import Overloaded
-from vicinal.api.route import JSON
+from vicinal.api.feed import sse
+from vicinal.api.http import admission, server
+from vicinal.api.http.routing import JSON
 from vicinal.core.report import BATCH_BYTES_MAX
-from vicinal.site import access
+from vicinal.schema.errors import Overloaded
+from vicinal.site.auth import tokens
 from vicinal.site.gateway_file import GatewayFile
 
 ROOT = Path(__file__).parents[2]
-OWN = [route for route in service.routes() if not re.search(r"\.(alerts|map)", route.handler.__module__)]
+OWN = [route for route in server.routes() if not re.search(r"\.(alerts|map)", route.handler.__module__)]
 
 
 def example(route):
@@ -35,7 +36,7 @@ def example(route):
 
 def test_reads_need_a_reader_token(town):
     gateway = GatewayFile.load(town.site.path, "g0").token
-    for route in service.routes():
+    for route in server.routes():
         if not route.public or route.method == "POST":
             for headers in ({}, {"Authorization": "Bearer x"}):
                 assert town.raw(example(route), headers=headers, method=route.method)[0] == 401, route.path
@@ -46,10 +47,10 @@ def test_reads_need_a_reader_token(town):
 
 
 def test_a_revoked_token_stops_reads_and_streams(tmp_path, monkeypatch):
-    monkeypatch.setattr(changes, "HEARTBEAT_S", 0.05)
+    monkeypatch.setattr(sse, "HEARTBEAT_S", 0.05)
     with Rig(tmp_path / "site", secure=True) as rig, Stream(rig) as stream:
-        grants = access.read_grants(rig.site.path)
-        access.write_grants(rig.site.path, [grant for grant in grants if grant.role != access.Role.READER])
+        grants = tokens.read_grants(rig.site.path)
+        tokens.write_grants(rig.site.path, [grant for grant in grants if grant.role != tokens.Role.READER])
         until(lambda: rig.raw("/v1/districts")[0] == 401)
         until(lambda: stream.event()[0] == "unavailable")
 
@@ -72,23 +73,23 @@ def test_a_page_from_one_node_may_read_another(town):
 
 
 def test_a_reader_over_its_rate_is_refused_but_probes_are_not(rig, monkeypatch):
-    monkeypatch.setattr(limits, "READS_PER_S", 2)
+    monkeypatch.setattr(admission, "READS_PER_S", 2)
     until(lambda: rig.raw("/v1/cells")[0] == 429)
     rig.get("/healthz")
     until(lambda: rig.raw("/v1/cells")[0] == 200)
 
 
 def test_a_lasting_queue_refuses_reads():
-    node = limits.Limits()
+    node = admission.Limits()
     node.admit("a")
-    node.lag_s = 2 * limits.LAG_S_MAX
+    node.lag_s = 2 * admission.LAG_S_MAX
     with pytest.raises(Overloaded):
         node.admit("a")
 
 
 def test_a_part_that_many_are_sent_counts_once(monkeypatch):
-    monkeypatch.setattr(limits, "SENDING_BYTES_MAX", 150)
-    node, shared, other = limits.Limits(), bytes(100), bytes(60)
+    monkeypatch.setattr(admission, "SENDING_BYTES_MAX", 150)
+    node, shared, other = admission.Limits(), bytes(100), bytes(60)
     with node.sending([shared]), node.sending([shared]), pytest.raises(Overloaded), node.sending([other]):
         pass
     with node.sending([other]), node.sending([bytes(80)]):
@@ -99,7 +100,7 @@ def test_the_description_is_true_to_the_routes(town):
     paths = town.get("/openapi.json")["paths"]
     documented = "".join(path.read_text(encoding="utf-8") for path in (ROOT / "docs").glob("*.md"))
     assert {(path, method.upper()) for path in paths for method in paths[path]} == {
-        (route.path, route.method) for route in service.routes()
+        (route.path, route.method) for route in server.routes()
     }
     for route in OWN:
         assert route.path in documented

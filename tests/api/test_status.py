@@ -1,7 +1,7 @@
 import asyncio
 
 from tests.api.rig import W
-from vicinal.api import status
+from vicinal.api.routes import status
 from vicinal.api.workers import Workers
 
 

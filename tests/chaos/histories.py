@@ -6,13 +6,13 @@ from datetime import UTC, datetime
 import msgspec
 import numpy as np
 
-from vicinal.chaos.judge import History, check
-from vicinal.chaos.record import Ask, Fault, Read, Sent
+from vicinal.chaos.checkers.checker import History, check
+from vicinal.chaos.history import Ask, Fault, Read, Sent
 from vicinal.core.kinds import Kind, Ranges
 from vicinal.core.report import Outcome
 from vicinal.core.timing import Timing
-from vicinal.gateway.closer import Closer
-from vicinal.live.story import Story
+from vicinal.gateway.windowing.aggregate import Closer
+from vicinal.live.scenario import Story
 from vicinal.synth.city import make_city
 
 NODES = ("n1", "n2", "n3")

@@ -18,8 +18,8 @@ from tests.chaos.histories import (
     rows,
     stamp,
 )
-from vicinal.chaos.record import Ask, Fault, load_faults
-from vicinal.chaos.verdict import Promise
+from vicinal.chaos.checkers.verdict import Promise
+from vicinal.chaos.history import Ask, Fault, load_faults
 from vicinal.core.errors import InputError
 from vicinal.core.report import Outcome
 

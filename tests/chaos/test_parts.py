@@ -3,8 +3,8 @@
 import pytest
 
 from tests.chaos.histories import CITY, FIRST, START_S, WINDOWS, Answer, alerts, faultless, rows
-from vicinal.chaos.record import Ask
-from vicinal.chaos.verdict import Promise
+from vicinal.chaos.checkers.verdict import Promise
+from vicinal.chaos.history import Ask
 
 WINDOW = FIRST + 5
 CLOSE_S = START_S + 60

@@ -8,9 +8,9 @@ import time
 
 import pytest
 
-from vicinal.chaos import dials
+from vicinal.chaos import fault_shim
 from vicinal.chaos.network import Condition, Network
-from vicinal.site.ports import LOOPBACK
+from vicinal.site.port_allocation import LOOPBACK
 
 
 @pytest.fixture
@@ -59,14 +59,14 @@ def test_barring_cuts_only_the_connections_that_one_side_opened(line, way, answe
 
 
 def test_a_nodes_children_get_its_clock_and_its_slow_disk(tmp_path):
-    dial = dials.open_dial(tmp_path / "dial")
-    dial[dials.CLOCK_S], dial[dials.SYNC_S] = -86_400, 0.01
-    dials.write_hook(tmp_path / "hook")
+    dial = fault_shim.open_dial(tmp_path / "dial")
+    dial[fault_shim.CLOCK_S], dial[fault_shim.SYNC_S] = -86_400, 0.01
+    fault_shim.write_hook(tmp_path / "hook")
     child = "import sqlite3, time; sqlite3.connect(':memory:').commit(); print(time.time())"
     node = f"import subprocess, sys; subprocess.run([sys.executable, '-P', '-c', {child!r}])"
     arguments = ([sys.executable, "-c", node], str(tmp_path / "hook"), str(tmp_path / "dial"))
-    launch = f"from vicinal.chaos import dials; dials.run_node(*{arguments!r})"
+    launch = f"from vicinal.chaos import fault_shim; fault_shim.run_node(*{arguments!r})"
     before_s = time.time()
     told_s = float(subprocess.check_output([sys.executable, "-c", launch], env=os.environ))
     assert before_s <= told_s + 86_400 <= time.time()
-    assert dial[dials.SLOWED] == 1
+    assert dial[fault_shim.SLOWED] == 1

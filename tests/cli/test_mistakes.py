@@ -5,7 +5,7 @@ from importlib.metadata import version
 import pytest
 
 from tests.site.cities import grid_city, vicinal
-from vicinal.site.folder import create_site
+from vicinal.site.site import create_site
 
 
 def test_it_prints_its_version():

@@ -5,12 +5,12 @@ from dataclasses import dataclass
 import numpy as np
 
 from vicinal.core.city import City
+from vicinal.core.estimates import Estimates, Observations
 from vicinal.core.kinds import Kind
 from vicinal.core.layout import Layout
 from vicinal.core.spread import offsets_at
 from vicinal.core.timing import Timing
 from vicinal.estimator.engine import Estimator
-from vicinal.estimator.exchange import Estimates, Observations
 
 METRES_PER_DEGREE = 111_195.0
 

@@ -10,19 +10,19 @@ import numpy as np
 
 from tests.publisher.town import seen_by_reader
 from vicinal.alerts import state
-from vicinal.central.notes import read_notes
 from vicinal.core.kinds import Kind
 from vicinal.core.reportcheck import decode_report
 from vicinal.gateway.assignment import read_kept
 from vicinal.gateway.notices import Notices
-from vicinal.gateway.spool import Spool, read_spool
+from vicinal.gateway.spool.spool import Spool, read_spool
+from vicinal.node.cluster.fence_file import read_notes
 from vicinal.replication.store import FOREVER
 from vicinal.results import codec
 from vicinal.results.rollup import Tally
 from vicinal.results.rollup_aqi import nowcast
-from vicinal.site.access import Access, reader_token
-from vicinal.site.folder import Site
+from vicinal.site.auth.tokens import Access, reader_token
 from vicinal.site.gateway_file import GatewayFile
+from vicinal.site.site import Site
 from vicinal.storage import checkpoint, datadir
 from vicinal.storage.archive import Archive
 from vicinal.storage.backup import restore

@@ -17,17 +17,17 @@ from tests.formats.reading import EXPECTED, GATEWAY, NODE, ORIGIN, SAMPLES, VIEW
 from tests.publisher.town import WINDOW, make_publisher, make_readings, reports
 from tests.site.cities import grid_city
 from vicinal.alerts.rules import DEFAULT_RULES
-from vicinal.central.notes import write_notes
 from vicinal.core.report import Assignment, Outcome
 from vicinal.gateway.assignment import Kept
 from vicinal.gateway.notices import Notices
-from vicinal.gateway.spool import Spool
+from vicinal.gateway.spool.spool import Spool
+from vicinal.node.cluster.fence_file import write_notes
 from vicinal.publisher.publisher import Publisher
+from vicinal.replication.reconfiguration.messages import Notes
 from vicinal.replication.store import Filed, Value, Vote
-from vicinal.replication.succession_messages import Notes
 from vicinal.site import paths
-from vicinal.site.folder import create_site
 from vicinal.site.gateway_file import GatewayFile
+from vicinal.site.site import create_site
 from vicinal.storage import checkpoint, datadir
 from vicinal.storage.backup import back_up
 from vicinal.storage.store import SqliteStore

@@ -14,9 +14,9 @@ from vicinal.core.city import City
 from vicinal.core.report import Batch, Outcome, Receipt
 from vicinal.core.reportcheck import decode_report
 from vicinal.gateway import datagram
-from vicinal.site.folder import create_site
+from vicinal.site.auth.tls import link_server_context
 from vicinal.site.gateway_file import GatewayFile
-from vicinal.site.tls import link_server_context
+from vicinal.site.site import create_site
 
 true_time = time.time
 

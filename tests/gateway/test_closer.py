@@ -8,7 +8,7 @@ from vicinal.core.kinds import Kind, Ranges
 from vicinal.core.reportcheck import lower_triangle
 from vicinal.core.spread import offsets_at
 from vicinal.core.timing import Timing
-from vicinal.gateway.closer import Closer
+from vicinal.gateway.windowing.aggregate import Closer
 from vicinal.results.imputed_tails import DISTRICT_CURVES, SENSOR_CURVES
 
 ROSTER = make_roster()

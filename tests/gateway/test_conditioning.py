@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from vicinal.gateway import conditioning
-from vicinal.gateway.model import Model
+from vicinal.gateway.imputation import conditioning
+from vicinal.gateway.imputation.model import Model
 
 
 @pytest.mark.parametrize("seed", range(5))

@@ -8,9 +8,9 @@ import pytest
 
 from tests.gateway.street import make_file, make_readings, make_roster, unpack
 from vicinal.gateway import datagram
-from vicinal.gateway.desk import STRAGGLER_S, Desk
+from vicinal.gateway.core import STRAGGLER_S, Desk
 from vicinal.gateway.notices import Notices
-from vicinal.gateway.spool import Spool
+from vicinal.gateway.spool.spool import Spool
 
 ROSTER = make_roster(6)
 WINDOW = 180_000_000

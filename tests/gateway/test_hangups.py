@@ -6,9 +6,9 @@ import uvloop
 
 from vicinal.core.errors import Unavailable
 from vicinal.core.report import Batch
-from vicinal.gateway.link import Link
-from vicinal.site.folder import create_site
+from vicinal.gateway.uplink.http import Link
 from vicinal.site.gateway_file import GatewayFile
+from vicinal.site.site import create_site
 from vicinal.synth import make_city
 
 

@@ -14,7 +14,7 @@ from vicinal.core.errors import InputError
 from vicinal.core.kinds import Ranges
 from vicinal.core.layout import Layout
 from vicinal.gateway import datagram
-from vicinal.gateway.closer import Closer
+from vicinal.gateway.windowing.aggregate import Closer
 from vicinal.publisher.publisher import Publisher
 from vicinal.results.codec import decode
 

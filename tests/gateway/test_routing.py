@@ -4,7 +4,7 @@ import pytest
 
 from vicinal.core.timing import Timing
 from vicinal.gateway.clock import error_s
-from vicinal.gateway.routing import Router, retry_s, until_quiet_s
+from vicinal.gateway.uplink.replica_selection import Router, retry_s, until_quiet_s
 
 
 def test_a_failed_replica_goes_last_is_probed_and_is_preferred_again_when_it_answers():

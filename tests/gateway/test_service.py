@@ -19,10 +19,10 @@ from vicinal.core.report import Outcome
 from vicinal.core.reportcheck import decode_report
 from vicinal.core.timing import Timing
 from vicinal.gateway import control, service
-from vicinal.gateway.closer import Closer
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.service import Gateway
-from vicinal.gateway.spool import Spool, read_spool
+from vicinal.gateway.spool.spool import Spool, read_spool
+from vicinal.gateway.windowing.aggregate import Closer
 
 
 @pytest.fixture
@@ -196,7 +196,7 @@ def test_no_clock_makes_it_delete_an_acknowledged_report_early(play, monkeypatch
                 monkeypatch.setattr(time, "time", lambda: true_time() + 2 * wrong_s)
                 await tidied_twice(centre)
             assert old in spooled(centre, Outcome.STORED)
-        monkeypatch.setattr("vicinal.gateway.spool.KEEP_S", 0)
+        monkeypatch.setattr("vicinal.gateway.spool.spool.KEEP_S", 0)
         async with gateway_of(centre):
             await until(lambda: old not in spooled(centre, Outcome.STORED))
 

@@ -9,7 +9,7 @@ import pytest
 
 from vicinal.core.report import BATCH_BYTES_MAX, Outcome
 from vicinal.gateway.notices import Notices
-from vicinal.gateway.spool import KEEP_S, Spool, read_spool
+from vicinal.gateway.spool.spool import KEEP_S, Spool, read_spool
 
 ORIGIN = 1000
 

@@ -12,8 +12,8 @@ from vicinal.gateway import control, datagram
 from vicinal.live.feeder import Feeder, from_now
 from vicinal.recording.delivery import Delivery
 from vicinal.recording.periods import Outage
-from vicinal.site.folder import create_site
 from vicinal.site.gateway_file import GatewayFile
+from vicinal.site.site import create_site
 from vicinal.synth import make_city, scenarios
 
 TIMING = Timing()

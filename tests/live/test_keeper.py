@@ -6,18 +6,18 @@ import time
 import psutil
 import pytest
 
-from vicinal.live.keeper import Job, Keeper
+from vicinal.live.supervisor import Job, Keeper
 
 PARENT = """
 import sys, time, signal
 from pathlib import Path
-from vicinal.live.keeper import Job, Keeper
+from vicinal.live.supervisor import Job, Keeper
 keeper = Keeper([Path(sys.argv[1])])
 stubborn = "import os, signal; signal.signal(15, signal.SIG_IGN); os.spawnlp(0, 'sleep', 'sleep', '60')"
 keeper.start([
     Job("forked", "time:sleep", [60], "/dev/null"),
     Job("paused", "time:sleep", [60], "/dev/null"),
-    Job("stubborn", "vicinal.live.keeper:run_python", ["-c", stubborn], "/dev/null"),
+    Job("stubborn", "vicinal.live.supervisor:run_python", ["-c", stubborn], "/dev/null"),
 ])
 keeper.signal(["paused"], signal.SIGSTOP)
 print(flush=True)

@@ -10,12 +10,12 @@ from vicinal.live import judge, observer
 from vicinal.live.answers import ANSWERS, Answer, AnswerLog
 from vicinal.live.harness import prepare
 from vicinal.live.outcome import Spread, gather, merge_scores
-from vicinal.live.story import Scene
+from vicinal.live.scenario import Scene
 from vicinal.replay.run import Replay
 from vicinal.replay.trial import score_replay
 from vicinal.results import codec
 from vicinal.results.table import ResultTable
-from vicinal.site.folder import Site
+from vicinal.site.site import Site
 from vicinal.synth import scenarios
 
 

@@ -4,7 +4,7 @@ import pytest
 from vicinal.core.errors import InputError
 from vicinal.core.timing import Timing
 from vicinal.live.bench import share_cores
-from vicinal.live.story import Scene, substation
+from vicinal.live.scenario import Scene, substation
 from vicinal.synth import make_city
 
 

@@ -16,7 +16,7 @@ from vicinal.live.display import describe
 from vicinal.live.fault import Fault
 from vicinal.recording.folder import Recording
 from vicinal.replay.scorer import Scorer
-from vicinal.site.folder import create_site
+from vicinal.site.site import create_site
 from vicinal.synth import make_city
 
 pytestmark = pytest.mark.live

@@ -15,9 +15,9 @@ from tests.publisher.town import (
     reports,
     seen_by_reader,
 )
+from vicinal.core.estimates import Reason
 from vicinal.core.layout import LEQ
 from vicinal.core.report import Report
-from vicinal.estimator.exchange import Reason
 from vicinal.results import codec
 from vicinal.results.rollup import Tally
 

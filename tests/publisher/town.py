@@ -4,10 +4,10 @@ import numpy as np
 
 from vicinal.alerts.rules import DEFAULT_RULES
 from vicinal.core.city import City
+from vicinal.core.estimates import Estimates, Evidence, Hole, Reason
 from vicinal.core.layout import LEQ, Layout
 from vicinal.core.spread import NORMAL_CURVE
-from vicinal.estimator.exchange import Estimates, Evidence, Hole, Reason
-from vicinal.gateway.closer import Closer
+from vicinal.gateway.windowing.aggregate import Closer
 from vicinal.publisher.publisher import Publisher
 from vicinal.results import codec
 from vicinal.results.table import ResultTable

@@ -1,7 +1,7 @@
 from random import Random
 
 from vicinal.core.timing import Timing
-from vicinal.replication.arrivals import GRACE_S_MIN, Arrivals
+from vicinal.replication.scheduling.watermark import GRACE_S_MIN, Arrivals
 
 TIMING = Timing()
 GATEWAYS = [f"g{number}" for number in range(800)]

@@ -8,10 +8,10 @@ import pytest
 
 from verification.simulation.loop import VirtualLoop
 from vicinal.core.errors import Unavailable
-from vicinal.replication import succession
+from vicinal.replication.reconfiguration import succession
+from vicinal.replication.reconfiguration.messages import Sealed
+from vicinal.replication.reconfiguration.succession import Succession
 from vicinal.replication.store import FOREVER
-from vicinal.replication.succession import Succession
-from vicinal.replication.succession_messages import Sealed
 from vicinal.replication.tasks import Background, monotonic_s
 
 NAMES = "abcd"

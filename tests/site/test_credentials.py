@@ -7,12 +7,12 @@ import uvloop
 
 from tests.site.cities import files_in, grid_city, vicinal
 from vicinal.core.errors import InputError
-from vicinal.site import access as access_module
-from vicinal.site import credentials, tls
-from vicinal.site.access import Access, Role, node_token, reader_token
+from vicinal.site.auth import credentials, tls
+from vicinal.site.auth import tokens as access_module
+from vicinal.site.auth.tokens import Access, Role, node_token, reader_token
 from vicinal.site.bundle import bundle, bundle_gateways
-from vicinal.site.folder import Site, create_site
 from vicinal.site.gateway_file import GatewayFile
+from vicinal.site.site import Site, create_site
 
 HOSTS = ["a.invalid:8400", "192.0.2.7:8400", "[2001:db8::1]:8400"]
 

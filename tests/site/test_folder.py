@@ -13,13 +13,14 @@ from tests.site.cities import files_in, grid_city, vicinal
 from vicinal.core.errors import Damaged, InputError
 from vicinal.recording.sensors import write_sensors
 from vicinal.replication.store import FOREVER
-from vicinal.site import folder, ports
+from vicinal.site import port_allocation
+from vicinal.site import site as folder
 from vicinal.site.cells import cut_cells
 from vicinal.site.files import new_folder, safe_name, seal, unseal
-from vicinal.site.folder import Site, create_site
 from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.plan import Header, write_plan
 from vicinal.site.settings import read_settings, write_settings
+from vicinal.site.site import Site, create_site
 
 HOSTS = ["a.invalid:8400", "b.invalid:8400", "c.invalid:8400"]
 
@@ -88,7 +89,7 @@ def test_an_oversized_gateway_is_refused(tmp_path):
 
 def test_link_ports_avoid_each_other_and_stay_in_their_band():
     given = [80, 8400, 9400, 9401, 16_383, 15_383, 32_767, 65_535]
-    nodes = ports.name_nodes([f"a.invalid:{port}" for port in given])
+    nodes = port_allocation.name_nodes([f"a.invalid:{port}" for port in given])
     assert len({port for node in nodes for port in (node.port, node.link_port)}) == 16
     for node in nodes:
         assert (node.link_port < 16_384, node.link_port < 32_768) == (node.port < 16_384, node.port < 32_768)
@@ -97,7 +98,7 @@ def test_link_ports_avoid_each_other_and_stay_in_their_band():
 def test_a_busy_port_is_passed_over():
     with socket.create_server(("127.0.0.1", 0)) as busy:
         port = busy.getsockname()[1]
-        (node,) = ports.name_nodes([f"127.0.0.1:{port - ports.LINK_OFFSET}"])
+        (node,) = port_allocation.name_nodes([f"127.0.0.1:{port - port_allocation.LINK_OFFSET}"])
         assert node.link_port != port
 
 

@@ -16,12 +16,12 @@ import pytest
 from tests.site.cities import grid_city, vicinal
 from vicinal.core.report import CONTENT_TYPE, Batch
 from vicinal.core.timing import Timing
-from vicinal.gateway.closer import Closer
-from vicinal.site.access import reader_token
-from vicinal.site.folder import Site, create_site
+from vicinal.gateway.windowing.aggregate import Closer
+from vicinal.site.auth.tls import client_context
+from vicinal.site.auth.tokens import reader_token
 from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.settings import write_settings
-from vicinal.site.tls import client_context
+from vicinal.site.site import Site, create_site
 
 TIMING = Timing(2, 1)
 NODES = ("n1", "n2", "n3")

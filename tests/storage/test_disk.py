@@ -20,10 +20,11 @@ from tests.storage.contract import BASE, report_of, value_of
 from tests.storage.writer import CELL
 from vicinal.core.errors import Damaged, InputError, Unavailable
 from vicinal.replication.store import FOREVER, SPAN, Vote, digest_of
-from vicinal.site import credentials, locks, paths
-from vicinal.site.access import Access, Role
-from vicinal.site.folder import Site, create_site
+from vicinal.site import locks, paths
+from vicinal.site.auth import credentials
+from vicinal.site.auth.tokens import Access, Role
 from vicinal.site.gateway_file import GatewayFile
+from vicinal.site.site import Site, create_site
 from vicinal.storage import checkpoint, hot
 from vicinal.storage.archive import Archive
 from vicinal.storage.backup import back_up, restore

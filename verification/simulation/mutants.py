@@ -3,13 +3,14 @@
 from unittest.mock import patch
 
 from vicinal.core.errors import Unavailable
-from vicinal.replication import acceptor, repair, trust
-from vicinal.replication.late import LateWork
-from vicinal.replication.ledger import Ledger
+from vicinal.replication import acceptor
+from vicinal.replication.durable_state import Ledger
 from vicinal.replication.messages import Decided, Done, Prepare, Promise, Share
 from vicinal.replication.proposer import Proposer
-from vicinal.replication.repair import Repair
+from vicinal.replication.recovery import anti_entropy, voting_floor
+from vicinal.replication.recovery.anti_entropy import Repair
 from vicinal.replication.replica import Replica
+from vicinal.replication.scheduling.backfill import LateWork
 from vicinal.replication.store import NO_BALLOT, Value
 
 MUTANTS = {}
@@ -111,12 +112,12 @@ async def _no_votes(original, self, vote):
 
 @mutant("10: a recovering replica does not serve catch-up", Replica, "handle")
 async def _serve_nothing(original, self, request):
-    if isinstance(request, repair.AskOpen) and not self.trust.caught_up:
+    if isinstance(request, anti_entropy.AskOpen) and not self.trust.caught_up:
         raise Unavailable("catching up")
     return await original(self, request)
 
 
-@mutant("11: a window is voted on before it closes", trust.Trust, "check_vote")
+@mutant("11: a window is voted on before it closes", voting_floor.Trust, "check_vote")
 def _vote_early(original, self, window, monotonic_s):
     if window < self.first:
         raise Unavailable("catching up")

@@ -10,7 +10,7 @@ from verification.simulation.judge import Judge
 from vicinal.core.errors import Damaged, Unavailable
 from vicinal.core.timing import Timing
 from vicinal.replication.clock import AgreedClock
-from vicinal.replication.ports import Seat
+from vicinal.replication.interfaces import Seat
 from vicinal.replication.replica import Replica
 from vicinal.replication.store import SPAN
 from vicinal.replication.tasks import Background, monotonic_s

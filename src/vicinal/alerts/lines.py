@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, field
 
-from vicinal.site.folder import Site
+from vicinal.site.site import Site
 
 
 @dataclass(unsafe_hash=True)

@@ -6,21 +6,21 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from vicinal.api.cache import Cache
-from vicinal.api.desk import Desk
-from vicinal.api.errors import NotFound
-from vicinal.api.ledger import Ledgers
-from vicinal.api.limits import Limits
-from vicinal.api.peers import Peers
-from vicinal.api.reads import Reads
-from vicinal.api.replica import Replica
-from vicinal.api.rounds import Rounds
-from vicinal.api.traffic import Traffic
-from vicinal.api.upstream import NodeStatus, Upstream
+from vicinal.api.feed.watcher import Ledgers
+from vicinal.api.http.admission import Limits
+from vicinal.api.http.request_metrics import Traffic
+from vicinal.api.query.catalog import Desk
+from vicinal.api.query.coalescer import Rounds
+from vicinal.api.query.coordinator import Reads
+from vicinal.api.query.local_replica import Replica
+from vicinal.api.query.remote import Peers
 from vicinal.api.workers import Workers
 from vicinal.replication.store import FOREVER
 from vicinal.results.table import Values
-from vicinal.site.access import Access
-from vicinal.site.folder import Site
+from vicinal.schema.errors import NotFound
+from vicinal.schema.upstream import NodeStatus, Upstream
+from vicinal.site.auth.tokens import Access
+from vicinal.site.site import Site
 
 RENDERED_BYTES_MAX = 64 << 20
 VALUE_ROWS_MAX = 300_000

@@ -11,16 +11,16 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from vicinal.api.arrow import arrow_fragment
-from vicinal.api.desk import Index
-from vicinal.api.query import Selection
-from vicinal.api.text import time_text
+from vicinal.api.http.params import Selection
+from vicinal.api.query.catalog import Index
 from vicinal.core.arrays import Ints
 from vicinal.core.kinds import Kind
 from vicinal.core.layout import LEQ
 from vicinal.results import table
 from vicinal.results.block import Block, Summary
 from vicinal.results.table import KINDS, STATUSES, Status, Values
+from vicinal.schema.arrow import arrow_fragment
+from vicinal.schema.text import time_text
 
 UNITS = tuple(kind.unit for kind in Kind)
 REASONS = (*table.REASONS, "gaps")

@@ -19,9 +19,9 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any, Concatenate, ParamSpec, TypeVar, cast
 
-from vicinal.api.desk import Desk
-from vicinal.api.errors import Overloaded
+from vicinal.api.query.catalog import Desk
 from vicinal.core.errors import Unavailable, VicinalError
+from vicinal.schema.errors import Overloaded
 from vicinal.storage.files import CellFiles
 
 WORKERS = 2
@@ -130,7 +130,7 @@ class Workers:
 
 
 def _prepare(desk: Desk) -> None:
-    importlib.import_module(f"{__package__}.history")
+    importlib.import_module("vicinal.api.routes.history")
     for cell in desk.site.plans[-1].cells:
         if CellFiles(desk.data_dir, cell.id).index.path.exists():
             desk.index(cell.id)

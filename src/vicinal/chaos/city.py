@@ -9,17 +9,17 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from vicinal.chaos import dials
+from vicinal.chaos import fault_shim
 from vicinal.core.arrays import Floats
 from vicinal.core.city import City
 from vicinal.core.kinds import Kind
 from vicinal.core.timing import Timing
 from vicinal.live import harness
 from vicinal.live.feeder import Feeder
-from vicinal.live.story import Scene, Story
+from vicinal.live.scenario import Scene, Story
 from vicinal.recording.periods import Outage
 from vicinal.site import paths
-from vicinal.site.folder import Site
+from vicinal.site.site import Site
 
 HISTORY_REPORTS_MAX = 40_000
 """A city that is small enough gets an hour of history, so that its rolling hours can be exact."""
@@ -112,13 +112,13 @@ class _Radio(Feeder):
         self, site_path: Path, city: City, data_dir: Callable[[str], Path], dial_files: dict[str, str]
     ) -> None:
         super().__init__(site_path, city, data_dir)
-        opened = {path: dials.open_dial(path) for path in set(dial_files.values())}
+        opened = {path: fault_shim.open_dial(path) for path in set(dial_files.values())}
         self._dials = [opened[dial_files[gateway]] for gateway in city.gateway_ids]
 
     def _send_instant(self, due_s: float, time_s: int, gateways: list[int], values: Floats) -> None:
         by_error = defaultdict(list)
         for gateway in gateways:
-            by_error[round(self._dials[gateway][dials.CLOCK_S])].append(gateway)
+            by_error[round(self._dials[gateway][fault_shim.CLOCK_S])].append(gateway)
         for error_s, group in by_error.items():
             super()._send_instant(due_s, time_s + error_s, group, values)
 

@@ -1,13 +1,13 @@
 """The body of a gateway process whose clock can be set wrong."""
 
-from vicinal.chaos import dials
-from vicinal.live import host
+from vicinal.chaos import fault_shim
+from vicinal.live import gateway_process
 
 
 def rehearse(site: str, gateway: str, data: str, _dial: str) -> None:
-    host.rehearse(site, gateway, data)
+    gateway_process.rehearse(site, gateway, data)
 
 
 def run(site: str, gateway: str, data: str, dial: str) -> None:
-    dials.shift_clock(dials.open_dial(dial))
-    host.run_one(site, gateway, data)
+    fault_shim.shift_clock(fault_shim.open_dial(dial))
+    gateway_process.run_one(site, gateway, data)

@@ -8,7 +8,7 @@ import aiohttp
 import msgspec
 
 from vicinal.live.http import FAILURES
-from vicinal.site.folder import Site
+from vicinal.site.site import Site
 
 ANSWER_S = 2.0
 OVERDUE_S = 5.0

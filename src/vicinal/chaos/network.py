@@ -11,7 +11,7 @@ from typing import Any, TypeVar
 
 import uvloop
 
-from vicinal.site.ports import LOOPBACK
+from vicinal.site.port_allocation import LOOPBACK
 
 CHUNK_BYTES = 1 << 16
 RETRANSMIT_S = 0.2

@@ -11,12 +11,13 @@ from pathlib import Path
 
 import msgspec
 
-from vicinal.chaos import city, errands, faults
-from vicinal.chaos.judge import judge
-from vicinal.chaos.record import FAULTS, Fault, add_fault
-from vicinal.chaos.rig import NODE_COMMAND, Rig
-from vicinal.chaos.striker import Striker
-from vicinal.chaos.verdict import Verdict
+from vicinal.chaos import city
+from vicinal.chaos.checkers.checker import judge
+from vicinal.chaos.checkers.verdict import Verdict
+from vicinal.chaos.cluster import NODE_COMMAND, Rig
+from vicinal.chaos.faults import catalog, helpers
+from vicinal.chaos.history import FAULTS, Fault, add_fault
+from vicinal.chaos.nemesis import Striker
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.timing import Timing
 
@@ -55,8 +56,8 @@ class Trial:
     """By default the city is one cell."""
 
     def __post_init__(self) -> None:
-        if unknown := set(self.kinds) - set(faults.STRIKES):
-            raise InputError(f"there is no fault {min(unknown)!r}; choose from {', '.join(faults.STRIKES)}")
+        if unknown := set(self.kinds) - set(catalog.STRIKES):
+            raise InputError(f"there is no fault {min(unknown)!r}; choose from {', '.join(catalog.STRIKES)}")
 
 
 def run(trial: Trial, folder: Path, say: Callable[[str], None] = lambda _: None) -> Verdict:
@@ -100,7 +101,7 @@ def _kinds(trial: Trial) -> Iterator[str]:
     yield from itertools.cycle(trial.kinds)
     chance = random.Random(trial.seed)
     while True:
-        yield from chance.sample(faults.DECK, len(faults.DECK))
+        yield from chance.sample(catalog.DECK, len(catalog.DECK))
 
 
 def _strike(rig: Rig, striker: Striker, kinds: Iterator[str]) -> Iterator[Fault]:
@@ -111,15 +112,15 @@ def _strike(rig: Rig, striker: Striker, kinds: Iterator[str]) -> Iterator[Fault]
             return
         striker.prepare(kind)
         striker.await_moment()
-        if left < SLOW_KINDS.get(kind, 0) + (kind == "slow-disks") * faults.SLOW_DISKS_S / striker.window_s:
+        if left < SLOW_KINDS.get(kind, 0) + (kind == "slow-disks") * catalog.SLOW_DISKS_S / striker.window_s:
             continue
         rig.check_jobs()
         began_s = time.time()
-        fault = faults.STRIKES[kind](striker)
+        fault = catalog.STRIKES[kind](striker)
         stuck, endings = _recover(rig)
         recovered_s = time.time()
         if not fault.majority:
-            asyncio.run(errands.await_publishing(rig, rig.nodes, fault.end_s))
+            asyncio.run(helpers.await_publishing(rig, rig.nodes, fault.end_s))
         if fault.kind:
             yield msgspec.structs.replace(
                 fault,

@@ -7,7 +7,7 @@ import typer
 from vicinal.core.errors import InputError
 
 if TYPE_CHECKING:
-    from vicinal.site.access import Role
+    from vicinal.site.auth.tokens import Role
 
 GatewayOption = Annotated[str | None, typer.Option(metavar="ID", help="A gateway's id.")]
 ReaderOption = Annotated[str | None, typer.Option(metavar="NAME", help="A reader's name, such as default.")]
@@ -15,7 +15,7 @@ NodeOption = Annotated[str | None, typer.Option(metavar="NAME", help="A central 
 
 
 def one_holder(gateway: str | None, reader: str | None, node: str | None) -> "tuple[Role, str]":
-    from vicinal.site.access import Role
+    from vicinal.site.auth.tokens import Role
 
     options = {Role.GATEWAY: gateway, Role.READER: reader, Role.NODE: node}
     given = [(role, name) for role, name in options.items() if name is not None]

@@ -1,7 +1,7 @@
 """A typed client that fails over between nodes and returns Arrow tables."""
 
-from vicinal.api.errors import NotFound, NotPublished, Unauthorized
 from vicinal.client.client import Change, Client
 from vicinal.core.errors import InputError, Unavailable
+from vicinal.schema.errors import NotFound, NotPublished, Unauthorized
 
 __all__ = ["Change", "Client", "InputError", "NotFound", "NotPublished", "Unauthorized", "Unavailable"]

@@ -14,16 +14,16 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from vicinal.api.arrow import table_of
-from vicinal.api.errors import NotPublished
-from vicinal.api.limits import WAIT_S_MAX
+from vicinal.api.http.admission import WAIT_S_MAX
 from vicinal.client.transport import Transport
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.results.table import SCHEMA
+from vicinal.schema.arrow import table_of
+from vicinal.schema.errors import NotPublished
 from vicinal.site import paths
-from vicinal.site.access import node_token, reader_token
+from vicinal.site.auth.tls import client_context
+from vicinal.site.auth.tokens import node_token, reader_token
 from vicinal.site.settings import read_settings
-from vicinal.site.tls import client_context
 
 Time = datetime | float | str
 """An aware datetime, Unix seconds, or RFC 3339."""

@@ -8,8 +8,8 @@ from rich.console import RenderableType
 from rich.table import Table
 from rich.text import Text
 
-from vicinal.api.health import Status
 from vicinal.client.survey import CellView, NodeView, Survey
+from vicinal.schema.health import Status
 
 LINES_MAX = 10
 NAMES_MAX = 8

@@ -14,7 +14,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv
 
-from vicinal.api.limits import BLOCKS_MAX, SUMMARIES_MAX
+from vicinal.api.http.admission import BLOCKS_MAX, SUMMARIES_MAX
 from vicinal.client.client import Client, path_with
 from vicinal.core.arrays import Ints
 from vicinal.core.city import City

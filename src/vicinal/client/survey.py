@@ -4,10 +4,10 @@ from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 
-from vicinal.api.health import Coverage, SilentGateway, Status, coverage_of
-from vicinal.api.upstream import CellStatus, GatewayStatus
 from vicinal.client.transport import Transport
 from vicinal.core.errors import Unavailable
+from vicinal.schema.health import Coverage, SilentGateway, Status, coverage_of
+from vicinal.schema.upstream import CellStatus, GatewayStatus
 
 PATIENCE_S = 2.0
 DEADLINE_S = 15.0

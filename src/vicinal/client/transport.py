@@ -12,8 +12,8 @@ from urllib.parse import urlsplit
 
 import msgspec
 
-from vicinal.api.errors import error_of
 from vicinal.core.errors import InputError, Unavailable
+from vicinal.schema.errors import error_of
 
 PATIENCE_S = 0.4
 """After this long without an answer, a node must show that it is alive. It doubles once all have failed."""

@@ -4,9 +4,9 @@ import numpy as np
 from scipy.spatial.distance import cdist
 
 from vicinal.core.arrays import Floats, Ints
+from vicinal.core.estimates import Reason
 from vicinal.estimator import shadows, vouching
 from vicinal.estimator.dynamics import MEMORY
-from vicinal.estimator.exchange import Reason
 from vicinal.estimator.field import Field, Neighbours, prepare, solve
 from vicinal.estimator.fitting import Fitter
 from vicinal.estimator.geometry import Geometry

@@ -5,8 +5,8 @@ from dataclasses import replace
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
+from vicinal.core.estimates import Reason
 from vicinal.estimator.answers import Answer
-from vicinal.estimator.exchange import Reason
 from vicinal.estimator.field import Field
 from vicinal.estimator.geometry import Geometry
 from vicinal.estimator.kernel import RESOLUTION

@@ -16,14 +16,14 @@ import uvloop
 from vicinal.core.errors import InputError, VicinalError
 from vicinal.gateway import control
 from vicinal.gateway.assignment import Kept, read_kept
-from vicinal.gateway.desk import Desk
+from vicinal.gateway.core import Desk
 from vicinal.gateway.filewatch import current_file
-from vicinal.gateway.link import Link, tls_context
 from vicinal.gateway.notices import Notices
-from vicinal.gateway.routing import until_quiet_s
-from vicinal.gateway.spool import Entry, Spool, sync
+from vicinal.gateway.spool.spool import Entry, Spool, sync
 from vicinal.gateway.tasks import Tasks
-from vicinal.gateway.uplink import Uplink
+from vicinal.gateway.uplink.http import Link, tls_context
+from vicinal.gateway.uplink.replica_selection import until_quiet_s
+from vicinal.gateway.uplink.sender import Uplink
 from vicinal.site import paths
 from vicinal.site.gateway_file import GatewayFile
 

@@ -7,7 +7,7 @@ from collections.abc import Sequence
 
 import msgspec
 
-from vicinal.gateway.spool import read_spool
+from vicinal.gateway.spool.spool import read_spool
 from vicinal.live.harness import LiveCity
 from vicinal.live.meter import Meter, Usage
 from vicinal.live.traffic import Traffic

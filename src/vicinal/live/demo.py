@@ -16,9 +16,9 @@ from vicinal.client import Client, NotPublished
 from vicinal.core.arrays import Floats
 from vicinal.core.kinds import KIND_BY_LABEL, Kind
 from vicinal.core.timing import Timing
-from vicinal.live.agenda import sleep_until
 from vicinal.live.harness import LiveCity, prepare, usable_cores
-from vicinal.live.story import Scene, Story
+from vicinal.live.scenario import Scene, Story
+from vicinal.live.schedule import sleep_until
 from vicinal.live.up import GATEWAY_PROCESS_BYTES
 from vicinal.recording.times import format_time
 from vicinal.site import paths

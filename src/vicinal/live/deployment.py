@@ -12,14 +12,14 @@ import msgspec
 
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.gateway import control
-from vicinal.live.keeper import Job, Keeper
+from vicinal.live.supervisor import Job, Keeper
 from vicinal.site import paths
+from vicinal.site.auth.tls import client_context
 from vicinal.site.files import write_atomic
-from vicinal.site.folder import Site
-from vicinal.site.tls import client_context
+from vicinal.site.site import Site
 
 LISTING = "pids.json"
-_HOST = "vicinal.live.host"
+_HOST = "vicinal.live.gateway_process"
 
 
 class Pids(msgspec.Struct, frozen=True):
@@ -74,7 +74,7 @@ class Deployment:
     def start(self, name: str, function: str, *arguments: Any, cores: Sequence[int] = ()) -> None:
         """Runs "module:function" in a fresh interpreter. Its output goes to the log of that name."""
         call = ("-m", "vicinal.live.call", function, msgspec.json.encode(arguments).decode())
-        self._start([Job(name, "vicinal.live.keeper:run_python", call, str(self.log(name)), cores)])
+        self._start([Job(name, "vicinal.live.supervisor:run_python", call, str(self.log(name)), cores)])
 
     def log(self, name: str) -> Path:
         return self.logs / f"{name}.log"
@@ -85,7 +85,7 @@ class Deployment:
         """`launcher` is what Python is given in place of the `vicinal` command, so a fault can wrap it."""
         command = ("central", str(self.site.path), "--node", node, "--data", str(self.node_data(node)))
         arguments = (*launcher, *command)
-        self._start([Job(node, "vicinal.live.keeper:run_python", arguments, str(self.log(node)), cores)])
+        self._start([Job(node, "vicinal.live.supervisor:run_python", arguments, str(self.log(node)), cores)])
 
     def restart_node(self, node: str) -> None:
         """As it was last started. It is killed first if it is running."""

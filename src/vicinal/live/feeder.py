@@ -14,12 +14,12 @@ from vicinal.core.arrays import Floats
 from vicinal.core.city import City
 from vicinal.core.errors import InputError
 from vicinal.gateway import control, datagram
-from vicinal.live.agenda import Agenda
+from vicinal.live.schedule import Agenda
 from vicinal.recording.delivery import Delivery
 from vicinal.recording.periods import Outage
 from vicinal.recording.source import Frame, Source
 from vicinal.site.gateway_file import GatewayFile
-from vicinal.site.ports import LOOPBACK
+from vicinal.site.port_allocation import LOOPBACK
 from vicinal.site.settings import read_settings
 
 SPREAD_S = 0.5

@@ -19,16 +19,16 @@ import msgspec
 
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.timing import Timing
-from vicinal.live import crowd, radio, warm
-from vicinal.live.agenda import Agenda, sleep_until
+from vicinal.live import load_generator, sensor_feed, warm
 from vicinal.live.deployment import Deployment, in_groups
-from vicinal.live.keeper import raise_file_limit
-from vicinal.live.story import Story, substation
+from vicinal.live.scenario import Story, substation
+from vicinal.live.schedule import Agenda, sleep_until
+from vicinal.live.supervisor import raise_file_limit
 from vicinal.site.cells import CELL_SENSORS
-from vicinal.site.folder import Site, create_site
 from vicinal.site.gateway_file import GatewayFile
-from vicinal.site.ports import loopback_addresses
+from vicinal.site.port_allocation import loopback_addresses
 from vicinal.site.settings import write_settings
+from vicinal.site.site import Site, create_site
 from vicinal.synth.city import make_city
 from vicinal.synth.stage import SUBSTATION_SHARE
 
@@ -163,9 +163,11 @@ class LiveCity(Deployment):
         story = self.story
         if per_process is None:
             per_process = 1 if len(gateways) <= OWN_PROCESS_GATEWAYS_MAX else GATEWAYS_PER_HOST
-        for number, group in enumerate(in_groups(gateways, radio.GATEWAYS_MAX)):
+        for number, group in enumerate(in_groups(gateways, sensor_feed.GATEWAYS_MAX)):
             data = {gateway: str(self.gateway_data(gateway)) for gateway in group}
-            self._call(f"radio{number}", "radio:feed", str(self.records), data, f"radio{number}", cores=cores)
+            self._call(
+                f"radio{number}", "sensor_feed:feed", str(self.records), data, f"radio{number}", cores=cores
+            )
             self._tasks.append(f"radio{number}")
         self._reserved.close()
         dark = sorted(set(gateways) & set(story.dark))
@@ -183,10 +185,15 @@ class LiveCity(Deployment):
             name = f"observer{number}"
             self._call(name, "observer:observe", str(self.records), cells, cores=cores)
             self._tasks.append(name)
-        processes = math.ceil(reads / crowd.RATE_PER_PROCESS)
+        processes = math.ceil(reads / load_generator.RATE_PER_PROCESS)
         for number in range(processes):
             self._call(
-                f"crowd{number}", "crowd:read", str(self.records), reads / processes, number, cores=cores
+                f"crowd{number}",
+                "load_generator:read",
+                str(self.records),
+                reads / processes,
+                number,
+                cores=cores,
             )
             self._tasks.append(f"crowd{number}")
 

@@ -2,9 +2,9 @@
 
 import aiohttp
 
-from vicinal.site.access import reader_token
-from vicinal.site.folder import Site
-from vicinal.site.tls import client_context
+from vicinal.site.auth.tls import client_context
+from vicinal.site.auth.tokens import reader_token
+from vicinal.site.site import Site
 
 FAILURES = (aiohttp.ClientError, OSError)
 """A timeout is among them."""

@@ -10,10 +10,10 @@ import pyarrow.compute as pc
 
 from vicinal.core.arrays import Ints
 from vicinal.live.answers import ANSWERS, Answer, read_answers
-from vicinal.live.story import Scene, Story
+from vicinal.live.scenario import Scene, Story
 from vicinal.replay.scorer import Scorer
 from vicinal.replay.verdict import Report
-from vicinal.site.folder import Site
+from vicinal.site.site import Site
 
 FINDINGS = "findings.json"
 

@@ -13,9 +13,9 @@ import uvloop
 
 from vicinal.live.answers import ANSWERS, Answer, AnswerLog
 from vicinal.live.http import FAILURES, node_urls, open_session
-from vicinal.live.story import Story
-from vicinal.site.folder import Site
+from vicinal.live.scenario import Story
 from vicinal.site.plan import Cell
+from vicinal.site.site import Site
 
 WAITS = "waits.json"
 PATIENCE_S = 45.0

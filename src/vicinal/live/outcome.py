@@ -9,9 +9,9 @@ import msgspec
 import numpy as np
 
 from vicinal.core.arrays import Ints
-from vicinal.live import crowd, judge, observer, radio
+from vicinal.live import judge, load_generator, observer, sensor_feed
 from vicinal.live.feeder import Fed
-from vicinal.live.story import Story
+from vicinal.live.scenario import Story
 from vicinal.replay.scoreboard import Score
 from vicinal.replay.verdict import PROMISES, coverage_broken
 
@@ -64,7 +64,7 @@ class Outcome(msgspec.Struct, frozen=True):
 def gather(records: Path, story: Story) -> Outcome:
     waits = [wait for each in _load(records, observer.WAITS, list[observer.Wait]) for wait in each]
     findings = _load(records, judge.FINDINGS, judge.Findings)
-    tallies = _load(records, crowd.TALLY, crowd.Tally)
+    tallies = _load(records, load_generator.TALLY, load_generator.Tally)
     scores = merge_scores(score for each in findings for score in each.report.scores)
     averages = [score for score in scores if score.stat == "avg" and score.subset == "all"]
     inexact = sum(score.estimates + score.unknown for score in averages)
@@ -78,7 +78,9 @@ def gather(records: Path, story: Story) -> Outcome:
     by_window: dict[int, float] = {}
     for wait in waits:
         by_window[wait.window] = max(by_window.get(wait.window, 0.0), round(timed(wait.sensor_s), 3))
-    latencies_s = {kind: [s for tally in tallies for s in tally.latencies_s[kind]] for kind in crowd.MIX}
+    latencies_s = {
+        kind: [s for tally in tallies for s in tally.latencies_s[kind]] for kind in load_generator.MIX
+    }
     return Outcome(
         sensors.p50_s,
         sensors.p99_s,
@@ -110,7 +112,7 @@ def gather(records: Path, story: Story) -> Outcome:
 
 
 def gather_fed(records: Path) -> Fed:
-    parts = _load(records, radio.TALLY, Fed)
+    parts = _load(records, sensor_feed.TALLY, Fed)
     return Fed(
         sum(part.datagrams for part in parts),
         sum(part.overdue for part in parts),
@@ -145,7 +147,10 @@ def _merged(parts: list[Score]) -> Score:
 
 
 def _broken(
-    waits_s: list[float], findings: list[judge.Findings], tallies: list[crowd.Tally], scores: list[Score]
+    waits_s: list[float],
+    findings: list[judge.Findings],
+    tallies: list[load_generator.Tally],
+    scores: list[Score],
 ) -> list[str]:
     """Coverage is promised for the whole city, and the rest for every result."""
     found = [part for each in findings for part in each.report.broken if part.promise != "coverage"]

@@ -9,7 +9,7 @@ import psutil
 
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.live.deployment import Deployment, in_groups
-from vicinal.site.folder import Site
+from vicinal.site.site import Site
 
 GATEWAY_PROCESS_BYTES = 7e6
 

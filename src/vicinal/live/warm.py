@@ -7,11 +7,11 @@ from pathlib import Path
 import numpy as np
 
 from vicinal.alerts import rules
-from vicinal.gateway.closer import Closer
-from vicinal.live.story import Scene, Story
+from vicinal.gateway.windowing.aggregate import Closer
+from vicinal.live.scenario import Scene, Story
 from vicinal.publisher.publisher import Publisher
 from vicinal.replication.store import Value
-from vicinal.site.folder import Site
+from vicinal.site.site import Site
 from vicinal.storage import checkpoint
 from vicinal.storage.store import SqliteStore
 

@@ -8,14 +8,15 @@ from dataclasses import replace
 
 import numpy as np
 
+from vicinal.alerts.evaluator import Watch
 from vicinal.alerts.rules import Rule
-from vicinal.alerts.watch import Watch
+from vicinal.core.estimates import Evidence, Hole, Reason
 from vicinal.core.layout import Layout
 from vicinal.estimator.engine import Estimator
-from vicinal.estimator.exchange import Evidence, Hole, Reason
+from vicinal.publisher.district_errors import first_holes, shrink_holes
 from vicinal.publisher.districts import district_rows, revised_rows
-from vicinal.publisher.heard import Heard
-from vicinal.publisher.holes import first_holes, shrink_holes
+from vicinal.publisher.indices import Wiring
+from vicinal.publisher.observations import Heard
 from vicinal.publisher.sensors import (
     estimated_rows,
     silent_rows,
@@ -23,7 +24,6 @@ from vicinal.publisher.sensors import (
     without_idle_guesses,
     without_spare_curves,
 )
-from vicinal.publisher.wiring import Wiring
 from vicinal.results import codec
 from vicinal.results.block import Block, DistrictRows, SensorRows, Summary
 

@@ -5,10 +5,10 @@ from dataclasses import replace
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.core.estimates import Estimates, Hole, Reason
 from vicinal.core.spread import NORMAL_CURVE
-from vicinal.estimator.exchange import Estimates, Hole, Reason
-from vicinal.publisher.heard import Heard
-from vicinal.publisher.wiring import Wiring
+from vicinal.publisher.indices import Wiring
+from vicinal.publisher.observations import Heard
 from vicinal.results.block import SensorRows
 from vicinal.results.columns import rounded_up
 from vicinal.results.imputed_tails import SENSOR_CURVES

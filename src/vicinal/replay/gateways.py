@@ -15,7 +15,7 @@ from vicinal.core.errors import VicinalError
 from vicinal.core.kinds import Ranges
 from vicinal.core.roster import Roster
 from vicinal.core.timing import Timing
-from vicinal.gateway.closer import Closer
+from vicinal.gateway.windowing.aggregate import Closer
 from vicinal.recording.delivery import Shipment, deliveries
 from vicinal.recording.source import Frame, Source
 

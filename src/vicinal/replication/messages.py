@@ -5,19 +5,19 @@ import msgspec
 from vicinal.replication.store import Ballot, Claim, Filed, Value, Vote
 
 
-class Message(msgspec.Struct, array_like=True, frozen=True, tag=True):
-    """Tagged with the name of its class."""
+class Message(msgspec.Struct, array_like=True, frozen=True):
+    """Each subclass pins its tag, since tags are on the wire and on disk."""
 
 
-class Done(Message, frozen=True):
+class Done(Message, frozen=True, tag="Done"):
     """The request took effect, and is on disk if it writes."""
 
 
-class Hello(Message, frozen=True):
+class Hello(Message, frozen=True, tag="Hello"):
     """A heartbeat. Answered by `Standing`."""
 
 
-class Standing(Message, frozen=True):
+class Standing(Message, frozen=True, tag="Standing"):
     wall_s: float
     """This machine's own clock, uncorrected."""
     newest_window: int
@@ -33,7 +33,7 @@ class Standing(Message, frozen=True):
     """`AgreedClock.kept_s`"""
 
 
-class Share(Message, frozen=True):
+class Share(Message, frozen=True, tag="Share"):
     """Store these reports, each from the gateway beside it. Answered by `Done`."""
 
     reports: list[Filed]
@@ -44,7 +44,7 @@ class Share(Message, frozen=True):
         return cls([report for report, _ in reports], [gateway for _, gateway in reports])
 
 
-class Prepare(Message, frozen=True):
+class Prepare(Message, frozen=True, tag="Prepare"):
     """Answered by `Promise`, `Outbid` or `Decided`."""
 
     window: int
@@ -52,27 +52,27 @@ class Prepare(Message, frozen=True):
     ballot: Ballot
 
 
-class Accept(Message, frozen=True):
+class Accept(Message, frozen=True, tag="Accept"):
     """Answered by `Done`, `Outbid` or `Decided`."""
 
     ballot: Ballot
     value: Value
 
 
-class Promise(Message, frozen=True):
+class Promise(Message, frozen=True, tag="Promise"):
     accepted: Ballot
     value: Value | None
 
 
-class Outbid(Message, frozen=True):
+class Outbid(Message, frozen=True, tag="Outbid"):
     promised: Ballot
 
 
-class Decided(Message, frozen=True):
+class Decided(Message, frozen=True, tag="Decided"):
     value: Value
 
 
-class Commit(Message, frozen=True):
+class Commit(Message, frozen=True, tag="Commit"):
     """The value that was accepted under this ballot is chosen. Answered by `Done`."""
 
     window: int
@@ -80,64 +80,64 @@ class Commit(Message, frozen=True):
     ballot: Ballot
 
 
-class Check(Message, frozen=True):
+class Check(Message, frozen=True, tag="Check"):
     """Answered by `Checked`."""
 
     claims: list[Claim]
 
 
-class Checked(Message, frozen=True):
+class Checked(Message, frozen=True, tag="Checked"):
     holds: list[bool]
 
 
-class AskOpen(Message, frozen=True):
+class AskOpen(Message, frozen=True, tag="AskOpen"):
     """Which windows have votes or unabsorbed reports? Answered by `Numbers`, with report counts."""
 
 
-class AskLate(Message, frozen=True):
+class AskLate(Message, frozen=True, tag="AskLate"):
     """Which late windows is it getting to? Answered by `Numbers`, with report counts."""
 
 
-class AskWindow(Message, frozen=True):
+class AskWindow(Message, frozen=True, tag="AskWindow"):
     """Answered by `OpenWindow`."""
 
     window: int
 
 
-class OpenWindow(Message, frozen=True):
+class OpenWindow(Message, frozen=True, tag="OpenWindow"):
     votes: list[Vote]
     reports: list[Filed]
 
 
-class AskSpans(Message, frozen=True):
+class AskSpans(Message, frozen=True, tag="AskSpans"):
     """Answered by `Spans`, which is empty if the asker's digest from `first` on is the same."""
 
     first: int
     digest: int
 
 
-class Spans(Message, frozen=True):
+class Spans(Message, frozen=True, tag="Spans"):
     spans: dict[int, tuple[int, int]]
 
 
-class AskSerials(Message, frozen=True):
+class AskSerials(Message, frozen=True, tag="AskSerials"):
     """Answered by `Numbers`, with the serial of each committed window in [first, end)."""
 
     first: int
     end: int
 
 
-class Numbers(Message, frozen=True):
+class Numbers(Message, frozen=True, tag="Numbers"):
     by_window: dict[int, int]
 
 
-class AskValues(Message, frozen=True):
+class AskValues(Message, frozen=True, tag="AskValues"):
     """Answered by `Values`, for as many of the windows, in order, as fit in a page."""
 
     windows: list[int]
 
 
-class Values(Message, frozen=True):
+class Values(Message, frozen=True, tag="Values"):
     values: list[Value]
 
 

@@ -5,8 +5,8 @@ from functools import partial
 from typing import TypeVar
 
 from vicinal.core.errors import Unavailable
+from vicinal.replication.interfaces import Network, Seat
 from vicinal.replication.messages import Hello, Reply, Request, Standing
-from vicinal.replication.ports import Network, Seat
 from vicinal.replication.store import FOREVER
 from vicinal.replication.tasks import Background, first_good, monotonic_s
 

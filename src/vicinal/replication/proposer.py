@@ -5,13 +5,13 @@ from random import Random
 
 from vicinal.core.errors import Unavailable
 from vicinal.replication import acceptor
-from vicinal.replication.ledger import Ledger
+from vicinal.replication.durable_state import Ledger
+from vicinal.replication.interfaces import Builder, Seat
 from vicinal.replication.messages import Accept, Commit, Decided, Done, Outbid, Prepare, Promise, Reply
 from vicinal.replication.peers import Peers
-from vicinal.replication.ports import Builder, Seat
+from vicinal.replication.recovery.voting_floor import Trust
 from vicinal.replication.store import Ballot, Value
 from vicinal.replication.tasks import Background, monotonic_s
-from vicinal.replication.trust import Trust
 
 TRIES = 6
 BACKOFF_S = 0.03

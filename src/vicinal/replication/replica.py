@@ -7,10 +7,9 @@ from random import Random
 from typing import Any
 
 from vicinal.core.errors import Unavailable
-from vicinal.replication import repair
 from vicinal.replication.clock import AgreedClock
-from vicinal.replication.late import LateWork
-from vicinal.replication.ledger import Ledger
+from vicinal.replication.durable_state import Ledger
+from vicinal.replication.interfaces import Builder, Network, Seat
 from vicinal.replication.messages import (
     Accept,
     AskLate,
@@ -27,12 +26,13 @@ from vicinal.replication.messages import (
     Standing,
 )
 from vicinal.replication.peers import Peers
-from vicinal.replication.ports import Builder, Network, Seat
 from vicinal.replication.proposer import Proposer
+from vicinal.replication.recovery import anti_entropy
+from vicinal.replication.recovery.voting_floor import Trust
+from vicinal.replication.scheduling.backfill import LateWork
+from vicinal.replication.scheduling.live import Turns
 from vicinal.replication.store import Claim, Filed, Store
 from vicinal.replication.tasks import Background, Batcher, monotonic_s, together
-from vicinal.replication.trust import Trust
-from vicinal.replication.turns import Turns
 
 HEARTBEAT_S = 0.25
 CALM_HEARTBEAT_S = 1.0
@@ -69,7 +69,7 @@ class Replica:
         self.trust = trust = Trust(seat, clock, monotonic_s() if booted_s is None else booted_s)
         self.proposer = proposer = Proposer(seat, ledger, peers, trust, builder, background, random)
         self.turns = turns = Turns(seat, clock, ledger, peers, proposer, background, self.able)
-        self.repair = repair.Repair(seat, ledger, peers, trust, turns.give_way)
+        self.repair = anti_entropy.Repair(seat, ledger, peers, trust, turns.give_way)
         self._late = LateWork(seat, clock, ledger, peers, trust, proposer, turns, self.able)
         self._intake: Batcher[tuple[Filed, str]] = Batcher(background, self._replicate, LINGER_S)
 
@@ -165,7 +165,7 @@ class Replica:
             case Check(claims):
                 return await self._check(claims)
             case _:
-                return await repair.answer(self.ledger, request)
+                return await anti_entropy.answer(self.ledger, request)
 
     async def _replicate(self, reports: list[tuple[Filed, str]]) -> None:
         """Our copy first. A peer that confirms, loses its disk and catches up then finds it again here."""

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.estimator.exchange import Evidence, Hole, Observations
+from vicinal.core.estimates import Evidence, Hole, Observations
 
 
 @dataclass(frozen=True)

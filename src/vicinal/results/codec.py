@@ -13,7 +13,7 @@ import zstandard
 
 from vicinal.core.arrays import Ints
 from vicinal.core.errors import Damaged, VicinalError
-from vicinal.estimator.exchange import Evidence, Hole, Observations, Reason
+from vicinal.core.estimates import Evidence, Hole, Observations, Reason
 from vicinal.results.block import Block, DistrictRows, SensorRows, Summary
 from vicinal.results.columns import Column, pack, unpack, unpack_at
 

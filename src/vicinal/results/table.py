@@ -8,10 +8,10 @@ import numpy as np
 import pyarrow as pa
 
 from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.core.estimates import Reason
 from vicinal.core.kinds import Kind
 from vicinal.core.layout import LEQ, Layout
 from vicinal.core.spread import offsets_at
-from vicinal.estimator.exchange import Reason
 from vicinal.results.block import Block, DistrictRows, Rows, SensorRows, Summary
 
 

@@ -6,11 +6,11 @@ from pathlib import Path
 
 from vicinal.core.errors import InputError
 from vicinal.site import paths
-from vicinal.site.access import Role, read_grants
-from vicinal.site.authority import names_host
+from vicinal.site.auth.ca import names_host
+from vicinal.site.auth.tokens import Role, read_grants
 from vicinal.site.files import PUBLIC, SECRET, new_folder, safe_name, write_new
-from vicinal.site.folder import Site
 from vicinal.site.gateway_file import GatewayFile
+from vicinal.site.site import Site
 
 
 def bundle(site: Site, role: Role, name: str, out: Path) -> None:

@@ -6,15 +6,15 @@ import msgspec
 
 from vicinal.core.city import City
 from vicinal.core.errors import InputError
-from vicinal.site import paths, ports
-from vicinal.site.access import Role, write_grants
+from vicinal.site import paths, port_allocation
+from vicinal.site.auth.credentials import editing, rotate
+from vicinal.site.auth.tokens import Role, write_grants
 from vicinal.site.cells import REPLICAS, gateway_replicas
-from vicinal.site.credentials import editing, rotate
 from vicinal.site.files import SECRET, write_atomic
-from vicinal.site.folder import Site, is_local, new_gateway
 from vicinal.site.gateway_file import GatewayFile, links_to
 from vicinal.site.plan import Cell
 from vicinal.site.settings import Node, append_nodes, is_loopback, read_settings
+from vicinal.site.site import Site, is_local, new_gateway
 
 NAMED_MAX = 5
 
@@ -22,12 +22,12 @@ NAMED_MAX = 5
 def chosen_nodes(site: Site, add: Sequence[str], retire: Sequence[str]) -> list[Node]:
     """The next plan's nodes. An address that the site already has means that node."""
     known = {(node.host, node.port): node for node in site.settings.nodes}
-    places = {address: ports.parse_address(address) for address in add}
+    places = {address: port_allocation.parse_address(address) for address in add}
     unknown = [address for address, place in places.items() if place not in known]
     if is_local(site.settings.nodes) and not all(is_loopback(places[address][0]) for address in unknown):
         raise InputError("this site is on loopback, where a node on another machine could not reach it")
     added = [known[place] for place in places.values() if place in known]
-    added += ports.name_nodes(unknown, site.settings.nodes)
+    added += port_allocation.name_nodes(unknown, site.settings.nodes)
     retired = [site.node(name) for name in retire]
     nodes = [node for node in dict.fromkeys([*_placed_on(site), *added]) if node not in retired]
     if retired and len(nodes) < REPLICAS:
@@ -93,7 +93,7 @@ def follow_plan(site: Site) -> list[str]:
             write_atomic(path, file.encode(), SECRET)
     if new:
         ca_pem = (site.path / paths.AUTHORITY).read_text(encoding="latin-1")
-        udp_ports = ports.radio_ports(len(new), is_local(settings.nodes), taken)
+        udp_ports = port_allocation.radio_ports(len(new), is_local(settings.nodes), taken)
         made = [
             new_gateway(plan, *each, port, settings, ca_pem)
             for each, port in zip(new, udp_ports, strict=True)

@@ -11,9 +11,9 @@ from vicinal.core.kinds import Ranges
 from vicinal.core.roster import Roster
 from vicinal.core.timing import Timing
 from vicinal.site import paths
+from vicinal.site.auth.tls import trusting
 from vicinal.site.files import check_format
 from vicinal.site.settings import Settings, authority, read_settings
-from vicinal.site.tls import trusting
 
 FORMAT = 1
 

@@ -15,8 +15,8 @@ from vicinal.core.city import City
 from vicinal.core.errors import Damaged, InputError
 from vicinal.core.timing import Timing
 from vicinal.site import paths
+from vicinal.site.auth.signatures import Sign, make_proof, proves
 from vicinal.site.files import make_folder, seal, unseal, write_atomic
-from vicinal.site.proof import Sign, make_proof, proves
 from vicinal.site.settings import Node
 
 log = logging.getLogger(__name__)
@@ -54,7 +54,7 @@ class Header(msgspec.Struct, frozen=True):
     """Those that cells may be placed on. An address in `site.toml` wins over one here."""
     sensors_max: int | None = None
     proof: bytes = b""
-    """See `vicinal.site.proof`. Empty in a plan from before they were signed."""
+    """See `vicinal.site.auth.signatures`. Empty in a plan from before they were signed."""
 
 
 @dataclass(frozen=True, eq=False)

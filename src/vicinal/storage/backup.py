@@ -12,10 +12,10 @@ import msgspec
 
 from vicinal.core.errors import Damaged, InputError
 from vicinal.replication.store import SPAN
-from vicinal.site.access import Access
+from vicinal.site.auth.tokens import Access
 from vicinal.site.files import SECRET, new_folder, seal, unseal, write_new
-from vicinal.site.folder import Site
 from vicinal.site.plan import keep_plans
+from vicinal.site.site import Site
 from vicinal.storage import checkpoint, history
 from vicinal.storage.archive import Archive
 from vicinal.storage.database import Database, File, connect, explained

@@ -31,9 +31,9 @@ def command(
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Only print what would change.")] = False,
 ) -> None:
     """Change the sensors, gateways or nodes of a running site."""
-    from vicinal.central.apply import Wish, apply
+    from vicinal.admin.apply import Wish, apply
     from vicinal.recording.sensors import read_sensors
-    from vicinal.site.folder import Site
+    from vicinal.site.site import Site
 
     opened = Site.open(site)
     city = read_sensors(sensors) if sensors else None

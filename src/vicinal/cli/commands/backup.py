@@ -17,7 +17,7 @@ def command(
     ] = None,
 ) -> None:
     """Copy and check a node's data, while it runs."""
-    from vicinal.site.folder import Site
+    from vicinal.site.site import Site
     from vicinal.storage.backup import back_up
 
     data = data or Site.open(site).data_dir(node)

@@ -21,7 +21,7 @@ def command(
 ) -> None:
     """Gather only the files that one node, gateway or reader needs."""
     from vicinal.site.bundle import bundle, bundle_gateways
-    from vicinal.site.folder import Site
+    from vicinal.site.site import Site
 
     if not all_gateways:
         role, name = one_holder(gateway, reader, node)

@@ -10,6 +10,6 @@ def command(
     data: Annotated[Path | None, typer.Option(help="Where to keep its data. Default: inside SITE.")] = None,
 ) -> None:
     """Run one central node."""
-    from vicinal.central.node import run
+    from vicinal.node.node import run
 
     run(site, node, data)

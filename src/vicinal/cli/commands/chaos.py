@@ -34,7 +34,7 @@ def command(
 
     import msgspec
 
-    from vicinal.chaos.rig import NODE_COMMAND
+    from vicinal.chaos.cluster import NODE_COMMAND
     from vicinal.chaos.run import Trial, run
     from vicinal.live.signals import interrupt_on_termination
 

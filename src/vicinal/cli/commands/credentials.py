@@ -16,7 +16,7 @@ SiteArgument = Annotated[Path, typer.Argument(metavar="SITE", help="The folder t
 @command.command("list")
 def list_(site: SiteArgument) -> None:
     """Show who holds a credential, and when an old one ends."""
-    from vicinal.site.access import read_grants
+    from vicinal.site.auth.tokens import read_grants
     from vicinal.site.settings import read_settings
 
     read_settings(site)
@@ -31,8 +31,8 @@ def list_(site: SiteArgument) -> None:
 @command.command()
 def add(site: SiteArgument, reader: Annotated[str, typer.Option(metavar="NAME", help="A new name.")]) -> None:
     """Give a new reader a token of its own."""
-    from vicinal.site.credentials import add_reader
-    from vicinal.site.folder import Site
+    from vicinal.site.auth.credentials import add_reader
+    from vicinal.site.site import Site
 
     print(f"The token is in {add_reader(Site.open(site), reader)}.")
     _send(site)
@@ -49,8 +49,8 @@ def rotate(
     ] = 168,
 ) -> None:
     """Issue a new credential. This also readmits a revoked gateway or node."""
-    from vicinal.site import credentials
-    from vicinal.site.folder import Site
+    from vicinal.site.auth import credentials
+    from vicinal.site.site import Site
 
     role, name = one_holder(gateway, reader, node)
     written = credentials.rotate(Site.open(site), role, name, overlap_hours * 3600)
@@ -68,8 +68,8 @@ def revoke(
     old: Annotated[bool, typer.Option("--old", help="Only end the overlap of a rotation.")] = False,
 ) -> None:
     """End a holder's credentials now."""
-    from vicinal.site import credentials
-    from vicinal.site.folder import Site
+    from vicinal.site.auth import credentials
+    from vicinal.site.site import Site
 
     role, name = one_holder(gateway, reader, node)
     credentials.revoke(Site.open(site), role, name, only_old=old)
@@ -78,9 +78,9 @@ def revoke(
 
 
 def _send(site: Path) -> None:
-    from vicinal.central.operator import send_credentials
+    from vicinal.admin.client import send_credentials
     from vicinal.site import paths
-    from vicinal.site.folder import Site
+    from vicinal.site.site import Site
 
     opened = Site.open(site)
     told = send_credentials(opened)

@@ -35,12 +35,12 @@ def command(
     from rich.console import Console
     from rich.progress import Progress
 
-    from vicinal.api.text import some_of, time_s, time_text, zone_of
     from vicinal.client import Client
     from vicinal.client.export import Choice, Export, write_csv
     from vicinal.core.spread import check_confidence
     from vicinal.results.parquet import write_results
     from vicinal.results.table import KINDS, SCOPES, STATS
+    from vicinal.schema.text import some_of, time_s, time_text, zone_of
 
     if out.suffix.lower() not in (".parquet", ".csv") or out.is_dir() or not out.parent.is_dir():
         raise InputError(f"--out must name a .parquet or .csv file in a folder that exists, not {out}")

@@ -27,7 +27,7 @@ def command(
     """Write a deployment's settings and credentials."""
     from vicinal.recording.sensors import read_sensors
     from vicinal.site import paths
-    from vicinal.site.folder import create_site
+    from vicinal.site.site import create_site
 
     city = read_sensors(sensors)
     made = create_site(site, city, None if nodes is None else nodes.split(","), sensors_max=cell_sensors)

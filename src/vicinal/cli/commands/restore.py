@@ -18,7 +18,7 @@ def command(
     ] = None,
 ) -> None:
     """Fill a node's empty data folder from a backup."""
-    from vicinal.site.folder import Site
+    from vicinal.site.site import Site
     from vicinal.storage.backup import restore
 
     opened = Site.open(site, backup)

@@ -1,0 +1,114 @@
+"""The operator's line to the running nodes, over their link ports.
+
+A *stranger* shows a certificate that the folder's credentials lack. As between nodes, only credentials pass.
+"""
+
+import asyncio
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
+from typing import Any
+
+import msgspec
+
+from vicinal.core.errors import InputError, Unavailable
+from vicinal.node.messages.cluster import AskNews, Grants, News, SiteReply, SiteRequest
+from vicinal.node.rpc.connection import Channel
+from vicinal.replication.messages import Done
+from vicinal.site import paths
+from vicinal.site.auth.ca import Authority
+from vicinal.site.auth.credentials import require_authority
+from vicinal.site.auth.tokens import Access
+from vicinal.site.files import SECRET, write_atomic
+from vicinal.site.locks import lock_folder
+from vicinal.site.site import Site
+
+CONNECT_S = 3.0
+ASK_S = 5.0
+_REPLIES: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(SiteReply | Done)
+
+
+class Line:
+    def __init__(self, site: Site) -> None:
+        require_authority(site)
+        self.site = site
+        self.authority = Authority.load(site.path)
+        self.access = Access(site.path)
+        self._context = self.authority.operator_context()
+        self._channels: dict[str, Channel] = {}
+        self._certificates: dict[str, dict[str, Any]] = {}
+
+    def strangers(self) -> list[str]:
+        return sorted(name for name, shown in self._certificates.items() if self.access.peer(shown) != name)
+
+    async def call(
+        self, name: str, request: SiteRequest, timeout_s: float = ASK_S, anyone: bool = False
+    ) -> Any:
+        if name not in self._channels or self._channels[name].closed.is_set():
+            node = self.site.node(name)
+            try:
+                async with asyncio.timeout(CONNECT_S):
+                    transport, self._channels[name] = await asyncio.get_running_loop().create_connection(
+                        lambda: Channel(name, _REPLIES),
+                        node.host,
+                        node.link_port,
+                        ssl=self._context,
+                        server_hostname=name,
+                    )
+            except OSError as error:
+                raise Unavailable(f"cannot reach {name}: {str(error) or 'timed out'}") from None
+            self._certificates[name] = transport.get_extra_info("peercert")
+        if not anyone and name in self.strangers():
+            raise Unavailable(f"the certificate of {name} is revoked or unknown")
+        return await self._channels[name].call(request, timeout_s)
+
+    async def call_all(
+        self, request: SiteRequest, names: list[str] | None = None, anyone: bool = False
+    ) -> dict[str, Any]:
+        """The answers of those that give one."""
+
+        async def call(name: str) -> Any:
+            try:
+                return await self.call(name, request, anyone=anyone)
+            except Unavailable:
+                return None
+
+        names = [node.name for node in self.site.settings.nodes] if names is None else names
+        answers = zip(names, await asyncio.gather(*map(call, names)), strict=True)
+        return {name: answer for name, answer in answers if answer is not None}
+
+    async def fetch_credentials(self, names: list[str] | None = None) -> list[str]:
+        """Brings the folder's up to the nodes', in case it is an old copy. Returns those that answered."""
+        news: dict[str, News] = await self.call_all(AskNews(self.access.revision), names, anyone=True)
+        for grants in filter(None, (each.grants for each in news.values())):
+            with lock_folder(self.site.path / paths.NODES), suppress(InputError):
+                self.access.reload()
+                if self.access.accepts(grants, from_stranger=bool(self.strangers())):
+                    write_atomic(self.site.path / paths.GRANTS, grants, SECRET)
+        self.access.reload()
+        return list(news)
+
+    async def send_credentials(self, names: list[str] | None = None) -> list[str]:
+        """Returns the nodes that now have the folder's credentials, or newer ones."""
+        grants = Grants((self.site.path / paths.GRANTS).read_bytes())
+        return list(await self.call_all(grants, names, anyone=True))
+
+    def close(self) -> None:
+        for channel in self._channels.values():
+            channel.close()
+
+
+@asynccontextmanager
+async def line_to(site: Site) -> AsyncIterator[Line]:
+    line = Line(site)
+    try:
+        yield line
+    finally:
+        line.close()
+
+
+def send_credentials(site: Site) -> list[str]:
+    async def send() -> list[str]:
+        async with line_to(site) as line:
+            return await line.send_credentials()
+
+    return asyncio.run(send())

@@ -1,0 +1,186 @@
+"""`/v1/changes`: new and revised windows, as server-sent events."""
+
+import asyncio
+from contextlib import ExitStack
+from dataclasses import dataclass
+
+import msgspec
+import numpy as np
+from aiohttp import web
+
+from vicinal.api.feed import cursor
+from vicinal.api.feed.subscription import Subscription
+from vicinal.api.http import admission
+from vicinal.api.http.params import SELECTION, Selection, scopes_of, selection_of
+from vicinal.api.http.routing import Param, Route, choice
+from vicinal.api.http.streaming import write
+from vicinal.api.node import ReadNode
+from vicinal.api.query.catalog import Index
+from vicinal.api.query.coordinator import Entry, together
+from vicinal.api.routes.latest import owner_fragment
+from vicinal.api.routes.windows import View, view_fragment
+from vicinal.api.rows import joined, values_of
+from vicinal.core.errors import InputError, Unavailable
+from vicinal.replication.store import FOREVER, SPAN
+from vicinal.schema.errors import NotFound, refusal_of
+from vicinal.schema.text import one_of, time_s, time_text
+
+EVENTS = "text/event-stream"
+HEADERS = {"Content-Type": EVENTS, "Cache-Control": "no-store", "X-Accel-Buffering": "no"}
+FORMS = ("rows", "compact", "notice")
+HEARTBEAT = b"event: heartbeat\ndata: {}"
+HEARTBEAT_S = 0.5
+
+
+@dataclass(frozen=True)
+class Wish:
+    selection: Selection
+    form: str
+    scopes: tuple[str, ...]
+    owners: dict[str, list[tuple[str, str]]] | None
+    """For each cell, the scope and id of those asked for by name. None asks for all."""
+
+    @property
+    def detail(self) -> bool:
+        return self.form == "compact" or (self.form == "rows" and "sensor" in self.scopes)
+
+
+async def changes(node: ReadNode, request: web.Request) -> web.StreamResponse:
+    wish, site = _wish_of(node, request), node.site
+    timing, plans = site.settings.timing, len(site.plans)
+    resumed = request.headers.get("Last-Event-ID") or request.query.get("cursor")
+    place = cursor.decode(site.id, resumed) if resumed else cursor.Place()
+    had = place.positions
+    first = timing.window_at(time_s(request.query["from"], "from")) if "from" in request.query else None
+    if had:
+        # For the cells of a plan that has come since.
+        first = min((each.had.edge for each in had.values() if each.had.edge), default=0)
+    spans = [span for span in node.desk.cells_over(0, FOREVER) if not wish.owners or span[0] in wish.owners]
+    recent = await _time_reached(node, spans) - node.ledgers.reach_spans * SPAN
+    oldest = recent if had or first is None else min(recent, first)
+    cells = [cell for cell, _, end in spans if end > oldest or cell in had]
+    subscription = Subscription(node.reads, place)
+    with node.limits.subscribers, node.limits.requests.stepped_out(), ExitStack() as stack:
+        ledgers = [stack.enter_context(node.ledgers.listen(cell, subscription)) for cell in cells]
+        await together(subscription.begin(ledger, first) for ledger in ledgers)
+        subscription.advance()
+        response = web.StreamResponse(headers=HEADERS)
+        await response.prepare(request)
+        if request.method == "HEAD":
+            return response
+        try:
+            await _stream(node, request, response, subscription, wish, plans)
+        except Unavailable as error:
+            reason = msgspec.json.encode({"error": refusal_of(error)[1], "detail": str(error)})
+            await write(request, response, [b"event: unavailable\ndata: %b\n\n" % reason])
+        return response
+
+
+async def _time_reached(node: ReadNode, spans: list[tuple[str, int, int]]) -> int:
+    """A confirmed window of the latest of these cells that has one. This node's clock may be wrong."""
+    for cell, first, _ in reversed(spans):
+        if first and (entry := await node.reads.newest(cell)):
+            return entry.window
+    return 0
+
+
+async def _stream(
+    node: ReadNode,
+    request: web.Request,
+    response: web.StreamResponse,
+    subscription: Subscription,
+    wish: Wish,
+    plans: int,
+) -> None:
+    """`plans` is how many there were when the cells were chosen."""
+
+    async def emit(parts: list[bytes]) -> None:
+        mark = cursor.encode(node.site.id, subscription.place)
+        await write(request, response, [b"id: %b\n" % mark, *parts, b"\n\n"])
+
+    async def next_event() -> tuple[int, list[bytes]]:
+        while True:
+            owed = await subscription.next()
+            if entry := owed and await node.reads.window(*owed, wish.detail):
+                return entry.serial, await _event(node, entry, wish)
+            subscription.advance()
+
+    await emit([b"retry: 500\n", HEARTBEAT])
+    coming = asyncio.create_task(next_event())
+    try:
+        while len(node.site.plans) == plans and node.admits(request.headers.get("Authorization")):
+            if (await asyncio.wait([coming], timeout=HEARTBEAT_S))[0]:
+                serial, parts = coming.result()
+                subscription.advance(serial)
+                await emit(parts)
+                coming = asyncio.create_task(next_event())
+            else:
+                await emit([HEARTBEAT])
+    finally:
+        if not coming.cancel():
+            coming.exception()
+    raise Unavailable("the site has a new plan, or the token has been revoked; resume with your cursor")
+
+
+def _wish_of(node: ReadNode, request: web.Request) -> Wish:
+    form, names = one_of("form", request.query.get("form"), FORMS), request.query.getall("id", [])
+    scopes = scopes_of(request, "district")
+    if len(names) > admission.SUBSCRIBED_IDS_MAX:
+        raise InputError(f"a subscriber may name {admission.SUBSCRIBED_IDS_MAX} ids, not {len(names)}")
+    if names and form == "compact":
+        raise InputError("the compact form holds every sensor, so it takes no id")
+    owners: dict[str, list[tuple[str, str]]] = {}
+    for name in dict.fromkeys(names):
+        homes = [(cell, scope) for scope in scopes for cell in node.desk.find(scope, name)]
+        if not homes:
+            raise NotFound(f"there is no {' or '.join(scopes)} {name!r}; is scope right?")
+        for cell, scope in homes:
+            owners.setdefault(cell, []).append((scope, name))
+    return Wish(selection_of(request), form, scopes, owners or None)
+
+
+async def _event(node: ReadNode, entry: Entry, wish: Wish) -> list[bytes]:
+    start = time_text(node.site.settings.timing.start_s(entry.window))
+    head = msgspec.json.encode({"cell": entry.cell, "window_start": start, "serial": entry.serial})
+    parts = [b"event: results\ndata: ", head[:-1]]
+    if wish.form == "notice":
+        return [*parts, b"}"]
+    if wish.form == "compact":
+        index, confidence = node.desk.index(entry.cell), wish.selection.confidence
+        key = (entry.key, "compact", confidence)
+        parts += [b",", await node.render(key, lambda: asyncio.to_thread(_compact, index, entry, confidence))]
+    if wish.owners is not None:
+        named = wish.owners[entry.cell]
+        rows = [joined(owner_fragment(node, entry, scope, name, wish.selection) for scope, name in named)]
+    else:
+        scopes = ("district",) if wish.form == "compact" else wish.scopes
+        fragments = [await view_fragment(node, entry, scope, View(wish.selection)) for scope in scopes]
+        rows = [piece for fragment in fragments if fragment for piece in (b",", fragment)][1:]
+    return [*parts, b',"results":[', *rows, b"]}"]
+
+
+def _compact(index: Index, entry: Entry, confidence: float) -> bytes:
+    """The members that the compact form adds. msgspec writes bytes as base64."""
+    values = values_of(index, entry.block, "sensor", confidence, np.arange(index.layout.owned))
+    types = {"status": "u1", "suspect": "u1", "mean": "<f4", "lo": "<f4", "hi": "<f4"}
+    sensors = {name: getattr(values, name).astype(kind).tobytes() for name, kind in types.items()}
+    silent = [index.layout.city.gateway_ids[gateway] for gateway in entry.summary.silent_gateways.tolist()]
+    return msgspec.json.encode({"sensors": sensors, "silent_gateways": silent})[1:-1]
+
+
+ROUTES = [
+    Route(
+        "/v1/changes",
+        changes,
+        "New and revised windows, at least once each",
+        (
+            *SELECTION,
+            Param("scope", "sensor, district, or both separated by a comma. By default district"),
+            Param("id", "Only these ids", {"type": "array", "items": {"type": "string"}}),
+            Param("form", "What an event holds", choice(*FORMS)),
+            Param("cursor", "The id of the last event handled. The Last-Event-ID header overrides it"),
+            Param("from", "Without a cursor: start with every window from this time"),
+        ),
+        media=(EVENTS,),
+    )
+]

@@ -1,0 +1,198 @@
+"""What one subscriber has yet to be sent.
+
+It holds only the numbers of windows, each once. Rows are read and confirmed when they are sent, so a slow
+subscriber skips to the newest serial, and none ever gets an older one than it could read elsewhere.
+
+New windows go first. Revisions go in sweeps from the oldest window to the newest, and one that comes up
+behind a sweep waits for the next. So every event moves the cursor on, and no window can hold up another.
+"""
+
+import asyncio
+import heapq
+import itertools
+from typing import NamedTuple
+
+from vicinal.api.feed.cursor import (
+    EMPTY,
+    START,
+    Place,
+    Position,
+    Snapshot,
+    State,
+    merged,
+    ranges,
+    state_of,
+    states_at,
+)
+from vicinal.api.feed.watcher import Ledger, unseen
+from vicinal.api.query.coordinator import Reads
+from vicinal.core.errors import InputError
+from vicinal.replication.store import FOREVER, SPAN
+from vicinal.schema.errors import Overloaded
+
+OWED_MAX = 20_000
+NEW, THIS_SWEEP, NEXT_SWEEP = range(3)
+
+
+class Owed(NamedTuple):
+    """One window, or a range within one span that has yet to be listed. They sort in the order of sending."""
+
+    turn: int
+    first: int
+    listed: bool
+    cell: str
+    end: int
+    filled: bool = True
+    """Whether the reader may lack windows that were never revised."""
+
+
+class Subscription:
+    def __init__(self, reads: Reads, place: Place) -> None:
+        self.place = place
+        """Covers only what has been sent."""
+        self._reads = reads
+        self._ledgers: dict[str, Ledger] = {}
+        self._positions: dict[str, Position] = {}
+        self._swept = place.swept
+        self._sending: Owed | None = None
+        self._queue: list[Owed] = []
+        self._queued: set[Owed] = set()
+        self._failure: Exception | None = None
+        self._stirred = asyncio.Event()
+
+    async def begin(self, ledger: Ledger, first: int | None) -> None:
+        """Owes what has changed since the reader's place, or else the windows from `first`, or the newest."""
+        await ledger.refresh()
+        cell, resumed = ledger.cell, self.place.positions.get(ledger.cell)
+        edge = max(ledger.edge - 1, 0) if first is None else min(first, ledger.edge)
+        # From here on changes are noted, so none can slip between the reads below.
+        self._positions[cell] = position = resumed or Position(edge, Snapshot(edge, [], ledger.edge))
+        self._ledgers[cell] = ledger
+        had = position.had
+        revisable = (had.newest_edge - 1) // SPAN - ledger.reach_spans if resumed else FOREVER
+        oldest_span = max(min(had.edge // SPAN, revisable), 0)
+        if (
+            oldest_span < ledger.floor_span
+            and min(await self._reads.spans(cell, oldest_span), default=FOREVER) < ledger.floor_span
+        ):
+            raise InputError(
+                "the feed does not reach that far back; export the past, and subscribe from its end"
+            )
+        self._owe_range(cell, NEW, position.reached, ledger.edge, True)
+        if not resumed:
+            states = await self._states_now(ledger, edge)
+            self._positions[cell] = Position(edge, Snapshot(edge, states, had.newest_edge))
+            return
+        ahead, stop = self._ahead(cell)
+        for start, end, filled in await self._differences(ledger, had, position.reached):
+            self._owe_range(cell, THIS_SWEEP, max(start, ahead), min(end, stop), filled)
+        if self._swept:
+            for start, end, filled in await self._differences(ledger, position.aim, position.reached):
+                self._owe_range(cell, NEXT_SWEEP, start, min(end, ahead, stop), filled)
+                self._owe_range(cell, NEXT_SWEEP, max(start, stop), end, filled)
+
+    def note_changes(self, cell: str, windows: list[int]) -> None:
+        if cell not in self._positions:
+            return
+        self._owe_windows(cell, windows)
+        if len(self._queue) > OWED_MAX:
+            self.note_failure(Overloaded(f"this subscriber has fallen {OWED_MAX} windows behind"))
+
+    def note_failure(self, error: Exception) -> None:
+        self._failure = error
+        self._stirred.set()
+
+    async def next(self) -> tuple[str, int] | None:
+        """Waits for the cell and window to send next. None after a step that brought none to send."""
+        if not self._queue and self._failure is None:
+            self._stirred.clear()
+            await self._stirred.wait()
+        if self._failure:
+            raise self._failure
+        if not self._queue or self._queue[0].turn == NEXT_SWEEP:
+            return None
+        owed = heapq.heappop(self._queue)
+        self._queued.remove(owed)
+        if owed.turn == THIS_SWEEP:
+            if self._swept is None:
+                for cell, ledger in self._ledgers.items():
+                    self._positions[cell] = self._positions[cell].aiming_at(ledger.snapshot())
+            self._swept = max(self._swept or START, (owed.first, owed.cell if owed.listed else ""))
+        if not owed.listed:
+            serials = await self._reads.serials(owed.cell, owed.first, owed.end)
+            self._owe_windows(owed.cell, unseen(serials, owed.filled))
+            return None
+        if owed.turn == NEW:
+            self._positions[owed.cell] = self._positions[owed.cell].reaching(owed.end)
+            self._sending = owed
+        return owed.cell, owed.first
+
+    def advance(self, serial: int | None = None) -> None:
+        """Call it after `begin` and after each `next`, once that window is as good as sent at `serial`."""
+        sent, self._sending = self._sending, None
+        if sent and serial is not None:
+            self._positions[sent.cell] = self._positions[sent.cell].with_new(sent.first, serial)
+        if not self._queue:
+            self._swept = None
+            for cell, ledger in self._ledgers.items():
+                self._positions[cell] = Position(ledger.edge, ledger.snapshot())
+        elif self._queue[0].turn == NEXT_SWEEP:
+            self._swept = None
+            self._positions = {
+                cell: Position(each.reached, each.aim) for cell, each in self._positions.items()
+            }
+            self._queue = [owed._replace(turn=THIS_SWEEP) for owed in self._queue]
+            self._queued = set(self._queue)
+        self.place = Place({cell: self._positions[cell] for cell in sorted(self._positions)}, self._swept)
+
+    def _ahead(self, cell: str) -> tuple[int, int]:
+        """The range of a cell's windows that this sweep has yet to pass."""
+        position = self._positions[cell]
+        if self._swept is None:
+            return 0, position.reached
+        window, last_cell = self._swept
+        return window + (cell <= last_cell), position.aim.edge
+
+    async def _states_now(self, ledger: Ledger, edge: int) -> list[State]:
+        top = await self._reads.serials(ledger.cell, (edge - 1) // SPAN * SPAN, edge) if edge else {}
+        return states_at(edge, ledger.reach_spans, top, ledger.spans)
+
+    async def _state_now(self, ledger: Ledger, first: int, end: int) -> State:
+        low = min(-(-first // SPAN) * SPAN, end)
+        high = max(end // SPAN * SPAN, low)
+        parts = [state for span, state in ledger.spans.items() if low <= span * SPAN < high]
+        for start, stop in ((first, low), (high, end)):
+            if start < stop:
+                parts.append(state_of((await self._reads.serials(ledger.cell, start, stop)).items()))
+        return merged(parts)
+
+    async def _differences(self, ledger: Ledger, old: Snapshot, reached: int) -> list[tuple[int, int, bool]]:
+        """The ranges that have changed since a snapshot, each with whether a gap was filled."""
+        bounds = [(old.edge, reached), *ranges(old.edge, ledger.reach_spans)]
+        now = [await self._state_now(ledger, old.edge, reached), *await self._states_now(ledger, old.edge)]
+        before, after = (
+            itertools.chain(each, itertools.repeat(EMPTY)) for each in ([old.tail, *old.states], now)
+        )
+        return [
+            (start, end, was[0] != has[0])
+            for (start, end), was, has in zip(bounds, before, after, strict=False)
+            if was != has
+        ]
+
+    def _owe_windows(self, cell: str, windows: list[int]) -> None:
+        reached, (ahead, stop) = self._positions[cell].reached, self._ahead(cell)
+        for window in windows:
+            turn = NEW if window >= reached else THIS_SWEEP if ahead <= window < stop else NEXT_SWEEP
+            self._owe(Owed(turn, window, True, cell, window + 1))
+
+    def _owe_range(self, cell: str, turn: int, first: int, end: int, filled: bool) -> None:
+        for span in self._ledgers[cell].spans if first < end else ():
+            start, stop = max(first, span * SPAN), min(end, (span + 1) * SPAN)
+            if start < stop:
+                self._owe(Owed(turn, start, False, cell, stop, filled))
+
+    def _owe(self, owed: Owed) -> None:
+        if owed not in self._queued:
+            self._queued.add(owed)
+            heapq.heappush(self._queue, owed)
+            self._stirred.set()

@@ -1,0 +1,148 @@
+"""Watches a cell's confirmed serials on behalf of all this node's subscribers."""
+
+import asyncio
+import logging
+import math
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
+from typing import Protocol
+
+from vicinal.api.cache import Cache
+from vicinal.api.feed.cursor import EMPTY, Snapshot, State, state_of, states_at
+from vicinal.api.query.catalog import Desk
+from vicinal.api.query.coalescer import Rounds
+from vicinal.api.query.coordinator import WINDOW_GATHER_S, Reads
+from vicinal.core.errors import Unavailable
+from vicinal.replication.store import SPAN
+
+SPANS_KEPT = 48
+REST_S = 0.02
+
+log = logging.getLogger(__name__)
+
+
+class Listener(Protocol):
+    def note_changes(self, cell: str, windows: list[int]) -> None: ...
+
+    def note_failure(self, error: Exception) -> None: ...
+
+
+def unseen(serials: Mapping[int, int], filled: bool) -> list[int]:
+    """The windows that may differ, in a range that does. If none was filled in, only revised ones can."""
+    return [window for window, serial in serials.items() if filled or serial > 1]
+
+
+class Ledger:
+    """Every change to `spans` is told to the listeners in the same step, so a snapshot never runs ahead."""
+
+    def __init__(self, reads: Reads, cell: str, reach_spans: int) -> None:
+        self.cell = cell
+        self.reach_spans = reach_spans
+        """How far back late data can revise."""
+        self.spans: dict[int, State] = {}
+        self.floor_span = 0
+        """Older spans are not watched."""
+        self.edge = 0
+        """One past the newest window."""
+        self.listeners: set[Listener] = set()
+        self._reads = reads
+        self._begun = False
+        self._top: dict[int, int] = {}
+        self._serials: Cache[dict[int, int]] = Cache(SPANS_KEPT)
+        self._snapshot: Snapshot | None = None
+        self._lock = asyncio.Lock()
+        self._rounds: Rounds[None, None] = Rounds(self._refresh, WINDOW_GATHER_S)
+        self._task = asyncio.create_task(self._watch())
+
+    async def refresh(self) -> None:
+        """Afterwards the ledger is at least as new as anything that any reader had before."""
+        await self._rounds.join(None)
+
+    def snapshot(self) -> Snapshot:
+        if self._snapshot is None:
+            states = states_at(self.edge, self.reach_spans, self._top, self.spans)
+            self._snapshot = Snapshot(self.edge, states, self.edge)
+        return self._snapshot
+
+    def close(self) -> None:
+        self._task.cancel()
+        self._rounds.close()
+
+    async def _watch(self) -> None:
+        while True:
+            changed = self._reads.changed(self.cell)
+            try:
+                await self.refresh()
+            except Exception as error:
+                if not isinstance(error, Unavailable):
+                    log.exception("cannot follow cell %s", self.cell)
+                for listener in self.listeners:
+                    listener.note_failure(Unavailable(str(error)))
+            await asyncio.gather(changed, asyncio.sleep(REST_S))
+
+    async def _refresh(self, _: list[None]) -> list[None]:
+        async with self._lock:
+            if self._begun:
+                # The next window's span first, so that its news need not wait for the sweep.
+                await self._update(self.edge // SPAN)
+            elif newest := await self._reads.newest(self.cell):
+                self.edge = newest.window + 1
+            self.floor_span = max(0, self.edge // SPAN - 2 * self.reach_spans)
+            spans = await self._reads.spans(self.cell, self.floor_span)
+            if not self._begun:
+                self.spans = dict(sorted(spans.items())[:-1])
+            for span in self.spans.keys() - spans.keys():
+                del self.spans[span]
+            for span in sorted(spans, reverse=True):
+                if spans[span] != self.spans.get(span):
+                    await self._update(span)
+            self._begun = True
+        return [None]
+
+    async def _update(self, span: int) -> None:
+        serials = await self._reads.serials(self.cell, span * SPAN, (span + 1) * SPAN)
+        if not serials or serials == (known := self._serials.get(span)):
+            return
+        if known is not None:
+            changed = [window for window, serial in serials.items() if known.get(window) != serial]
+        else:
+            changed = unseen(serials, filled=len(serials) != self.spans.get(span, EMPTY)[0])
+        self._serials.put(span, serials)
+        self.spans[span] = state_of(serials.items())
+        if span >= (self.edge - 1) // SPAN:
+            self.edge, self._top = max(serials) + 1, serials
+        self._snapshot = None
+        if self._begun:
+            for listener in self.listeners:
+                listener.note_changes(self.cell, changed)
+
+
+class Ledgers:
+    """A cell has a ledger only while someone listens."""
+
+    def __init__(self, reads: Reads, desk: Desk) -> None:
+        self._reads = reads
+        self._desk = desk
+        self._open: dict[str, Ledger] = {}
+
+    @property
+    def reach_spans(self) -> int:
+        settings = self._desk.site.settings
+        return math.ceil(settings.lateness_days * 86_400 / settings.timing.window_s / SPAN) + 1
+
+    @contextmanager
+    def listen(self, cell: str, listener: Listener) -> Iterator[Ledger]:
+        if cell not in self._open:
+            self._open[cell] = Ledger(self._reads, cell, self.reach_spans)
+        ledger = self._open[cell]
+        ledger.listeners.add(listener)
+        try:
+            yield ledger
+        finally:
+            ledger.listeners.discard(listener)
+            if not ledger.listeners:
+                self._open.pop(cell).close()
+
+    def close(self) -> None:
+        for ledger in self._open.values():
+            ledger.close()

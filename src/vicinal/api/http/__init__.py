@@ -1,0 +1,1 @@
+"""The HTTP server: admission, routing and streaming."""

@@ -1,0 +1,110 @@
+"""How much one node takes on. `docs/api.md` states each limit."""
+
+import asyncio
+import time
+from collections import Counter, deque
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+
+from vicinal.api.cache import Cache
+from vicinal.schema.errors import Overloaded, RateLimited
+
+READS_PER_S = 8000
+"""For one token, or on a public site for one address. A second's worth may come at once."""
+READERS_TRACKED = 10_000
+REQUESTS_MAX = 2000
+LAG_S_MAX = 0.25
+BUSY_SHARE_MAX = 0.9
+BUSY_REQUESTS_MAX = 200
+"""While the event loop has no time to spare, more in progress would only make each one slower."""
+CONNECTIONS_MAX = 5000
+PIECES_A_TURN = 4
+RENDERS_MAX = 24
+LOADS_MAX = 48
+SENDING_BYTES_MAX = 512 << 20
+WAITERS_MAX = 1000
+WAIT_S_MAX = 30.0
+SUBSCRIBERS_MAX = 500
+SUBSCRIBED_IDS_MAX = 200
+STALL_S_MAX = 10.0
+JSON_ROWS_MAX = 200_000
+BLOCKS_MAX = 30
+SUMMARIES_MAX = 360
+
+
+class Gate:
+    """Refuses at once, in place of queueing."""
+
+    def __init__(self, what: str, size: int) -> None:
+        self.inside = 0
+        self._what = what
+        self._size = size
+
+    def __enter__(self) -> None:
+        if self.inside >= self._size:
+            raise Overloaded(f"this node already has {self._size} {self._what}")
+        self.inside += 1
+
+    def __exit__(self, *_: object) -> None:
+        self.inside -= 1
+
+    @contextmanager
+    def stepped_out(self) -> Iterator[None]:
+        """For a request that is inside, while it waits at another gate."""
+        self.inside -= 1
+        try:
+            yield
+        finally:
+            self.inside += 1
+
+
+class Limits:
+    def __init__(self) -> None:
+        self.requests = Gate("requests in progress", REQUESTS_MAX)
+        self.renders = Gate("large answers in the making", RENDERS_MAX)
+        self.loads = Gate("reads of sensors' past windows in progress", LOADS_MAX)
+        self.waiters = Gate("readers waiting for a window", WAITERS_MAX)
+        self.subscribers = Gate("subscribers", SUBSCRIBERS_MAX)
+        self.pieces = asyncio.Semaphore(PIECES_A_TURN)
+        """Of large answers, in one turn of the event loop. A quick read needs several turns."""
+        self.lag_s = 0.0
+        """How long a request waits for the event loop. One stall does not count: only a lasting queue."""
+        self.busy_share = 0.0
+        """Of the last quarter of a second, how much the event loop spent working."""
+        self._busy_until_s: Cache[float] = Cache(READERS_TRACKED)
+        self._sending: Counter[tuple[int, int]] = Counter()
+        """For the identity and size of each part that is being sent: to how many readers."""
+
+    def admit(self, reader: str) -> None:
+        if self.lag_s > LAG_S_MAX or (
+            self.busy_share > BUSY_SHARE_MAX
+            and self.requests.inside - self.waiters.inside >= BUSY_REQUESTS_MAX
+        ):
+            raise Overloaded("this node is getting more reads than it can answer in time")
+        now_s = time.monotonic()
+        busy_until_s = max(self._busy_until_s.get(reader) or 0.0, now_s) + 1 / READS_PER_S
+        if busy_until_s > now_s + 1:
+            raise RateLimited(f"one reader may make {READS_PER_S} requests a second to each node")
+        self._busy_until_s.put(reader, busy_until_s)
+
+    @contextmanager
+    def sending(self, parts: Sequence[bytes]) -> Iterator[None]:
+        """Bounds the memory that readers hold on to. A part that many are sent counts once."""
+        mine = Counter({(id(part), len(part)) for part in parts})
+        if self._sending and sum(size for _, size in self._sending | mine) > SENDING_BYTES_MAX:
+            raise Overloaded(f"this node is already sending {SENDING_BYTES_MAX >> 20} MiB to readers")
+        self._sending += mine
+        try:
+            yield
+        finally:
+            self._sending -= mine
+
+    async def watch_lag(self) -> None:
+        last_s, clocks = 0.0, deque([(time.monotonic(), time.thread_time())], 6)
+        while True:
+            due_s = time.monotonic() + 0.05
+            await asyncio.sleep(0.05)
+            lag_s = time.monotonic() - due_s
+            self.lag_s, last_s = min(lag_s, last_s), lag_s
+            clocks.append((time.monotonic(), time.thread_time()))
+            self.busy_share = (clocks[-1][1] - clocks[0][1]) / (clocks[-1][0] - clocks[0][0])

@@ -1,0 +1,110 @@
+"""What every request passes through: its token, the limits, its parameters' names, and errors as JSON."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Awaitable, Callable
+
+from aiohttp import web
+
+from vicinal.api.http.params import CONFIDENCE
+from vicinal.api.http.routing import Route, json_response
+from vicinal.api.node import ReadNode
+from vicinal.core.errors import InputError, VicinalError
+from vicinal.schema.errors import Unauthorized, refusal_of
+
+GONE = 499
+"""Counted, as nginx does, for a reader that left before its answer ended."""
+
+HEADERS = {"Cache-Control": "no-store", "X-Content-Type-Options": "nosniff"}
+"""No cache may keep an answer, as it could go stale."""
+
+log = logging.getLogger(__name__)
+
+
+def guarded(node: ReadNode, route: Route) -> Callable[[web.Request], Awaitable[web.StreamResponse]]:
+    repeatable = {param.name: param.schema.get("type") == "array" for param in (CONFIDENCE, *route.params)}
+
+    async def handle(request: web.Request) -> web.StreamResponse:
+        began_s = time.perf_counter()
+        if request.method == "OPTIONS":
+            return web.Response(status=204, headers=PREFLIGHT)
+        try:
+            response = await _answer(node, route, repeatable, request)
+        except web.HTTPRequestEntityTooLarge as error:
+            response = refusal(error.status, "too_large", error.text or "")
+        except asyncio.CancelledError:
+            node.traffic.count(route.path, GONE, time.perf_counter() - began_s)
+            raise
+        except ConnectionError:
+            response = web.Response(status=GONE)
+        except Exception as error:
+            response = refusal_for(error, f"{request.method} {request.rel_url}")
+        if not response.prepared and request.writer.output_size and request.transport:
+            # Part of another answer has gone out, so all that is left is to break it off.
+            request.transport.abort()
+        node.traffic.count(route.path, response.status, time.perf_counter() - began_s)
+        return response
+
+    return handle
+
+
+async def _answer(
+    node: ReadNode, route: Route, repeatable: dict[str, bool], request: web.Request
+) -> web.StreamResponse:
+    if route.public:
+        return await route.handler(node, request)
+    admit(node, request.headers.get("Authorization", ""), request.remote or "")
+    if request.query_string:
+        _check_names(request, repeatable)
+    with node.limits.requests:
+        return await route.handler(node, request)
+
+
+def admit(node: ReadNode, authorization: str, address: str) -> None:
+    if not node.admits(authorization):
+        raise Unauthorized("send a reader token as `Authorization: Bearer TOKEN`")
+    node.limits.admit(address if node.site.settings.public_reads else authorization.split()[-1])
+
+
+def refusal_for(error: Exception, what: str) -> web.Response:
+    if isinstance(error, VicinalError):
+        return refusal(*refusal_of(error), str(error))
+    log.error("%s failed", what, exc_info=error)
+    return refusal(500, "internal", "this is a bug in Vicinal; the node's log has the details")
+
+
+def refusal(status: int, code: str, detail: str) -> web.Response:
+    response = json_response({"error": code, "detail": detail.encode(errors="replace").decode()}, status)
+    if status in (429, 503):
+        response.headers["Retry-After"] = "1"
+    elif status == 401:
+        response.headers["WWW-Authenticate"] = "Bearer"
+    return response
+
+
+def _check_names(request: web.Request, repeatable: dict[str, bool]) -> None:
+    seen = set()
+    for name, _ in request.query.items():
+        if name not in repeatable:
+            raise InputError(f"there is no parameter {name!r} here, only {', '.join(sorted(repeatable))}")
+        if name in seen and not repeatable[name]:
+            raise InputError(f"{name} is given twice; separate several values by commas")
+        seen.add(name)
+
+
+PREFLIGHT = {
+    "Access-Control-Allow-Headers": "Authorization, Last-Event-ID",
+    "Access-Control-Allow-Methods": "GET",
+    "Access-Control-Max-Age": "3600",
+}
+
+
+async def add_headers(request: web.Request, response: web.StreamResponse) -> None:
+    """A page from one node may read from the others."""
+    headers = response.headers
+    for name, value in HEADERS.items():
+        headers.setdefault(name, value)
+    if "Origin" in request.headers:
+        headers["Access-Control-Allow-Origin"] = "*"
+        headers["Access-Control-Expose-Headers"] = "Link, Retry-After"

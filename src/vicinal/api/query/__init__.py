@@ -1,0 +1,1 @@
+"""Confirmed results of any cell, from this node or another."""

@@ -1,0 +1,282 @@
+"""Answers questions about a cell that this node replicates.
+
+Every answer is loaded first and claimed afterwards, and is given only if the claim is true.
+"""
+
+import asyncio
+import contextlib
+import itertools
+from collections.abc import AsyncIterator, Awaitable, Callable
+from concurrent.futures import Executor
+from functools import partial, reduce
+from operator import xor
+from typing import Any, TypeVar
+
+from vicinal.api.cache import Cache
+from vicinal.api.query.catalog import Desk
+from vicinal.api.query.coalescer import Rounds
+from vicinal.api.query.requests import (
+    AnyQuestion,
+    Blocks,
+    Fetch,
+    Mark,
+    Piece,
+    Pulse,
+    Serials,
+    Series,
+    Spans,
+    Stored,
+    Tallies,
+)
+from vicinal.api.rollups import loader, series
+from vicinal.api.workers import Workers
+from vicinal.core.errors import Damaged, Unavailable
+from vicinal.replication.store import FOREVER, SPAN, Claim, digest_of
+from vicinal.schema.errors import DamagedWindow
+from vicinal.schema.upstream import Upstream
+from vicinal.storage.archive import Archive
+
+RETRY_S = (0.002, 0.005, 0.01, 0.01, 0.02, 0.02, 0.05, 0.05, 0.1, 0.1, 0.1, 0.2, 0.2, 0.2, 0.2, 0.2)
+SPLIT = 8
+JOB_WINDOWS = 60
+SERIES_BYTES_MAX = 16 << 20
+ROW_BYTES, KEY_BYTES = 200, 500
+
+Item = TypeVar("Item")
+Loader = Callable[[list[int]], Awaitable[dict[int, tuple[int, Item]]]]
+
+
+class Replica:
+    def __init__(self, cell: str, desk: Desk, upstream: Upstream, disk: Executor, workers: Workers) -> None:
+        self.cell = cell
+        self.workers = workers
+        self._desk = desk
+        self._upstream = upstream
+        self._disk = disk
+        self._claims: Rounds[Claim, bool] = Rounds(upstream.confirm)
+        self._last: Mark = (0, 0)
+        self._newest: Mark = (0, 0)
+        self._committed = asyncio.Event()
+        self._spans: dict[int, tuple[int, int]] = {}
+        self._series_seen: Cache[dict[int, tuple[int, bytes]]] = Cache(SERIES_BYTES_MAX)
+        self._repair: asyncio.Task[None] | None = None
+
+    def note_commit(self, window: int, serial: int) -> None:
+        self._last = (window, serial)
+        self._newest = max(self._newest, self._last)
+        self._committed.set()
+        self._committed = asyncio.Event()
+
+    def close(self) -> None:
+        self._claims.close()
+
+    async def answer(self, question: AnyQuestion) -> Any:
+        try:
+            match question:
+                case Fetch():
+                    return await self._fetch(question)
+                case Pulse():
+                    return await self._pulse(question)
+                case Serials():
+                    return await self._serials(question.first, question.end)
+                case Spans():
+                    return await self._confirmed_spans(question.first_span)
+                case Blocks():
+                    return await self._blocks(question)
+                case Series():
+                    return await self._series(question)
+                case Tallies():
+                    return await self._tallies(question)
+        except Damaged as damage:
+            if self._repair is None or self._repair.done():
+                window = damage.window if isinstance(damage, DamagedWindow) else self._newest[0]
+                self._repair = asyncio.create_task(self._ask_repair(window))
+            raise Unavailable(f"this node's copy is damaged, and is being repaired: {damage}") from damage
+
+    async def _ask_repair(self, window: int) -> None:
+        with contextlib.suppress(Unavailable):
+            await self._upstream.damaged(self.cell, window)
+
+    def confirm(self, first: int, end: int, digest: int) -> "asyncio.Future[bool]":
+        return self._claims.join(Claim(self.cell, first, end, digest))
+
+    async def read(self, job: Callable[[Archive], Item]) -> Item:
+        loop = asyncio.get_running_loop()
+        return await loop.run_in_executor(self._disk, lambda: job(self._desk.archive(self.cell)))
+
+    async def attempts(self) -> AsyncIterator[int]:
+        """Paces the tries after a false claim, and gives up in the end."""
+        yield 0
+        for attempt, pause_s in enumerate(RETRY_S, 1):
+            await asyncio.sleep(pause_s)
+            yield attempt
+        raise Unavailable(f"this node and its peers do not yet agree on cell {self.cell}; try again")
+
+    async def _fetch(self, question: Fetch) -> Stored | None:
+        window, have = question.window, question.have
+        first, end = (0, FOREVER) if window is None else (window, window + 1)
+        stored = Stored(*have) if have else None
+        # The common read needs no disk: what the asker has is probably still the newest.
+        reload = have is None or window is not None or have < self._newest
+        async for _ in self.attempts():
+            if reload:
+                stored = await self._reload(question, stored)
+            reload = True
+            if stored is None:
+                if await self.confirm(first, end, 0):
+                    return None
+            elif await self.confirm(stored.window, end, digest_of([(stored.window, stored.serial)])):
+                return stored
+        raise AssertionError
+
+    async def _reload(self, question: Fetch, held: Stored | None) -> Stored | None:
+        def load(archive: Archive) -> Stored | None:
+            window = question.window
+            if window is None:
+                if (extent := archive.extent()) is None:
+                    return None
+                window = extent[1]
+            if held and archive.serials(window, window + 1) == {held.window: held.serial}:
+                return held
+            return next(iter(_stored(window, window + 1, question.detail, archive)), None)
+
+        return await self.read(load)
+
+    async def _pulse(self, question: Pulse) -> Mark:
+        if question.seen == self._last:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(question.hold_s):
+                    await self._committed.wait()
+        return self._last
+
+    async def _each(
+        self, first: int, end: int, load: Loader[Item] | None, known: dict[int, tuple[int, Any]] | None = None
+    ) -> dict[int, tuple[int, Any]]:
+        """The serial and loaded item of each window, each confirmed at some instant, though not all at one.
+
+        A range whose claim is false is cut up, so that windows under revision hold up only themselves.
+        What is `known` from an earlier read is claimed again, but loaded only if the disk has another serial.
+        """
+        held = known or {}
+        ranges = [(first, end)]
+        async for _ in self.attempts():
+            looks = [await self._refresh(held, *bounds, load) for bounds in ranges]
+            verdicts = await asyncio.gather(
+                *(
+                    self.confirm(*bounds, digest_of((window, held[window][0]) for window in windows))
+                    for bounds, windows in zip(ranges, looks, strict=True)
+                )
+            )
+            ranges = [
+                piece
+                for (start, stop), windows, true in zip(ranges, looks, verdicts, strict=True)
+                if not true
+                for piece in itertools.pairwise([start, *windows[:: len(windows) // SPLIT + 1][1:], stop])
+            ]
+            if not ranges:
+                return dict(sorted(held.items()))
+        raise AssertionError
+
+    async def _refresh(
+        self, held: dict[int, tuple[int, Any]], first: int, end: int, load: Loader[Item] | None
+    ) -> list[int]:
+        """Brings `held` up to date with the disk over a range, and lists its windows there."""
+        serials = await self.read(lambda archive: archive.serials(first, end))
+        for pruned in [window for window in held if first <= window < end and window not in serials]:
+            del held[pruned]
+        if load is None:
+            held.update((window, (serial, None)) for window, serial in serials.items())
+        elif stale := sorted(w for w, serial in serials.items() if held.get(w, (0,))[0] != serial):
+            held.update(await load(stale))
+        return sorted(window for window in held if first <= window < end)
+
+    async def _serials(self, first: int, end: int) -> dict[int, int]:
+        return {window: serial for window, (serial, _) in (await self._each(first, end, None)).items()}
+
+    async def _blocks(self, question: Blocks) -> list[Stored]:
+        async def load(windows: list[int]) -> dict[int, tuple[int, Stored]]:
+            # One read at a time, so that the newest results can slip in between.
+            loaded: list[Stored] = []
+            for group in _groups(windows, 1 if question.detail else JOB_WINDOWS):
+                loaded += await self.read(partial(_stored, group[0], group[-1] + 1, question.detail))
+            return {stored.window: (stored.serial, stored) for stored in loaded}
+
+        return [stored for _, stored in (await self._each(question.first, question.end, load)).values()]
+
+    async def _series(self, question: Series) -> list[bytes]:
+        async def load(windows: list[int]) -> dict[int, tuple[int, bytes]]:
+            loaded = {}
+            for group in _groups(windows, JOB_WINDOWS if question.scope == "sensor" else SPAN):
+                loaded.update(await self.workers.run(series.load, self.cell, question, group))
+            return loaded
+
+        key, first, end = (question.scope, question.id, question.selection), question.first, question.end
+        known = {w: held for w, held in (self._series_seen.get(key) or {}).items() if first <= w < end}
+        held = await self._each(first, end, load, known)
+        self._series_seen.put(key, held, sum(len(rows) + ROW_BYTES for _, rows in held.values()) + KEY_BYTES)
+        return [rows for _, rows in held.values() if rows]
+
+    async def _tallies(self, question: Tallies) -> list[bytes]:
+        held: dict[Piece, tuple[int, bytes]] = {}
+
+        def confirm(pieces: list[Piece]) -> Awaitable[bool]:
+            return self.confirm(
+                pieces[0][0], pieces[-1][1], reduce(xor, (held[piece][0] for piece in pieces))
+            )
+
+        groups = question.groups
+        async for attempt in self.attempts():
+            every = pieces = [piece for group in groups for piece in group]
+            while pieces:
+                loaded = await self.workers.run(loader.load, self.cell, question, pieces)
+                held.update(loaded)
+                pieces = pieces[len(loaded) :]
+            if attempt == 0 and await confirm(every):
+                break
+            verdicts = await asyncio.gather(*map(confirm, groups))
+            if not (groups := [group for group, true in zip(groups, verdicts, strict=True) if not true]):
+                break
+        return [held[piece][1] for group in question.groups for piece in group]
+
+    async def _confirmed_spans(self, first_span: int) -> dict[int, tuple[int, int]]:
+        """Spans that are changing are claimed alone, and if need be window by window."""
+        alone: set[int] = set()
+        async for _ in self.attempts():
+            before, self._spans = self._spans, await self.read(lambda archive: archive.spans())
+            spans = {span: state for span, state in self._spans.items() if span >= first_span}
+            alone |= {span for span, state in spans.items() if before.get(span, state) != state}
+            alone.add(max(spans, default=first_span))
+            edges = sorted({first_span, *alone, *(span + 1 for span in alone), FOREVER // SPAN})
+            ranges = list(itertools.pairwise(edges))
+            digests = (
+                reduce(xor, (spans[span][1] for span in _within(spans, first, end)), 0)
+                for first, end in ranges
+            )
+            verdicts = await asyncio.gather(
+                *(self.confirm(a * SPAN, b * SPAN, d) for (a, b), d in zip(ranges, digests, strict=True))
+            )
+            false = [bounds for bounds, true in zip(ranges, verdicts, strict=True) if not true]
+            if wide := [_within(spans, first, end) for first, end in false if first not in alone]:
+                alone.update(span for held in wide for span in held[:: len(held) // SPLIT + 1])
+            else:
+                for span, _end in false:
+                    serials = await self._serials(span * SPAN, (span + 1) * SPAN)
+                    spans[span] = (len(serials), digest_of(serials.items()))
+                return {span: state for span, state in spans.items() if state[0]}
+        raise AssertionError
+
+
+def _within(spans: dict[int, tuple[int, int]], first: int, end: int) -> list[int]:
+    candidates = range(first, end) if end - first < len(spans) else spans
+    return [span for span in candidates if first <= span < end and span in spans]
+
+
+def _groups(windows: list[int], size: int) -> list[list[int]]:
+    return [windows[at : at + size] for at in range(0, len(windows), size)]
+
+
+def _stored(first: int, end: int, detail: bool, archive: Archive) -> list[Stored]:
+    if not detail:
+        return [Stored(*row) for row in archive.summaries(first, end)]
+    values = filter(None, map(archive.value, range(first, end)))
+    return [Stored(value.window, value.serial, value.summary, value.detail) for value in values]

@@ -1,0 +1,105 @@
+"""What can be asked about one cell. Its replica answers from its own disk, and confirms the answer first.
+
+A node puts the same questions to itself and, as MessagePack, to the read services of other nodes.
+"""
+
+from typing import Any, ClassVar
+
+import msgspec
+
+from vicinal.api.http.params import Selection
+
+Mark = tuple[int, int]
+"""A window and its serial."""
+Piece = tuple[int, int]
+"""Windows [first, end)."""
+
+
+class Stored(msgspec.Struct, array_like=True, frozen=True):
+    """A committed value. A part that was not asked for, or that the asker already has, is empty."""
+
+    window: int
+    serial: int
+    summary: bytes = b""
+    detail: bytes = b""
+
+
+class Question(msgspec.Struct, frozen=True, tag=True):
+    answer: ClassVar[Any]
+    patience_s: ClassVar[float] = 0.15
+    """The least time to wait for one replica before asking another too."""
+    hold_s: ClassVar[float] = 0.0
+    """How long a replica may keep the question on purpose."""
+    deadline_s: ClassVar[float] = 3.0
+
+
+class Fetch(Question, frozen=True, tag="Fetch"):
+    """One window, or the newest. None means that it is not published."""
+
+    answer: ClassVar[Any] = Stored | None
+    window: int | None
+    detail: bool
+    have: Mark | None = None
+
+
+class Pulse(Question, frozen=True, tag="Pulse"):
+    """Waits a moment for a commit other than `seen`, and names the last one. Only a hint: not confirmed."""
+
+    answer: ClassVar[Any] = Mark
+    hold_s: ClassVar[float] = 0.3
+    patience_s: ClassVar[float] = 0.4
+    seen: Mark
+
+
+class Serials(Question, frozen=True, tag="Serials"):
+    answer: ClassVar[Any] = dict[int, int]
+    first: int
+    end: int
+
+
+class Spans(Question, frozen=True, tag="Spans"):
+    """The count and digest of each span from this one on."""
+
+    answer: ClassVar[Any] = dict[int, tuple[int, int]]
+    first_span: int
+
+
+class Heavy(Question, frozen=True, tag="Heavy"):
+    """Slowness is no sign of failure here, so a quick question first finds a replica that is alive."""
+
+    patience_s: ClassVar[float] = 10.0
+    deadline_s: ClassVar[float] = 60.0
+
+
+class Blocks(Heavy, frozen=True, tag="Blocks"):
+    answer: ClassVar[Any] = list[Stored]
+    first: int
+    end: int
+    detail: bool = False
+
+
+class Series(Heavy, frozen=True, tag="Series"):
+    """For each window of [first, end), the rows of one sensor or district as JSON, without brackets."""
+
+    answer: ClassVar[Any] = list[bytes]
+    first: int
+    end: int
+    scope: str
+    id: str
+    selection: Selection
+
+
+class Tallies(Heavy, frozen=True, tag="Tallies"):
+    """One sensor's or district's tally of each piece, in order.
+
+    A piece lies within one span. A group's pieces follow one another, and are confirmed by one claim.
+    """
+
+    answer: ClassVar[Any] = list[bytes]
+    groups: list[list[Piece]]
+    scope: str
+    id: str
+    selection: Selection
+
+
+AnyQuestion = Fetch | Pulse | Serials | Spans | Blocks | Series | Tallies

@@ -1,0 +1,32 @@
+"""Finds since when each silent gateway has been silent, from this node's own copy. Runs in a worker."""
+
+from vicinal.api.query.catalog import Desk
+from vicinal.replication.store import SPAN
+from vicinal.results.codec import decode_summary
+
+_last: dict[str, tuple[int, dict[int, int]]] = {}
+"""For each cell, the newest window at the last call and what was found then."""
+
+
+def silent_since(desk: Desk, cell: str) -> dict[str, int]:
+    """The first window of each gateway's silence. Further back than a span, it looks at one window a span."""
+    archive = desk.archive(cell)
+    if (extent := archive.extent()) is None:
+        return {}
+    oldest, newest = extent
+    seen, before = _last.get(cell, (-1, {}))
+    recent = range(newest, max(newest - SPAN, oldest - 1), -1)
+    since: dict[int, int] = {}
+    silent: set[int] | None = None
+    for window in (*recent, *range(recent.stop, oldest - 1, -SPAN)):
+        for _, _, summary in archive.summaries(window, window + 1):
+            here = set(decode_summary(summary).silent_gateways.tolist())
+            silent = here if silent is None else silent & here
+            since |= {
+                gateway: before.get(gateway, window) if window == seen else window for gateway in silent
+            }
+        if not silent or window == seen:
+            break
+    _last[cell] = (newest, since)
+    ids = desk.index(cell).layout.city.gateway_ids
+    return {ids[gateway]: window for gateway, window in since.items()}

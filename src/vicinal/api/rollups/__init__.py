@@ -1,0 +1,1 @@
+"""Results over hours and days, and their cache."""

@@ -1,0 +1,139 @@
+"""`/metrics`: this node's health, and the newest results of its districts. Sensors would be too many."""
+
+import contextlib
+import math
+import re
+from collections.abc import Iterable
+
+import msgspec
+from aiohttp import web
+from prometheus_client import CollectorRegistry, ProcessCollector, generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+
+from vicinal.api.http.params import Selection
+from vicinal.api.http.routing import Route
+from vicinal.api.node import ReadNode
+from vicinal.api.query.coordinator import Entry, together
+from vicinal.api.routes.status import node_status
+from vicinal.api.rows import Result, fragment
+from vicinal.core.errors import Unavailable
+from vicinal.schema.health import coverage_of
+from vicinal.schema.upstream import CellStatus, NodeStatus
+
+TEXT = "text/plain"
+DISTRICT_ROWS = Selection(stats=("avg", "leq"))
+UNIT_NAMES = {"temperature": "celsius", "pm25": "micrograms_per_cubic_meter", "noise": "decibels"}
+
+
+class Scrape:
+    """The samples of one request."""
+
+    def __init__(self) -> None:
+        self._families: dict[str, GaugeMetricFamily | CounterMetricFamily] = {}
+
+    def add(self, name: str, meaning: str, value: float | None, **labels: str) -> None:
+        """A name that ends in `_total` is a counter. A value that is not known has no sample."""
+        if value is not None and math.isfinite(value):
+            if name not in self._families:
+                kind = CounterMetricFamily if name.endswith("_total") else GaugeMetricFamily
+                self._families[name] = kind(f"vicinal_{name}", meaning, labels=list(labels))
+            self._families[name].add_metric(list(labels.values()), value)
+
+    def collect(self) -> Iterable[Metric]:
+        return self._families.values()
+
+
+async def metrics(node: ReadNode, request: web.Request) -> web.StreamResponse:
+    """Answers without a majority too, as that is when it is needed."""
+
+    async def add_results(cell: str) -> None:
+        entry, confirmed = None, False
+        with contextlib.suppress(Unavailable):
+            entry, confirmed = await node.reads.newest(cell), True
+        scrape.add("readable", "Whether a read of the cell succeeds here", confirmed, cell=cell)
+        if entry:
+            _add_results(scrape, node, entry)
+
+    scrape, registry, status = Scrape(), CollectorRegistry(), None
+    with contextlib.suppress(Unavailable):
+        status = await node_status(node)
+    scrape.add("replica_up", "Whether this node's replica process answers", status is not None)
+    if status:
+        _add_node(scrape, status)
+        for cell in status.cells:
+            _add_cell(scrape, node, status, cell)
+    await together(map(add_results, node.current_cells(status)))
+    scrape.add("subscribers", "Open streams of changes", node.limits.subscribers.inside)
+    scrape.add("read_lag_seconds", "How long a read waits for its turn", max(node.limits.lag_s, 0.0))
+    scrape.add("heavy_reads_waiting", "Reads that wait for a worker", node.workers.queued)
+    scrape.add("borrowed_answers_total", "Answers fetched from other nodes", node.reads.borrowed)
+    registry.register(scrape)
+    registry.register(node.traffic)
+    ProcessCollector(registry=registry)
+    body = generate_latest(registry)
+    return web.Response(body=body, headers={"Content-Type": f"{TEXT}; version=0.0.4; charset=utf-8"})
+
+
+def _add_node(scrape: Scrape, status: NodeStatus) -> None:
+    scrape.add("clock_offset_seconds", "This machine's clock, less the agreed one", status.clock_offset_s)
+    scrape.add("problems", "Troubles that /v1/status lists", len(status.problems))
+    backlog = sum(gateway.backlog for gateway in status.gateways)
+    scrape.add("gateway_backlog_reports", "Reports that gateways say they have yet to deliver", backlog)
+    noticed = sum(bool(gateway.notices) for gateway in status.gateways)
+    scrape.add("gateways_with_notices", "Gateways that report a trouble of their own", noticed)
+    for peer, heard in status.peers.items():
+        scrape.add("peer_up", "Whether this node hears the peer", heard, peer=peer)
+    for name, count in status.counters.items():
+        scrape.add(f"{re.sub('[^a-z0-9]+', '_', name)}_total", f"{name} since the node started", count)
+
+
+def _add_cell(scrape: Scrape, node: ReadNode, status: NodeStatus, cell: CellStatus) -> None:
+    if not node.desk.knows(cell.cell):
+        return
+    newest, end = cell.newest_window, node.site.span(cell.cell)[1]
+    timing = node.site.settings.timing
+    age_s = None if newest is None or newest + 1 >= end else status.now_s - timing.close_s(newest)
+    for name, meaning, value in (
+        ("majority", "Whether this node and a peer can vote", cell.majority),
+        ("caught_up", "Whether this replica has caught up since it started", cell.caught_up),
+        ("catch_up_remaining_windows", "Windows yet to fetch", cell.catch_up_total - cell.catch_up_done),
+        ("newest_window_age_seconds", "Since the newest published window closed", age_s),
+        ("publish_delay_seconds", "From the newest window's close to its commit", cell.delay_s),
+        ("grace_seconds", "How long publishing waits for expected reports", cell.grace_s),
+        ("pending_reports", "Reports that are stored but in no block yet", cell.pending_reports),
+    ):
+        scrape.add(name, meaning, value, cell=cell.cell)
+    for each in coverage_of(cell.estimator):
+        labels = {"cell": cell.cell, "source": each.source, "scope": each.scope, "kind": each.kind}
+        labels["confidence"] = f"{each.confidence:g}"
+        scrape.add(
+            "coverage_ratio", "The share of recent bounds that held the truth", each.coverage, **labels
+        )
+        scrape.add("coverage_target_ratio", "The share that should have", each.confidence, **labels)
+        scrape.add("coverage_samples", "How many bounds that share is of", each.samples, **labels)
+    for figure, value in cell.estimator.items():
+        if isinstance(value, int | float):
+            scrape.add("estimator", "Other figures of the estimator", value, cell=cell.cell, figure=figure)
+
+
+def _add_results(scrape: Scrape, node: ReadNode, entry: Entry) -> None:
+    cell, index = entry.cell, node.desk.index(entry.cell)
+    scrape.add("gateways", "Gateways with sensors in the cell", len(node.site.cell(cell).gateways), cell=cell)
+    silent = len(entry.summary.silent_gateways)
+    scrape.add("silent_gateways", "Those with no report in the newest window", silent, cell=cell)
+    rows = fragment(
+        index, entry.summary, "district", index.rows_in("district", DISTRICT_ROWS), DISTRICT_ROWS, "json"
+    )
+    for row in msgspec.json.decode(b"[%b]" % rows, type=list[Result]):
+        name = f"district_{row.kind}_{UNIT_NAMES[row.kind]}"
+        for part, value in (("mean", row.mean), ("lo", row.lo), ("hi", row.hi)):
+            scrape.add(
+                name, "The newest result and its 95% bound", value, district=row.id, stat=row.stat, part=part
+            )
+        if row.stat == "avg":
+            labels = {"district": row.id, "kind": row.kind}
+            scrape.add("district_observed_ratio", "The share of readings received", row.observed, **labels)
+            scrape.add("district_unknown", "Whether the result is unknown", row.status == "unknown", **labels)
+
+
+ROUTES = [Route("/metrics", metrics, "Prometheus metrics", media=(TEXT,))]

@@ -1,0 +1,99 @@
+"""Probes, this node's status, and the reports that gateways send to the reader port."""
+
+import asyncio
+import contextlib
+
+import msgspec
+from aiohttp import web
+
+from vicinal.api.http.routing import Route, json_response
+from vicinal.api.node import ReadNode
+from vicinal.api.query.coordinator import together
+from vicinal.api.query.requests import Fetch
+from vicinal.api.query.silence import silent_since
+from vicinal.api.routes.alerts import receiver_status
+from vicinal.core.errors import Unavailable, VicinalError
+from vicinal.core.report import CONTENT_TYPE, content_type
+from vicinal.schema.health import SilentGateway, Status
+from vicinal.schema.text import time_text
+from vicinal.schema.upstream import NodeStatus
+
+SILENCE_WAIT_S = 5.0
+CROWDED_WAIT_S = 0.5
+"""Behind a queue of heavy reads, the status goes out without the silent gateways."""
+
+
+async def status(node: ReadNode, request: web.Request) -> web.StreamResponse:
+    own = await node_status(node)
+    cells, silent = node.current_cells(own), None
+    with contextlib.suppress(VicinalError, TimeoutError):
+        async with asyncio.timeout(CROWDED_WAIT_S if node.workers.queued else SILENCE_WAIT_S):
+            silent = await _silent_gateways(node, cells)
+    window_s, subscribers = node.site.settings.timing.window_s, node.limits.subscribers.inside
+    return json_response(
+        Status(
+            **msgspec.structs.asdict(own),
+            window_s=window_s,
+            current_cells=cells,
+            silent_gateways=silent,
+            subscribers=subscribers,
+        )
+    )
+
+
+async def node_status(node: ReadNode) -> NodeStatus:
+    """The replica's, with this process's own problems added."""
+    own = await node.replica_status()
+    failing = [
+        f"alerts do not reach {each.type} {each.host}: {each.error}"
+        for each in receiver_status(node)
+        if each.error
+    ]
+    return msgspec.structs.replace(own, problems=[*own.problems, *failing])
+
+
+async def _silent_gateways(node: ReadNode, cells: list[str]) -> list[SilentGateway]:
+    start_s = node.site.settings.timing.start_s
+    return [
+        SilentGateway(gateway, cell, time_text(start_s(window)))
+        for cell in cells
+        for gateway, window in sorted((await node.workers.run(silent_since, cell)).items())
+    ]
+
+
+async def healthz(node: ReadNode, request: web.Request) -> web.StreamResponse:
+    return json_response({"node": node.name})
+
+
+async def readyz(node: ReadNode, request: web.Request) -> web.StreamResponse:
+    """Borrows nothing from peers, so that an operator can wait on it before stopping the next node."""
+    try:
+        async with asyncio.timeout(Fetch.deadline_s):
+            cells = node.current_cells(await node.replica_status() if len(node.site.plans) > 1 else None)
+            await together(node.replica(cell).answer(Fetch(None, False)) for cell in cells)
+    except TimeoutError:
+        raise Unavailable(f"node {node.name} hears no majority") from None
+    return json_response({"node": node.name})
+
+
+async def reports(node: ReadNode, request: web.Request) -> web.StreamResponse:
+    authorization = request.headers.get("Authorization", "")
+    if node.access.gateway(authorization) is None:
+        return web.Response(status=401, text="send the gateway's own token as `Authorization: Bearer TOKEN`")
+    code, answer = await node.upstream.submit(authorization, await request.read())
+    return web.Response(status=code, body=answer, content_type=content_type(answer))
+
+
+ROUTES = [
+    Route("/v1/status", status, "This node's view of its peers, cells and gateways", answer=Status),
+    Route("/healthz", healthz, "Succeeds while the process runs", public=True),
+    Route("/readyz", readyz, "Succeeds if a peer confirms this node's own replicas", public=True),
+    Route(
+        "/v1/reports",
+        reports,
+        "A batch of reports, with the gateway's own token. 200 means that a majority has them on disk",
+        public=True,
+        method="POST",
+        media=(CONTENT_TYPE,),
+    ),
+]

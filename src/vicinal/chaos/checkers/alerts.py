@@ -1,0 +1,86 @@
+"""Checks that every node tells one story of the alerts."""
+
+import heapq
+from collections.abc import Iterable
+from datetime import datetime
+
+import msgspec
+
+from vicinal.chaos.checkers.verdict import Findings, Promise
+from vicinal.chaos.history import Read
+
+
+class Alert(msgspec.Struct, frozen=True):
+    type: str
+    id: str
+    rule: str
+    district: str
+    opened: datetime | None = None
+    closed: datetime | None = None
+
+
+class _Answer(msgspec.Struct, frozen=True):
+    as_of: datetime | None
+    unavailable: list[str]
+    open: list[Alert]
+    past: list[Alert]
+    next: str | float | None
+
+
+class _Known:
+    """What the reads that have ended have shown."""
+
+    def __init__(self) -> None:
+        self.as_of: datetime | None = None
+        self.open: dict[str, Alert] = {}
+        self.closed: dict[str, Alert] = {}
+
+    def learn(self, answer: _Answer) -> None:
+        if not answer.unavailable:
+            self.as_of = max(filter(None, (self.as_of, answer.as_of)), default=None)
+        self.closed |= {alert.id: alert for alert in answer.past if alert.type == "alert"}
+        self.open = {a.id: a for a in (*self.open.values(), *answer.open) if a.id not in self.closed}
+
+    def objections(self, answer: _Answer) -> list[str]:
+        """An unavailable district's alerts are as the node last saw them, and `as_of` leaves it out."""
+        vouched = [alert for alert in answer.open if alert.district not in answer.unavailable]
+        found = [f"{alert.id} is open again" for alert in vouched if alert.id in self.closed]
+        if self.as_of and answer.as_of and answer.as_of < self.as_of:
+            found.append(f"as_of went back from {self.as_of} to {answer.as_of}")
+        if answer.next is None and not answer.unavailable:
+            listed = {alert.id for alert in answer.open + answer.past}
+            found += (f"{name} has vanished" for name in (self.open.keys() | self.closed.keys()) - listed)
+        return found
+
+
+def alerts_tell_one_story(answers: Iterable[tuple[Read, bytes]], findings: Findings) -> None:
+    """The answers come in the order in which they were asked for."""
+    known, running = _Known(), list[tuple[float, int, _Answer]]()
+    firsts: dict[object, Alert] = {}
+    for number, (read, body) in enumerate(answers):
+        try:
+            answer = msgspec.json.decode(body, type=_Answer)
+        except msgspec.DecodeError as error:
+            findings.broke(Promise.WELL_FORMED, f"{read}: {error}")
+            continue
+        while running and running[0][0] < read.asked_s:
+            known.learn(heapq.heappop(running)[2])
+        heapq.heappush(running, (read.done_s, number, answer))
+        for objection in known.objections(answer) + _contradictions(answer, firsts):
+            findings.broke(Promise.ALERTS, f"{read}: {objection}")
+    findings.evidence["alerts"] = len({alert.id for alert in firsts.values()})
+
+
+def _contradictions(answer: _Answer, firsts: dict[object, Alert]) -> list[str]:
+    """An id stands for one opening, and an opening has one id and one end."""
+    found = []
+    for alert in answer.open + answer.past:
+        opening = (alert.rule, alert.district, alert.opened)
+        for key in (alert.id, opening, *([(alert.id, "closed")] if alert.closed else [])):
+            first = firsts.setdefault(key, alert) if alert.type == "alert" else alert
+            ends_differ = first.closed and alert.closed and first.closed != alert.closed
+            if (first.id, first.rule, first.district, first.opened) != (alert.id, *opening) or ends_differ:
+                found.append(f"{alert} contradicts {first}")
+    if len({(alert.rule, alert.district) for alert in answer.open}) < len(answer.open):
+        found.append("one rule has two open alerts in a district")
+    return found

@@ -1,0 +1,259 @@
+"""Judges a record against the promises. It needs only files, so it can be run again, or elsewhere."""
+
+import math
+from collections import defaultdict
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, field
+from functools import partial
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from vicinal.chaos import history as record
+from vicinal.chaos.checkers import reads as check_reads
+from vicinal.chaos.checkers.alerts import alerts_tell_one_story
+from vicinal.chaos.checkers.observations import ROW, Rows, Things
+from vicinal.chaos.checkers.pages import no_alert_vanishes
+from vicinal.chaos.checkers.parts import Held, parts_of
+from vicinal.chaos.checkers.results import RowChecks
+from vicinal.chaos.checkers.times import Times
+from vicinal.chaos.checkers.truth import Expected, expect
+from vicinal.chaos.checkers.verdict import Broken, Findings, Promise, Verdict
+from vicinal.chaos.history import Ask, Fault, Read, Sent, Watch
+from vicinal.core.arrays import Floats
+from vicinal.core.city import City
+from vicinal.core.errors import InputError
+from vicinal.core.kinds import Kind
+from vicinal.core.report import Outcome
+from vicinal.live.scenario import Scene, Story
+from vicinal.site.site import Site
+
+ABSORB_S = 5.0
+"""A report that was acknowledged less than this before the last reads began need not show in them."""
+NEEDED = ("acknowledged reports", "exact rows", "revisions", "reads of the newest", "deadlines")
+ALERT_ASKS = (Ask.ALERTS, Ask.OLDER_ALERTS)
+
+
+@dataclass(frozen=True)
+class History:
+    city: City
+    story: Story
+    nodes: Sequence[str]
+    truth: Callable[[int], Floats]
+    """A window's readings: (sensors, readings)."""
+    sent: Sequence[Sent]
+    reads: Sequence[Read]
+    """In the order in which they ended."""
+    body: Callable[[Read], bytes]
+    faults: Sequence[Fault]
+    watch: Watch = field(default_factory=lambda: Watch(0.0))
+    ended: Sequence[str] = ()
+    """Processes that ended by themselves and stayed dead."""
+    older: bool = False
+    """Whether the nodes also hold windows from before the story, whose truth is not known."""
+    parts: Mapping[str, int] | None = None
+    """`parts_of` the site. By default it is all one."""
+    joined_s: Mapping[str, float] = field(default_factory=dict)
+
+    @property
+    def final_s(self) -> float:
+        """When the last reads began."""
+        return min((read.asked_s for read in self.reads if read.ask is Ask.FINAL), default=math.inf)
+
+
+def judge(site_path: Path, folders: Sequence[Path], faults: Path, ended: Sequence[str] = ()) -> Verdict:
+    return check(load(site_path, folders, faults, ended))
+
+
+def load(site_path: Path, folders: Sequence[Path], faults: Path, ended: Sequence[str] = ()) -> History:
+    """One of the folders has the readers' record. Between them they have what every gateway sent."""
+    finished = [folder for folder in folders if (folder / record.WATCH).exists()]
+    if len(finished) != 1:
+        raise InputError(f"exactly one folder must hold a finished record of reads, and {len(finished)} do")
+    site, folder = Site.open(site_path), finished[0]
+    city, story = site.plans[0].city, Story.load(folder)
+    history = History(
+        city,
+        story,
+        [node.name for node in site.settings.nodes],
+        Scene(story, city, 0, 0).truth,
+        record.load_sent(folders),
+        record.load_reads(folder),
+        partial(record.load_body, folder),
+        record.load_faults(faults),
+        msgspec.json.decode((folder / record.WATCH).read_bytes(), type=Watch),
+        ended,
+        parts=parts_of(site),
+        joined_s=record.load_joined(folder),
+    )
+    if silent := set(city.gateway_ids) - set(story.dark) - {each.gateway for each in history.sent}:
+        raise InputError(f"the record lacks what {len(silent)} gateways sent, such as {min(silent)}")
+    return history
+
+
+def check(history: History) -> Verdict:
+    findings, story, reads, faults = Findings(), history.story, history.reads, history.faults
+    findings.evidence["reads"] = sum(read.status == 200 for read in reads)
+    parts = history.parts or dict.fromkeys(history.city.district_ids, 0)
+    held = _Results(history, parts, findings).check()
+    check_reads.statuses_are_documented(reads, findings)
+    check_reads.newest_never_goes_back(reads, held, parts, findings)
+    check_reads.lone_nodes_refuse(reads, faults, findings)
+    check_reads.acknowledgements_need_a_majority(history.sent, faults, story.timing, findings)
+    _check_alerts(history, findings)
+    nodes = {node: history.joined_s.get(node, -math.inf) for node in history.nodes}
+    times = Times(story, nodes, reads, held, len(set(parts.values())), faults)
+    times.check(findings)
+    times.check_deliveries(history.sent, findings)
+    for ending in history.ended:
+        findings.broke(Promise.RECOVERS, ending)
+    findings.doubts += (f"the record has no {name}" for name in NEEDED if not findings.evidence[name])
+    if not faults:
+        findings.doubts.append("no fault struck")
+    waits_s = [kind.wait_max_s for kind in times.kinds.values() if kind.wait_max_s is not None]
+    return Verdict(
+        verdict="fail" if findings.counts else "inconclusive" if findings.doubts else "pass",
+        faults=len(faults),
+        violations=findings.counts.total(),
+        wait_max_s=max(waits_s, default=None),
+        gateways=len(history.city.gateway_ids),
+        windows=story.windows,
+        window_s=story.timing.window_s,
+        seed=story.seed,
+        stall_s_max=round(history.watch.stall_s_max, 3),
+        sync_s_max=round(history.watch.sync_s_max, 3),
+        broken=[Broken(name, count, findings.examples[name]) for name, count in findings.counts.items()],
+        doubts=findings.doubts,
+        kinds=dict(times.kinds),
+        evidence=dict(findings.evidence),
+    )
+
+
+def _check_alerts(history: History, findings: Findings) -> None:
+    reads = sorted(
+        (r for r in history.reads if r.ask in ALERT_ASKS and r.status == 200), key=lambda r: r.asked_s
+    )
+    alerts_tell_one_story(((read, history.body(read)) for read in reads if read.ask is Ask.ALERTS), findings)
+    no_alert_vanishes(
+        ((read, history.body(read)) for read in reads), history.nodes, history.final_s, findings
+    )
+
+
+class _Results:
+    """Goes through the windows in turn, so that only one window's large answers are in memory."""
+
+    def __init__(self, history: History, parts: Mapping[str, int], findings: Findings) -> None:
+        self._history, self._findings, self._timing = history, findings, history.story.timing
+        self._things = Things(history.city)
+        self._checks = RowChecks(self._things, history.reads, findings)
+        of_districts = np.array([parts[district] for district in history.city.district_ids])
+        self._part = np.concatenate([of_districts[history.city.district], of_districts.repeat(len(Kind))])
+        self._held: dict[int, dict[int, set[int]]] = {}
+        self._parsed: dict[tuple[int, int], Rows] = {}
+        self._settled_s = history.final_s - ABSORB_S
+
+    def check(self) -> Held:
+        story, timing = self._history.story, self._timing
+        small, large = self._gather()
+        single = small["end_s"] - small["start_s"] == timing.window_s
+        spans, small = small[~single], small[single]
+        small = small[np.argsort(small["start_s"], kind="stable")]
+        sent = defaultdict(list)
+        for each in self._history.sent:
+            sent[each.window].append(each)
+        live = timing.window_at(story.live_s)
+        first, end = live - story.history, story.measured.stop
+        end = max(end, timing.window_at(small["start_s"].max(initial=0)) + 1)
+        watched, columns = np.unique(spans["thing"], return_inverse=True)
+        sums = np.zeros((end - first + 1, len(Expected._fields), len(watched)))
+        self._checks.among_themselves(small[small["start_s"] < timing.start_s(first)])
+        for window in range(first, end):
+            expected = expect(
+                self._things,
+                self._history.truth(window),
+                sent[window] if window >= live else None,
+                self._counts,
+            )
+            sums[window - first + 1] = sums[window - first] + np.array(expected)[:, watched]
+            at = np.searchsorted(small["start_s"], [timing.start_s(window), timing.close_s(window)])
+            self._parsed.clear()
+            self._check_window(window, [small[at[0] : at[1]], *map(self._rows, large[window])], expected)
+        self._check_spans(spans, columns, sums, first)
+        self._check_deliveries()
+        return self._held
+
+    def _gather(self) -> tuple[Rows, dict[int, list[int]]]:
+        """The rows of the small answers, and the places of each window's large ones."""
+        small, large = [np.empty(0, ROW)], defaultdict(list)
+        for place, read in enumerate(self._history.reads):
+            if read.status == 200 and read.whole:
+                large[read.windows[0]].append(place)
+            elif read.status == 200 and read.ask not in ALERT_ASKS:
+                small.append(self._rows(place))
+        return np.concatenate(small), large
+
+    def _rows(self, place: int) -> Rows:
+        read = self._history.reads[place]
+        if read.body not in self._parsed:
+            try:
+                self._parsed[read.body] = self._things.parse(self._history.body(read))
+            except ValueError as error:
+                self._findings.broke(Promise.WELL_FORMED, f"{read}: {error}")
+                return np.empty(0, ROW)
+        rows = self._parsed[read.body].copy()
+        rows["read"] = place
+        if read.ask not in (Ask.SPAN, Ask.FINAL_SPAN):
+            parts, windows = self._part[rows["thing"]], rows["start_s"] // self._timing.window_s
+            self._held[place] = {
+                part: set(np.unique(windows[parts == part]).tolist()) for part in np.unique(parts).tolist()
+            }
+        return rows
+
+    def _counts(self, sent: Sent) -> bool:
+        return sent.settled_s < self._settled_s
+
+    def _check_window(self, window: int, answers: list[Rows], expected: Expected) -> None:
+        rows, reads = np.concatenate(answers), self._history.reads
+        self._checks.among_themselves(rows)
+        self._checks.against(rows, Expected(*(column[rows["thing"]] for column in expected)))
+        if window not in self._history.story.measured:
+            return
+        self._checks.feed_is_complete(rows)
+        everything, lacking = np.flatnonzero(expected.readings), set(self._history.nodes)
+        for answer in filter(len, answers[1:]):
+            read = reads[answer["read"][0]]
+            if not np.array_equal(np.sort(answer["thing"]), everything):
+                self._findings.broke(Promise.WELL_FORMED, f"{read} lacks or repeats some results")
+            elif read.ask is Ask.FINAL:
+                lacking.discard(read.node)
+        if lacking:
+            what = f"in the end, {', '.join(sorted(lacking))} did not serve {self._timing.start_s(window)}"
+            self._findings.broke(Promise.FILLED, what)
+
+    def _check_spans(self, spans: Rows, columns: Rows, sums: Floats, first: int) -> None:
+        """`sums` is (windows + 1, fields of `Expected`, things): running totals from window `first`."""
+        window_s = self._timing.window_s
+        begin, end = (
+            np.clip(spans[name] // window_s - first, 0, len(sums) - 1) for name in ("start_s", "end_s")
+        )
+        expected = Expected(*(sums[end, :, columns] - sums[begin, :, columns]).T)
+        readings = sums[1, 0, columns] * ((spans["end_s"] - spans["start_s"]) // window_s)
+        self._checks.among_themselves(spans)
+        known = (spans["start_s"] >= self._timing.start_s(first)) | (not self._history.older)
+        self._checks.against(spans[known], Expected(*(column[known] for column in (readings, *expected[1:]))))
+        self._findings.evidence["hours and days"] = len(spans)
+
+    def _check_deliveries(self) -> None:
+        story, unchecked = self._history.story, 0
+        for each in self._history.sent:
+            if each.window not in story.measured:
+                continue
+            if each.outcome is Outcome.STORED:
+                self._findings.evidence["acknowledged reports"] += self._counts(each)
+                unchecked += not self._counts(each)
+            elif each.vouched and each.gateway not in story.dark:
+                what = f"{each.gateway}'s report of {self._timing.start_s(each.window)}"
+                self._findings.broke(Promise.DELIVERED, f"{what} ended as {each.outcome.value!r}")
+        if unchecked:
+            self._findings.doubts.append(f"{unchecked} reports were acknowledged too late to be checked")

@@ -1,0 +1,126 @@
+"""Checks on how long windows took to become readable, given the faults that were in force."""
+
+import math
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+
+from vicinal.chaos.checkers.parts import Held, first_seen_s, wholly_seen_s
+from vicinal.chaos.checkers.verdict import Findings, KindResult, Promise
+from vicinal.chaos.history import Fault, Read, Sent
+from vicinal.core.report import Outcome
+from vicinal.live.scenario import Story
+
+DEADLINE_S = 15.0
+RESUME_S = 30.0
+DELIVERY_S = 60.0
+"""Of fault-free time, for a gateway that nothing holds back to have a report acknowledged."""
+NO_FAULT = "no fault"
+
+
+class Times:
+    def __init__(
+        self,
+        story: Story,
+        nodes: Mapping[str, float],
+        reads: Sequence[Read],
+        held: Held,
+        parts: int,
+        faults: Sequence[Fault],
+    ) -> None:
+        """`nodes` gives the time from which each was read. It has served a window once it has every part."""
+        self._story, self._nodes, self._faults = story, nodes, faults
+        self._served_s: dict[int, dict[str, float]] = defaultdict(lambda: dict.fromkeys(nodes, math.inf))
+        for node in nodes:
+            for window, time_s in wholly_seen_s(first_seen_s(reads, held, parts, node)).items():
+                self._served_s[window][node] = time_s
+        self.kinds: dict[str, KindResult] = defaultdict(KindResult)
+
+    def check(self, findings: Findings) -> None:
+        for window in self._story.measured:
+            self._check_window(window, findings)
+        for fault in self._faults:
+            kind = self.kinds[fault.kind]
+            kind.faults += 1
+            if fault.recovered_s is not None:
+                kind.recovery_max_s = _worse(kind.recovery_max_s, fault.recovered_s - fault.end_s)
+            if fault.stuck:
+                findings.broke(Promise.RECOVERS, str(fault))
+            if not fault.majority:
+                self._check_resumption(fault, findings)
+
+    def check_deliveries(self, sent: Sequence[Sent], findings: Findings) -> None:
+        """A gateway that is needlessly silent breaks no deadline, since its sensors are estimated."""
+        story, first_s = self._story, dict[tuple[str, int], float]()
+        excused = {*story.dark, *story.late}
+        for each in sent:
+            if (
+                each.outcome is Outcome.STORED
+                and each.window in story.measured
+                and each.gateway not in excused
+            ):
+                key = (each.gateway, each.window)
+                first_s[key] = min(first_s.get(key, math.inf), each.settled_s)
+        for (gateway, window), settled_s in first_s.items():
+            close_s = story.timing.close_s(window)
+            if (took_s := settled_s - close_s) > DELIVERY_S:
+                overlaps_s = (min(settled_s, f.end_s) - max(close_s, _began_s(f)) for f in self._faults)
+                if took_s - sum(max(each_s, 0) for each_s in overlaps_s) > DELIVERY_S:
+                    findings.broke(
+                        Promise.DELIVERED, f"{gateway}'s report due at {close_s} took {took_s:.0f} s"
+                    )
+
+    def _check_window(self, window: int, findings: Findings) -> None:
+        close_s, served_s = self._story.timing.close_s(window), self._served_s[window]
+        wait_s = min(served_s.values()) - close_s
+        first_s = close_s + min(wait_s, DEADLINE_S)
+        if any(
+            not f.majority and _began_s(f) < first_s and close_s < self._resumed_s(f) for f in self._faults
+        ):
+            findings.evidence["windows without a majority"] += 1
+            return
+        findings.evidence["deadlines"] += 1
+        during = [fault for fault in self._faults if _in_force(fault, close_s, first_s)]
+        for kind in [fault.kind for fault in during] or [NO_FAULT]:
+            self.kinds[kind].wait_max_s = _worse(self.kinds[kind].wait_max_s, wait_s)
+        if wait_s > DEADLINE_S:
+            findings.broke(
+                Promise.DEADLINE, f"the window that closed at {close_s} took {wait_s:.1f} s: {during}"
+            )
+            return
+        nearby = [fault for fault in self._faults if _in_force(fault, close_s, close_s + DEADLINE_S)]
+        excused = {node for fault in nearby for node in (fault.nodes if fault.majority else self._nodes)}
+        for node, time_s in served_s.items():
+            if node not in excused and self._nodes[node] < close_s - 1 and time_s > close_s + DEADLINE_S:
+                what = f"{node} took {time_s - close_s:.1f} s for the window that closed at {close_s}"
+                findings.broke(Promise.DEADLINE, f"{what}: {nearby}")
+
+    def _first_new(self, fault: Fault) -> tuple[float, int]:
+        """Of the windows that closed after the fault ended: when one was first read, and which."""
+        timing = self._story.timing
+        later = range(timing.window_at(fault.end_s), timing.window_at(fault.end_s + 10 * RESUME_S))
+        return min((min(self._served_s[window].values()), window) for window in later)
+
+    def _resumed_s(self, fault: Fault) -> float:
+        """Windows that close from then on have their deadline again."""
+        return min(self._first_new(fault)[0], fault.end_s + RESUME_S)
+
+    def _check_resumption(self, fault: Fault, findings: Findings) -> None:
+        took_s = self._first_new(fault)[0] - fault.end_s
+        self.kinds[fault.kind].resume_max_s = _worse(self.kinds[fault.kind].resume_max_s, took_s)
+        if took_s > RESUME_S:
+            findings.broke(Promise.RESUMES, f"it took {took_s:.1f} s after {fault}")
+
+
+def _began_s(fault: Fault) -> float:
+    return fault.start_s if fault.began_s is None else fault.began_s
+
+
+def _in_force(fault: Fault, from_s: float, to_s: float) -> bool:
+    """A node whose recovery was not watched is given as long as publishing is."""
+    recovered_s = fault.end_s + RESUME_S if fault.recovered_s is None else fault.recovered_s
+    return _began_s(fault) < to_s and from_s < recovered_s
+
+
+def _worse(worst_s: float | None, time_s: float) -> float | None:
+    """What never happened is a violation, and has no figure."""
+    return round(max(worst_s or 0.0, time_s), 3) if math.isfinite(time_s) else worst_s

@@ -1,0 +1,85 @@
+"""Shifts a process's clock and slows its disk, as told by a small file that can be changed while it runs.
+
+The keeper forks gateways from here, and every Python process of a node loads it, so its imports are light.
+"""
+
+import mmap
+import os
+import sqlite3
+import time
+from pathlib import Path
+from typing import Any, NoReturn
+
+VARIABLE = "VICINAL_CHAOS_DIAL"
+CLOCK_S, SYNC_S, SLOWED = range(3)
+"""A dial's numbers: the clock's error, the delay of each commit, and how many commits were delayed."""
+
+
+def open_dial(path: Path | str) -> "memoryview[float]":
+    descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
+    try:
+        if not os.fstat(descriptor).st_size:
+            os.ftruncate(descriptor, 3 * 8)
+        return memoryview(mmap.mmap(descriptor, 0)).cast("d")
+    finally:
+        os.close(descriptor)
+
+
+def write_hook(folder: Path) -> None:
+    """With the folder on `PYTHONPATH`, a node and all its Python children obey their dial."""
+    folder.mkdir(exist_ok=True)
+    (folder / "sitecustomize.py").write_text(
+        "from vicinal.chaos import fault_shim\n\nfault_shim.obey_as_node()\n"
+    )
+
+
+def run_node(command: list[str], hook: str, dial: str) -> NoReturn:
+    path = os.pathsep.join(filter(None, [hook, os.environ.get("PYTHONPATH")]))
+    os.execvpe(command[0], command, os.environ | {"PYTHONPATH": path, VARIABLE: dial})
+
+
+def obey_as_node() -> None:
+    dial = open_dial(os.environ[VARIABLE])
+    shift_clock(dial)
+    _slow_commits(dial)
+
+
+def shift_clock(dial: "memoryview[float]") -> None:
+    true_time = time.time
+    time.time = lambda: true_time() + dial[CLOCK_S]
+
+
+def _slow_commits(dial: "memoryview[float]") -> None:
+    connect, fsync = sqlite3.connect, os.fsync
+
+    def linger() -> None:
+        if dial[SYNC_S]:
+            dial[SLOWED] += 1
+            until_s = time.monotonic() + dial[SYNC_S]
+            while dial[SYNC_S] and time.monotonic() < until_s:
+                time.sleep(0.01)
+
+    class Slow(sqlite3.Connection):
+        def execute(self, sql: str, parameters: Any = (), /) -> sqlite3.Cursor:
+            if sql[:6].upper() == "COMMIT":
+                linger()
+            return super().execute(sql, parameters)
+
+        def commit(self) -> None:
+            linger()
+            super().commit()
+
+        def __exit__(self, *error: Any) -> Any:
+            if self.in_transaction:
+                linger()
+            return super().__exit__(*error)
+
+    def slow_connect(*arguments: Any, **options: Any) -> Any:
+        options.setdefault("factory", Slow)
+        return connect(*arguments, **options)
+
+    def slow_fsync(fd: Any) -> None:
+        linger()
+        fsync(fd)
+
+    sqlite3.connect, os.fsync = slow_connect, slow_fsync

@@ -1,0 +1,70 @@
+"""The faults that strike clocks. See `faults`."""
+
+import asyncio
+import time
+
+from vicinal.chaos import fault_shim
+from vicinal.chaos.cluster import FEW, MOST
+from vicinal.chaos.faults import helpers
+from vicinal.chaos.history import Fault
+from vicinal.chaos.nemesis import CLOCK_ERRORS_S, Striker
+from vicinal.live.schedule import sleep_until
+
+QUIET_PHASE_S = 0.75
+"""Within each second, when no datagram is in flight. One that was would be stamped by the other clock."""
+
+
+def node_clock(s: Striker) -> Fault:
+    """It jumps, and jumps back. One wrong clock is promised to change nothing, so no node is excused."""
+    s.rig.dials[s.node][fault_shim.CLOCK_S] = error_s = s.clock_error_s()
+    fault = s.last([], at_least_s=s.window_s, note=f"{s.node} by {error_s:+} s")
+    s.rig.dials[s.node][fault_shim.CLOCK_S] = 0
+    return fault
+
+
+def boot_with_wrong_clock(s: Striker) -> Fault:
+    """On an empty disk, where the clock matters most."""
+    s.rig.kill_node(s.node)
+    s.rig.replace_disk(s.node, None)
+    s.rig.dials[s.node][fault_shim.CLOCK_S] = error_s = s.clock_error_s()
+    s.rig.start_node(s.node)
+    fault = s.last([s.node], at_least_s=s.window_s + 4, note=f"by {error_s:+} s")
+    s.rig.dials[s.node][fault_shim.CLOCK_S] = 0
+    return fault
+
+
+def gateway_clocks(s: Striker) -> Fault:
+    """Those of a tenth of the gateways, or of nearly all, and of their sensors with them."""
+    group, error_s = s.random.choice((FEW, FEW, MOST)), s.clock_error_s()
+    sleep_until(int(time.time()) + 1 + QUIET_PHASE_S)
+    s.rig.dials[group][fault_shim.CLOCK_S] = error_s
+    s.length_s = max(round(s.length_s), s.window_s)
+    fault = s.last([], note=f"{group} by {error_s:+} s")
+    s.rig.dials[group][fault_shim.CLOCK_S] = 0
+    return fault
+
+
+def fast_clock_one_down(s: Striker) -> Fault:
+    """One replica is down and a second restarts, perhaps on nothing, while its or the third's clock is ahead.
+
+    That lasts for two windows after publishing has resumed, or has had well over its time.
+    """
+    rig, began_s = s.rig, time.time()
+    cell = s.random.choice(rig.site.plan_at(rig.story.timing.window_at(began_s)).cells)
+    down, restarted, running = s.random.sample(cell.replicas, 3)
+    fast, wiped = s.random.choice((restarted, running)), s.random.random() < 0.5
+    rig.kill_node(down)
+    rig.dials[fast][fault_shim.CLOCK_S] = error_s = s.random.choice(CLOCK_ERRORS_S)
+    time.sleep(s.length_s)
+    rig.kill_node(restarted)
+    if wiped:
+        rig.replace_disk(restarted, None)
+    note = f"{down} down, {restarted} {'wiped' if wiped else 'restarted'}, {fast} by {error_s:+} s"
+    facts = {"majority": False, "may_acknowledge": len(rig.nodes) > 3, "began_s": began_s}
+    fault = s.last(rig.nodes, note=note, **facts)
+    rig.start_node(restarted)
+    asyncio.run(helpers.await_publishing(rig, rig.others(down), fault.end_s))
+    time.sleep(2 * s.window_s)
+    rig.dials[fast][fault_shim.CLOCK_S] = 0
+    rig.start_node(down)
+    return fault

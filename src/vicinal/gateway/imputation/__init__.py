@@ -1,0 +1,1 @@
+"""Fills the gaps in part-filled sensors' windows, and finds outliers."""

@@ -1,0 +1,107 @@
+"""Estimates the window means of one kind's part-filled sensors, and learns how far to trust itself."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.core.kinds import Kind
+from vicinal.gateway.imputation.calibration import Calibration
+from vicinal.gateway.imputation.conditioning import Conditioner
+from vicinal.gateway.imputation.fallback import fill_by_averaging
+from vicinal.gateway.imputation.model import Model, learn
+
+CONTEXT = 3
+"""How many readings of the window before are used."""
+SPAN_CONDITIONED_MAX = 40
+MISSING_CONDITIONED_MAX = 400
+SCALE_PRIOR = {Kind.TEMPERATURE: 0.3, Kind.PM25: 4.0, Kind.NOISE: 4.0}
+"""A generous change in one second, for a gateway that has seen almost nothing."""
+SCALE_MIN = {Kind.TEMPERATURE: 0.002, Kind.PM25: 0.02, Kind.NOISE: 0.02}
+LONG_WINDOW_LEQ_SLACK = 1.25
+"""A long window's gaps can hide whole loud events, too rare for rehearsals to find in time."""
+NEPERS_PER_DB = np.log(10) / 10
+
+
+@dataclass(frozen=True, slots=True)
+class Imputed:
+    """Each array follows `rows`. The last two are empty unless the kind is noise."""
+
+    rows: Ints
+    means: Floats
+    covariance: Floats
+    leqs: Floats
+    leq_sds: Floats
+
+
+class Imputer:
+    """A `series` is (sensors, CONTEXT + readings), NaN where missing. `learn` must come first."""
+
+    def __init__(self, kind: Kind, distance_m: Floats, readings: int, period_s: int) -> None:
+        self._kind, self._distance_m, self._readings = kind, distance_m, readings
+        self._prior = SCALE_PRIOR[kind] * period_s**0.3
+        self.calibration, self.leq_calibration = Calibration(), Calibration()
+        self._model: Model
+        self._conditioner: Conditioner | None = None
+
+    def learn(self, history: Floats) -> None:
+        span = CONTEXT + self._readings
+        self._model = learn(history, self._distance_m, span, self._prior, SCALE_MIN[self._kind])
+        self._conditioner = Conditioner(self._model) if span <= SPAN_CONDITIONED_MAX else None
+
+    def impute(self, series: Floats, suspect: Bools) -> Imputed:
+        wanted = np.isnan(series)
+        wanted[:, :CONTEXT] = False
+        wanted[wanted[:, CONTEXT:].all(axis=1)] = False
+        raw = self._estimate(series, wanted, suspect)
+        covariance = raw.covariance * self.calibration.factor**2
+        leq_factor = self.leq_calibration.factor * (1 if self._conditioner else LONG_WINDOW_LEQ_SLACK)
+        return Imputed(raw.rows, raw.means, covariance, raw.leqs, raw.leq_sds * leq_factor)
+
+    def rehearse(self, series: Floats, gaps: Bools, suspect: Bools) -> None:
+        """Hides received readings where `gaps`, which has the shape of `series`, and scores the estimates."""
+        hidden = np.where(gaps, np.nan, series)
+        wanted = gaps & (series == series)
+        wanted[:, :CONTEXT] = False
+        wanted[np.isnan(hidden[:, CONTEXT:]).all(axis=1) | suspect] = False
+        if not wanted.any():
+            return
+        raw = self._estimate(hidden, wanted, suspect)
+        truth = series[raw.rows, CONTEXT:]
+        heard = truth == truth
+        counts = heard.sum(axis=1)
+        means = np.where(heard, truth, 0).sum(axis=1) / counts
+        self.calibration.add((means - raw.means) / np.sqrt(raw.covariance.diagonal()))
+        if self._kind is Kind.NOISE:
+            leqs = np.log(np.where(heard, np.exp(truth * NEPERS_PER_DB), 0).sum(axis=1) / counts)
+            self.leq_calibration.add((leqs / NEPERS_PER_DB - raw.leqs) / raw.leq_sds)
+
+    def _estimate(self, series: Floats, wanted: Bools, suspect: Bools) -> Imputed:
+        """Averages over the readings that are received or `wanted`, before any calibration."""
+        model, rows = self._model, np.flatnonzero(wanted.any(axis=1))
+        missing = np.isnan(series)
+        counted = (wanted | ~missing)[rows, CONTEXT:]
+        silent = missing[:, CONTEXT:].all(axis=1)
+        scaled = series / model.scale[:, None]
+        scaled[missing] = 0
+        if silent.any():
+            scaled[silent], missing[silent] = 0, False
+        if self._conditioner and np.count_nonzero(missing) <= MISSING_CONDITIONED_MAX:
+            filled = self._conditioner.fill(scaled, missing, wanted, rows, silent | suspect)
+        else:
+            filled = fill_by_averaging(model, scaled, missing, wanted, rows)
+        scale, counts = model.scale[rows], counted.sum(axis=1)
+        values, share = filled.series[rows] * scale[:, None], scale / counts
+        means = (values[:, CONTEXT:] * counted).sum(axis=1) / counts
+        covariance = filled.covariance * share * share[:, None]
+        if self._kind is not Kind.NOISE:
+            return Imputed(rows, means, covariance, means[:0], means[:0])
+        gaps = wanted[rows]
+        gap_sd = np.minimum(np.sqrt(covariance.diagonal()) * counts / gaps.sum(axis=1) * NEPERS_PER_DB, 10)
+        energy = np.exp(np.minimum(values * NEPERS_PER_DB, 200))
+        # The energy of an average level is too low, so where the guesses are averages, average energies.
+        guessed = (energy * (gaps if filled.shares is None else filled.shares)).sum(axis=1)
+        total = (energy * ~missing[rows])[:, CONTEXT:].sum(axis=1) + guessed
+        rise = np.log1p(guessed / total * np.expm1(gap_sd))
+        leqs = np.log(total / counts) / NEPERS_PER_DB
+        return Imputed(rows, means, covariance, leqs, rise / NEPERS_PER_DB + 1e-3)

@@ -1,0 +1,64 @@
+"""Decides when an imputer refits and rehearses. A gateway that loses nothing does neither."""
+
+import random
+
+import numpy as np
+
+from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.gateway.imputation.history import History
+from vicinal.gateway.imputation.imputer import CONTEXT, Imputer
+
+REFIT_READINGS = 400
+STALE_READINGS = 1200
+REHEARSAL_READINGS = 80
+"""These three count one sensor's readings. The last counts only windows that needed imputing."""
+ERRORS_WANTED = 60
+REHEARSALS_AT_ONCE_MAX = 6
+GAPS_KEPT = 32
+
+
+class Trainer:
+    """Rehearsals hide gaps like the real ones lately seen, so the calibration fits bursts as they are."""
+
+    def __init__(self, imputer: Imputer, history: History, rows: Ints, seed: int) -> None:
+        self.imputer = imputer
+        self._history, self._rows = history, rows
+        self._random = random.Random(seed)
+        self._fitted_at = self._uses = 0
+        self._gaps: list[Bools] = []
+
+    def prepare(self, series: Floats, suspect: Bools) -> None:
+        """Call it before imputing `series`, which has a part-filled sensor."""
+        size = series.shape[1] - CONTEXT
+        self._uses += 1
+        age = self._history.added - self._fitted_at
+        stale = age * size >= STALE_READINGS
+        young = self._fitted_at * size < REFIT_READINGS // 2 and age >= 2 * self._fitted_at
+        rehearse = self._uses * size >= REHEARSAL_READINGS
+        refit = young or stale or (rehearse and age * size >= REFIT_READINGS)
+        if not (refit or rehearse):
+            return
+        self._uses, missing = 0, np.isnan(series)
+        counts = missing[:, CONTEXT:].sum(axis=1)
+        self._gaps = [*self._gaps, *missing[(counts > 0) & (counts < size)]][-GAPS_KEPT:]
+        if refit:
+            self._fitted_at = self._history.added
+            recent = self._history.recent(self._rows)
+            self.imputer.learn(recent)
+            self._rehearse_past(recent, series.shape[1], stale)
+        self.imputer.rehearse(series, self._draw_gaps(series.shape), suspect)
+
+    def _rehearse_past(self, recent: Floats, span: int, stale: bool) -> None:
+        starts = range(recent.shape[1] - 2 * span + CONTEXT, -1, CONTEXT - span)
+        for start in starts[:REHEARSALS_AT_ONCE_MAX]:
+            if len(self.imputer.calibration.errors) >= ERRORS_WANTED and not stale:
+                break
+            series = recent[:, start : start + span]
+            self.imputer.rehearse(series, self._draw_gaps(series.shape), np.zeros(len(series), bool))
+
+    def _draw_gaps(self, shape: tuple[int, ...]) -> Bools:
+        """For about two sensors in three: the others are left whole, as some neighbours usually are."""
+        gaps = np.array(self._random.choices(self._gaps, k=shape[0]))
+        if shape[0] > 2:
+            gaps[self._random.randrange(3) :: 3] = False
+        return gaps

@@ -1,0 +1,5 @@
+"""A gateway's reports on disk."""
+
+from vicinal.gateway.spool.spool import read_spool
+
+__all__ = ["read_spool"]

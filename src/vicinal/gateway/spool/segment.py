@@ -1,0 +1,126 @@
+"""One file of the spool: the reports of a run of windows, and what became of each."""
+
+import os
+import time
+from collections import Counter
+from dataclasses import dataclass
+from pathlib import Path
+
+from vicinal.core.report import Outcome
+from vicinal.gateway.spool.records import Filed, Record, Settled, Vouched, pack, unpack
+
+
+@dataclass(slots=True)
+class Item:
+    """Where a report is. `RETRY` means that it is still to be delivered."""
+
+    window: int
+    origin: int
+    offset: int
+    size: int
+    outcome: Outcome = Outcome.RETRY
+    settled_s: float = 0.0
+
+
+class Segment:
+    """Holds no open file, and its list of items can be dropped, so a long backlog takes little memory."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.size = 0
+        self.damaged_bytes = 0
+        self.error = ""
+        """Why the file could not be read. Such a file is kept for the next start."""
+        self.refused = 0
+        self.pending: Counter[int] = Counter()
+        """How many reports wait, for each clock origin."""
+        self.vouched: set[int] = set()
+        self.touched_s = time.monotonic()
+        """When this process found the file, or last added to it."""
+        self._items: dict[int, Item] | None = None
+
+    @property
+    def items(self) -> dict[int, Item]:
+        """By offset, in the order of writing."""
+        return self.load() if self._items is None else self._items
+
+    def load(self) -> dict[int, Item]:
+        self._items, self.pending = {}, Counter()
+        self.size = self.damaged_bytes = self.refused = 0
+        try:
+            data, self.error = self.path.read_bytes(), ""
+        except OSError as error:
+            self.error = _why(error)
+            return self._items
+        self.size = len(data)
+        for offset, size, record in unpack(data):
+            if record is None:
+                self.damaged_bytes += size
+            else:
+                self._apply(offset, size, record)
+        return self._items
+
+    def unload(self) -> None:
+        self._items = None
+
+    def append(self, records: list[Record]) -> int:
+        """Returns the first one's offset. They are in the file, but not yet synced."""
+        chunks, self.touched_s = [pack(record) for record in records], time.monotonic()
+        with self.path.open("ab") as file:
+            first = file.tell()
+            if self._items is None or first < self.size:
+                self.load()
+            self.size = first
+            file.write(b"".join(chunks))
+        for record, chunk in zip(records, chunks, strict=True):
+            self._apply(self.size, len(chunk), record)
+            self.size += len(chunk)
+        return first
+
+    def mark(self, marks: list[Settled] | list[Vouched]) -> None:
+        """Takes effect even if the disk refuses. A lost mark costs only a repeat of the question."""
+        try:
+            self.append(list(marks))
+        except OSError:
+            for mark in marks:
+                self._apply(0, 0, mark)
+
+    def read(self, item: Item) -> Filed | None:
+        """None if the record has been damaged since it was listed, or with `error` if it cannot be read."""
+        try:
+            with self.path.open("rb", buffering=0) as file:
+                data, self.error = os.pread(file.fileno(), item.size, item.offset), ""
+        except OSError as error:
+            self.error = _why(error)
+            return None
+        record = next((record for _, _, record in unpack(data)), None)
+        return record if isinstance(record, Filed) and record.window == item.window else None
+
+    def discard(self, item: Item) -> None:
+        self._tally(self.items.pop(item.offset), -1)
+        self.damaged_bytes += item.size
+
+    def _apply(self, offset: int, size: int, record: Record) -> None:
+        match record:
+            case Filed():
+                self.items[offset] = Item(record.window, record.origin, offset, size)
+                self.pending[record.origin] += 1
+                if record.vouched:
+                    self.vouched.add(record.origin)
+            case Settled() if item := self.items.get(record.offset):
+                self._tally(item, -1)
+                item.outcome, item.settled_s = record.outcome, record.time_s
+                self._tally(item, 1)
+            case Vouched():
+                self.vouched.add(record.origin)
+
+    def _tally(self, item: Item, step: int) -> None:
+        if item.outcome is Outcome.RETRY:
+            self.pending[item.origin] += step
+        elif item.outcome is Outcome.REFUSED:
+            self.refused += step
+
+
+def _why(error: OSError) -> str:
+    """A file that is gone is merely empty."""
+    return "" if isinstance(error, FileNotFoundError) else str(error.strerror)

@@ -1,0 +1,256 @@
+"""A gateway's reports on disk, from before they are sent until well after they are acknowledged."""
+
+import os
+import time
+from collections import defaultdict
+from collections.abc import Collection, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+from vicinal.core.report import BATCH_BYTES_MAX, Outcome
+from vicinal.gateway.notices import Notices
+from vicinal.gateway.spool.records import Filed, Settled, Vouched
+from vicinal.gateway.spool.segment import Segment
+
+SEGMENT_WINDOWS = 360
+SEGMENTS_LOADED_MAX = 3
+BYTES_MAX = 1 << 30
+KEEP_S = 6 * 3600
+UNSAVED_BYTES_MAX = 4 << 20
+
+
+@dataclass(frozen=True, slots=True)
+class Entry:
+    window: int
+    report: bytes
+    outcome: Outcome = Outcome.RETRY
+    """`RETRY` until the central tier has stored or refused it."""
+    settled_s: float = 0.0
+    origin: int = 0
+    offset: int = 0
+    """In its file. Negative for a report that the disk would not take."""
+
+    @property
+    def key(self) -> tuple[int, int]:
+        return self.window, self.offset
+
+
+def read_spool(data_dir: Path) -> list[Entry]:
+    """Every intact report, oldest file first. Safe while the gateway runs."""
+    return [
+        Entry(item.window, record.report, item.outcome, item.settled_s, item.origin, item.offset)
+        for _, segment in _segments_in(data_dir / "spool")
+        for item in segment.items.values()
+        if (record := segment.read(item))
+    ]
+
+
+def _segments_in(folder: Path) -> Iterator[tuple[int, Segment]]:
+    paths = [path for path in folder.glob("*.spool") if path.stem.isdecimal()]
+    for path in sorted(paths, key=lambda path: int(path.stem)):
+        yield int(path.stem), Segment(path)
+
+
+class Spool:
+    """A report is offered for sending only once the clock that it was filed under has been vouched for."""
+
+    def __init__(self, data_dir: Path, notices: Notices, bytes_max: int = BYTES_MAX) -> None:
+        self._folder = data_dir / "spool"
+        self._folder.mkdir(parents=True, exist_ok=True)
+        self._notices = notices
+        self._bytes_max = bytes_max
+        self._segments: dict[int, Segment] = {}
+        self._loaded: list[Segment] = []
+        self._unsaved: dict[int, Filed] = {}
+        self._unsaved_serial = 0
+        self._unsynced = {data_dir, data_dir.parent}
+        self._vouched: set[int] = set()
+        for number, segment in _segments_in(self._folder):
+            self._segments[number] = segment
+            self._open(segment)
+
+    def _open(self, segment: Segment) -> None:
+        items = segment.load().values()
+        self._tell_damage(segment)
+        if segment.refused:
+            # Whatever the operator fixed, a restart is the moment to ask again.
+            refused = [item for item in items if item.outcome is Outcome.REFUSED]
+            segment.mark([Settled(item.offset, Outcome.RETRY, 0.0) for item in refused])
+        self._vouched |= segment.vouched
+        segment.unload()
+
+    def add(self, window: int, origin: int, report: bytes, sheet: bytes) -> Entry:
+        """Call `sync` on `take_unsynced()` to make it durable."""
+        record = Filed(window, origin, self.trusts(origin), report, sheet)
+        try:
+            return Entry(window, report, origin=origin, offset=self._write(record))
+        except OSError as error:
+            self._notices.tell(
+                "disk", f"cannot write the spool ({error.strerror}): reports are held in memory"
+            )
+        self._unsaved_serial -= 1
+        self._unsaved[self._unsaved_serial] = record
+        while sum(len(held.report) + len(held.sheet) for held in self._unsaved.values()) > UNSAVED_BYTES_MAX:
+            del self._unsaved[next(iter(self._unsaved))]
+            self._notices.tell("dropped", "the spool is full: the oldest undelivered reports were dropped")
+        return Entry(window, report, origin=origin, offset=self._unsaved_serial)
+
+    def take_unsynced(self) -> set[Path]:
+        paths, self._unsynced = self._unsynced, set()
+        return paths
+
+    def newest(self, window: int, origin: int) -> Filed | None:
+        """The window's latest record that was filed under this clock or one that was right."""
+        if window // SEGMENT_WINDOWS not in self._segments:
+            return None
+        segment = self._segment(window // SEGMENT_WINDOWS)
+        for item in reversed(segment.items.values()):
+            if item.window == window and (item.origin == origin or self.trusts(item.origin)):
+                return segment.read(item)
+        return None
+
+    def due(self, count: int, before: int, busy: Collection[tuple[int, int]]) -> list[Entry]:
+        """Up to `count` reports to deliver, oldest first, that fit one batch."""
+        entries: list[Entry] = []
+        room = BATCH_BYTES_MAX - (1 << 14)
+        for entry in self._pending():
+            if entry.window < before and entry.key not in busy:
+                room -= len(entry.report)
+                if len(entries) == count or (entries and room < 0):
+                    break
+                entries.append(entry)
+        return entries
+
+    def settle(self, outcomes: list[tuple[Entry, Outcome]], now_s: float) -> None:
+        marks = defaultdict(list)
+        for entry, outcome in outcomes:
+            number = entry.window // SEGMENT_WINDOWS
+            if entry.offset < 0:
+                self._unsaved.pop(entry.offset, None)
+            elif number in self._segments:
+                item = self._segment(number).items.get(entry.offset)
+                if item and item.window == entry.window and item.outcome is not Outcome.STORED:
+                    marks[number].append(Settled(entry.offset, outcome, now_s))
+        for number, group in marks.items():
+            self._segment(number).mark(group)
+
+    def trusts(self, origin: int) -> bool:
+        """Origins are rounded, so those of one clock can differ by one."""
+        return not self._vouched.isdisjoint((origin - 1, origin, origin + 1))
+
+    def vouch(self, origin: int) -> None:
+        self._vouched.add(origin)
+        for number, segment in self._segments.items():
+            waiting = [o for o in +segment.pending if self.trusts(o) and o not in segment.vouched]
+            if waiting:
+                self._segment(number).mark([Vouched(o) for o in waiting])
+                self._unsynced.add(segment.path)
+
+    def waiting(self) -> dict[int, int]:
+        """How many reports are undelivered, for each clock origin."""
+        totals: dict[int, int] = defaultdict(int)
+        for segment in self._segments.values():
+            for origin, count in segment.pending.items():
+                totals[origin] += count
+        for record in self._unsaved.values():
+            totals[record.origin] += 1
+        return {origin: count for origin, count in totals.items() if count}
+
+    def backlog(self) -> int:
+        return sum(count for origin, count in self.waiting().items() if self.trusts(origin))
+
+    def refused(self) -> int:
+        return sum(segment.refused for segment in self._segments.values())
+
+    def size(self) -> int:
+        return sum(segment.size for segment in self._segments.values())
+
+    def tidy(self, origin: int) -> None:
+        """Deletes files that were wholly acknowledged long ago, or at all if room is short.
+
+        No wall clock has a say in their age. Past the limit, files that would not be sent go first, since a
+        wrong clock may have made them look the newest. `origin` is the present clock's.
+        """
+
+        def worth(number: int) -> tuple[bool, int]:
+            segment = self._segments[number]
+            return bool(segment.error) or any(
+                self.trusts(o) or abs(o - origin) <= 1 for o in +segment.pending
+            ), number
+
+        for number, segment in sorted(self._segments.items()):
+            done = not (segment.error or segment.refused or segment.pending.total())
+            expired = time.monotonic() - segment.touched_s > KEEP_S
+            if done and (expired or self._unsaved or self.size() > self._bytes_max):
+                self._delete(number)
+        while self.size() > self._bytes_max and len(self._segments) > 1:
+            self._delete(min(self._segments, key=worth))
+            self._notices.tell("dropped", "the spool is full: the oldest undelivered reports were dropped")
+
+    def save_unsaved(self) -> None:
+        """Raises `OSError` if the disk still refuses."""
+        for offset, record in list(self._unsaved.items()):
+            self._write(record)
+            del self._unsaved[offset]
+
+    def _pending(self) -> Iterator[Entry]:
+        for number in sorted(self._segments):
+            if not any(map(self.trusts, +self._segments[number].pending)):
+                continue
+            segment = self._segment(number)
+            items = [
+                i for i in segment.items.values() if i.outcome is Outcome.RETRY and self.trusts(i.origin)
+            ]
+            if segment.error:
+                self._tell_damage(segment)
+            for item in sorted(items, key=lambda item: item.window):
+                if record := segment.read(item):
+                    yield Entry(item.window, record.report, origin=item.origin, offset=item.offset)
+                else:
+                    if not segment.error:
+                        segment.discard(item)
+                    self._tell_damage(segment)
+        for offset, record in self._unsaved.items():
+            if self.trusts(record.origin):
+                yield Entry(record.window, record.report, origin=record.origin, offset=offset)
+
+    def _write(self, record: Filed) -> int:
+        segment = self._segment(record.window // SEGMENT_WINDOWS)
+        if not segment.size:
+            self._folder.mkdir(parents=True, exist_ok=True)
+            self._unsynced.add(self._folder)
+        self._unsynced.add(segment.path)
+        return segment.append([record])
+
+    def _segment(self, number: int) -> Segment:
+        if number not in self._segments:
+            self._segments[number] = Segment(self._folder / f"{number}.spool")
+        segment = self._segments[number]
+        self._loaded = [other for other in self._loaded if other is not segment] + [segment]
+        if len(self._loaded) > SEGMENTS_LOADED_MAX:
+            self._loaded.pop(0).unload()
+        return segment
+
+    def _delete(self, number: int) -> None:
+        self._segments[number].path.unlink(missing_ok=True)
+        del self._segments[number]
+
+    def _tell_damage(self, segment: Segment) -> None:
+        name = segment.path.name
+        if segment.error:
+            self._notices.tell("unreadable", f"cannot read spool file {name}: {segment.error}")
+        elif size := segment.damaged_bytes:
+            self._notices.tell("damage", f"spool file {name} has {size} damaged bytes; the rest is delivered")
+
+
+def sync(paths: Collection[Path]) -> None:
+    """Blocks on the disk, so it runs in a thread."""
+    for path in paths:
+        try:
+            descriptor = os.open(path, os.O_RDONLY)
+        except FileNotFoundError:
+            continue
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)

@@ -1,0 +1,1 @@
+"""Delivers the spool to the central tier."""

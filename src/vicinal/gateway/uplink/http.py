@@ -1,0 +1,200 @@
+"""One HTTPS request to a replica, over a connection that is kept for the next.
+
+It uses a bare HTTP parser, as a full client would add a sixth to a gateway's memory.
+"""
+
+import asyncio
+import ssl
+import time
+from functools import lru_cache
+from typing import cast
+
+import httptools
+import msgspec
+
+from vicinal.core.errors import Unavailable
+from vicinal.core.report import CONTENT_TYPE, Batch, Receipt
+from vicinal.site.auth.tls import trusting
+from vicinal.site.gateway_file import GatewayFile
+from vicinal.site.settings import authority
+
+KEEP_ALIVE_S = 290.0
+IDLE_MAX = 2
+"""Connections kept to each replica: one for live reports and one for the backlog."""
+REQUEST_S_MAX = 10.0
+CONNECT_S_MAX = 5.0
+HANDSHAKE_S_MAX = 20.0
+TURN_S = 0.1
+"""When another request takes the new connection, wait this long for it before opening one more."""
+ANSWER_BYTES_MAX = 1 << 19
+
+_decode = msgspec.msgpack.Decoder(Receipt).decode
+
+
+@lru_cache(maxsize=4)
+def tls_context(ca_pem: str) -> ssl.SSLContext:
+    """Trusts only the site's own authority. Shared by the gateways of one process."""
+    return trusting(ca_pem)
+
+
+class _Connection(asyncio.Protocol):
+    def __init__(self) -> None:
+        self.reusable, self.used_s, self.fresh = False, 0.0, True
+        self._transport: asyncio.Transport | None = None
+        self._parser: httptools.HttpResponseParser | None = None
+        self._answer: asyncio.Future[tuple[int, bytes]] | None = None
+        self._body, self._received = b"", 0
+
+    async def exchange(self, request: bytes) -> tuple[int, bytes]:
+        """Returns the status and the body."""
+        if self._transport is None or self._transport.is_closing():
+            self.abort()
+            raise ConnectionError("the connection was closed")
+        self.reusable, self.fresh, self._body, self._received = False, False, b"", 0
+        self._parser = httptools.HttpResponseParser(self)
+        self._answer = asyncio.get_running_loop().create_future()
+        self._transport.write(request)
+        return await self._answer
+
+    def abort(self) -> None:
+        self.reusable = False
+        if self._transport:
+            self._transport.abort()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self.reusable, self.used_s = True, time.monotonic()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._fail(str(exc or "the connection was closed"))
+
+    def data_received(self, data: bytes) -> None:
+        self._received += len(data)
+        if self._parser is None or self._received > ANSWER_BYTES_MAX:
+            self._fail("the answer is too long")
+            return
+        try:
+            self._parser.feed_data(data)
+        except (httptools.HttpParserError, httptools.HttpParserUpgrade) as error:
+            self._fail(f"the answer is not HTTP: {error}")
+
+    def on_body(self, body: bytes) -> None:
+        self._body += body
+
+    def on_message_complete(self) -> None:
+        parser, self._parser = self._parser, None
+        if parser and self._answer and not self._answer.done():
+            self.reusable, self.used_s = parser.should_keep_alive(), time.monotonic()
+            self._answer.set_result((parser.get_status_code(), self._body))
+
+    def _fail(self, reason: str) -> None:
+        self._parser = None
+        self.abort()
+        if self._answer and not self._answer.done():
+            self._answer.set_exception(ConnectionError(reason))
+
+
+class Link:
+    """Replicas are numbered as in the gateway's file.
+
+    Only one handshake with a replica is under way at a time, and it outlives the request that began it.
+    Otherwise a node that thousands call at once spends itself on callers who have already given up.
+    """
+
+    def __init__(self, file: GatewayFile) -> None:
+        self.replicas = len(file.links)
+        self._file = file
+        self._tls = tls_context(file.ca_pem)
+        self._idle: list[list[_Connection]] = [[] for _ in file.links]
+        self._dialling: dict[int, asyncio.Task[str]] = {}
+        self._closed = False
+
+    async def connect(self, replica: int) -> None:
+        """Returns when `post` can be called, at once. Raises `Unavailable`."""
+        deadline_s = time.monotonic() + REQUEST_S_MAX
+        while not self._has_idle(replica):
+            if self._closed or time.monotonic() >= deadline_s:
+                raise self._unavailable(replica, "")
+            dial = self._dialling.get(replica)
+            if dial is None or dial.done():
+                dial = self._dialling[replica] = asyncio.create_task(self._dial(replica))
+            await asyncio.wait([dial], timeout=deadline_s - time.monotonic())
+            if dial.done() and not dial.cancelled() and dial.result():
+                raise self._unavailable(replica, dial.result())
+            if not self._has_idle(replica):
+                await asyncio.sleep(TURN_S)
+
+    async def post(self, replica: int, batch: Batch) -> Receipt:
+        """Raises `Unavailable` unless the replica answers with a receipt for this batch."""
+        link, connection = self._file.links[replica], self._idle[replica].pop()
+        # A node that has forgotten the plan has restarted, so it is met on a new connection.
+        body = msgspec.msgpack.encode(
+            batch if connection.fresh else msgspec.structs.replace(batch, proof=b"")
+        )
+        head = (
+            f"POST /v1/reports HTTP/1.1\r\nHost: {authority(link.host, link.port)}\r\n"
+            f"Authorization: Bearer {self._file.token}\r\n"
+            f"Content-Type: {CONTENT_TYPE}\r\nContent-Length: {len(body)}\r\n\r\n"
+        )
+        try:
+            async with asyncio.timeout(REQUEST_S_MAX):
+                status, answer = await connection.exchange(head.encode() + body)
+        except OSError as error:
+            raise self._unavailable(replica, str(error)) from None
+        finally:
+            self._keep(replica, connection)
+        try:
+            receipt = _decode(answer)
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+            text = answer[:200].decode(errors="replace")
+            raise self._unavailable(replica, f"status {status}, {text!r}") from None
+        if len(receipt.outcomes) != len(batch.reports):
+            raise self._unavailable(replica, f"status {status}, with a receipt for another batch")
+        return receipt
+
+    def close(self) -> None:
+        """Requests that are under way may finish."""
+        self._closed = True
+        for dial in self._dialling.values():
+            dial.cancel()
+        for idle in self._idle:
+            while idle:
+                idle.pop().abort()
+
+    def _has_idle(self, replica: int) -> bool:
+        idle = self._idle[replica]
+        while idle and not (idle[-1].reusable and time.monotonic() - idle[-1].used_s < KEEP_ALIVE_S):
+            idle.pop().abort()
+        return bool(idle)
+
+    def _keep(self, replica: int, connection: _Connection) -> None:
+        if connection.reusable and len(self._idle[replica]) < IDLE_MAX and not self._closed:
+            self._idle[replica].append(connection)
+        else:
+            connection.abort()
+
+    async def _dial(self, replica: int) -> str:
+        """Returns what went wrong, or nothing."""
+        link, loop = self._file.links[replica], asyncio.get_running_loop()
+        connection = _Connection()
+        try:
+            async with asyncio.timeout(CONNECT_S_MAX):
+                plain, _ = await loop.create_connection(asyncio.Protocol, link.host, link.port)
+            if plain.is_closing():
+                return "the connection was closed"
+            secure = await loop.start_tls(
+                plain, connection, self._tls, server_hostname=link.name, ssl_handshake_timeout=HANDSHAKE_S_MAX
+            )
+        except (OSError, UnicodeError) as error:
+            return str(error) or "no connection in time"
+        if secure is None or secure.is_closing():
+            return "the connection was closed"
+        connection.connection_made(secure)
+        self._keep(replica, connection)
+        return ""
+
+    def _unavailable(self, replica: int, reason: str) -> Unavailable:
+        link = self._file.links[replica]
+        return Unavailable(
+            f"{link.name} at {authority(link.host, link.port)}: {reason or 'no answer in time'}"
+        )

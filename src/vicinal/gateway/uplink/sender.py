@@ -1,0 +1,175 @@
+"""Delivers the spool: live reports at once and hedged, the backlog in batches between windows."""
+
+import asyncio
+import random
+import time
+from collections.abc import Callable
+
+from vicinal.core.errors import Unavailable
+from vicinal.core.report import BATCH_REPORTS_MAX, Batch, Outcome
+from vicinal.gateway.clock import error_s
+from vicinal.gateway.core import Desk
+from vicinal.gateway.spool.spool import Entry
+from vicinal.gateway.tasks import Tasks, race
+from vicinal.gateway.uplink.http import REQUEST_S_MAX, Link
+from vicinal.gateway.uplink.replica_selection import RETRY_S_MAX, Router, retry_s, until_quiet_s
+
+LIVE_S = 12.0
+"""For this long after its window's close a report can still meet the deadline, and so is urgent."""
+LIVE_AT_ONCE_MAX = 4
+RETRY_AFTER_S_MAX = 60.0
+HOLD_POLL_S = 0.25
+
+
+class Uplink:
+    def __init__(
+        self,
+        desk: Desk,
+        link: Link,
+        tasks: Tasks,
+        held: Callable[[], bool],
+        on_stored: Callable[[Entry], None] | None,
+    ) -> None:
+        self.link = link
+        self.router = Router(link.replicas)
+        self._desk, self._tasks, self._held, self._on_stored = desk, tasks, held, on_stored
+        self._live: set[tuple[int, int]] = set()
+        self._probing: set[int] = set()
+        self._wake = asyncio.Event()
+        self._not_before_s = 0.0
+        self._batch_size = BATCH_REPORTS_MAX
+        self._random = random.SystemRandom()  # forked gateways must not share their jitter
+
+    def relink(self, link: Link) -> None:
+        self.link.close()
+        self.link, self.router = link, Router(link.replicas)
+
+    def send(self, entry: Entry) -> None:
+        """Takes a report that has just been spooled."""
+        newest = all(entry.window > window for window, _ in self._live)
+        if self._is_live(entry) and (newest or len(self._live) < LIVE_AT_ONCE_MAX):
+            self._live.add(entry.key)
+            self._tasks.start(self._deliver_live(entry))
+        else:
+            self.wake()
+
+    def wake(self) -> None:
+        self._wake.set()
+
+    def warm(self) -> None:
+        """Opens the connections that the next close will need. An empty batch is the probe."""
+        due = set(self.router.to_probe(time.monotonic())) - self._probing
+        if due and not self._held():
+            self._probing |= due
+            for replica in due:
+                self._tasks.start(self._probe(replica))
+
+    async def _probe(self, replica: int) -> None:
+        await self._ask(replica, [], urgent=True)
+        self._probing.discard(replica)
+
+    async def run(self) -> None:
+        """Gets the clock vouched for, then drains the backlog, for ever."""
+        desk, failures = self._desk, 0
+        while True:
+            self._wake.clear()
+            if desk.vouched and desk.spool.backlog() <= len(self._live):
+                await self._wake.wait()
+            elif self._held():
+                await asyncio.sleep(HOLD_POLL_S)
+            elif desk.vouched and (pause_s := self._backlog_pause_s()) > 0:
+                await asyncio.sleep(pause_s)
+            elif await (self._drain(failures) if desk.vouched else self._race([])):
+                failures = 0
+            else:
+                failures += 1
+                await asyncio.sleep(retry_s(failures, self._random.random()))
+
+    def _backlog_pause_s(self) -> float:
+        quiet_s = until_quiet_s(time.time(), self._desk.timing, self._random.random())
+        return max(quiet_s, self._not_before_s - time.monotonic())
+
+    async def _drain(self, failures: int) -> bool:
+        """Sends one batch. It is never hedged, since nobody is waiting for it."""
+        entries = self._desk.due(self._batch_size, time.time(), self._live)
+        if not entries:
+            await asyncio.sleep(1.0)
+            return True
+        order, started_s = self.router.order(), time.monotonic()
+        settled = await self._ask(order[failures // 3 % len(order)], entries, urgent=False)
+        # Smaller batches get through a link that is too slow for full ones.
+        slow = time.monotonic() - started_s > REQUEST_S_MAX / 2
+        self._batch_size = (
+            max(self._batch_size // 2, 1) if slow else min(2 * self._batch_size, BATCH_REPORTS_MAX)
+        )
+        return settled
+
+    def _is_live(self, entry: Entry) -> bool:
+        return 0 <= time.time() - self._desk.timing.close_s(entry.window) < LIVE_S
+
+    async def _deliver_live(self, entry: Entry) -> None:
+        failures = 0
+        try:
+            while self._is_live(entry) and self._desk.clock.origin == entry.origin:
+                if self._held() or not self._desk.vouched:
+                    await asyncio.sleep(HOLD_POLL_S)
+                elif await self._race([entry]):
+                    return
+                else:
+                    failures += 1
+                    await asyncio.sleep(retry_s(failures, self._random.random()))
+        finally:
+            self._live.discard(entry.key)
+            self.wake()
+
+    async def _race(self, entries: list[Entry]) -> bool:
+        router = self.router
+        hedge_s = router.hedge_s()
+        won, overtaken = await race(
+            router.order(),
+            hedge_s,
+            min(4 * hedge_s, RETRY_S_MAX),
+            lambda replica: self._tasks.start(self._ask(replica, entries, urgent=True)),
+        )
+        for replica in overtaken:
+            router.failed(replica, time.monotonic())
+        return won
+
+    async def _ask(self, replica: int, entries: list[Entry], urgent: bool) -> bool:
+        """One request. True if the replica agreed with our clock and settled every report."""
+        desk, router, link = self._desk, self.router, self.link
+        if replica >= link.replicas:
+            return False
+        desk.counters["requests"] += 1
+        try:
+            await link.connect(replica)
+            if self._held():
+                return False
+            origin, notices = desk.clock.origin, desk.notices.current()
+            backlog, reports = max(desk.spool.backlog() - len(entries), 0), [e.report for e in entries]
+            texts = list(notices.values())
+            batch = Batch(desk.gateway, time.time(), reports, backlog, texts, desk.plan, desk.proof)
+            started_s = time.monotonic()
+            receipt = await link.post(replica, batch)
+        except Unavailable as error:
+            router.failed(replica, time.monotonic())
+            desk.unreachable(str(error))
+            return False
+        now_s = time.monotonic()
+        desk.notices.heard(notices)
+        ahead_s = error_s(batch.sent_s, now_s - started_s, receipt.now_s)
+        if desk.judge_clock(origin, ahead_s):
+            self.wake()
+        for entry in desk.settle(entries, receipt):
+            if self._on_stored:
+                self._on_stored(entry)
+        if receipt.retry_after_s > 0 and not urgent:
+            self._not_before_s = now_s + min(receipt.retry_after_s, RETRY_AFTER_S_MAX) * (
+                1 + self._random.random()
+            )
+        settled = Outcome.RETRY not in receipt.outcomes and (bool(entries) or ahead_s == 0)
+        if urgent and settled:
+            router.answered(replica, now_s, now_s - started_s, stored=bool(entries))
+        elif urgent:
+            router.failed(replica, now_s)
+        return settled

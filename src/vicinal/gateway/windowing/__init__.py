@@ -1,0 +1,1 @@
+"""Files readings by window, and turns each closed window into a report."""

@@ -1,0 +1,128 @@
+"""Turns one window of readings into a report."""
+
+import msgspec
+import numpy as np
+
+from vicinal.core.arrays import Bools, Floats
+from vicinal.core.city import project_m
+from vicinal.core.kinds import Kind, Ranges
+from vicinal.core.report import FORMAT, Report
+from vicinal.core.reportcheck import limits, lower_triangle
+from vicinal.core.roster import Roster
+from vicinal.core.timing import Timing
+from vicinal.gateway.imputation.history import History
+from vicinal.gateway.imputation.imputer import CONTEXT, NEPERS_PER_DB, Imputed, Imputer
+from vicinal.gateway.imputation.outliers import WILD, inspect
+from vicinal.gateway.imputation.refit import Trainer
+
+_encode = msgspec.msgpack.Encoder().encode
+
+
+class Closer:
+    """Give it a gateway's windows in order. An old one may be given again, with more readings."""
+
+    def __init__(self, roster: Roster, timing: Timing, ranges: Ranges) -> None:
+        self._roster, self._digest = roster, roster.digest()
+        self._timing, self._ranges = timing, ranges
+        kinds, size = np.array(roster.kinds), timing.readings
+        self._members = {kind: rows for kind in Kind if len(rows := np.flatnonzero(kinds == kind))}
+        self._noise = np.flatnonzero(kinds == Kind.NOISE)
+        self._low, self._high = (limit[:, None] for limit in limits(roster.kinds, ranges))
+        self._reach = np.array([WILD[kind] / 2 for kind in roster.kinds], np.float32)[:, None]
+        # Readings between these two are possible, and too ordinary to be suspect.
+        self._plain_low = self._plain_high = np.full((len(kinds), size), np.nan, np.float32)
+        self._full = np.full(len(kinds), size, "<u2").tobytes()
+        self._suspect = np.zeros(len(kinds), bool)
+        self._level = np.full((len(kinds), 1), np.nan, np.float32)
+        self._ones = np.ones(size)
+        self._history = History(len(kinds), size)
+        self._trainers: dict[Kind, Trainer] = {}
+
+    def close(self, window: int, readings: Floats) -> bytes | None:
+        """`readings` is (sensors, readings), NaN where missing. Returns None if nothing was heard."""
+        plain = (readings >= self._plain_low) & (readings <= self._plain_high)
+        if np.count_nonzero(plain) < plain.size:
+            return self._close_with_care(window, readings, plain)
+        self._history.put(window, readings)
+        means, leqs = self._averages(readings)
+        return self._report(window, self._full, means.astype("<f4").tobytes(), leqs.astype("<f4").tobytes())
+
+    def silence(self, window: int) -> bytes:
+        """The report of a window in which nothing was heard."""
+        nothing, size = np.array([np.nan], "<f4").tobytes(), len(self._roster.sensors)
+        return self._report(window, bytes(2 * size), nothing * size, nothing * len(self._noise))
+
+    def _report(self, window: int, *arrays: bytes) -> bytes:
+        return _encode(Report(FORMAT, self._roster.gateway, window, self._digest, *arrays))
+
+    def _averages(self, readings: Floats) -> tuple[Floats, Floats]:
+        """NaN for a sensor that misses any reading."""
+        values, size = readings.astype(np.float64), len(self._ones)
+        energy = np.exp(values.take(self._noise, axis=0) * NEPERS_PER_DB).dot(self._ones)
+        return values.dot(self._ones) / size, np.log(energy / size) / NEPERS_PER_DB
+
+    def _close_with_care(self, window: int, readings: Floats, plain: Bools) -> bytes | None:
+        heard = (readings >= self._low) & (readings <= self._high)
+        counts = heard.sum(axis=1)
+        if not counts.any():
+            return None
+        readings = np.where(heard, readings, np.nan)
+        series = np.concatenate([self._history.before(window, CONTEXT), readings], axis=1, dtype=np.float64)
+        ordinary = np.count_nonzero(plain) == np.count_nonzero(heard)
+        suspect = np.zeros(len(counts), bool) if ordinary else self._find_suspects(window, series)
+        self._history.put(window, readings, () if ordinary else tuple(suspect.nonzero()[0].tolist()))
+        means, leqs = self._averages(readings)
+        part_filled = (counts > 0) & (counts < self._timing.readings)
+        covariance = leq_sds = b""
+        for kind, rows in self._members.items():
+            if part_filled[rows].any():
+                imputed = self._impute(kind, series[rows], suspect[rows])
+                low, high = self._ranges.of(kind)
+                means[rows[imputed.rows]] = np.minimum(np.maximum(imputed.means, low), high)
+                covariance += _packed(imputed.covariance, high - low)
+                if kind is Kind.NOISE:
+                    leqs[imputed.rows] = np.minimum(np.maximum(imputed.leqs, low), high)
+                    leq_sds = np.minimum(imputed.leq_sds, high - low).astype("<f4").tobytes()
+        arrays = (
+            counts.astype("<u2"),
+            means.astype("<f4"),
+            leqs.astype("<f4"),
+            suspect.nonzero()[0].astype("<u2"),
+        )
+        return self._report(window, *(array.tobytes() for array in arrays), covariance, leq_sds)
+
+    def _find_suspects(self, window: int, series: Floats) -> Bools:
+        suspect, level = np.zeros(len(series), bool), np.empty((len(series), 1), np.float32)
+        for kind, rows in self._members.items():
+            suspect[rows], level[rows, 0] = inspect(
+                series[rows], CONTEXT, self._suspect[rows], kind, self._timing.period_s
+            )
+        if window >= self._history.newest:
+            size, silent = self._timing.readings, np.isnan(series[:, CONTEXT:]).all(axis=1)
+            self._suspect = suspect | (self._suspect & silent)
+            # A silent sensor keeps its level, so that its return needs no look.
+            level = self._level = np.where(np.expand_dims(silent, 1), self._level, level)
+            self._plain_low = np.maximum(level - self._reach, self._low).repeat(size, axis=1)
+            self._plain_high = np.minimum(level + self._reach, self._high).repeat(size, axis=1)
+        return suspect
+
+    def _impute(self, kind: Kind, series: Floats, suspect: Bools) -> Imputed:
+        if kind not in self._trainers:
+            rows = self._members[kind]
+            xy_m = project_m(np.array(self._roster.lat), np.array(self._roster.lon))[rows]
+            distance_m = np.linalg.norm(xy_m[:, None] - xy_m, axis=2)
+            imputer = Imputer(kind, distance_m, self._timing.readings, self._timing.period_s)
+            self._trainers[kind] = Trainer(imputer, self._history, rows, self._digest)
+        trainer = self._trainers[kind]
+        trainer.prepare(series, suspect)
+        return trainer.imputer.impute(series, suspect)
+
+
+def _packed(covariance: Floats, sd_max: float) -> bytes:
+    """The lower triangle, with a diagonal that keeps it positive definite through rounding to float32."""
+    size, largest = len(covariance), covariance.diagonal().max()
+    if largest > sd_max**2:
+        shrink = np.minimum(sd_max / np.sqrt(covariance.diagonal()), 1)
+        covariance = covariance * shrink * shrink[:, None]
+    covariance.flat[:: size + 1] = covariance.diagonal() * 1.001 + 1e-12
+    return covariance[lower_triangle(size)].astype("<f4").tobytes()

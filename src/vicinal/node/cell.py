@@ -1,0 +1,251 @@
+"""One cell on this node: its store, its replica and its worker, booted again whenever the disk is damaged."""
+
+import asyncio
+import logging
+from collections.abc import Callable, Sequence
+from contextlib import closing, suppress
+from pathlib import Path
+from random import SystemRandom
+
+import msgspec
+
+from vicinal.alerts.rules import Rule
+from vicinal.core.errors import Damaged, Unavailable
+from vicinal.node.rpc.peers import AskLegacy, AskModel, CellRequest, Forward, Halo, Legacy, Mesh, Model
+from vicinal.node.workers.handover import IDLE_WINDOWS, Ask, LifelongBuilder
+from vicinal.node.workers.priority import Crew
+from vicinal.node.workers.supervisor import WorkerBuilder
+from vicinal.replication.clock import AgreedClock
+from vicinal.replication.interfaces import Seat
+from vicinal.replication.messages import Accept, Checked, Done, Prepare, Reply, Share
+from vicinal.replication.replica import Replica
+from vicinal.replication.store import SPAN, Claim, Value
+from vicinal.replication.tasks import Signal, monotonic_s, outcome, together
+from vicinal.schema.upstream import CellStatus
+from vicinal.site.site import Site
+from vicinal.storage import checkpoint
+from vicinal.storage.archive import Archive
+from vicinal.storage.store import SqliteStore
+
+log = logging.getLogger(__name__)
+DAY_S = 86_400
+REBOOT_S = 0.5
+REST_S = 3600.0
+"""An ended cell that nobody needs compares itself with its peers this often."""
+WAKE_S = 1.0
+SCRUB_PAUSE_S = 60.0
+"""Between spans, so that a month of history is checked every twelve hours."""
+
+
+def seat_of(site: Site, cell: str, node: str) -> Seat:
+    settings = site.settings
+    day = DAY_S / settings.timing.window_s
+    retention = None if settings.retention_days is None else int(settings.retention_days * day)
+    lateness = int(settings.lateness_days * day)
+    return Seat(cell, node, site.cell(cell).replicas, settings.timing, lateness, retention, *site.span(cell))
+
+
+class HeldCell:
+    def __init__(
+        self,
+        site: Site,
+        seat: Seat,
+        data_dir: Path,
+        mesh: Mesh,
+        crew: Crew,
+        clock: AgreedClock,
+        on_commit: Callable[[str, Value], None],
+        ask: Ask,
+        booted_s: float,
+        rules: Sequence[Rule],
+    ) -> None:
+        self.seat = seat
+        self.resting = False
+        """It has ended, and only answers its peers."""
+        self._site = site
+        self._ask = ask
+        self._booted_s: float | None = booted_s
+        self._wanted = Signal()
+        self._wanted_s = self._woken_s = float("-inf")
+        self._arguments = [
+            msgspec.json.encode(rules).decode(),
+            str(site.path),
+            seat.node,
+            seat.cell,
+            str(data_dir),
+        ]
+        self._data_dir = data_dir
+        self._mesh = mesh
+        self._crew = crew
+        self._clock = clock
+        self._on_commit = on_commit
+        self._boot: tuple[SqliteStore, Replica, LifelongBuilder] | None = None
+        self._delay: tuple[int, float | None] = (-1, None)
+        self._trouble = ""
+
+    @property
+    def replica(self) -> Replica:
+        return self._booted()[1]
+
+    def awake(self) -> Replica:
+        if self.resting:
+            self.resting, self._woken_s = False, monotonic_s()
+            self._wanted.fire()
+        self._wanted_s = monotonic_s()
+        return self.replica
+
+    async def confirm(self, claims: list[Claim]) -> list[bool]:
+        replica = self.awake()
+        while self.seat.peers and not replica.peers.heard() and monotonic_s() - self._woken_s < WAKE_S:
+            await asyncio.sleep(0.005)
+        return await replica.confirm(claims)
+
+    async def run(self) -> None:
+        while True:
+            try:
+                await self._run_once()
+            except (Damaged, Unavailable) as error:
+                if str(error) != self._trouble:
+                    log.error("cell %s starts again, and will catch up: %s", self.seat.cell, error)
+                self._trouble = str(error)
+            await asyncio.sleep(REBOOT_S)
+
+    async def handle(self, request: CellRequest) -> Reply | Model | Legacy:
+        """Answers another node."""
+        _, replica, builder = self._booted()
+        match request:
+            case Forward(share):
+                await outcome(self.awake().take(list(zip(share.reports, share.gateways, strict=True))))
+            case Halo(reports):
+                for window, gateway, report in reports:
+                    builder.worker.hear_halo(window, gateway, report)
+                    replica.expect(window, gateway)
+            case AskModel():
+                await replica.turns.give_way()
+                return Model(await builder.worker.snapshot())
+            case AskLegacy():
+                return await self._legacy(request)
+            case _:
+                reply = await replica.handle(request)
+                differs = isinstance(reply, Checked) and not all(reply.holds)
+                if differs or isinstance(request, Share | Prepare | Accept):
+                    self.awake()
+                return reply
+        return Done()
+
+    async def verify(self, window: int) -> None:
+        """If the window is damaged, the cell boots again and repairs it."""
+        store, replica, _ = self._booted()
+        await replica.ledger.read(store.scrub(window, window + 1))
+
+    def status(self) -> CellStatus:
+        if self._boot is None:
+            return CellStatus(self.seat.cell, False, False, 0, 0, None, None, 0.0, 0, {})
+        _, replica, builder = self._boot
+        newest = replica.ledger.newest_window
+        return CellStatus(
+            cell=self.seat.cell,
+            majority=replica.majority(),
+            caught_up=replica.trust.caught_up,
+            catch_up_done=replica.repair.fetched,
+            catch_up_total=replica.repair.to_fetch,
+            newest_window=newest if newest >= 0 else None,
+            delay_s=self._delay[1],
+            grace_s=replica.turns.arrivals.grace_s,
+            pending_reports=replica.ledger.waiting_reports,
+            estimator=builder.worker.health,
+        )
+
+    def problems(self) -> list[str]:
+        found = [self._trouble]
+        if self._boot is not None:
+            store, replica, _ = self._boot
+            found = [replica.ledger.write_failure, *store.problems, self._trouble]
+        return [f"cell {self.seat.cell}: {problem}" for problem in dict.fromkeys(found) if problem]
+
+    def _booted(self) -> tuple[SqliteStore, Replica, LifelongBuilder]:
+        if self._boot is None:
+            raise Unavailable(f"{self.seat.node} is starting cell {self.seat.cell}")
+        return self._boot
+
+    async def _run_once(self) -> None:
+        store = await SqliteStore.open(self._data_dir, self.seat.cell)
+        try:
+            worker = WorkerBuilder(self._arguments, self._mesh, self._crew, self._committed)
+            builder = LifelongBuilder(worker, self._site, self._ask, self._ended)
+            booted_s, self._booted_s = self._booted_s, None
+            replica = Replica(self.seat, store, self._mesh, builder, self._clock, SystemRandom(), booted_s)
+            await replica.load()
+            self._boot = (store, replica, builder)
+            await together(replica.run(self._work(replica)), builder.run(replica), self._tend(store, replica))
+        finally:
+            self._boot, self.resting = None, False
+            await store.close()
+
+    async def _work(self, replica: Replica) -> None:
+        while True:
+            self.awake()
+            await together(replica.keep_up(), self._until_idle(replica))
+            self.resting = True
+            await self._wanted.wait(REST_S)
+
+    async def _until_idle(self, replica: Replica) -> None:
+        idle_s = IDLE_WINDOWS * max(self.seat.timing.window_s, 2)
+        while not (self._ended() and monotonic_s() - self._wanted_s > idle_s and replica.settled()):
+            await asyncio.sleep(1.0)
+
+    def _ended(self) -> bool:
+        now_s = self._clock.now_s(monotonic_s()) or self._clock.wall_s()
+        return self.seat.timing.window_at(now_s) > self.seat.end_window + IDLE_WINDOWS
+
+    async def _legacy(self, asked: AskLegacy) -> Legacy:
+        store, replica, builder = self._booted()
+        newest, snapshot = replica.ledger.newest_window, None
+        first = newest if 0 <= newest < asked.first < asked.end - 1 else asked.first
+
+        def summaries() -> list[bytes]:
+            """With none in the range, the last before it, which has the open alerts."""
+            with closing(Archive(self._data_dir, self.seat.cell)) as archive:
+                return [summary for _, _, summary in archive.summaries(first, asked.end)]
+
+        if not asked.model:
+            try:
+                return Legacy(await asyncio.to_thread(summaries), None, newest, replica.trust.caught_up)
+            except Damaged as damage:
+                await replica.ledger.read(store.scrub(first, asked.end))
+                raise Unavailable(str(damage)) from damage
+        try:
+            snapshot = await builder.worker.last_snapshot()
+        except Unavailable:
+            snapshot = await asyncio.to_thread(checkpoint.load, self._data_dir, self.seat.cell)
+        return Legacy([], snapshot, newest, replica.trust.caught_up)
+
+    def _committed(self, value: Value) -> None:
+        now_s = self._clock.now_s(monotonic_s())
+        if value.window > self._delay[0] and now_s is not None:
+            self._delay = (value.window, now_s - self.seat.timing.close_s(value.window))
+        self._on_commit(self.seat.cell, value)
+
+    def _expired_before(self, replica: Replica, retention_windows: int) -> int:
+        """Deleting cannot be undone, so the gateways' clocks must allow it too."""
+        at_s = monotonic_s()
+        floor, offset_s = replica.trust.floor(at_s), self._clock.gateways_offset_s(at_s)
+        if offset_s is None:
+            return floor
+        return max(0, min(floor, self.seat.timing.window_at(at_s + offset_s) - retention_windows))
+
+    async def _tend(self, store: SqliteStore, replica: Replica) -> None:
+        """Applies the retention, and checks the history for damage, a span at a time, newest first."""
+        ledger, span = replica.ledger, -1
+        while True:
+            await asyncio.sleep(SCRUB_PAUSE_S)
+            await replica.turns.give_way()
+            if replica.trust.caught_up:
+                self._trouble = ""
+            with suppress(Unavailable):
+                if self.seat.retention_windows is not None:
+                    await ledger.read(store.prune(self._expired_before(replica, self.seat.retention_windows)))
+                extent = await ledger.read(store.extent())
+                oldest, newest = extent or (0, 0)
+                span = span - 1 if span > oldest // SPAN else newest // SPAN
+                await ledger.read(store.scrub(span * SPAN, (span + 1) * SPAN))

@@ -1,0 +1,1 @@
+"""What a node knows of the site's plans and credentials."""

@@ -1,0 +1,74 @@
+"""Checks the files of a node's plans, and fetches a damaged one from any other node."""
+
+import asyncio
+import logging
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+
+from vicinal.core.errors import Damaged, Unavailable, VicinalError
+from vicinal.node.rpc.peers import SITE, Mesh
+from vicinal.replication.reconfiguration.messages import AskPlan, Packed
+from vicinal.replication.reconfiguration.succession import TRANSFER_S
+from vicinal.replication.tasks import Background, first_good
+from vicinal.site import paths
+from vicinal.site.plan import Plan, checked_header, write_packed_plan
+from vicinal.site.site import Site
+
+log = logging.getLogger(__name__)
+CHECK_S = 60.0
+RETRY_S = 1.0
+HEDGE_S = 1.0
+
+
+class Mender:
+    """It mends in place, so that the node never forgets a plan whose sensor list it cannot read."""
+
+    def __init__(self, site: Site, name: str, data_dir: Path, mesh: Mesh, background: Background) -> None:
+        self._site, self._name, self._learned = site, name, data_dir / paths.LEARNED
+        self._mesh, self._background = mesh, background
+        self.problems: dict[int, str] = {}
+        """By plan."""
+
+    async def run(self) -> None:
+        while True:
+            for plan in self._site.plans:
+                if not await self._sound(plan) and self._is_learned(plan):
+                    with suppress(VicinalError, OSError):
+                        await self._fetch(plan)
+                        await self._sound(plan)
+            await asyncio.sleep(RETRY_S if self.problems else CHECK_S)
+
+    def _is_learned(self, plan: Plan) -> bool:
+        return plan.path.is_relative_to(self._learned)
+
+    async def _sound(self, plan: Plan) -> bool:
+        try:
+            await asyncio.to_thread(plan.checked_files)
+        except (Damaged, OSError) as error:
+            cure = (
+                "it needs a peer's copy or a fresh bundle" if self._is_learned(plan) else "renew the bundle"
+            )
+            if plan.number not in self.problems:
+                log.error("%s; %s", error, cure)
+            self.problems[plan.number] = f"{error}; {cure}"
+            return False
+        if self.problems.pop(plan.number, None):
+            log.info("plan %d is whole again", plan.number)
+        return True
+
+    async def _fetch(self, plan: Plan) -> None:
+        peers = [node.name for node in self._site.settings.nodes if node.name != self._name]
+        if peers:
+            calls = [partial(self._ask, peer, plan.number) for peer in peers]
+            packed = await first_good(self._background, calls, stagger_s=HEDGE_S)
+            await asyncio.to_thread(write_packed_plan, self._learned, packed.plan)
+
+    async def _ask(self, peer: str, number: int) -> Packed:
+        packed: Packed = await self._mesh.call(peer, SITE, AskPlan(number), TRANSFER_S)
+        previous = self._site.plans[number - 2]
+        try:
+            await asyncio.to_thread(checked_header, packed.plan, previous, self._site.path)
+        except VicinalError as error:
+            raise Unavailable(f"{peer} offered a plan that was refused: {error}") from error
+        return packed

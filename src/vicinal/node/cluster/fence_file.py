@@ -1,0 +1,30 @@
+"""Where a node keeps its part in an unfinished change of plan."""
+
+from pathlib import Path
+
+import msgspec
+
+from vicinal.core.errors import Damaged
+from vicinal.replication.reconfiguration.messages import Notes
+from vicinal.site import paths
+from vicinal.site.files import make_folder, seal, unseal, write_atomic
+
+FORMAT = 1
+_MAGIC = b"VICISEAL"
+
+
+def write_notes(data_dir: Path, notes: Notes) -> None:
+    make_folder(_path(data_dir).parent)
+    write_atomic(_path(data_dir), seal(_MAGIC, FORMAT, msgspec.msgpack.encode(notes)))
+
+
+def read_notes(data_dir: Path) -> Notes | None:
+    try:
+        body = unseal(_MAGIC, FORMAT, _path(data_dir).read_bytes(), _path(data_dir))
+    except (FileNotFoundError, Damaged):
+        return None
+    return msgspec.msgpack.decode(body, type=Notes)
+
+
+def _path(data_dir: Path) -> Path:
+    return data_dir / paths.LEARNED / "seal"

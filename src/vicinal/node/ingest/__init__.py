@@ -1,0 +1,1 @@
+"""Takes gateways' reports, and carries them to their cells."""

@@ -1,0 +1,185 @@
+"""`POST /v1/reports`: checks a gateway's batch, and acknowledges what a majority has on disk."""
+
+import asyncio
+import math
+from collections import Counter
+from contextlib import suppress
+from http import HTTPStatus
+
+import msgspec
+
+from vicinal.core.errors import InputError, Unavailable
+from vicinal.core.report import BATCH_REPORTS_MAX, SKEW_S_MAX, Assignment, Batch, Outcome, Receipt, Report
+from vicinal.core.reportcheck import check_report, decode_report
+from vicinal.node.cluster.config_state import Registry
+from vicinal.node.ingest.forwarder import Courier
+from vicinal.node.ingest.remap import translated
+from vicinal.node.ingest.routing_table import Route, Routes
+from vicinal.replication.clock import AgreedClock
+from vicinal.replication.store import Filed
+from vicinal.replication.tasks import monotonic_s, outcome
+from vicinal.schema.upstream import GatewayStatus
+from vicinal.site.auth.tokens import Access
+from vicinal.site.gateway_file import links_to
+from vicinal.site.site import Site
+
+BEHIND_S_MAX = 30.0
+"""A batch that claims to have been sent longer ago than this comes from a slow clock."""
+LIVE_WINDOWS = 2
+BACKLOG_RETRY_S = 1.0
+NOTICES_MAX = 8
+NOTICE_CHARACTERS_MAX = 300
+STATUS_MEMORY_S = 120.0
+_decode = msgspec.msgpack.Decoder(Batch).decode
+_encode = msgspec.msgpack.Encoder().encode
+
+
+class Ingest:
+    def __init__(
+        self,
+        site: Site,
+        access: Access,
+        clock: AgreedClock,
+        courier: Courier,
+        routes: Routes,
+        registry: Registry,
+    ) -> None:
+        self._site = site
+        self._access = access
+        self._clock = clock
+        self._courier = courier
+        self._routes = routes
+        self._registry = registry
+        self._statuses: dict[str, GatewayStatus] = {}
+        self.counters = Counter({f"reports_{each}": 0 for each in Outcome})
+
+    def gateway_statuses(self) -> list[GatewayStatus]:
+        since_s = (self._clock.now_s(monotonic_s()) or 0.0) - STATUS_MEMORY_S
+        return [status for status in self._statuses.values() if status.heard_s > since_s]
+
+    async def submit(self, authorization: str | None, body: bytes) -> tuple[int, bytes]:
+        """The status and the body of the answer: a `Receipt`, or text if the batch as a whole fails."""
+        gateway = self._access.gateway(authorization)
+        if gateway is None:
+            return HTTPStatus.UNAUTHORIZED, b"send the gateway's own token as `Authorization: Bearer TOKEN`"
+        try:
+            batch = _decode(body)
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+            return HTTPStatus.BAD_REQUEST, f"not a batch of reports: {error}".encode()
+        if batch.gateway != gateway:
+            return HTTPStatus.FORBIDDEN, f"this token belongs to gateway {gateway!r}".encode()
+        if len(batch.reports) > BATCH_REPORTS_MAX:
+            return (
+                HTTPStatus.REQUEST_ENTITY_TOO_LARGE,
+                b"a batch holds %d reports at most" % BATCH_REPORTS_MAX,
+            )
+        if not math.isfinite(batch.sent_s):
+            return HTTPStatus.BAD_REQUEST, b"sent_s must be a time"
+        self._clock.hear_gateway(gateway, batch.sent_s, monotonic_s())
+        self._registry.hear_gateway(gateway, batch.plan, batch.proof)
+        now_s = self._clock.now_s(monotonic_s())
+        if now_s is None:
+            return HTTPStatus.SERVICE_UNAVAILABLE, b"no majority: no peer has vouched for this node's clock"
+        outcomes, detail = await self._store(batch, now_s)
+        return self._receipt(batch, outcomes, detail)
+
+    async def _store(self, batch: Batch, now_s: float) -> tuple[list[Outcome], str]:
+        outcomes, detail = [Outcome.RETRY] * len(batch.reports), ""
+        skew_s = batch.sent_s - now_s
+        if not -BEHIND_S_MAX <= skew_s <= SKEW_S_MAX:
+            detail = f"the gateway's clock is off by {skew_s:+.1f} s"
+            self._note(batch, now_s, detail)
+            return outcomes, detail
+        storing: dict[int, list[asyncio.Task[None]]] = {}
+        refusal = ""
+        for place, body in enumerate(batch.reports):
+            try:
+                storing[place] = self._dispatch(batch, body, now_s)
+            except InputError as error:
+                outcomes[place] = Outcome.REFUSED
+                detail = refusal = str(error)
+            except Unavailable as error:
+                detail = detail or str(error)
+        self._note(batch, now_s, refusal and f"a report was refused: {refusal}")
+        for place, tasks in storing.items():
+            try:
+                for task in tasks:
+                    await outcome(task)
+                outcomes[place] = Outcome.STORED
+            except Unavailable as error:
+                detail = detail or str(error)
+        return outcomes, detail
+
+    def _dispatch(self, batch: Batch, body: bytes, now_s: float) -> list[asyncio.Task[None]]:
+        """Raises `InputError` if the report can never be stored, and `Unavailable` if not now."""
+        settings, courier = self._site.settings, self._courier
+        timing, gateway, decoded = settings.timing, batch.gateway, decode_report(body)
+        window = decoded.window
+        route, body = self._checked(batch, body, decoded)
+        age_s = now_s - timing.close_s(window)
+        if age_s < -SKEW_S_MAX:
+            raise Unavailable("the report's window has not closed yet")
+        if age_s > settings.lateness_days * 86_400:
+            raise InputError(f"late data is accepted for {settings.lateness_days} days, and this is older")
+        live = age_s < LIVE_WINDOWS * timing.window_s
+        if not live and not all(map(courier.wants_backlog, route.owners)):
+            raise Unavailable("live windows go first; send the backlog again shortly")
+        self._registry.admit(window)
+        report = Filed.of(window, body)
+        for cell in (*route.neighbours, *self._heirs(gateway, window)) if live else ():
+            courier.tell_neighbour(cell, report, gateway)
+        return [courier.store(cell, [(report, gateway)]) for cell in route.owners]
+
+    def _heirs(self, gateway: str, window: int) -> list[str]:
+        """The cells that begin after this window. They learn from it which gateways to wait for."""
+        plan = self._site.plans[-1]
+        if plan.first_window == window + 1:
+            with suppress(Unavailable):
+                if route := self._routes.under(plan, gateway):
+                    return route.owners + route.neighbours
+        return []
+
+    def _checked(self, batch: Batch, body: bytes, report: Report) -> tuple[Route, bytes]:
+        """The route in the report's window, and the report as that window's roster reads it."""
+        settings, gateway = self._site.settings, batch.gateway
+        route = self._routes.under(self._site.plan_at(report.window), gateway)
+        if route and route.facts.digest == report.roster:
+            check_report(body, route.facts, settings.timing, settings.ranges)
+            return route, body
+        if batch.plan > len(self._site.plans):
+            raise Unavailable("this node has yet to learn the gateway's plan")
+        if route is None:
+            raise InputError(f"gateway {gateway!r} had no sensors in that window")
+        source = self._routes.made_for(gateway, report.roster) or route
+        check_report(body, source.facts, settings.timing, settings.ranges)
+        return route, translated(report, source.roster(), route.roster(), settings.timing.readings)
+
+    def _assignment(self, batch: Batch) -> Assignment | None:
+        plan = self._site.plans[-1]
+        with suppress(Unavailable):
+            if 0 < batch.plan < plan.number and (route := self._routes.under(plan, batch.gateway)):
+                links = links_to(route.replicas, self._site.settings)
+                addresses = tuple((link.name, link.host, link.port) for link in links)
+                return Assignment(plan.number, plan.first_window, route.roster(), addresses, plan.proof)
+        return None
+
+    def _note(self, batch: Batch, now_s: float, ours: str) -> None:
+        notices = [
+            notice[:NOTICE_CHARACTERS_MAX] for notice in (ours, *batch.notices[:NOTICES_MAX]) if notice
+        ]
+        if notices or batch.backlog > 0:
+            self._statuses[batch.gateway] = GatewayStatus(batch.gateway, now_s, batch.backlog, notices)
+        else:
+            self._statuses.pop(batch.gateway, None)
+
+    def _receipt(self, batch: Batch, outcomes: list[Outcome], detail: str) -> tuple[int, bytes]:
+        for each in outcomes:
+            self.counters[f"reports_{each}"] += 1
+        status, retry_s = HTTPStatus.OK, 0.0
+        if Outcome.RETRY in outcomes:
+            status, retry_s = HTTPStatus.SERVICE_UNAVAILABLE, BACKLOG_RETRY_S
+        elif Outcome.REFUSED in outcomes:
+            status = HTTPStatus.UNPROCESSABLE_ENTITY
+        now_s = self._clock.now_s(monotonic_s()) or 0.0
+        plan = len(self._site.plans)
+        return status, _encode(Receipt(now_s, outcomes, detail, retry_s, plan, self._assignment(batch)))

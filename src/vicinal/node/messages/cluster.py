@@ -1,0 +1,45 @@
+"""What a node is asked about the site as a whole, by its peers and by the operator."""
+
+from vicinal.replication.messages import Message
+from vicinal.replication.reconfiguration.messages import Reply, Request, Turn
+from vicinal.site.settings import Node
+
+
+class AskNews(Message, frozen=True, tag="AskNews"):
+    """Answered by `News`, or by `Stranger`."""
+
+    revision: int
+    """Of the asker's credentials."""
+    asker: Node | None = None
+    """Where to call back, for a node whose bundle is older than the asker."""
+
+
+class News(Message, frozen=True, tag="News"):
+    wall_s: float
+    now_s: float | None
+    """The clock that the nodes agree on."""
+    grants: bytes | None
+    """The file of credentials, if it is newer than the asker's."""
+
+
+class Stranger(Message, frozen=True, tag="Stranger"):
+    """The asker's certificate is not among this node's credentials."""
+
+    revision: int
+
+
+class Grants(Message, frozen=True, tag="Grants"):
+    """From the operator, or from a peer that was told it is a `Stranger`. Answered by `Done`."""
+
+    data: bytes
+
+
+class Propose(Message, frozen=True, tag="Propose"):
+    """From the operator to a registrar. Answered by `Done` once the turn is decided, either way."""
+
+    turn: Turn
+    plan: bytes
+
+
+SiteRequest = Request | AskNews | Grants | Propose
+SiteReply = Reply | News | Stranger

@@ -1,0 +1,90 @@
+"""What a node asks of a cell's publishing worker, and the answers."""
+
+from typing import Any
+
+from vicinal.replication.messages import Done, Message
+
+
+class Warm(Message, frozen=True, tag="Warm"):
+    """Restore a peer's model, or else the checkpoint, and go over recent history. Answered by `Warmed`."""
+
+    snapshot: bytes | None
+
+
+class Warmed(Message, frozen=True, tag="Warmed"):
+    history_windows: int
+    """How far back the alerts look."""
+
+
+class Build(Message, frozen=True, tag="Build"):
+    """Answered by `Built`."""
+
+    window: int
+    previous: tuple[bytes, bytes] | None
+    reports: list[bytes]
+    halo: list[bytes]
+
+
+class Built(Message, frozen=True, tag="Built"):
+    summary: bytes
+    detail: bytes
+
+
+class Absorb(Message, frozen=True, tag="Absorb"):
+    """Take in a committed block from the store. Answered by `Health`."""
+
+    window: int
+    halo: list[bytes]
+
+
+class Recall(Message, frozen=True, tag="Recall"):
+    """Give the alerts the summaries of these older windows. Answered by `Done`."""
+
+    windows: list[int]
+
+
+class Inherit(Message, frozen=True, tag="Inherit"):
+    """Take over summaries, or the model, from a cell of an earlier plan. Answered by `Done`."""
+
+    cell: str
+    summaries: list[bytes]
+    snapshot: bytes | None
+
+
+class AskOwed(Message, frozen=True, tag="AskOwed"):
+    """Answered by `Owed`."""
+
+
+class Owed(Message, frozen=True, tag="Owed"):
+    first: int | None
+    """The oldest window of earlier plans that the alerts may still be waiting for."""
+
+
+class Learn(Message, frozen=True, tag="Learn"):
+    """Answered by `Health`."""
+
+
+class Health(Message, frozen=True, tag="Health"):
+    health: dict[str, Any]
+
+
+class Save(Message, frozen=True, tag="Save"):
+    """Write a checkpoint. Answered by `Done`."""
+
+
+class Snapshot(Message, frozen=True, tag="Snapshot"):
+    """Answered by `Snapped`."""
+
+
+class Snapped(Message, frozen=True, tag="Snapped"):
+    snapshot: bytes
+
+
+class Unreadable(Message, frozen=True, tag="Unreadable"):
+    """The answer to any job that meets damage, in the index or within a span from this window."""
+
+    window: int
+
+
+Job = Warm | Build | Absorb | Recall | Inherit | AskOwed | Learn | Save | Snapshot
+Answer = Warmed | Built | Owed | Health | Snapped | Unreadable | Done

@@ -1,0 +1,231 @@
+"""A central node: its cells, its link port, and its read process."""
+
+import asyncio
+import gc
+import logging
+import resource
+import signal
+import sys
+import time
+from contextlib import suppress
+from pathlib import Path
+from typing import cast
+
+import msgspec
+import uvloop
+
+from vicinal.alerts import rules
+from vicinal.core.errors import Unavailable
+from vicinal.core.logs import start_logging
+from vicinal.node.cell import HeldCell, seat_of
+from vicinal.node.cluster.config_repair import Mender
+from vicinal.node.cluster.config_state import Registry
+from vicinal.node.ingest.forwarder import Courier
+from vicinal.node.ingest.handler import Ingest
+from vicinal.node.ingest.routing_table import Routes
+from vicinal.node.messages import reader as asks
+from vicinal.node.messages.cluster import SiteRequest
+from vicinal.node.rpc.connection import Channel
+from vicinal.node.rpc.listener import Link
+from vicinal.node.rpc.peers import SITE, CellRequest, Mesh, ToCell
+from vicinal.node.workers.priority import Crew
+from vicinal.node.workers.process import child
+from vicinal.replication.clock import AGREEMENT_S, AgreedClock
+from vicinal.replication.messages import Check, Done
+from vicinal.replication.store import Claim, Value
+from vicinal.replication.tasks import Background, Batcher, monotonic_s, together
+from vicinal.schema.upstream import NodeStatus
+from vicinal.site.auth.tokens import Access
+from vicinal.site.plan import Plan
+from vicinal.site.site import Site
+from vicinal.storage import datadir
+
+log = logging.getLogger(__name__)
+RESTART_S = 1.0
+HINT_S = 5.0
+READER_SILENCE_S = 120.0
+"""A read process that has answered no hint for this long has hung."""
+SWITCH_INTERVAL_S = 0.0005
+"""The store's thread waits this long for the interpreter while the event loop is busy."""
+
+
+class Node:
+    def __init__(self, site: Site, name: str, data_dir: Path) -> None:
+        self._site = site
+        self._name = name
+        self._data_dir = data_dir
+        # Read once, so that a half-made edit cannot stop a worker that starts later.
+        self._rules = rules.load(site.path, site.settings.ranges).rules
+        self._background = background = Background()
+        # Looked up at each call, so that it follows `time.time` wherever that is replaced.
+        self._clock = AgreedClock(lambda: time.time(), alone=lambda: site.is_alone(name))
+        access = Access(site.path, data_dir)
+        self._mesh = mesh = Mesh(site, name, access, background)
+        self._cells: dict[str, HeldCell] = {}
+        self._crew = Crew()
+        self._routes = Routes(site, background)
+        self._mender = Mender(site, name, data_dir, mesh, background)
+        self._registry = registry = Registry(
+            site, name, data_dir, access, mesh, self._clock, background, self._cells, self._take_up
+        )
+        courier = Courier(site, self._cells, mesh, background)
+        self._ingest = Ingest(site, access, self._clock, courier, self._routes, registry)
+        self._link = Link(access, self._ingest, registry, self._from_peer)
+        self._reader: Channel | None = None
+        self._hints: Batcher[tuple[str, int, int]] = Batcher(background, self._hint, 0.0)
+        self._failed: asyncio.Queue[asyncio.Task[None]] = asyncio.Queue()
+
+    async def run(self) -> None:
+        """Until cancelled."""
+        server = await self._link.listen(self._site, self._name, self._site.node(self._name).listen_host)
+        try:
+            self._hold_cells()
+            log.info("holding cells %s in %s", ", ".join(self._cells) or "(none)", self._data_dir)
+            await together(
+                self._keep_reader(), self._registry.run(), self._mender.run(), self._until_a_cell_fails()
+            )
+        finally:
+            server.close()
+            self._mesh.close()
+            await self._background.stop()
+
+    def _take_up(self, plan: Plan) -> None:
+        for cell in self._cells.values():
+            cell.seat.end_window = self._site.span(cell.seat.cell)[1]
+        self._routes.prepare(plan)
+        self._hold_cells()
+
+    def _hold_cells(self) -> None:
+        site, registry = self._site, self._registry
+        for name in [cell.id for cell in site.cells_of(self._name) if cell.id not in self._cells]:
+            seat = seat_of(site, name, self._name)
+            seat.admit = registry.admit
+            self._cells[name] = cell = HeldCell(
+                site,
+                seat,
+                self._data_dir,
+                self._mesh,
+                self._crew,
+                self._clock,
+                self._committed,
+                self._ask,
+                registry.booted_s,
+                self._rules,
+            )
+            self._background.spawn(cell.run()).add_done_callback(self._failed.put_nowait)
+
+    async def _until_a_cell_fails(self) -> None:
+        (await self._failed.get()).result()
+
+    def _cell(self, cell: str) -> HeldCell:
+        if cell not in self._cells:
+            raise Unavailable(f"{self._name} does not hold cell {cell}")
+        return self._cells[cell]
+
+    async def _ask(self, node: str, cell: str, request: CellRequest, timeout_s: float) -> object:
+        if node == self._name:
+            return await self._cell(cell).handle(request)
+        return await self._mesh.call(node, cell, request, timeout_s)
+
+    async def _from_peer(self, routed: ToCell) -> object:
+        request = routed.request
+        self._registry.hear_peer(routed.plan)
+        if routed.cell == SITE:
+            return await self._registry.handle(cast(SiteRequest, request))
+        if isinstance(request, Check):
+            self._registry.check_read(routed.plan)
+        return await self._cell(routed.cell).handle(cast(CellRequest, request))
+
+    async def _keep_reader(self) -> None:
+        arguments = [str(self._site.path), self._name, str(self._data_dir)]
+        while True:
+            self._reader = Channel(
+                "the read process", msgspec.msgpack.Decoder(asks.ToNode), self._from_reader
+            )
+            try:
+                async with child("vicinal.node.reader", arguments, self._reader):
+                    await self._reader.closed.wait()
+                log.error("the read process stopped; starting it again")
+            except OSError as error:
+                log.error("cannot start the read process: %s", error)
+            await asyncio.sleep(RESTART_S)
+
+    async def _from_reader(self, ask: asks.Ask) -> asks.Told:
+        match ask:
+            case asks.Confirm(claims, plan):
+                holds = await self._confirm(claims)
+                self._registry.check_read(plan)
+                return asks.Confirmed(holds)
+            case asks.AskStatus():
+                return asks.Status(self._status())
+            case asks.Submit(authorization, body):
+                return asks.Submitted(*await self._ingest.submit(authorization, body))
+            case asks.Verify(cell, window):
+                with suppress(Unavailable):
+                    await self._cell(cell).verify(window)
+                return Done()
+
+    async def _confirm(self, claims: list[Claim]) -> list[bool]:
+        holds: dict[Claim, bool] = {}
+        for cell in dict.fromkeys(claim.cell for claim in claims):
+            own = [claim for claim in claims if claim.cell == cell]
+            holds |= zip(own, await self._cell(cell).confirm(own), strict=True)
+        return [holds[claim] for claim in claims]
+
+    def _committed(self, cell: str, value: Value) -> None:
+        self._hints.add([(cell, value.window, value.serial)])
+
+    async def _hint(self, hints: list[tuple[str, int, int]]) -> None:
+        if (reader := self._reader) is not None:
+            try:
+                await reader.call(asks.Committed(hints), HINT_S)
+            except Unavailable:
+                if monotonic_s() - reader.heard_s > READER_SILENCE_S:
+                    reader.close()
+
+    def _status(self) -> NodeStatus:
+        wall_s, agreed_s = time.time(), self._clock.now_s(monotonic_s())
+        now_s = agreed_s or wall_s
+        problems = [problem for cell in self._cells.values() for problem in cell.problems()]
+        problems += [*self._registry.problems(), *self._mender.problems.values()]
+        awake = [cell for cell in self._cells.values() if not cell.resting]
+        if abs(wall_s - now_s) > AGREEMENT_S:
+            problems.append(f"this machine's clock is off by {wall_s - now_s:+.1f} s; the peers' is used")
+        peers = {peer: False for cell in awake for peer in cell.seat.peers}
+        for cell in awake:
+            with suppress(Unavailable):
+                peers |= dict.fromkeys(cell.replica.peers.heard(), True)
+        return NodeStatus(
+            node=self._name,
+            now_s=now_s,
+            clock_offset_s=wall_s - now_s,
+            peers=peers,
+            cells=[cell.status() for cell in awake],
+            gateways=self._ingest.gateway_statuses(),
+            problems=problems,
+            counters=dict(self._ingest.counters),
+            clock_agreed=agreed_s is not None,
+        )
+
+
+def run(site_path: Path, name: str, data_dir: Path | None = None) -> None:
+    """Runs until SIGINT or SIGTERM."""
+    data_dir = data_dir or Site.open(site_path).data_dir(name)
+    site = Site.open(site_path, data_dir)
+    site.node(name)
+    start_logging(name)
+    sys.setswitchinterval(SWITCH_INTERVAL_S)
+    files_max = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    with suppress(ValueError):
+        resource.setrlimit(resource.RLIMIT_NOFILE, (files_max, files_max))
+
+    async def serve() -> None:
+        stop = asyncio.Event()
+        for number in (signal.SIGINT, signal.SIGTERM):
+            asyncio.get_running_loop().add_signal_handler(number, stop.set)
+        node = Node(site, name, data_dir)
+        gc.freeze()
+        await together(node.run(), stop.wait())
+
+    with datadir.claim(data_dir, site.id, name):
+        uvloop.run(serve())

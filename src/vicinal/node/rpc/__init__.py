@@ -1,0 +1,1 @@
+"""Calls between nodes, and between a node and its children."""

@@ -1,0 +1,100 @@
+"""The link port. Peers and the operator show a certificate. Any other client is a gateway, speaking HTTP.
+
+A certificate that the site signed but the credentials lack is a *stranger's*: it is either revoked, or newer
+than they are. A stranger may only offer credentials, which count if the site's authority signed them.
+"""
+
+import asyncio
+from functools import partial
+from typing import Any
+
+import msgspec
+
+from vicinal.core.errors import InputError, Unavailable
+from vicinal.node.cluster.config_state import Registry
+from vicinal.node.ingest.handler import Ingest
+from vicinal.node.ingest.http import Inlet
+from vicinal.node.messages.cluster import AskNews, Grants, Propose, SiteRequest, Stranger
+from vicinal.node.rpc.connection import Channel, Handler
+from vicinal.node.rpc.peers import REQUESTS, ToCell
+from vicinal.replication.messages import Done
+from vicinal.site.auth import tls
+from vicinal.site.auth.tokens import Access
+from vicinal.site.site import Site
+
+BACKLOG = 512
+"""Kept short, so that in a storm of handshakes none is spent on a client that has given up."""
+HANDSHAKE_S = 15.0
+STRANGER_BYTES_MAX = 32 << 20
+"""Room for the credentials of 200,000 gateways."""
+_ORDERS: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(SiteRequest)
+
+
+class _Switch(asyncio.Protocol):
+    def __init__(self, link: "Link") -> None:
+        self._link = link
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        protocol = self._link.protocol_for(transport.get_extra_info("peercert"))
+        transport.set_protocol(protocol)
+        protocol.connection_made(transport)
+
+
+class Link:
+    def __init__(self, access: Access, ingest: Ingest, registry: Registry, on_peer_request: Handler) -> None:
+        self._access = access
+        self._ingest = ingest
+        self._registry = registry
+        self._on_peer_request = on_peer_request
+        self._peers: dict[str, Channel] = {}
+        self._strangers: dict[str, Channel] = {}
+        """By serial number, so that a revoked certificate cannot hang up on its successor."""
+
+    async def listen(self, site: Site, name: str, host: str) -> asyncio.Server:
+        port = site.node(name).link_port
+        try:
+            return await asyncio.get_running_loop().create_server(
+                lambda: _Switch(self),
+                host,
+                port,
+                ssl=tls.link_server_context(site, name),
+                backlog=BACKLOG,
+                ssl_handshake_timeout=HANDSHAKE_S,
+            )
+        except OSError as error:
+            raise InputError(f"node {name} cannot listen on {host}:{port}: {error}") from None
+
+    def protocol_for(self, certificate: dict[str, Any] | None) -> asyncio.Protocol:
+        if not certificate:
+            return Inlet(self._ingest.submit)
+        if tls.peer_name(certificate) == tls.OPERATOR:
+            return Channel(tls.OPERATOR, _ORDERS, self._registry.handle)
+        peer = self._access.peer(certificate)
+        if peer is None:
+            serial, handler = certificate["serialNumber"], partial(self._from_stranger, certificate)
+            if serial in self._strangers:
+                self._strangers[serial].close()
+            self._strangers[serial] = Channel("a stranger", REQUESTS, handler, STRANGER_BYTES_MAX)
+            return self._strangers[serial]
+        if peer in self._peers:
+            self._peers[peer].close()
+        self._peers[peer] = Channel(peer, REQUESTS, partial(self._from_peer, peer, certificate))
+        return self._peers[peer]
+
+    async def _from_peer(self, peer: str, certificate: dict[str, Any] | None, routed: ToCell) -> object:
+        if self._access.peer(certificate) is None:
+            self._peers[peer].close()
+            raise Unavailable(f"the certificate of {peer} is revoked")
+        if isinstance(routed.request, Propose):
+            raise InputError(f"only the operator may propose a plan, and this certificate is node {peer}'s")
+        return await self._on_peer_request(routed)
+
+    async def _from_stranger(self, certificate: dict[str, Any], routed: ToCell) -> Stranger | Done:
+        if self._access.peer(certificate) is not None:
+            self._strangers[certificate["serialNumber"]].close()  # It will dial again, as a peer.
+        elif isinstance(routed.request, AskNews):
+            return Stranger(self._access.revision)
+        elif isinstance(routed.request, Grants):
+            await self._registry.adopt(routed.request.data, from_stranger=True)
+            return Done()
+        raise Unavailable(f"a peer does not accept the certificate of {tls.peer_name(certificate)}")

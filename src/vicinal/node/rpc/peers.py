@@ -1,0 +1,143 @@
+"""This node's connections to the others, over mutual TLS."""
+
+import asyncio
+from typing import Any
+
+import msgspec
+
+from vicinal.core.errors import Unavailable
+from vicinal.node.messages.cluster import SiteReply, SiteRequest
+from vicinal.node.rpc.connection import Channel
+from vicinal.replication.messages import Message, Reply, Request, Share
+from vicinal.replication.tasks import Background, monotonic_s, outcome
+from vicinal.site.auth import tls
+from vicinal.site.auth.tokens import Access
+from vicinal.site.settings import Node
+from vicinal.site.site import Site
+
+CONNECT_S = 3.0
+REDIAL_S = 0.1
+SITE = ""
+"""In place of a cell, for a `SiteRequest`."""
+
+
+class Forward(Message, frozen=True, tag="Forward"):
+    """From a node outside the cell: get these reports onto a majority. Answered by `Done`."""
+
+    share: Share
+
+
+class Halo(Message, frozen=True, tag="Halo"):
+    """A neighbouring cell's (window, gateway, report)s, as evidence. Never stored. Answered by `Done`."""
+
+    reports: list[tuple[int, str, bytes]]
+
+
+class AskModel(Message, frozen=True, tag="AskModel"):
+    """Answered by `Model`."""
+
+
+class Model(Message, frozen=True, tag="Model"):
+    snapshot: bytes
+
+
+class AskLegacy(Message, frozen=True, tag="AskLegacy"):
+    """From a later plan's cell: the summaries of [first, end), or the model. Answered by `Legacy`."""
+
+    first: int
+    end: int
+    model: bool
+
+
+class Legacy(Message, frozen=True, tag="Legacy"):
+    summaries: list[bytes]
+    snapshot: bytes | None
+    newest_window: int
+    caught_up: bool
+
+
+CellRequest = Request | Forward | Halo | AskModel | AskLegacy
+
+
+class ToCell(msgspec.Struct, array_like=True, frozen=True):
+    cell: str
+    request: CellRequest | SiteRequest
+    plan: int
+    """The newest that the sender knows."""
+
+
+REQUESTS = msgspec.msgpack.Decoder(ToCell)
+_REPLIES: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(Reply | Model | Legacy | SiteReply)
+
+
+class Mesh:
+    """Dials on first use, and again whenever a connection breaks or goes quiet."""
+
+    def __init__(self, site: Site, node: str, access: Access, background: Background) -> None:
+        self._site = site
+        self._access = access
+        self._background = background
+        self._context = tls.peer_context(site, node)
+        self._channels: dict[str, Channel] = {}
+        self._certificates: dict[str, dict[str, Any]] = {}
+        self._dialling: dict[str, asyncio.Task[Channel]] = {}
+        self.callers: dict[str, Node] = {}
+        """The addresses that peers have given, for those that the site's files lack."""
+        self.strangers: set[str] = set()
+        """Those whose certificate, when last dialled, was not among the credentials."""
+
+    async def call(self, peer: str, cell: str, request: CellRequest | SiteRequest, timeout_s: float) -> Any:
+        sent_s = monotonic_s()
+        channel = self._channels.get(peer)
+        if channel and not channel.closed.is_set() and self._access.peer(self._certificates[peer]) is None:
+            channel.close()
+            channel = None
+        if channel is None or channel.closed.is_set():
+            if peer not in self._dialling:
+                self._dialling[peer] = self._background.spawn(self._dial(peer))
+            try:
+                async with asyncio.timeout(timeout_s):
+                    channel = await outcome(self._dialling[peer])
+            except TimeoutError:
+                raise Unavailable(f"cannot reach {peer}") from None
+        try:
+            return await channel.call(ToCell(cell, request, len(self._site.plans)), timeout_s)
+        except Unavailable:
+            # After a partition, TCP's backoff would keep the old connection idle for minutes.
+            if channel.heard_s < sent_s and monotonic_s() - channel.heard_s > CONNECT_S:
+                channel.close()
+            raise
+
+    def hang_up(self, peer: str) -> None:
+        if peer in self._channels:
+            self._channels[peer].close()
+
+    def close(self) -> None:
+        for channel in self._channels.values():
+            channel.close()
+
+    async def _dial(self, peer: str) -> Channel:
+        listed = any(node.name == peer for node in self._site.settings.nodes)
+        node = self.callers[peer] if peer in self.callers and not listed else self._site.node(peer)
+        stranger = False
+        try:
+            async with asyncio.timeout(CONNECT_S):
+                transport, channel = await asyncio.get_running_loop().create_connection(
+                    lambda: Channel(peer, _REPLIES),
+                    node.host,
+                    node.link_port,
+                    ssl=self._context,
+                    server_hostname=peer,
+                )
+            certificate = transport.get_extra_info("peercert")
+            if stranger := self._access.peer(certificate) != peer:
+                transport.abort()
+                raise ConnectionRefusedError("its certificate is revoked or unknown")
+        except OSError as error:
+            await asyncio.sleep(REDIAL_S)
+            raise Unavailable(f"cannot reach {peer}: {str(error) or 'timed out'}") from None
+        finally:
+            del self._dialling[peer]
+            self.strangers = self.strangers | {peer} if stranger else self.strangers - {peer}
+        self._channels[peer], self._certificates[peer] = channel, certificate
+        return channel

@@ -1,0 +1,1 @@
+"""The child processes that build blocks and learn the model."""

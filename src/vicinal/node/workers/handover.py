@@ -1,0 +1,158 @@
+"""The worker of a cell that follows another plan's, or is followed by one.
+
+At its start it inherits the model and the alerts of the cells before it. After its end it runs only while
+late data needs it.
+"""
+
+import asyncio
+import itertools
+from collections.abc import Awaitable, Callable, Coroutine
+from contextlib import suppress
+from functools import partial
+from typing import Any
+
+from vicinal.core.errors import Unavailable
+from vicinal.node.messages import worker as jobs
+from vicinal.node.rpc.peers import AskLegacy, Legacy
+from vicinal.node.workers.supervisor import MODEL_S, WorkerBuilder
+from vicinal.replication.replica import Replica
+from vicinal.replication.store import SPAN, Value
+from vicinal.replication.tasks import Background, Signal, first_good, monotonic_s, together
+from vicinal.site.plan import Cell
+from vicinal.site.site import Site
+
+IDLE_WINDOWS = 6
+"""An ended cell lets go of its worker, and then rests, when nothing has needed them for this long."""
+PATIENCE_S = 3.0
+"""How long the first block waits for what the older cells have. It never waits for them to publish more."""
+PAGE_S = 2.0
+HEDGE_S = 0.3
+POLL_SHARE = 0.1
+"""Of a window."""
+
+Ask = Callable[[str, str, AskLegacy, float], Awaitable[Any]]
+
+
+class LifelongBuilder:
+    """The replica's `Builder`. It starts and stops the worker, which does the building."""
+
+    def __init__(self, worker: WorkerBuilder, site: Site, ask: Ask, ended: Callable[[], bool]) -> None:
+        self.worker = worker
+        self._site, self._ask, self._ended = site, ask, ended
+        self._window_s = site.settings.timing.window_s
+        self._inherited = asyncio.Event()
+        self._background = Background()
+        self._wanted = Signal()
+        self._wanted_s = float("-inf")
+
+    @property
+    def ready(self) -> bool:
+        return self.worker.ready
+
+    async def build(self, window: int, previous: Value | None, reports: list[bytes]) -> tuple[bytes, bytes]:
+        self._wanted_s = monotonic_s()
+        self._wanted.fire()
+        if self.worker.running and not self._inherited.is_set():
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._inherited.wait(), PATIENCE_S)
+            self._inherited.set()
+        return await self.worker.build(window, previous, reports)
+
+    def committed(self, value: Value) -> None:
+        self.worker.committed(value)
+
+    async def run(self, replica: Replica) -> None:
+        while True:
+            while self._needless():
+                self.worker.forget_commits()
+                await self._wanted.wait(3600)
+            await together(self.worker.run(replica, partial(self._begin, replica)), self._until_needless())
+
+    def _needless(self) -> bool:
+        return self._ended() and monotonic_s() - self._wanted_s > IDLE_WINDOWS * max(self._window_s, 2)
+
+    async def _until_needless(self) -> None:
+        while not self._needless():
+            await asyncio.sleep(1.0)
+
+    def _begin(self, replica: Replica) -> Coroutine[Any, Any, None]:
+        """Not a coroutine itself, so that no build slips in before the inheritance is owed."""
+        self._inherited.clear()
+        return self._inherit(replica)
+
+    async def _inherit(self, replica: Replica) -> None:
+        """Takes what there is at once, and the rest as the older cells publish their last windows."""
+        site, begins = self._site, replica.seat.first_window
+        ours = site.cell(replica.seat.cell)
+        since = max(replica.ledger.newest_window, begins) - self.worker.history_windows
+        earlier = [cell for plan in site.plans if plan.first_window < begins for cell in plan.cells]
+        owed = {
+            cell.id: max(since, site.span(cell.id)[0])
+            for cell in earlier
+            if site.span(cell.id)[1] > since and not set(cell.districts).isdisjoint(ours.districts)
+        }
+        forebears = dict(owed)
+        last = [cell for cell in earlier if site.span(cell.id)[1] == begins]
+        teacher = max(last, key=lambda cell: len(set(cell.gateways) & set(ours.gateways)), default=None)
+        for attempt in itertools.count():
+            for cell in list(owed):
+                owed[cell] = await self._recall(site.cell(cell), owed[cell], replica)
+                if owed[cell] >= site.span(cell)[1]:
+                    del owed[cell]
+            if teacher and not (attempt and owed):
+                await self._learn_from(teacher, replica)
+            self._inherited.set()
+            if not owed or replica.ledger.newest_window >= begins + self.worker.history_windows:
+                break
+            await asyncio.sleep(self._window_s * (POLL_SHARE if replica.ledger.newest_window < 0 else 1))
+        # A window below those that they have given may be decided late, and may have moved the alerts on.
+        while forebears and (first := (await self.worker.do(jobs.AskOwed())).first) is not None:
+            for cell, oldest in forebears.items():
+                await self._recall(site.cell(cell), max(first, oldest), replica)
+            await asyncio.sleep(self._window_s)
+        await asyncio.Event().wait()
+
+    async def _recall(self, cell: Cell, first: int, replica: Replica) -> int:
+        """Returns the first window that the cell still owes."""
+        end = self._site.span(cell.id)[1]
+        while first < end:
+            page_end = min(first + SPAN, end)
+            legacy = await self._fetch(cell, AskLegacy(first, page_end, False), replica)
+            if legacy is None:
+                break
+            if legacy.summaries:
+                await self.worker.do(jobs.Inherit(cell.id, legacy.summaries, None))
+            if legacy.newest_window + 1 < page_end:
+                return max(first, legacy.newest_window + 1)
+            first = page_end
+        return first
+
+    async def _learn_from(self, cell: Cell, replica: Replica) -> None:
+        """Only until our own cell has published, since from then on its models know more."""
+
+        def unborn() -> bool:
+            theirs = [standing.newest_window for standing in replica.peers.heard().values()]
+            return max([replica.ledger.newest_window, *theirs]) < 0
+
+        legacy = await self._fetch(cell, AskLegacy(0, 0, True), replica) if unborn() else None
+        if legacy and legacy.snapshot and unborn():
+            await self.worker.do(jobs.Inherit(cell.id, [], legacy.snapshot))
+
+    async def _fetch(self, cell: Cell, request: AskLegacy, replica: Replica) -> Legacy | None:
+        """From this node if its answer is complete, or else from a peer. Failing that, the fullest."""
+        answers: list[Legacy] = []
+
+        async def ask(node: str) -> Legacy:
+            answer: Legacy = await self._ask(node, cell.id, request, MODEL_S if request.model else PAGE_S)
+            answers.append(answer)
+            return answer
+
+        def complete(answer: Legacy) -> bool:
+            if request.model:
+                return answer.snapshot is not None
+            return answer.caught_up or len(answer.summaries) >= request.end - request.first
+
+        nodes = sorted(cell.replicas, key=lambda node: node != replica.seat.node)
+        with suppress(Unavailable):
+            await first_good(self._background, [partial(ask, node) for node in nodes], complete, HEDGE_S)
+        return max(answers, key=lambda answer: (complete(answer), len(answer.summaries)), default=None)

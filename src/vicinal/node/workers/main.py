@@ -1,0 +1,133 @@
+"""The process that runs one cell's publisher, so that arithmetic never holds up the protocol."""
+
+import logging
+import socket
+from pathlib import Path
+
+import msgspec
+
+from vicinal.alerts.lines import inherited_since
+from vicinal.alerts.rules import Rule
+from vicinal.core.errors import Damaged, Unavailable
+from vicinal.core.logs import start_logging
+from vicinal.node.messages import worker as jobs
+from vicinal.node.rpc.connection import Channel
+from vicinal.node.workers.process import join_parent, run_child
+from vicinal.publisher.publisher import Publisher
+from vicinal.replication.messages import Done
+from vicinal.replication.store import SPAN
+from vicinal.site.site import Site
+from vicinal.storage import checkpoint
+from vicinal.storage.archive import Archive
+
+log = logging.getLogger(__name__)
+WARM_WINDOWS = 40
+"""More than lie between two checkpoints."""
+CHAIN_SPANS_MAX = 4
+
+
+class Worker:
+    def __init__(self, site: Site, cell: str, data_dir: Path, rules: list[Rule]) -> None:
+        self._site = site
+        self._cell = cell
+        self._data_dir = data_dir
+        self._archive = Archive(data_dir, cell)
+        self._reading = 0
+        self._publisher = Publisher(site.layout(cell), rules, shared=True, since=inherited_since(site, cell))
+
+    async def handle(self, job: jobs.Job) -> jobs.Answer:
+        try:
+            return self._do(job)
+        except Damaged:
+            return jobs.Unreadable(self._reading)
+
+    def _do(self, job: jobs.Job) -> jobs.Answer:
+        publisher = self._publisher
+        match job:
+            case jobs.Warm(snapshot):
+                self._warm(snapshot)
+                return jobs.Warmed(publisher.watch.history_windows)
+            case jobs.Build(window, previous, reports, halo):
+                if previous is not None:
+                    self._recall(sorted(publisher.watch.wanted(window)))
+                else:
+                    self._recall_chain(window)
+                return jobs.Built(*publisher.build(window, previous, reports, halo))
+            case jobs.Absorb(window, halo):
+                self._absorb(window, halo)
+                return jobs.Health(publisher.health())
+            case jobs.Learn():
+                publisher.learn()
+                return jobs.Health(publisher.health())
+            case jobs.Snapshot():
+                return jobs.Snapped(publisher.snapshot())
+            case jobs.Recall(windows):
+                self._recall(windows)
+            case jobs.Inherit(cell, summaries, snapshot):
+                self._inherit(cell, summaries, snapshot)
+            case jobs.AskOwed():
+                return jobs.Owed(publisher.watch.owed(self._site.span(self._cell)[0]))
+            case jobs.Save():
+                self._save()
+        return Done()
+
+    def _warm(self, snapshot: bytes | None) -> None:
+        if snapshot := snapshot or checkpoint.load(self._data_dir, self._cell):
+            self._publisher.restore(snapshot)
+        if extent := self._archive.extent():
+            end = extent[1] + 1
+            self._recall(list(range(end - self._publisher.watch.history_windows, end - WARM_WINDOWS)))
+            for window in range(end - WARM_WINDOWS, end):
+                self._absorb(window, [])
+            self._publisher.learn()
+
+    def _inherit(self, cell: str, summaries: list[bytes], snapshot: bytes | None) -> None:
+        for summary in summaries:
+            self._publisher.recall(summary, self._site.layout(cell))
+        if snapshot:
+            self._publisher.restore(snapshot)
+            self._publisher.learn()
+
+    def _absorb(self, window: int, halo: list[bytes]) -> None:
+        self._reading = window
+        if value := self._archive.value(window):
+            self._publisher.absorb(window, value.summary, value.detail, halo)
+
+    def _recall(self, windows: list[int]) -> None:
+        """The windows are in rising order."""
+        wanted = set(windows)
+        for first in range(windows[0], windows[-1] + 1, SPAN) if windows else ():
+            self._reading = first
+            for window, _, summary in self._archive.summaries(first, min(first + SPAN, windows[-1] + 1)):
+                if window in wanted:
+                    self._publisher.recall(summary)
+
+    def _recall_chain(self, window: int) -> None:
+        """Blocks that are on this disk but not yet absorbed, back to the last that moved the alerts on."""
+        watch = self._publisher.watch
+        if watch.lacks_since(window) is None:
+            return
+        for span in sorted(self._archive.spans(), reverse=True)[:CHAIN_SPANS_MAX]:
+            first = watch.lacks_since(window)
+            if first is None or first >= (span + 1) * SPAN:
+                return
+            self._reading = span * SPAN
+            for _, _, summary in self._archive.summaries(max(first, span * SPAN), (span + 1) * SPAN):
+                self._publisher.recall(summary)
+
+    def _save(self) -> None:
+        try:
+            checkpoint.save(self._data_dir, self._cell, self._publisher.snapshot())
+        except Unavailable as error:
+            log.warning("carrying on without a checkpoint of the model: %s", error)
+
+
+async def main(link: socket.socket, rules: str, site_path: str, node: str, cell: str, data_dir: str) -> None:
+    start_logging(f"{node} {cell}")
+    data = Path(data_dir)
+    worker = Worker(Site.open(site_path, data), cell, data, msgspec.json.decode(rules, type=list[Rule]))
+    await join_parent(link, Channel(node, msgspec.msgpack.Decoder(jobs.Job), worker.handle))
+
+
+if __name__ == "__main__":
+    run_child(main)

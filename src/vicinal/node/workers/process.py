@@ -1,0 +1,79 @@
+"""A node's child processes. Each holds one end of a socket pair, and exits when that closes."""
+
+import asyncio
+import importlib
+import logging
+import os
+import signal
+import socket
+import subprocess
+import sys
+from collections.abc import AsyncIterator, Callable, Coroutine
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import asynccontextmanager, suppress
+from typing import Any
+
+import uvloop
+
+from vicinal.core.errors import VicinalError
+from vicinal.node.rpc.connection import Channel
+
+log = logging.getLogger(__name__)
+GENTLE_NICENESS = 7
+"""Added to the child's own. It puts a worker below the read process."""
+
+
+@asynccontextmanager
+async def child(
+    module: str, arguments: list[str], channel: Channel, niceness: int = 0, gently: bool = False
+) -> AsyncIterator[None]:
+    """Runs `python -m module arguments`, connected to `channel`, and ends it on the way out.
+
+    `gently` has it import its code, which is most of its start, at a still lower priority.
+    """
+    ours, theirs = socket.socketpair()
+    with theirs:
+        modules = [__name__, module] if gently else [module]
+        command = [sys.executable, "-m", *modules, str(theirs.fileno()), *arguments]
+        process = subprocess.Popen(command, pass_fds=[theirs.fileno()], stdin=subprocess.DEVNULL)
+    try:
+        with suppress(OSError):  # From here, so that it covers the child's imports too.
+            os.setpriority(os.PRIO_PROCESS, process.pid, os.nice(0) + niceness)
+        await asyncio.get_running_loop().create_unix_connection(lambda: channel, sock=ours)
+        yield
+    finally:
+        channel.close()
+        process.kill()
+        await asyncio.to_thread(process.wait)
+
+
+def run_child(main: Callable[..., Coroutine[Any, Any, None]]) -> None:
+    """The child's side. `main` takes the socket, then the arguments."""
+    # Ctrl-C reaches the whole process group. The parent decides when we stop.
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    try:
+        uvloop.run(main(socket.socket(fileno=int(sys.argv[1])), *sys.argv[2:]))
+    except (VicinalError, OSError) as error:
+        log.error("%s", error)
+        sys.exit(2)
+
+
+async def join_parent(link: socket.socket, channel: Channel) -> None:
+    """Never returns. A child keeps nothing that needs saving, so it goes as soon as its parent does."""
+    await asyncio.get_running_loop().create_unix_connection(lambda: channel, sock=link)
+    await channel.closed.wait()
+    os._exit(0)
+
+
+def _import_gently(module: str) -> Any:
+    """Call it on a thread of its own. A priority cannot be raised again, but on Linux each thread has one."""
+    if sys.platform == "linux":
+        os.nice(GENTLE_NICENESS)
+    return importlib.import_module(module)
+
+
+if __name__ == "__main__":
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    with ThreadPoolExecutor(1) as pool:
+        loaded = pool.submit(_import_gently, sys.argv.pop(1)).result()
+    run_child(loaded.main)

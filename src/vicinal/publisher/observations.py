@@ -1,0 +1,186 @@
+"""What has been heard from each sensor in one window, and how reports add to it."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+import msgspec
+import numpy as np
+
+from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.core.estimates import Observations
+from vicinal.core.report import FORMAT, Report
+from vicinal.publisher.indices import Wiring
+from vicinal.results.block import Block
+from vicinal.results.columns import rounded_up
+
+_decode = msgspec.msgpack.Decoder(Report).decode
+
+
+@dataclass
+class Heard:
+    """The first six arrays have an entry for each sensor of the layout, as in `Observations`."""
+
+    wiring: Wiring
+    count: Ints
+    mean: Floats
+    sd: Floats
+    leq: Floats
+    leq_sd: Floats
+    suspect: Bools
+    pair_variance: Floats
+    reported: Bools
+    """For each gateway of the layout."""
+
+    @classmethod
+    def nothing(cls, wiring: Wiring) -> "Heard":
+        size = len(wiring.layout.city)
+        return cls(
+            wiring,
+            count=np.zeros(size, np.uint16),
+            mean=np.full(size, np.nan, np.float32),
+            sd=np.zeros(size, np.float32),
+            leq=np.full(size, np.nan, np.float32),
+            leq_sd=np.zeros(size, np.float32),
+            suspect=np.zeros(size, bool),
+            pair_variance=np.zeros(wiring.pairs, np.float32),
+            reported=np.zeros(len(wiring.digests), bool),
+        )
+
+    @classmethod
+    def in_block(cls, wiring: Wiring, block: Block) -> "Heard":
+        heard, rows, owned = cls.nothing(wiring), block.sensors, wiring.layout.owned
+        silent = rows.count == 0
+        mean, sd = np.where(silent, np.nan, rows.mean), np.where(silent, 0, rows.sd)
+        heard.count[:owned], heard.suspect[:owned] = rows.count[:owned], rows.suspect[:owned]
+        heard.mean[:owned], heard.sd[:owned] = mean[:owned], sd[:owned]
+        heard.leq[wiring.leq_sensor], heard.leq_sd[wiring.leq_sensor] = mean[owned:], sd[owned:]
+        for name, values in vars(block.outside).items():
+            getattr(heard, name)[wiring.outside] = values
+        heard.pair_variance[:] = block.imputed_variance
+        heard.reported[wiring.own_gateways] = True
+        heard.reported[block.summary.silent_gateways] = False
+        return heard
+
+    def observations(self, sensors: Ints | None = None) -> Observations:
+        """A copy."""
+        at = np.arange(len(self.count)) if sensors is None else sensors
+        count = self.count[at].astype(np.int32)
+        return Observations(count, self.mean[at], self.sd[at], self.leq[at], self.suspect[at])
+
+    def add(self, window: int, bodies: Iterable[bytes], *, halo: bool = False) -> int:
+        """Takes each sensor from its fullest report, and returns how many reports were not for this layout.
+
+        A tie goes to what was heard already, and then to the report whose bytes sort first. Halo reports
+        never speak for owned sensors, since this cell has not acknowledged them.
+        """
+        by_gateway: dict[int, dict[bytes, Report]] = {}
+        skipped = 0
+        for body in bodies:
+            if found := self._recognise(window, body):
+                by_gateway.setdefault(found[0], {})[body] = found[1]
+            else:
+                skipped += 1
+        while by_gateway:
+            self._merge(list(by_gateway), [each.pop(min(each)) for each in by_gateway.values()], halo)
+            by_gateway = {gateway: rest for gateway, rest in by_gateway.items() if rest}
+        return skipped
+
+    def _recognise(self, window: int, body: bytes) -> tuple[int, Report] | None:
+        try:
+            report = _decode(body)
+        except (msgspec.DecodeError, UnicodeDecodeError):
+            return None
+        gateway = self.wiring.layout.city.gateway_index.get(report.gateway)
+        if gateway is None or report.roster != self.wiring.digests[gateway]:
+            return None
+        return (gateway, report) if (report.format, report.window) == (FORMAT, window) else None
+
+    def _merge(self, gateways: list[int], reports: list[Report], halo: bool) -> None:
+        """Merges one report from each of these gateways, in one pass over all their sensors."""
+        wiring, city = self.wiring, self.wiring.layout.city
+        sensors = np.concatenate([city.members[gateway] for gateway in gateways])
+        count = np.frombuffer(b"".join([report.counts for report in reports]), "<u2")
+        fuller = count > self.count[sensors]
+        if halo:
+            fuller &= sensors >= wiring.layout.owned
+        else:
+            self.reported[gateways] = True
+
+        noise, part = wiring.is_noise[sensors], (count > 0) & (count < wiring.readings)
+        sd, leq, leq_sd = np.zeros((3, len(sensors)), np.float32)
+        leq[:] = np.nan
+        leq[noise] = _floats([report.leqs for report in reports])
+        leq_sd[noise & part] = _floats([report.leq_sds for report in reports])
+        new_variance: Floats = np.zeros(wiring.pairs)
+        if part.any():
+            place = np.repeat(np.arange(len(reports)), [len(report.counts) // 2 for report in reports])
+            group = (place * 256 + city.kind[sensors])[part]
+            pair = np.where(fuller, wiring.sensor_pair[sensors], wiring.pairs)[part]
+            triangles = _floats([report.covariance for report in reports])
+            sd[part], new_variance = _read_triangles(triangles, group, pair, wiring.pairs)
+
+        sd, leq_sd, taken = rounded_up(sd), rounded_up(leq_sd), sensors[fuller]
+        if not halo:
+            self._replace_variance(taken, new_variance)
+        self.count[taken] = count[fuller]
+        self.mean[taken] = _floats([report.means for report in reports])[fuller]
+        self.sd[taken], self.leq[taken], self.leq_sd[taken] = sd[fuller], leq[fuller], leq_sd[fuller]
+        self.suspect[taken] |= _suspects(reports, len(sensors))[fuller]
+
+    def _replace_variance(self, taken: Ints, new_variance: Floats) -> None:
+        """No report gives the covariance between its sensors and another's, so standard deviations add."""
+        pairs, pair = self.wiring.pairs, self.wiring.sensor_pair
+        kept_sd = np.sqrt(self.pair_variance.astype(np.float64))
+        if self.sd[taken].any():
+            before = sums(pair, self.sd, pairs)
+            gone = sums(pair[taken], self.sd[taken], pairs)
+            self.sd[taken] = 0
+            left = sums(pair, self.sd, pairs)
+            kept_sd = np.where(gone > 0, subset_sd(kept_sd, before, left), kept_sd)
+        self.pair_variance[:] = rounded_up((kept_sd + np.sqrt(new_variance)) ** 2)
+
+
+def sums(group: Ints, values: Floats | Ints | Bools, groups: int) -> Floats:
+    """The sum of each group's values. Groups from `groups` on are left out."""
+    return np.asarray(np.bincount(group, values, groups)[:groups], np.float64)
+
+
+def subset_sd(whole_sd: Floats, sds_of_all: Floats, sds_of_subset: Floats) -> Floats:
+    """The most that a subset's summed error can spread, given the whole's and the sums of members' sds.
+
+    Both limits are the triangle inequality, so they hold for any correlation.
+    """
+    return np.minimum(sds_of_subset, whole_sd + sds_of_all - sds_of_subset)
+
+
+def _floats(parts: list[bytes]) -> Floats:
+    return np.frombuffer(b"".join(parts), "<f4")
+
+
+def _suspects(reports: list[Report], sensors: int) -> Bools:
+    suspect, start = np.zeros(sensors, bool), 0
+    for report in reports:
+        if report.suspects:
+            suspect[start:][np.frombuffer(report.suspects, "<u2")] = True
+        start += len(report.counts) // 2
+    return suspect
+
+
+def _read_triangles(triangles: Floats, group: Ints, pair: Ints, pairs: int) -> tuple[Floats, Floats]:
+    """Each part-filled sensor's sd, and the variance of each pair's sum.
+
+    `group` and `pair` have an entry a sensor. Each group has one lower triangle, in rising order of group.
+    """
+    order = np.argsort(group, kind="stable")
+    group, pair = group[order], pair[order]
+    first = np.searchsorted(group, group)
+    length = np.arange(len(group)) - first + 1
+    start = np.cumsum(length) - length
+    variance = triangles[start + length - 1].astype(np.float64)
+    if (pair != pair[first]).any():
+        column = np.arange(len(triangles)) - np.repeat(start - first, length)
+        triangles = triangles * (pair[column] == np.repeat(pair, length))
+    share = 2 * np.add.reduceat(triangles, start, dtype=np.float64) - variance
+    sd = np.empty(len(group))
+    sd[order] = np.sqrt(variance)
+    return sd, sums(pair, share, pairs).clip(0)

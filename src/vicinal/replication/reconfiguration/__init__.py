@@ -1,0 +1,1 @@
+"""Decides which plan follows the newest one."""

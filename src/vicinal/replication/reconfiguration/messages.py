@@ -1,0 +1,63 @@
+"""What nodes say to each other to decide the next plan. Each request names its replies."""
+
+from vicinal.replication.messages import Message
+from vicinal.replication.store import FOREVER, Ballot, Vote
+
+Turn = tuple[int, int]
+"""The newest plan's number, and how many attempts to follow it have ended with no change."""
+NO_VOTE = Vote(0, 0)
+
+
+class Notes(Message, frozen=True, tag="Notes"):
+    """What a node keeps on disk about the open turn."""
+
+    turn: Turn
+    fence: int = FOREVER
+    """It stores nothing, and votes on nothing, from this window on."""
+    vote: Vote = NO_VOTE
+
+
+class AskNotes(Message, frozen=True, tag="AskNotes"):
+    """Answered by `Notes`."""
+
+    with_vote: bool
+
+
+class AskPlan(Message, frozen=True, tag="AskPlan"):
+    """For a plan that is decided. Answered by `Packed`."""
+
+    number: int
+
+
+class Packed(Message, frozen=True, tag="Packed"):
+    plan: bytes
+
+
+class Seal(Message, frozen=True, tag="Seal"):
+    """Answered by `Sealed`."""
+
+    turn: Turn
+    window: int
+
+
+class Sealed(Message, frozen=True, tag="Sealed"):
+    boot: str
+
+
+class Poll(Message, frozen=True, tag="Poll"):
+    """Paxos's prepare, or with a `choice` its accept. Answered by `Promise`, `Done` or `Outbid`."""
+
+    turn: Turn
+    ballot: Ballot
+    choice: bytes | None = None
+    """A packed plan, or empty for no change."""
+
+
+class Nudge(Message, frozen=True, tag="Nudge"):
+    """The sender has news. Answered by `Done`."""
+
+    sender: str
+
+
+Request = AskNotes | AskPlan | Seal | Poll | Nudge
+Reply = Notes | Packed | Sealed

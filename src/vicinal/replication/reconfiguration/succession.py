@@ -1,0 +1,271 @@
+"""Decides which plan follows the newest one, so that each window belongs to exactly one.
+
+Each attempt is a *turn*. Nodes first *seal* the old cells: they promise to leave alone every window from the
+new plan's first, until the turn is decided. Then the *registrars*, who are the first cell's replicas, choose
+by single-decree Paxos between the plan and no change. The plan may be proposed only once every replica of
+every old cell is sealed. No change may be proposed at any time, which is how an abandoned turn ends.
+
+A majority's seals would not do. A replica that missed the change and one that has since lost its disk are a
+majority too, and to them it would look like a power cut, after which they must publish.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Sequence
+from contextlib import suppress
+from functools import partial
+from random import Random
+from typing import Any, Protocol
+
+from msgspec.structs import replace
+
+from vicinal.core.errors import Unavailable
+from vicinal.replication import acceptor
+from vicinal.replication.messages import Done, Outbid, Promise
+from vicinal.replication.reconfiguration.messages import (
+    NO_VOTE,
+    AskNotes,
+    AskPlan,
+    Notes,
+    Nudge,
+    Packed,
+    Poll,
+    Reply,
+    Request,
+    Seal,
+    Sealed,
+    Turn,
+)
+from vicinal.replication.store import FOREVER, Ballot, Value
+from vicinal.replication.tasks import Background, Signal, first_good, monotonic_s, outcome
+
+ASK_S = 10.0
+TRANSFER_S = 60.0
+HEAR_S = 1.5
+GOSSIP_S = 1.0
+RETRY_S = 0.25
+PATIENCE_S = 4.0
+PATIENCE_S_MAX = 30.0
+"""A seal is taken to be abandoned halfway to its window, within these limits."""
+TURN_S = 2.0
+"""Each registrar waits this much longer than the one before."""
+
+
+class Host(Protocol):
+    """The node around it. Whatever fails raises `Unavailable`."""
+
+    def plan(self) -> int:
+        """The newest plan's number."""
+
+    def quorums(self) -> Sequence[tuple[str, ...]]:
+        """The replicas of each of that plan's cells."""
+
+    def until_s(self, window: int) -> float:
+        """How long until the window begins. Only speed depends on it."""
+
+    def check_untouched(self, window: int) -> None:
+        """Raises unless it is sure that its cells have no report or vote of this window or a later one."""
+
+    def call(self, peer: str, request: Request, timeout_s: float) -> Awaitable[Any]: ...
+
+    async def save(self, notes: Notes) -> None: ...
+
+    async def packed(self, number: int) -> bytes: ...
+
+    async def install(self, packed: bytes) -> None:
+        """Stores the next plan, and ends the old cells where it begins."""
+
+
+class Succession:
+    """One boot of one node. Like a replica, it assumes that its disk may be old."""
+
+    def __init__(self, name: str, notes: Notes | None, host: Host, background: Background, random: Random):
+        self.notes = notes if notes and notes.turn[0] == host.plan() else Notes((host.plan(), 0))
+        self.rumoured_plan = 0
+        self._saved = self.notes
+        self._name = name
+        self._host = host
+        self._background = background
+        self._boot = f"{name}.{random.getrandbits(64):x}"
+        self._round = 0
+        self._heard = {name}
+        """Those whose seal and vote it has taken over since the boot."""
+        self._abandoned: tuple[Turn, float] | None = None
+        """A turn with seals, and when to give it up."""
+        self._news: dict[str, Signal] = {}
+        self._writing = asyncio.Lock()
+        self._proposing = asyncio.Lock()
+
+    @property
+    def registrars(self) -> tuple[str, ...]:
+        return self._host.quorums()[0]
+
+    def informed(self) -> bool:
+        """Whether it has heard every node that shares a cell with it, so that no lost seal is still lost."""
+        return all(self._heard.issuperset(cell) for cell in self._host.quorums() if self._name in cell)
+
+    async def handle(self, request: Request) -> Reply | Promise | Outbid | Done:
+        match request:
+            case AskNotes(with_vote):
+                return self.notes if with_vote else replace(self.notes, vote=NO_VOTE)
+            case AskPlan(number):
+                return Packed(await self._host.packed(number))
+            case Seal(turn, window):
+                async with self._writing:
+                    self._check_turn(turn)
+                    self._host.check_untouched(window)
+                    self.notes = replace(self.notes, fence=min(self.notes.fence, window))
+                    await self._save()
+                return Sealed(self._boot)
+            case Poll():
+                return await self._vote(request)
+            case Nudge(sender):
+                self._news.get(sender, Signal()).fire()
+                return Done()
+
+    async def propose(self, turn: Turn, first_window: int, packed: bytes) -> None:
+        """Returns once the turn is decided, for this plan or not. An error leaves the outcome open."""
+        async with self._proposing:
+            ballot, choice = await self._prepare(turn)
+            if choice is None:
+                try:
+                    await self._seal_cells(Seal(turn, first_window))
+                except Unavailable:
+                    await self._decide(turn, ballot, b"")
+                    raise
+            await self._decide(turn, ballot, packed if choice is None else choice)
+
+    async def follow(self, peer: str) -> None:
+        """Learns from one peer, for ever."""
+        news = self._news[peer] = Signal()
+        while True:
+            with suppress(Unavailable):
+                await self.learn_from(peer)
+            await news.wait(GOSSIP_S if peer in self._heard else RETRY_S)
+
+    async def learn_from(self, peer: str) -> None:
+        first = peer not in self._heard
+        theirs: Notes = await self._host.call(peer, AskNotes(first), ASK_S if first else HEAR_S)
+        self.rumoured_plan = max(self.rumoured_plan, theirs.turn[0])
+        while (number := self._host.plan() + 1) <= theirs.turn[0]:
+            packed: Packed = await self._host.call(peer, AskPlan(number), TRANSFER_S)
+            await self._install(number, packed.plan)
+        async with self._writing:
+            ours = self.notes if self.notes.turn >= theirs.turn else Notes(theirs.turn)
+            if first and ours.turn == theirs.turn:
+                ours = _taken_over(ours, theirs)
+            if ours != self.notes:
+                self.notes = ours
+                await self._save()
+        self._heard.add(peer)
+        self._note_seal(theirs)
+
+    async def end_abandoned_turns(self) -> None:
+        """For ever. A seal stops publishing at its window, so none may be left standing."""
+        while True:
+            await asyncio.sleep(RETRY_S)
+            self._note_seal(self.notes)
+            turn, due_s = self._abandoned or ((0, 0), 0.0)
+            if turn != self.notes.turn or self._name not in self.registrars or self._proposing.locked():
+                continue
+            if monotonic_s() > due_s + TURN_S * self.registrars.index(self._name):
+                self._abandoned = (turn, monotonic_s() + PATIENCE_S)
+                with suppress(Unavailable):
+                    async with self._proposing:
+                        ballot, choice = await self._prepare(turn)
+                        await self._decide(turn, ballot, choice or b"")
+
+    def _note_seal(self, notes: Notes) -> None:
+        known = self._abandoned is not None and self._abandoned[0] == notes.turn
+        if notes.fence < FOREVER and notes.turn == self.notes.turn and not known:
+            patience_s = min(max(self._host.until_s(notes.fence) / 2, PATIENCE_S), PATIENCE_S_MAX)
+            self._abandoned = (notes.turn, monotonic_s() + patience_s)
+
+    async def _seal_cells(self, seal: Seal) -> None:
+        """Asks twice. A node that answers both times in one boot and then loses its disk finds the seal
+        again on a peer's, because every seal that counts was on disk before its second answer."""
+        nodes = sorted({node for cell in self._host.quorums() for node in cell})
+        once, twice = await self._ask_for(seal, nodes), await self._ask_for(seal, nodes)
+        if restarted := [node for node in nodes if once[node] != twice[node]]:
+            raise Unavailable(f"{' and '.join(restarted)} restarted during the change")
+
+    async def _ask_for(self, seal: Seal, nodes: list[str]) -> dict[str, Sealed]:
+        """Raises as soon as one fails."""
+
+        async def ask(node: str) -> Any:
+            return await (self.handle(seal) if node == self._name else self._call(node, seal, ASK_S))
+
+        answers = await asyncio.gather(*(outcome(self._background.spawn(ask(node))) for node in nodes))
+        return dict(zip(nodes, answers, strict=True))
+
+    async def _prepare(self, turn: Turn) -> tuple[Ballot, bytes | None]:
+        """A ballot, and the choice that may already have been made."""
+        self._round = max(self._round, self.notes.vote.promised[0]) + 1
+        ballot = (self._round, self._boot)
+        promises: list[Promise] = await self._majority(Poll(turn, ballot))
+        value = max(promises, key=lambda promise: promise.accepted).value
+        return ballot, value.detail if value else None
+
+    async def _decide(self, turn: Turn, ballot: Ballot, choice: bytes) -> None:
+        await self._majority(Poll(turn, ballot, choice))
+        if choice:
+            await self._install(turn[0] + 1, choice)
+        async with self._writing:
+            if self.notes.turn == turn:
+                self.notes = Notes((turn[0], turn[1] + 1))
+                await self._save()
+        for peer in self._news:
+            self._background.spawn(self._call(peer, Nudge(self._name), ASK_S))
+
+    async def _majority(self, poll: Poll) -> list[Any]:
+        """Our vote is on disk before a peer hears of it, as in a cell's `Proposer`."""
+        peers = [peer for peer in self.registrars if peer != self._name]
+        replies: list[Any] = [await self._vote(poll)]
+        if peers and not isinstance(replies[0], Outbid):
+            timeout_s = TRANSFER_S if poll.choice else ASK_S
+            calls = [partial(self._call, peer, poll, timeout_s) for peer in peers]
+            replies.append(await first_good(self._background, calls, lambda r: not isinstance(r, Outbid)))
+        if isinstance(replies[-1], Outbid):
+            self._round = max(self._round, replies[-1].promised[0])
+            raise Unavailable("another change is being decided")
+        return replies
+
+    async def _vote(self, poll: Poll) -> Promise | Done | Outbid:
+        async with self._writing:
+            self._check_turn(poll.turn)
+            if self._name not in self.registrars:
+                raise Unavailable(f"{self._name} does not decide changes")
+            if unheard := sorted(set(self.registrars) - self._heard):
+                raise Unavailable(f"{self._name} has not heard {' or '.join(unheard)} since it started")
+            reply: Promise | Done | Outbid
+            if poll.choice is None:
+                vote, reply = acceptor.on_prepare(self.notes.vote, poll.ballot)
+            else:
+                vote, reply = acceptor.on_accept(
+                    self.notes.vote, poll.ballot, Value(0, 0, b"", b"", poll.choice)
+                )
+            self.notes = replace(self.notes, vote=vote)
+            await self._save()
+            return reply
+
+    async def _install(self, number: int, packed: bytes) -> None:
+        async with self._writing:
+            if number == self._host.plan() + 1:
+                await self._host.install(packed)
+                self.notes = Notes((self._host.plan(), 0))
+
+    async def _save(self) -> None:
+        if self.notes != self._saved:
+            await self._host.save(self.notes)
+            self._saved = self.notes
+
+    async def _call(self, peer: str, request: Request, timeout_s: float) -> Any:
+        return await self._host.call(peer, request, timeout_s)
+
+    def _check_turn(self, turn: Turn) -> None:
+        if turn != self.notes.turn:
+            raise Unavailable(f"{self._name} is {'behind' if turn > self.notes.turn else 'past'} that change")
+
+
+def _taken_over(ours: Notes, theirs: Notes) -> Notes:
+    """Whatever we have forgotten of this turn, some peer still has."""
+    return Notes(ours.turn, min(ours.fence, theirs.fence), acceptor.merged(ours.vote, theirs.vote))

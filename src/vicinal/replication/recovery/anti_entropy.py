@@ -1,0 +1,161 @@
+"""Pulls from peers whatever this replica lacks: all of it after a boot, and committed values ever after."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+
+from vicinal.core.errors import Unavailable
+from vicinal.replication.durable_state import Ledger
+from vicinal.replication.interfaces import Seat
+from vicinal.replication.messages import (
+    AskOpen,
+    AskSerials,
+    AskSpans,
+    AskValues,
+    AskWindow,
+    Numbers,
+    OpenWindow,
+    Spans,
+    Values,
+)
+from vicinal.replication.peers import Peers
+from vicinal.replication.recovery.voting_floor import Trust
+from vicinal.replication.store import FOREVER, SPAN
+from vicinal.replication.tasks import Signal, monotonic_s
+
+log = logging.getLogger(__name__)
+PAGE_BYTES = 1 << 20
+PAGE_WINDOWS = 64
+PAGE_TIMEOUT_S = 30.0
+RECENT_WINDOWS = 30
+SWEEP_S = 5.0
+RETRY_S = 0.25
+
+
+class Repair:
+    def __init__(
+        self, seat: Seat, ledger: Ledger, peers: Peers, trust: Trust, give_way: Callable[[], Awaitable[None]]
+    ) -> None:
+        self._seat = seat
+        self._ledger = ledger
+        self._peers = peers
+        self._trust = trust
+        self._give_way = give_way
+        self._wanted = {peer: Signal() for peer in seat.peers}
+        self._sweep_wanted = Signal()
+        self.fetched = 0
+        self.to_fetch = 0
+
+    def suspect(self, window: int) -> None:
+        """A peer may hold something newer from this window on."""
+        if window < self._recent():
+            self._sweep_wanted.fire()
+        for wanted in self._wanted.values():
+            wanted.fire()
+
+    async def keep_history(self) -> None:
+        owed = [] if self._trust.caught_up else list(self._seat.peers)
+        while owed:
+            for peer in list(owed):
+                with suppress(Unavailable):
+                    await self._catch_up(peer)
+                    owed.remove(peer)
+            await asyncio.sleep(RETRY_S if owed else 0)
+        if not self._trust.caught_up:
+            self._trust.catch_up()
+            log.info("cell %s has caught up, with %d windows fetched", self._seat.cell, self.fetched)
+        while True:
+            await self._sweep_wanted.wait(SWEEP_S)
+            for peer in self._peers.heard():
+                with suppress(Unavailable):
+                    await self._sweep(peer)
+            await asyncio.sleep(RETRY_S)
+
+    async def keep_recent(self, peer: str) -> None:
+        """The newest windows have a loop of their own, so they never queue behind a long catch-up."""
+        while True:
+            if peer in self._peers.heard():
+                with suppress(Unavailable):
+                    await self._pull(peer, self._recent(), FOREVER, urgent=True)
+            await self._wanted[peer].wait(SWEEP_S)
+
+    async def _catch_up(self, peer: str) -> None:
+        """Votes and reports first: whatever the peer drops meanwhile is in a value by the time we sweep."""
+        windows = (await self._peers.ask(peer, AskOpen(), Numbers)).by_window
+        for window in sorted(windows, reverse=True):
+            theirs = await self._peers.ask(peer, AskWindow(window), OpenWindow, PAGE_TIMEOUT_S)
+            await self._ledger.add_reports(theirs.reports)
+            for vote in theirs.votes:
+                await self._ledger.adopt(vote)
+            await self._give_way()
+        await self._sweep(peer)
+
+    async def _sweep(self, peer: str) -> None:
+        ledger, floor = self._ledger, self._floor()
+        digest = await ledger.read(ledger.store.digest(floor, FOREVER))
+        theirs = (await self._peers.ask(peer, AskSpans(floor, digest), Spans)).spans
+        if not theirs:
+            return
+        ours = await ledger.read(ledger.store.spans())
+        differing = [span for span in theirs if theirs[span] != ours.get(span) and span >= floor // SPAN]
+        lacking = sum(max(0, theirs[span][0] - ours.get(span, (0, 0))[0]) for span in differing)
+        self.to_fetch = self.fetched + lacking
+        for span in sorted(differing, reverse=True):
+            await self._pull(peer, max(floor, span * SPAN), (span + 1) * SPAN, urgent=False)
+
+    async def _pull(self, peer: str, first: int, end: int, urgent: bool) -> None:
+        ledger = self._ledger
+        theirs = (await self._peers.ask(peer, AskSerials(first, end), Numbers)).by_window
+        ours = await ledger.read(ledger.store.serials(first, end))
+        wanted = sorted((window for window in theirs if theirs[window] > ours.get(window, 0)), reverse=True)
+        while wanted:
+            if not urgent:
+                await self._give_way()
+            page = await self._peers.ask(peer, AskValues(wanted[:PAGE_WINDOWS]), Values, PAGE_TIMEOUT_S)
+            await ledger.commit(page.values)
+            del wanted[: len(page.values)]
+            self.fetched += len(page.values)
+            self.to_fetch = max(self.to_fetch, self.fetched)
+
+    def _floor(self) -> int:
+        return self._trust.floor(monotonic_s())
+
+    def _recent(self) -> int:
+        newest = self._ledger.newest_window
+        known = max([newest, *(standing.newest_window for standing in self._peers.heard().values())])
+        return max(known - RECENT_WINDOWS, self._floor())
+
+
+async def answer(
+    ledger: Ledger, request: AskOpen | AskWindow | AskSpans | AskSerials | AskValues
+) -> Numbers | OpenWindow | Spans | Values:
+    """A replica answers these even while it catches up itself, or two restarts would wait for each other."""
+    store = ledger.store
+    match request:
+        case AskOpen():
+            reports = await ledger.read(store.pending())
+            return Numbers(dict.fromkeys(ledger.votes, 0) | reports)
+        case AskWindow(window):
+            votes = list(ledger.votes.get(window, {}).values())
+            return OpenWindow(votes, await ledger.read(store.reports(window)))
+        case AskSpans(first, digest):
+            same = digest == await ledger.read(store.digest(first, FOREVER))
+            return Spans({} if same else await ledger.read(store.spans()))
+        case AskSerials(first, end):
+            return Numbers(await ledger.read(store.serials(first, end)))
+        case AskValues(windows):
+            return await _page(ledger, windows)
+
+
+async def _page(ledger: Ledger, windows: list[int]) -> Values:
+    values, size = [], 0
+    for window in windows:
+        value = await ledger.read(ledger.store.value(window))
+        if value is None:
+            raise Unavailable("the window has passed out of retention")
+        values.append(value)
+        size += len(value.summary) + len(value.detail)
+        if size >= PAGE_BYTES:
+            break
+    return Values(values)

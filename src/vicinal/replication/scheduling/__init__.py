@@ -1,0 +1,1 @@
+"""Decides when a replica proposes live and late windows."""

@@ -1,0 +1,1 @@
+"""Types and errors that the API shares with its clients."""

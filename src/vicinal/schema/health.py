@@ -1,0 +1,40 @@
+"""The answer of `/v1/status`. The client shares this, so it imports no server code."""
+
+from typing import Any
+
+import msgspec
+
+from vicinal.schema.upstream import NodeStatus
+
+
+class SilentGateway(msgspec.Struct, frozen=True):
+    gateway: str
+    cell: str
+    since: str
+    """The start of the first window without its report. To the hour, if that is over an hour ago."""
+
+
+class Status(NodeStatus, frozen=True, kw_only=True):
+    """What this node itself sees of the cells that it replicates. No peer has confirmed it."""
+
+    window_s: int
+    current_cells: list[str]
+    """Those of its cells that belong to the plan in force."""
+    silent_gateways: list[SilentGateway] | None
+    """Null if the node is too busy to look, or cannot read its disk."""
+    subscribers: int
+
+
+class Coverage(msgspec.Struct, frozen=True):
+    """How often recent bounds held the truth, in shadow outages or by late data."""
+
+    source: str
+    scope: str
+    kind: str
+    confidence: float
+    coverage: float | None
+    samples: float
+
+
+def coverage_of(estimator: dict[str, Any]) -> list[Coverage]:
+    return msgspec.convert(estimator.get("coverage", []), list[Coverage])

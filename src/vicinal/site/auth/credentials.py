@@ -1,0 +1,97 @@
+"""Issues, rotates and revokes credentials, in the operator's copy of a site."""
+
+import math
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import msgspec
+
+from vicinal.core.errors import InputError
+from vicinal.site import paths
+from vicinal.site.auth.ca import Authority
+from vicinal.site.auth.tokens import Grant, Role, new_token, read_grants, write_grants
+from vicinal.site.files import SECRET, write_atomic
+from vicinal.site.gateway_file import GatewayFile
+from vicinal.site.locks import lock_folder
+from vicinal.site.site import Site
+
+
+def add_reader(site: Site, name: str) -> Path:
+    """Returns the file that holds the token."""
+    if not name.strip() or not name.isprintable():
+        raise InputError("a reader's name must be printable, and not blank")
+    with editing(site) as grants:
+        if any(_is_of(grant, Role.READER, name) for grant in grants):
+            raise InputError(f"reader {name!r} already has a token; rotate it instead")
+        return _issue(site, Role.READER, name, grants)[0]
+
+
+def rotate(site: Site, role: Role, name: str, overlap_s: float) -> list[Path]:
+    """Issues a new credential, even after a revocation. Returns the files that its holder needs."""
+    if not (math.isfinite(overlap_s) and overlap_s >= 0):
+        raise InputError("the overlap must be zero or more")
+    with editing(site) as grants:
+        if role is Role.READER:
+            _require(grants, role, name)
+        until_s = time.time() + overlap_s
+        old = [
+            msgspec.structs.replace(grant, until_s=min(grant.until_s or until_s, until_s))
+            for grant in grants
+            if _is_of(grant, role, name) and overlap_s
+        ]
+        return _issue(site, role, name, [grant for grant in grants if not _is_of(grant, role, name)] + old)
+
+
+def revoke(site: Site, role: Role, name: str, only_old: bool = False) -> None:
+    """With `only_old`, it ends the overlap of a rotation and leaves the new credential."""
+    with editing(site) as grants:
+        _require(grants, role, name)
+        kept = [g for g in grants if not _is_of(g, role, name) or (only_old and g.until_s is None)]
+        write_grants(site.path, kept)
+        if role is Role.READER and not only_old:
+            paths.reader_file(site.path, name).unlink(missing_ok=True)
+
+
+@contextmanager
+def editing(site: Site) -> Iterator[list[Grant]]:
+    """Yields the grants that still hold. A change to a node's copy would be lost at the next bundle."""
+    require_authority(site)
+    with lock_folder(site.path / paths.NODES):
+        yield [grant for grant in read_grants(site.path) if grant.holds()]
+
+
+def require_authority(site: Site) -> None:
+    if not (site.path / paths.AUTHORITY_KEY).exists():
+        raise InputError(
+            f"{site.path} has no {paths.AUTHORITY_KEY}; use the folder that `vicinal init` wrote"
+        )
+
+
+def _issue(site: Site, role: Role, name: str, kept: list[Grant]) -> list[Path]:
+    token, grant = new_token(role, name)
+    grants, token_line = [grant], f"{token}\n".encode()
+    if role is Role.GATEWAY:
+        file = msgspec.structs.replace(GatewayFile.load(site.path, name, site.settings), token=token)
+        secrets = {paths.gateway_file(site.path, name): file.encode()}
+    elif role is Role.READER:
+        secrets = {paths.reader_file(site.path, name): token_line}
+    else:
+        pem, serial = Authority.load(site.path).issue(site.node(name))
+        secrets = {paths.node_key(site.path, name): pem, paths.node_token(site.path, name): token_line}
+        grants.append(Grant(role, name, serial))
+    # Nodes must know a credential before its holder can pick it up.
+    write_grants(site.path, kept + grants)
+    for path, secret in secrets.items():
+        write_atomic(path, secret, SECRET)
+    return list(secrets)
+
+
+def _is_of(grant: Grant, role: Role, name: str) -> bool:
+    return grant.role is role and grant.name == name
+
+
+def _require(grants: list[Grant], role: Role, name: str) -> None:
+    if not any(_is_of(grant, role, name) for grant in grants):
+        raise InputError(f"{role} {name!r} has no credential; see `vicinal credentials list`")

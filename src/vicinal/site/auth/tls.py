@@ -1,0 +1,108 @@
+"""TLS contexts. Gateways and peers verify a node by its name, so that its address is free to change."""
+
+import logging
+import ssl
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, TypeVar
+
+from vicinal.core.errors import InputError
+from vicinal.site import paths
+from vicinal.site.files import version_of
+
+if TYPE_CHECKING:
+    from vicinal.site.site import Site
+
+log = logging.getLogger(__name__)
+OPERATOR = "the operator"
+"""The name in the operator's certificate. No node can have it, as it holds a space."""
+_Context = TypeVar("_Context", bound=ssl.SSLContext)
+
+
+class _NodeContext(ssl.SSLContext):
+    """Presents a node's certificate, and picks up a rotated one at the next connection."""
+
+    _key_path: Path
+    _loaded: tuple[int, int, int] | None = None
+
+    def present(self, key_path: Path) -> None:
+        self._key_path = key_path
+        try:
+            self._reload()
+        except OSError as error:
+            raise InputError(f"cannot load {key_path} ({error}); copy it with `vicinal bundle`") from None
+
+    def wrap_bio(self, *args: Any, **kwargs: Any) -> ssl.SSLObject:
+        try:
+            self._reload()
+        except OSError as error:
+            log.warning("keeping the old certificate, as %s cannot be loaded: %s", self._key_path, error)
+        return super().wrap_bio(*args, **kwargs)
+
+    def _reload(self) -> None:
+        version = version_of(self._key_path)
+        if version != self._loaded:
+            self._loaded = version
+            # A load that fails halfway leaves a context with no usable key, so try it on a spare one.
+            ssl.SSLContext(self.protocol).load_cert_chain(self._key_path)
+            self.load_cert_chain(self._key_path)
+
+
+def link_server_context(site: "Site", node: str) -> ssl.SSLContext:
+    """Peers present a certificate, and gateways none. Pass the certificate to `Access.peer`."""
+    context = _node_context(site, node, ssl.PROTOCOL_TLS_SERVER)
+    context.verify_mode = ssl.CERT_OPTIONAL
+    context.num_tickets = 0
+    return context
+
+
+def peer_context(site: "Site", node: str) -> ssl.SSLContext:
+    """For `node` to call its peers, with the peer's name as `server_hostname`."""
+    return _node_context(site, node, ssl.PROTOCOL_TLS_CLIENT)
+
+
+def reader_server_context(site: "Site", node: str) -> ssl.SSLContext:
+    """For the reader port, where `Settings.reader_tls` is set."""
+    context = _node_context(site, node, ssl.PROTOCOL_TLS_SERVER)
+    context.minimum_version = ssl.TLSVersion.TLSv1_2
+    return context
+
+
+def client_context(site_path: Path | str) -> ssl.SSLContext:
+    """For readers. A node's certificate carries both its name and its host."""
+    return trusting(_authority_pem(Path(site_path)))
+
+
+def trusting(authority_pem: str) -> ssl.SSLContext:
+    context = _strict(ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), authority_pem)
+    # The certificates' own curve. Some systems offer P-384 first, which costs a node six times as much
+    # for each handshake, and thousands of gateways shake hands at once when a node starts or dies.
+    context.set_ecdh_curve("prime256v1")
+    return context
+
+
+def peer_name(peercert: dict[str, Any] | None) -> str | None:
+    """The node that a verified certificate names. `Access.peer` also checks that it is not revoked."""
+    names = [
+        value for part in (peercert or {}).get("subject", ()) for key, value in part if key == "commonName"
+    ]
+    return names[0] if names else None
+
+
+def _node_context(site: "Site", node: str, protocol: int) -> ssl.SSLContext:
+    context = _strict(_NodeContext(protocol), _authority_pem(site.path))
+    context.present(paths.node_key(site.path, site.node(node).name))
+    return context
+
+
+def _strict(context: _Context, authority_pem: str) -> _Context:
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.verify_flags |= ssl.VERIFY_X509_STRICT
+    try:
+        context.load_verify_locations(cadata=authority_pem)
+    except (ssl.SSLError, ValueError, TypeError) as error:
+        raise InputError(f"the site's CA certificate is damaged ({error}); copy it again") from None
+    return context
+
+
+def _authority_pem(site_path: Path) -> str:
+    return (site_path / paths.AUTHORITY).read_text(encoding="latin-1")

@@ -1,0 +1,172 @@
+"""What the map reads. These routes change with the page, so other readers should not rely on them."""
+
+import asyncio
+import dataclasses
+import time
+from collections.abc import Callable, Hashable
+from typing import Any
+
+import msgspec
+import numpy as np
+from aiohttp import web
+
+from vicinal.api.http.params import flag_of
+from vicinal.api.http.routing import JSON, Param, Route, json_response
+from vicinal.api.http.streaming import send
+from vicinal.api.node import ReadNode
+from vicinal.api.query.catalog import Index
+from vicinal.api.query.coordinator import Entry
+from vicinal.api.routes import history, latest
+from vicinal.api.rows import values_of
+from vicinal.core.errors import InputError
+from vicinal.results.table import KINDS
+from vicinal.schema.errors import NotFound, NotPublished
+from vicinal.schema.text import one_of, time_s
+from vicinal.site.plan import Plan
+from vicinal.site.site import Site
+from vicinal.web import truth as map_truth
+
+CONFIDENCE = 0.95
+SUSPECT, MISSED = 4, 8
+"""Bits of a sensor's `flags`, above the two that hold its status. MISSED: the truth is outside its bound."""
+TRUTH_WINDOWS_MAX = 400
+ID = Param("id", "A browser cannot put every id in a path: it drops `.` and `..`")
+
+
+async def overview(node: ReadNode, request: web.Request) -> web.StreamResponse:
+    plan = await _shown_plan(node)
+    site, now_s = node.site, time.time()
+    return json_response(
+        {
+            "now_s": now_s,
+            "window_s": site.settings.timing.window_s,
+            "nodes": site.reader_urls(),
+            "node": node.name,
+            "simulated": site.settings.simulated,
+            "truth": map_truth.has_truth(site),
+            "cells": [cell.id for cell in plan.cells],
+        }
+    )
+
+
+async def _shown_plan(node: ReadNode) -> Plan:
+    """That of the newest confirmed window, since this node's clock may be wrong."""
+    if len(node.site.plans) == 1:
+        return node.site.plans[0]
+    found = await node.reads.newest_entries()
+    return node.site.plan_at(max((entry.window for entry, _ in found), default=0))
+
+
+async def shapes(node: ReadNode, request: web.Request) -> web.StreamResponse:
+    cell = _cell_of(node, request)
+
+    def make() -> dict[str, Any]:
+        # A node whose map nobody opens need not load scipy's geometry.
+        from vicinal.web.shapes import shapes_of
+
+        layout = node.desk.index(cell).layout
+        return {"sensors": layout.owned, **msgspec.structs.asdict(shapes_of(layout))}
+
+    return await _send_shared(node, request, (cell, "map shapes"), make)
+
+
+async def frame(node: ReadNode, request: web.Request) -> web.StreamResponse:
+    cell, detail = _cell_of(node, request), flag_of(request, "sensors")
+    entry = await node.reads.newest(cell, detail)
+    if entry is None:
+        raise NotPublished("no window has been published yet")
+    site, index = node.site, node.desk.index(cell)
+    key = (entry.key, "map frame", detail)
+    return await _send_shared(node, request, key, lambda: _frame(site, index, entry, detail))
+
+
+def _frame(site: Site, index: Index, entry: Entry, detail: bool) -> dict[str, Any]:
+    gateway_ids = index.layout.city.gateway_ids
+    return {
+        "start_s": site.settings.timing.start_s(entry.window),
+        "districts": index.table.districts(entry.summary, CONFIDENCE, ("avg",))
+        .select(["id", "kind", "status", "mean", "lo", "hi", "observed", "reason", "suspect"])
+        .to_pylist(),
+        "silent_gateways": [gateway_ids[gateway] for gateway in entry.summary.silent_gateways.tolist()],
+        "sensors": _sensors(site, index, entry) if detail else None,
+    }
+
+
+def _sensors(site: Site, index: Index, entry: Entry) -> dict[str, bytes]:
+    """Arrays in the cell's order, which msgspec writes as base64."""
+    owned = index.layout.owned
+    values = values_of(index, entry.block, "sensor", CONFIDENCE, np.arange(owned))
+    flags = values.status + SUSPECT * values.suspect
+    arrays = {"mean": values.mean.astype("<f4")}
+    truth = map_truth.of_sensors(site, index.layout.city.sensor_ids[:owned], entry.window)
+    if truth is not None:
+        flags = flags + MISSED * ((values.lo < values.hi) & ((truth < values.lo) | (truth > values.hi)))
+        arrays["truth"] = truth.astype("<f4")
+    return {name: array.tobytes() for name, array in (arrays | {"flags": flags.astype("u1")}).items()}
+
+
+async def truth(node: ReadNode, request: web.Request) -> web.StreamResponse:
+    site, query = node.site, request.query
+    if not map_truth.has_truth(site):
+        raise NotFound("only the demo knows the truth")
+    scope = one_of("scope", query.get("scope"), ("district", "sensor"))
+    kind = one_of("kind", query.get("kind"), KINDS)
+    windows = range(*(site.settings.timing.window_at(time_s(query.get(x, ""), x)) for x in ("from", "to")))
+    if len(windows) > TRUTH_WINDOWS_MAX:
+        raise InputError(f"from and to may span {TRUTH_WINDOWS_MAX} windows, not {len(windows)}")
+    with node.limits.renders:
+        found = await asyncio.to_thread(map_truth.series, site, scope, query.get("id", ""), kind, windows)
+    return json_response(found)
+
+
+async def _send_shared(
+    node: ReadNode, request: web.Request, key: Hashable, make: Callable[[], Any]
+) -> web.StreamResponse:
+    """Made once, however many pages are open."""
+    body = await node.render(key, lambda: asyncio.to_thread(lambda: msgspec.json.encode(make())))
+    return await send(request, JSON, [body])
+
+
+def _cell_of(node: ReadNode, request: web.Request) -> str:
+    if not node.desk.knows(cell := request.match_info["cell"]):
+        raise NotFound(f"there is no cell {cell!r}")
+    return cell
+
+
+def _with_id_in_query(path: str) -> Route:
+    [route] = [route for route in (*latest.ROUTES, *history.ROUTES) if route.path == path]
+
+    async def handler(node: ReadNode, request: web.Request) -> web.StreamResponse:
+        request.match_info["id"] = request.query.get("id", "")
+        return await route.handler(node, request)
+
+    return dataclasses.replace(
+        route,
+        path=path.replace("/v1", "/map").replace("/{id}", ""),
+        handler=handler,
+        summary=f"For the map only: {path}, with the id in the query",
+        params=(ID, *route.params),
+    )
+
+
+ROUTES = [
+    Route("/map/site", overview, "For the map only: this node's clock, the nodes and today's cells"),
+    Route("/map/cells/{cell}/shapes", shapes, "For the map only: districts' outlines, gateways' places"),
+    Route(
+        "/map/cells/{cell}/newest",
+        frame,
+        "For the map only: a cell's newest window",
+        (Param("sensors", "Adds every sensor's average and status", {"type": "boolean", "default": False}),),
+    ),
+    Route(
+        "/map/truth",
+        truth,
+        "For the map only, in the demo: true averages by window",
+        tuple(Param(name, "As in a history") for name in ("scope", "id", "kind", "from", "to")),
+    ),
+    *(
+        _with_id_in_query(f"/v1/{scope}/{{id}}{rest}")
+        for scope in ("sensors", "districts")
+        for rest in ("", "/history")
+    ),
+]

@@ -1,0 +1,68 @@
+"""The map's page and its files. They hold no data, so they need no token."""
+
+import hashlib
+from functools import cache
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from aiohttp import web
+
+from vicinal.api.http.routing import Route
+from vicinal.api.node import ReadNode
+from vicinal.schema.errors import NotFound
+from vicinal.web import data
+
+STATIC = Path(__file__).with_name("static")
+MEDIA = {
+    ".html": "text/html",
+    ".css": "text/css",
+    ".js": "text/javascript",
+    ".svg": "image/svg+xml",
+    ".txt": "text/plain",
+}
+POLICY = (
+    "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self' data:; "
+    "base-uri 'none'; form-action 'none'; frame-ancestors 'none'; connect-src 'self'"
+)
+
+
+async def page(node: ReadNode, request: web.Request) -> web.StreamResponse:
+    policy = " ".join([POLICY, *map(_source, node.site.reader_urls())])
+    headers = {"Content-Security-Policy": policy, "Referrer-Policy": "no-referrer"}
+    body = (STATIC / "index.html").read_bytes()
+    return web.Response(body=body, content_type="text/html", charset="utf-8", headers=headers)
+
+
+def _source(url: str) -> str:
+    """A policy cannot name an IPv6 address, or a host with an underscore. Then it names the port alone."""
+    parts = urlsplit(url)
+    return f"{parts.scheme}://*:{parts.port}" if set(parts.netloc) & set("[_") else url
+
+
+async def file(node: ReadNode, request: web.Request) -> web.StreamResponse:
+    if (path := _files().get(request.match_info["name"])) is None:
+        raise NotFound(f"the map has no file {request.match_info['name']!r}")
+    body, tag = _content(path, path.stat().st_mtime_ns)
+    headers = {"Cache-Control": "no-cache", "ETag": tag}
+    if request.headers.get("If-None-Match") == tag:
+        return web.Response(status=304, headers=headers)
+    return web.Response(body=body, content_type=MEDIA[path.suffix], charset="utf-8", headers=headers)
+
+
+@cache
+def _files() -> dict[str, Path]:
+    """A request picks from this list, and never names a path."""
+    return {path.name: path for path in STATIC.rglob("*") if path.suffix in MEDIA.keys() - {".html"}}
+
+
+@cache
+def _content(path: Path, changed_ns: int) -> tuple[bytes, str]:
+    body = path.read_bytes()
+    return body, f'"{hashlib.sha256(body).hexdigest()[:20]}"'
+
+
+ROUTES = [
+    Route("/", page, "The map", public=True, media=("text/html",)),
+    Route("/map/files/{name}", file, "One of the map's files", public=True, media=tuple(MEDIA.values())[1:]),
+    *data.ROUTES,
+]

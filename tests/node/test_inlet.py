@@ -1,0 +1,82 @@
+import asyncio
+from random import Random
+
+import pytest
+
+from vicinal.node.ingest.http import Inlet
+
+POST = b"POST /v1/reports HTTP/1.1\r\nHost: n1\r\nAuthorization: Bearer x\r\n"
+
+
+class Wire(asyncio.Transport):
+    def __init__(self):
+        self.sent, self.closed = b"", False
+
+    def write(self, data):
+        self.sent += data
+
+    def is_closing(self):
+        return self.closed
+
+    def close(self):
+        self.closed = True
+
+    abort = close
+
+
+def exchange(*chunks):
+    """What the server sent, whether it hung up, and the requests that it passed on."""
+    requests = []
+
+    async def submit(authorization, body):
+        requests.append((authorization, body))
+        return 200, b"\x81ok"
+
+    async def play():
+        wire, inlet = Wire(), Inlet(submit)
+        inlet.connection_made(wire)
+        for chunk in chunks:
+            if not wire.closed:
+                inlet.data_received(chunk)
+            await asyncio.sleep(0)
+        inlet.connection_lost(None)
+        return wire.sent, wire.closed, requests
+
+    return asyncio.run(play())
+
+
+@pytest.mark.parametrize(
+    "request_bytes",
+    [
+        POST + b"Content-Length: 3\r\n\r\nabc",
+        POST + b"Transfer-Encoding: chunked\r\n\r\n1\r\na\r\n2\r\nbc\r\n0\r\n\r\n",
+    ],
+)
+def test_requests_split_anywhere_share_a_connection(request_bytes):
+    for cut in range(1, len(request_bytes)):
+        sent, closed, requests = exchange(request_bytes[:cut], request_bytes[cut:], request_bytes)
+        assert requests == [("Bearer x", b"abc")] * 2
+        assert (sent.count(b"HTTP/1.1 200"), closed) == (2, False)
+
+
+@pytest.mark.parametrize(
+    ("chunks", "status"),
+    [
+        ([b"GET / HTTP/1.1\r\n\r\n"], b"404"),
+        ([b"\x00\x01 hello"], b"400"),
+        ([POST + b"Content-Length: 99999999\r\n\r\n"], b"413"),
+        ([POST + b"Transfer-Encoding: chunked\r\n\r\n200000\r\n", bytes(1 << 21)], b"413"),
+        ([POST + b"X: ", b"a" * (1 << 21)], b"413"),
+    ],
+)
+def test_anything_else_is_refused_at_once(chunks, status):
+    sent, closed, requests = exchange(*chunks)
+    assert (sent.split()[1], closed, requests) == (status, True, [])
+
+
+def test_damaged_requests_get_one_answer_at_most():
+    random, whole = Random(3), POST + b"Content-Length: 3\r\n\r\nabc"
+    for _ in range(500):
+        damaged = bytearray(whole)
+        damaged[random.randrange(len(whole))] = random.randrange(256)
+        assert exchange(bytes(damaged))[0].count(b"Content-Length") <= 1

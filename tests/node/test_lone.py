@@ -1,0 +1,74 @@
+"""The first node of a site that began with one, while the site grows and afterwards."""
+
+import shutil
+import signal
+import time
+
+import pytest
+
+from tests.node.test_changes import exact_throughout, now
+from tests.node.test_rejoin import check_it_counts_again, grow, lose_disk, problems
+from tests.node.tier import until
+from vicinal.chaos import fault_shim
+from vicinal.gateway import control
+from vicinal.site.port_allocation import loopback_addresses
+
+pytestmark = pytest.mark.live
+
+
+@pytest.mark.parametrize("wiped", [False, True], ids=["kept running", "back on its first bundle"])
+def test_it_goes_by_its_peers_clocks_once_the_site_has_grown(make_tier, tmp_path, monkeypatch, wiped):
+    tier, dial = make_tier(nodes=1), fault_shim.open_dial(tmp_path / "dial")
+    fault_shim.write_hook(tmp_path / "hook")
+
+    def restart(how):
+        with monkeypatch.context() as patch:
+            patch.setenv("PYTHONPATH", str(tmp_path / "hook"), prepend=":")
+            patch.setenv(fault_shim.VARIABLE, str(tmp_path / "dial"))
+            how(tier, "n1")
+        tier.ready()
+
+    restart(lambda tier, name: (tier.kill(name), tier.start(name)))
+    switch = grow(tier)
+    if wiped:
+        restart(lose_disk)
+    for error_s in (-3600, 3600):
+        dial[fault_shim.CLOCK_S] = error_s
+        until(lambda error_s=error_s: f"clock is off by {error_s:+}" in problems(tier, "n1"), 20)
+        assert tier.post("n1", next(iter(tier.files)), [])[1].now_s == pytest.approx(time.time(), abs=60)
+    tier.kill("n2")
+    exact_throughout(tier.client("n1"), next(iter(tier.rows)), switch, now() + 3)
+
+
+def test_it_publishes_after_a_restart_beside_nodes_that_have_no_cell_yet(make_tier):
+    tier = make_tier(nodes=1)
+    began = now() + 1
+    tier.apply(None, *[part for address in loopback_addresses(2) for part in ("--add-node", address)], code=2)
+    tier.kill("n1")
+    shutil.rmtree(tier.root / "n1")
+    tier.start("n1")
+    exact_throughout(tier.client("n1"), next(iter(tier.rows)), began, now() + 8)
+
+
+def test_one_gateway_that_knows_of_the_change_outweighs_all_that_missed_it(make_tier):
+    tier = make_tier(nodes=1)
+    informed = next(iter(tier.rows.values()))[0]
+    others = [tier.root / "gateways" / name for name in tier.gateways if name != informed]
+    for folder in others:
+        control.hold(folder)
+    switch = grow(tier)
+    for name in ("n2", "n3"):
+        tier.signal(name, signal.SIGSTOP)
+    lose_disk(tier, "n1")
+    until(lambda: "a newer plan exists" in problems(tier, "n1"))
+    control.hold(tier.root / "gateways" / informed)
+    for folder in others:
+        control.resume(folder)
+    time.sleep(12)
+    assert not tier.published("n1")["p1-c1"]
+    assert "a newer plan exists" in problems(tier, "n1")
+
+    for name in ("n2", "n3"):
+        tier.signal(name, signal.SIGCONT)
+    control.resume(tier.root / "gateways" / informed)
+    check_it_counts_again(tier, switch)

@@ -1,0 +1,32 @@
+import asyncio
+
+import pytest
+
+from vicinal.core.errors import Unavailable
+from vicinal.node.cluster.config_state import Registry
+from vicinal.node.cluster.fence_file import write_notes
+from vicinal.replication.clock import AgreedClock
+from vicinal.replication.reconfiguration.messages import Notes
+from vicinal.replication.tasks import Background, monotonic_s
+from vicinal.site.port_allocation import loopback_addresses
+from vicinal.site.site import create_site
+from vicinal.synth import make_city
+
+FENCE = 180_000_000
+
+
+def test_a_sealed_node_confirms_no_read_on_the_word_of_its_own_clock(tmp_path):
+    site = create_site(tmp_path / "site", make_city(4, 1), loopback_addresses(3))
+    write_notes(tmp_path, Notes((1, 0), FENCE))
+    before_s = site.settings.timing.start_s(FENCE) - 3600
+
+    async def story():
+        clock = AgreedClock(lambda: before_s)
+        registry = Registry(site, "n1", tmp_path, None, None, clock, Background(), {}, None)
+        registry.booted_s -= 60
+        with pytest.raises(Unavailable, match="waits for a change of plan"):
+            registry.check_read(1)
+        clock.hear_peer("n2", before_s, monotonic_s(), monotonic_s())
+        registry.check_read(1)
+
+    asyncio.run(story())

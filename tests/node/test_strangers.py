@@ -1,0 +1,136 @@
+"""What a node takes from a certificate that its credentials lack: a newer one, or a revoked one."""
+
+import asyncio
+import json
+from contextlib import asynccontextmanager
+
+import pytest
+
+from tests.site.cities import grid_city
+from vicinal.core.errors import Unavailable
+from vicinal.node.cluster.config_state import Registry
+from vicinal.node.messages.cluster import AskNews, Grants, Propose, Stranger
+from vicinal.node.rpc.listener import STRANGER_BYTES_MAX, Link
+from vicinal.node.rpc.peers import SITE, Mesh
+from vicinal.replication.clock import AgreedClock
+from vicinal.replication.messages import Done, Hello
+from vicinal.replication.reconfiguration.messages import AskNotes, AskPlan, Seal
+from vicinal.replication.tasks import Background
+from vicinal.site.auth import credentials
+from vicinal.site.auth import tokens as access_module
+from vicinal.site.auth.tokens import Access, Role
+from vicinal.site.bundle import bundle
+from vicinal.site.site import Site, create_site
+
+
+@pytest.fixture
+def site(tmp_path, monkeypatch):
+    monkeypatch.setattr(access_module, "RELOAD_S", 0.0)
+    return create_site(tmp_path / "site", grid_city(4))
+
+
+def bundled(site, node, label=""):
+    bundle(site, Role.NODE, node, path := site.path.parent / f"{node}{label}")
+    return Site.open(path)
+
+
+def grants_of(site):
+    return (site.path / "credentials.json").read_bytes()
+
+
+def altered(data, **fields):
+    return json.dumps(json.loads(data) | fields, separators=(",", ":")).encode()
+
+
+def unsigned(data):
+    return altered(data, format=1, signature="")
+
+
+@asynccontextmanager
+async def n2_calls_n1(callee, caller):
+    """Yields the call, n1's credentials, and the requests that reached n1 as a peer's."""
+    background, data, reached = Background(), callee.path / "data", []
+    access = Access(callee.path, data)
+    registry = Registry(callee, "n1", data, access, None, AgreedClock(float), background, {}, None)
+
+    async def from_peer(routed):
+        reached.append(routed.request)
+        return Done()
+
+    server = await Link(access, None, registry, from_peer).listen(callee, "n1", "127.0.0.1")
+    mesh = Mesh(caller, "n2", Access(caller.path), background)
+    try:
+        yield lambda request, cell=SITE: mesh.call("n1", cell, request, 30), access, reached
+    finally:
+        mesh.close()
+        server.close()
+        await background.stop()
+
+
+def test_a_newer_certificate_brings_the_credentials_that_admit_it(site):
+    stale = bundled(site, "n1")
+    credentials.rotate(site, Role.NODE, "n2", 0)
+
+    async def story():
+        async with n2_calls_n1(stale, bundled(site, "n2")) as (call, access, reached):
+            assert await call(AskNews(0)) == Stranger(access.revision)
+            await call(Grants(grants_of(site)))
+            with pytest.raises(Unavailable, match="was lost"):
+                await call(Hello())
+            await call(Hello())
+            assert reached == [Hello()]
+            assert Access(stale.path, stale.path / "data").data == grants_of(site)
+
+    asyncio.run(story())
+
+
+def test_a_revoked_certificate_changes_nothing_and_learns_nothing(site, tmp_path):
+    revoked = bundled(site, "n2")
+    credentials.revoke(site, Role.NODE, "n2")
+    old, later = grants_of(revoked), Access(site.path).revision + 1
+    other_site = create_site(tmp_path / "other", grid_city(4))
+    offers = [
+        old,
+        altered(old, revision=later),
+        unsigned(altered(old, revision=later)),
+        grants_of(other_site),
+    ]
+    requests = [AskNotes(True), AskPlan(1), Seal((1, 0), 5), Propose((1, 0), b""), Hello(), Grants(b"noise")]
+
+    async def story():
+        async with n2_calls_n1(bundled(site, "n1"), revoked) as (call, access, reached):
+            for offer in offers:
+                await call(Grants(offer))
+            for request in [*requests, Grants(bytes(STRANGER_BYTES_MAX))]:
+                with pytest.raises(Unavailable):
+                    await call(request)
+            assert await call(AskNews(0)) == Stranger(later - 1)
+            assert (access.data, reached) == (grants_of(site), [])
+
+    asyncio.run(story())
+
+
+def test_an_open_connection_to_a_node_ends_with_its_certificate(site):
+    async def story():
+        async with n2_calls_n1(bundled(site, "n1"), site) as (call, _, reached):
+            await call(Hello())
+            credentials.revoke(site, Role.NODE, "n1")
+            with pytest.raises(Unavailable, match="revoked"):
+                await call(Hello())
+            assert len(reached) == 1
+
+    asyncio.run(story())
+
+
+def test_unsigned_credentials_pass_only_between_peers_that_have_no_signed_ones(site):
+    node = bundled(site, "n1")
+    credentials.rotate(site, Role.GATEWAY, "g1", 0)
+    newer = grants_of(site)
+    assert Access(node.path).accepts(altered(newer), from_stranger=True)
+    assert not Access(node.path).accepts(unsigned(newer))
+    assert not Access(node.path).accepts(altered(newer, grants=json.loads(grants_of(node))["grants"]))
+
+    (node.path / "credentials.json").write_bytes(unsigned(grants_of(node)))
+    assert Access(node.path).accepts(unsigned(newer))
+    assert not Access(node.path).accepts(unsigned(newer), from_stranger=True)
+    assert Access(node.path).accepts(newer, from_stranger=True)

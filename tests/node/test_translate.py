@@ -1,0 +1,60 @@
+import msgspec
+import numpy as np
+import pytest
+
+from vicinal.core.kinds import Kind, Ranges
+from vicinal.core.reportcheck import RosterFacts, check_report, lower_triangle
+from vicinal.core.roster import Roster
+from vicinal.core.timing import Timing
+from vicinal.gateway.windowing.aggregate import Closer
+from vicinal.node.ingest.remap import translated
+
+TIMING, RANGES = Timing(), Ranges()
+
+
+def roster_of(kinds):
+    names = sorted(kinds)
+    places = tuple(50 + int(name) / 1e4 for name in names)
+    return Roster("g", tuple(names), tuple(Kind(kinds[name]) for name in names), places, places)
+
+
+def figures(report, roster):
+    """Everything that the report says, by (sensor, kind), or by a pair of those."""
+    sensors = list(zip(roster.sensors, roster.kinds, strict=True))
+    counts = dict(zip(sensors, np.frombuffer(report.counts, "<u2").tolist(), strict=True))
+    noise = [sensor for sensor in sensors if sensor[1] == Kind.NOISE]
+    part = [sensor for sensor in sensors if 0 < counts[sensor] < TIMING.readings]
+    said = {("count", sensor): count for sensor, count in counts.items()}
+    said |= {("suspect", sensors[at]): True for at in np.frombuffer(report.suspects, "<u2")}
+    pairs = []
+    for kind in Kind:
+        own = [sensor for sensor in part if sensor[1] == kind]
+        pairs += [("covariance", own[i], own[j]) for i, j in zip(*lower_triangle(len(own)), strict=True)]
+    for keys, data in [
+        ([("mean", sensor) for sensor in sensors], report.means),
+        ([("leq", sensor) for sensor in noise], report.leqs),
+        ([("sd", sensor) for sensor in part if sensor in noise], report.leq_sds),
+        (pairs, report.covariance),
+    ]:
+        said |= zip(keys, np.frombuffer(data, "<f4").tolist(), strict=True)
+    return {key: value for key, value in said.items() if counts[key[1]]}
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_sensors_that_stay_keep_every_figure_and_the_rest_are_silent(seed):
+    random = np.random.default_rng(seed)
+    kinds = {f"{at:02d}": int(random.integers(3)) for at in range(random.integers(1, 20))}
+    later = {name: kind if random.random() < 0.8 else 2 - kind for name, kind in kinds.items()}
+    later = {name: kind for name, kind in later.items() if random.random() < 0.7}
+    old, new = roster_of(kinds), roster_of(later | {f"{at:03d}": at % 3 for at in random.integers(0, 199, 3)})
+    readings = random.normal(40, 1, (len(kinds), TIMING.readings)).astype(np.float32)
+    readings[random.random(readings.shape) < random.choice([0, 0.3, 1], (len(kinds), 1))] = np.nan
+    readings[0, 0] = 40
+    report = check_report(Closer(old, TIMING, RANGES).close(7, readings), RosterFacts.of(old), TIMING, RANGES)
+    report = msgspec.structs.replace(report, suspects=b"\0\0")
+
+    body = translated(report, old, new, TIMING.readings)
+
+    staying = set(zip(new.sensors, new.kinds, strict=True))
+    expected = {key: value for key, value in figures(report, old).items() if staying.issuperset(key[1:])}
+    assert figures(check_report(body, RosterFacts.of(new), TIMING, RANGES), new) == expected

@@ -1,0 +1,174 @@
+"""One node in this process, so that its limits can be shortened and its children reached."""
+
+import asyncio
+import contextlib
+import errno
+import signal
+import sqlite3
+import subprocess
+import time
+
+import pytest
+from msgspec.structs import replace
+
+from tests.node.tier import Tier
+from vicinal.core.errors import Unavailable
+from vicinal.node import cell, node
+from vicinal.node.rpc.peers import AskLegacy
+from vicinal.node.workers import process, supervisor
+from vicinal.replication.store import SPAN, Value
+from vicinal.site.settings import write_settings
+from vicinal.site.site import Site
+from vicinal.storage.archive import Archive
+from vicinal.storage.files import CellFiles
+from vicinal.storage.store import SqliteStore
+
+pytestmark = pytest.mark.live
+DAY_S = 86_400
+
+
+class Lone:
+    def __init__(self, path, monkeypatch):
+        write_settings(path, replace(Tier(path, nodes=1).site.settings, lateness_days=1, retention_days=2))
+        self.site = Site.open(path)
+        self.cell, self.data = self.site.plans[0].cells[0].id, self.site.data_dir("n1")
+        self.children = {"worker": [], "reader": []}
+        self.forks_to_fail = 0
+        popen = subprocess.Popen
+
+        def start(command, **given):
+            role = command[2].rpartition(".")[2]
+            if role == "reader" and self.forks_to_fail:
+                self.forks_to_fail -= 1
+                raise OSError(errno.ENOMEM, "Cannot allocate memory")
+            self.children[role].append(popen(command, **given))
+            return self.children[role][-1]
+
+        monkeypatch.setattr(process.subprocess, "Popen", start)
+
+    @contextlib.asynccontextmanager
+    async def running(self):
+        self.node = node.Node(self.site, "n1", self.data)
+        self._task = asyncio.create_task(self.node.run())
+        try:
+            yield
+        finally:
+            self._task.cancel()
+            await asyncio.wait([self._task])
+
+    async def until(self, condition):
+        async with asyncio.timeout(60):
+            while not condition():
+                assert not self._task.done(), self._task.exception()
+                await asyncio.sleep(0.1)
+
+    def extent(self):
+        with contextlib.closing(Archive(self.data, self.cell)) as archive:
+            return archive.extent() or (0, 0)
+
+    async def publishes(self):
+        now = int(time.time())
+        await self.until(lambda: self.extent()[1] > now)
+
+    def damage(self, table, window):
+        path = CellFiles(self.data, self.cell).history(window // SPAN).path
+        with contextlib.closing(sqlite3.connect(path, isolation_level=None)) as connection:
+            connection.execute(f"UPDATE {table} SET crc = crc + 1 WHERE window = ?", (window,))
+
+    def repaired(self):
+        return (CellFiles(self.data, self.cell).folder / "damaged").exists()
+
+
+@pytest.fixture
+def lone(tmp_path, monkeypatch):
+    monkeypatch.setattr(cell, "SCRUB_PAUSE_S", 3600)
+    return Lone(tmp_path / "site", monkeypatch)
+
+
+def test_a_worker_that_hangs_in_a_build_is_replaced(lone, monkeypatch):
+    async def run():
+        async with lone.running():
+            await lone.publishes()
+            await asyncio.sleep(1.8 - time.time() % 1)
+            monkeypatch.setattr(supervisor, "JOB_S", 3.0)
+            lone.children["worker"][0].send_signal(signal.SIGSTOP)
+            await lone.publishes()
+
+    asyncio.run(run())
+
+
+def test_a_read_process_that_hangs_is_replaced(lone, monkeypatch):
+    monkeypatch.setattr(node, "HINT_S", 0.5)
+
+    async def run():
+        async with lone.running():
+            await lone.publishes()
+            monkeypatch.setattr(node, "READER_SILENCE_S", 2.0)
+            lone.children["reader"][0].send_signal(signal.SIGSTOP)
+            await lone.until(lambda: len(lone.children["reader"]) > 1)
+
+    asyncio.run(run())
+
+
+def test_a_node_outlives_a_failure_to_start_its_read_process(lone):
+    lone.forks_to_fail = 1
+
+    async def run():
+        async with lone.running():
+            await lone.until(lambda: lone.children["reader"])
+
+    asyncio.run(run())
+
+
+def test_damage_that_the_worker_meets_is_repaired_without_waiting_for_the_scrub(lone):
+    async def run():
+        async with lone.running():
+            await lone.publishes()
+            lone.damage("details", lone.extent()[0])
+            lone.children["worker"][0].kill()
+            await lone.until(lone.repaired)
+            await lone.publishes()
+
+    asyncio.run(run())
+
+
+def test_damage_that_a_later_cell_meets_is_not_taken_for_its_own(lone):
+    async def run():
+        async with lone.running():
+            await lone.publishes()
+            first = lone.extent()[0]
+            lone.damage("summaries", first)
+            with pytest.raises(Unavailable):
+                await lone.node._ask("n1", lone.cell, AskLegacy(first, first + 1, False), 3)
+            assert lone.repaired()
+
+    asyncio.run(run())
+
+
+def test_retention_deletes_nothing_that_is_recent_by_the_gateways_clocks(lone, monkeypatch):
+    wall_s = time.time
+    expired, kept = (int(wall_s()) - days * DAY_S for days in (3, 1))
+    monkeypatch.setattr(cell, "SCRUB_PAUSE_S", 1.0)
+    monkeypatch.setattr(time, "time", lambda: wall_s() + 365 * DAY_S)
+
+    async def run():
+        store = await SqliteStore.open(lone.data, lone.cell)
+        await store.commit([Value(window, 1, b"", b"", b"") for window in (expired, kept)])
+        await store.close()
+        async with lone.running():
+            lone.node._clock.hear_gateway("g", wall_s(), asyncio.get_running_loop().time())
+            await lone.until(lambda: lone.extent()[0] != expired)
+            assert lone.extent()[0] == kept
+
+    asyncio.run(run())
+
+
+def test_a_mistake_in_the_alert_rules_does_not_reach_a_node_that_is_running(lone):
+    async def run():
+        async with lone.running():
+            await lone.publishes()
+            (lone.site.path / "alerts.toml").write_text("[[rules]\n")
+            lone.children["worker"][0].kill()
+            await lone.publishes()
+
+    asyncio.run(run())

@@ -1,0 +1,103 @@
+"""Real central nodes with one-second windows, and a stand-in for their gateways."""
+
+import http.client
+import socket
+import subprocess
+import sys
+import time
+
+import msgspec
+import numpy as np
+
+from vicinal.core.report import Batch, Outcome, Receipt
+from vicinal.core.timing import Timing
+from vicinal.gateway.windowing.aggregate import Closer
+from vicinal.results import codec
+from vicinal.site.gateway_file import GatewayFile
+from vicinal.site.port_allocation import loopback_addresses
+from vicinal.site.site import create_site
+from vicinal.storage.archive import Archive
+from vicinal.synth import make_city
+
+TIMING = Timing(1, 1)
+
+
+def until(condition, seconds=90):
+    deadline = time.monotonic() + seconds
+    while not (result := condition()):
+        assert time.monotonic() < deadline, "gave up waiting"
+        time.sleep(0.1)
+    return result
+
+
+class Tier:
+    def __init__(self, path, nodes=3, gateways=8, timing=TIMING, **options):
+        city = make_city(gateways, 1)
+        self.site = create_site(path, city, loopback_addresses(nodes), timing=timing, **options)
+        self.files = {name: GatewayFile.load(path, name) for name in city.gateway_ids}
+        self.processes = {}
+
+    def start(self, *names):
+        for name in names or [node.name for node in self.site.settings.nodes]:
+            command = [sys.executable, "-m", "vicinal", "central", *self.folders(name), "--node", name]
+            self.processes[name] = subprocess.Popen(command)
+
+    def folders(self, name):
+        return [self.site.path]
+
+    def kill(self, *names):
+        for name in names or list(self.processes):
+            process = self.processes.pop(name)
+            process.kill()
+            process.wait()
+
+    def report(self, gateway, window, level=20.0):
+        roster = self.files[gateway].roster
+        readings = np.full((len(roster.sensors), 1), level, np.float32)
+        return Closer(roster, TIMING, self.site.settings.ranges).close(window, readings)
+
+    def post(self, node, gateway, reports, token=None, skew_s=0.0):
+        """The status, and the receipt or the text. Status 0 means that the node did not answer."""
+        file, address = self.files[gateway], self.site.node(node)
+        connection = http.client.HTTPConnection(address.host)
+        try:
+            plain = socket.create_connection((address.host, address.link_port), timeout=20)
+            connection.sock = file.ssl_context().wrap_socket(plain, server_hostname=node)
+            body = msgspec.msgpack.encode(Batch(gateway, time.time() + skew_s, reports))
+            connection.request(
+                "POST", "/v1/reports", body, {"Authorization": f"Bearer {token or file.token}"}
+            )
+            response = connection.getresponse()
+            answer = response.read()
+        except OSError as error:
+            return 0, str(error)
+        finally:
+            connection.close()
+        if response.getheader("Content-Type").startswith("text/"):
+            return response.status, answer.decode()
+        return response.status, msgspec.msgpack.decode(answer, type=Receipt)
+
+    def deliver(self, node, gateway, report):
+        def stored():
+            status, receipt = self.post(node, gateway, [report])
+            return status == 200 and receipt.outcomes == [Outcome.STORED]
+
+        until(stored)
+
+    def block(self, node, cell, window):
+        archive = Archive(self.site.data_dir(node), cell)
+        try:
+            value = archive.value(window)
+        finally:
+            archive.close()
+        return value and codec.decode(value.summary, value.detail)
+
+    def holds(self, node, gateway, window):
+        """Whether each of the node's cells that owns some of the gateway's sensors has them as exact."""
+        for cell in self.site.cells_of(node):
+            if gateway in cell.gateways:
+                layout, block = self.site.layout(cell.id), self.block(node, cell.id, window)
+                own = layout.city.gateway[: layout.owned] == layout.city.gateway_index[gateway]
+                if not block or not block.sensors.count[: layout.owned][own].all():
+                    return False
+        return True

@@ -1,0 +1,81 @@
+import re
+
+import numpy as np
+import pytest
+
+from tests.api.rig import START_S, Rig
+from tests.web.town import grid_city
+from vicinal.core.city import City
+from vicinal.core.layout import Layout
+from vicinal.synth import make_city
+from vicinal.web.page import STATIC
+from vicinal.web.shapes import shapes_of
+
+
+@pytest.fixture(scope="module")
+def rig(tmp_path_factory):
+    with Rig(tmp_path_factory.mktemp("map") / "site", secure=True) as started:
+        yield started
+
+
+def test_the_page_needs_no_token_and_may_reach_only_the_nodes(rig):
+    with rig.open("/", headers={}) as response:
+        policy, names = response.headers["Content-Security-Policy"], response.read().decode()
+    assert policy.endswith(" ".join(["connect-src 'self'", *rig.site.reader_urls()]))
+    assert "default-src 'none'" in policy and "unsafe" not in policy
+    for path in re.findall(r'(?:src|href)="([^"]+)"', names):
+        with rig.open(f"/{path}", headers={}) as response:
+            assert response.status == 200
+            assert rig.raw(f"/{path}", headers={"If-None-Match": response.headers["ETag"]}) == (304, b"")
+
+
+def test_only_the_maps_own_files_are_served(rig):
+    for name in ("..%2Fmap.py", "%2E%2E", "index.html", "vendor", "%00"):
+        assert rig.raw(f"/map/files/{name}")[0] == 404
+
+
+def test_a_real_site_has_no_truth_even_with_the_folder(rig):
+    (rig.site.path / "truth").mkdir()
+    assert rig.get("/map/site")["truth"] is False
+    rig.get(f"/map/truth?id=s10&from={START_S}&to={START_S + 10}", expect=404)
+
+
+def test_the_pages_code_never_writes_markup():
+    scripts = [path.read_text(encoding="utf-8") for path in STATIC.glob("*.js")]
+    assert scripts and not re.search(r"(inner|outer|Adjacent)HTML|document\.write", "".join(scripts))
+
+
+def enclosed(district, city):
+    """Which sensors lie inside, by the even-odd rule."""
+    inside = np.zeros(len(city), bool)
+    for ring in district.rings:
+        for (y1, x1), (y2, x2) in zip(ring, ring[1:] + ring[:1], strict=True):
+            if y1 != y2:
+                crossing = x1 + (city.lat - y1) * (x2 - x1) / (y2 - y1)
+                inside ^= ((y1 > city.lat) != (y2 > city.lat)) & (city.lon < crossing)
+    return inside
+
+
+def line_city(size, step):
+    names = [str(i) for i in range(size)]
+    return City.from_columns(
+        names, names, names, np.zeros(size), 50 + step * np.arange(size), np.full(size, 5.0)
+    )
+
+
+@pytest.mark.parametrize(
+    "city",
+    [make_city(60 + 40 * seed, seed) for seed in range(3)]
+    + [grid_city(3, 3, 3), line_city(1, 0), line_city(5, 0.01)],
+)
+def test_an_outline_holds_its_own_sensors_and_no_others(city):
+    holders = np.array(
+        [enclosed(district, city) for district in shapes_of(Layout(city, len(city))).districts]
+    )
+    assert holders.sum(axis=0).max() == 1
+    assert holders[city.district, np.arange(len(city))].mean() > 0.98
+
+
+def test_districts_on_one_spot_each_get_an_outline():
+    city = line_city(3, 0)
+    assert all(district.rings for district in shapes_of(Layout(city, 3)).districts)
