@@ -10,7 +10,7 @@ from collections.abc import Callable
 
 import numpy as np
 
-from vicinal.core.kinds import Ranges
+from vicinal.core.kinds import Kinds
 from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.aggregate import Closer
 from vicinal.publisher.publisher import Publisher
@@ -64,7 +64,7 @@ def main() -> None:
     def reports(held: np.ndarray) -> list[bytes]:
         """From the middle of the city outwards."""
         order = np.argsort([np.hypot(*city.xy_m[members].mean(axis=0)) for members in city.members])
-        closers = [(Closer(city.roster(g), timing, Ranges()), held[city.members[g]]) for g in order.tolist()]
+        closers = [(Closer(city.roster(g), timing, Kinds()), held[city.members[g]]) for g in order.tolist()]
         return [body for closer, own in closers if (body := closer.close(window, own))]
 
     whole = reports(readings)

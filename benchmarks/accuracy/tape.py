@@ -5,8 +5,7 @@ from collections.abc import Container, Sequence
 
 import numpy as np
 
-from vicinal.core.kinds import Kind
-from vicinal.core.layout import CHANNELS, LEQ
+from vicinal.core.kinds import CHANNELS, LEQ, Kind
 from vicinal.core.timing import Timing
 from vicinal.recording.source import Source
 from vicinal.replay.run import Replay

@@ -16,7 +16,8 @@ from itertools import product
 
 import numpy as np
 
-from vicinal.core.layout import LEQ, Layout
+from vicinal.core.kinds import LEQ
+from vicinal.core.layout import Layout
 from vicinal.core.spread import offsets_at
 from vicinal.core.timing import Timing
 from vicinal.replay.run import Replay

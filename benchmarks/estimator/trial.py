@@ -20,7 +20,7 @@ from threadpoolctl import threadpool_limits
 
 from benchmarks.estimator.runs import Run, load
 from vicinal.core.estimates import Estimates
-from vicinal.core.layout import LEQ
+from vicinal.core.kinds import LEQ
 from vicinal.estimator.engine import Estimator
 
 CONFIDENCES = np.array([0.8, 0.9, 0.95, 0.99])

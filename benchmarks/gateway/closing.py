@@ -4,7 +4,7 @@ import time
 
 import numpy as np
 
-from vicinal.core.kinds import Ranges
+from vicinal.core.kinds import Kinds
 from vicinal.core.reportcheck import RosterFacts, check_report
 from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.aggregate import Closer
@@ -14,7 +14,7 @@ WINDOWS = 180
 
 
 def main():
-    scenario, timing, ranges = build("calm", 10, WINDOWS // 6, seed=7), Timing(), Ranges()
+    scenario, timing, kind_table = build("calm", 10, WINDOWS // 6, seed=7), Timing(), Kinds()
     city, rng = scenario.city, np.random.default_rng(0)
     truth = scenario.world.readings(np.arange(len(city)), scenario.start_s, WINDOWS * 10)
     for share in (0, 0.002, 0.02, 0.15, 0.5):
@@ -22,12 +22,12 @@ def main():
         close_s = check_s = size = 0
         for gateway, rows in enumerate(city.members):
             roster = city.roster(gateway)
-            closer, facts = Closer(roster, timing, ranges), RosterFacts.of(roster)
+            closer, facts = Closer(roster, timing, kind_table), RosterFacts.of(roster)
             windows = [readings[rows, 10 * w : 10 * w + 10] for w in range(WINDOWS)]
             began_s = time.process_time()
             reports = [closer.close(w, values) for w, values in enumerate(windows)]
             closed_s = time.process_time()
-            size += sum(len(body) for body in reports if check_report(body, facts, timing, ranges))
+            size += sum(len(body) for body in reports if check_report(body, facts, timing, kind_table))
             close_s, check_s = close_s + closed_s - began_s, check_s + time.process_time() - closed_s
         count = WINDOWS * len(city.members)
         close_us, check_us = close_s / count * 1e6, check_s / count * 1e6

@@ -133,7 +133,9 @@ async def _publish_unheard(field: Field, windows: range) -> None:
 def _spool(field: Field, windows: range) -> None:
     town, origin = field.site.plans[0].city, Clock().origin
     scene, settings = Scene(field.story, town, 0, 0), field.site.settings
-    closers = [Closer(town.roster(n), settings.timing, settings.ranges) for n in range(len(town.gateway_ids))]
+    closers = [
+        Closer(town.roster(n), settings.timing, settings.kind_table) for n in range(len(town.gateway_ids))
+    ]
     spools = [Spool(field.gateway_data(gateway), Notices(gateway)) for gateway in town.gateway_ids]
     for window in windows:
         truth = scene.truth(window)

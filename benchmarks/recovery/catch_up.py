@@ -64,7 +64,7 @@ async def _write_past(site: Site, story: Story, data_dir: Path, windows: range) 
     layout = site.layout(cell)
     town, window = layout.city, windows.start
     truth = Scene(story.starting(layout.timing.start_s(window)), town, 0, 0).truth(window)
-    closers = [Closer(town.roster(n), layout.timing, layout.ranges) for n in range(len(town.gateway_ids))]
+    closers = [Closer(town.roster(n), layout.timing, layout.kinds) for n in range(len(town.gateway_ids))]
     reports = [closer.close(window, truth[rows]) for closer, rows in zip(closers, town.members, strict=True)]
     block = codec.decode(*Publisher(layout, []).build(window, None, reports, []))
 

@@ -2,8 +2,7 @@ import pytest
 
 from vicinal.alerts.rules import DEFAULT_RULES, load
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import Ranges
-from vicinal.core.layout import LEQ
+from vicinal.core.kinds import LEQ, Kinds
 
 RULE = '[[rules]]\nname = "loud"\nkind = "noise"\nthreshold = 70\n'
 
@@ -46,4 +45,4 @@ def test_a_file_saved_on_windows_loads_and_noise_is_judged_by_leq(tmp_path):
 def test_a_mistake_is_named(tmp_path, text, cause):
     (tmp_path / "alerts.toml").write_text(text)
     with pytest.raises(InputError, match=cause):
-        load(tmp_path, Ranges())
+        load(tmp_path, Kinds())

@@ -23,7 +23,7 @@ from vicinal.site.auth import tokens
 from vicinal.site.gateway_file import GatewayFile
 
 ROOT = Path(__file__).parents[2]
-OWN = [route for route in server.routes() if not re.search(r"\.(alerts|map)", route.handler.__module__)]
+OWN = [route for route in server.routes() if not re.search(r"\.(alerts|web)", route.handler.__module__)]
 
 
 def example(route):

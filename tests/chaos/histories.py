@@ -8,7 +8,7 @@ import numpy as np
 
 from vicinal.chaos.checkers.checker import History, check
 from vicinal.chaos.history import Ask, Fault, Read, Sent
-from vicinal.core.kinds import Kind, Ranges
+from vicinal.core.kinds import Kind, Kinds
 from vicinal.core.report import Outcome
 from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.aggregate import Closer
@@ -142,7 +142,7 @@ class Record:
 
 def faultless():
     record = Record(faults=[Fault("kill", START_S + 25, START_S + 26, ("n1",), recovered_s=START_S + 27)])
-    closers = [Closer(CITY.roster(gateway), TIMING, Ranges()) for gateway in range(len(CITY.gateway_ids))]
+    closers = [Closer(CITY.roster(gateway), TIMING, Kinds()) for gateway in range(len(CITY.gateway_ids))]
     for window in range(FIRST, FIRST + WINDOWS):
         close_s = TIMING.close_s(window)
         for gateway, closer in enumerate(closers):

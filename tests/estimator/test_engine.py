@@ -8,8 +8,8 @@ import pytest
 from tests.estimator.towns import dark_from, hole, judge, layout_at, seen, taught, town, weather
 from vicinal.core.errors import Damaged
 from vicinal.core.estimates import Reason
-from vicinal.core.kinds import Kind
-from vicinal.core.layout import LEQ, Layout
+from vicinal.core.kinds import LEQ, Kind
+from vicinal.core.layout import Layout
 from vicinal.estimator import field, routes
 from vicinal.estimator.engine import Estimator
 

@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from vicinal.core.layout import CHANNELS
+from vicinal.core.kinds import CHANNELS
 from vicinal.core.spread import KNOT_Z, NORMAL_CURVE
 from vicinal.estimator.calibration import DISTRICT, SENSOR
 from vicinal.estimator.doubts import SIGNS, Doubt, Standing, doubt_of

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from vicinal.core.kinds import Kind, Ranges
+from vicinal.core.kinds import Kind, Kinds, Ranges
 from vicinal.core.reportcheck import RosterFacts, check_report
 from vicinal.core.roster import Roster
 from vicinal.core.timing import Timing
@@ -53,5 +53,5 @@ def make_readings(roster, count, seed=0, memory=0.9, shared=0.5):
 
 def unpack(body, roster, timing=TIMING):
     """The checked report, its counts and its means."""
-    report = check_report(body, RosterFacts.of(roster), timing, Ranges())
+    report = check_report(body, RosterFacts.of(roster), timing, Kinds())
     return report, np.frombuffer(report.counts, "<u2"), np.frombuffer(report.means, "<f4")

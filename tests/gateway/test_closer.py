@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from tests.gateway.street import TIMING, make_readings, make_roster, unpack
-from vicinal.core.kinds import Kind, Ranges
+from vicinal.core.kinds import Kind, Kinds
 from vicinal.core.reportcheck import lower_triangle
 from vicinal.core.spread import offsets_at
 from vicinal.core.timing import Timing
@@ -16,7 +16,7 @@ KINDS = np.array(ROSTER.kinds)
 
 
 def close_all(readings, roster=ROSTER, timing=TIMING):
-    closer = Closer(roster, timing, Ranges())
+    closer = Closer(roster, timing, Kinds())
     windows = np.split(readings, readings.shape[1] // timing.readings, axis=1)
     bodies = [closer.close(1000 + w, values) for w, values in enumerate(windows)]
     return [unpack(body, roster, timing) for body in bodies if body]
@@ -35,7 +35,7 @@ def covariances(report, counts, size=10):
 def test_a_healthy_report_is_exact_and_small():
     readings = make_readings(ROSTER, 10)
     readings[2] = [50] * 9 + [80]
-    closer = Closer(ROSTER, TIMING, Ranges())
+    closer = Closer(ROSTER, TIMING, Kinds())
     careful, quick = closer.close(7, readings), closer.close(7, readings)
     report, counts, means = unpack(quick, ROSTER)
     assert careful == quick and len(quick) < 500
@@ -45,7 +45,7 @@ def test_a_healthy_report_is_exact_and_small():
 
 
 def test_silence_is_no_report_or_an_empty_one():
-    closer = Closer(ROSTER, TIMING, Ranges())
+    closer = Closer(ROSTER, TIMING, Kinds())
     assert closer.close(7, np.full((50, 10), np.nan, np.float32)) is None
     assert not unpack(closer.silence(7), ROSTER)[1].any()
 
@@ -120,7 +120,7 @@ def test_any_readings_give_a_report_that_the_centre_accepts(seed):
         make_roster(int(rng.choice([1, 2, 7, 50] if size > 10 else [1, 7, 50, 500]))),
         Timing(size),
     )
-    closer, shape = Closer(roster, timing, Ranges()), (len(roster.sensors), size)
+    closer, shape = Closer(roster, timing, Kinds()), (len(roster.sensors), size)
     for step in range(8):
         wild = rng.choice([-60, -20, 0, 70, 150, 10_000, np.inf], shape)
         styles = [
@@ -135,6 +135,6 @@ def test_any_readings_give_a_report_that_the_centre_accepts(seed):
         ] = np.nan
         with np.errstate(all="raise", under="ignore"):
             body = closer.close(int(rng.choice([step, step, 500 + step, 0])), readings)
-        low, high = np.array([Ranges().of(kind) for kind in roster.kinds]).T[:, :, None]
+        low, high = np.array([Kinds().of(kind) for kind in roster.kinds]).T[:, :, None]
         expected = ((readings >= low) & (readings <= high)).sum(axis=1)
         assert (expected == (unpack(body, roster, timing)[1] if body else 0)).all()

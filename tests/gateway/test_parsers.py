@@ -11,7 +11,7 @@ from tests.gateway.street import TIMING, make_readings, make_roster, unpack
 from tests.gateway.test_desk import START, open_desk
 from vicinal.core.city import City
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import Ranges
+from vicinal.core.kinds import Kinds
 from vicinal.core.layout import Layout
 from vicinal.gateway import datagram
 from vicinal.gateway.windowing.aggregate import Closer
@@ -42,7 +42,7 @@ def mutants(data, seed, count):
 def part_filled():
     readings = make_readings(ROSTER, 10)
     readings[[0, 2, 3], 4:7] = readings[1] = np.nan
-    return Closer(ROSTER, TIMING, Ranges()).close(5, readings)
+    return Closer(ROSTER, TIMING, Kinds()).close(5, readings)
 
 
 def test_the_datagram_is_as_documented():

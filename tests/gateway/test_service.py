@@ -102,7 +102,7 @@ def test_dying_between_spool_and_acknowledgement_loses_nothing(play):
 def test_live_windows_pass_a_backlog_which_waits_as_told_and_drains_oldest_first(play):
     async def story(centre):
         file, old = centre.file, range(int(true_time()) - 1000, int(true_time()) - 500)
-        spool, closer = Spool(centre.data, Notices("g")), Closer(file.roster, file.timing, file.ranges)
+        spool, closer = Spool(centre.data, Notices("g")), Closer(file.roster, file.timing, file.kind_table)
         spool.vouch(7)
         for window in old:
             spool.add(window, 7, closer.close(window, make_readings(file.roster, 1)), b"")

@@ -2,14 +2,14 @@ import msgspec
 import numpy as np
 import pytest
 
-from vicinal.core.kinds import Kind, Ranges
+from vicinal.core.kinds import Kind, Kinds
 from vicinal.core.reportcheck import RosterFacts, check_report, lower_triangle
 from vicinal.core.roster import Roster
 from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.aggregate import Closer
 from vicinal.node.ingest.remap import translated
 
-TIMING, RANGES = Timing(), Ranges()
+TIMING, RANGES = Timing(), Kinds()
 
 
 def roster_of(kinds):

@@ -54,7 +54,7 @@ class Tier:
     def report(self, gateway, window, level=20.0):
         roster = self.files[gateway].roster
         readings = np.full((len(roster.sensors), 1), level, np.float32)
-        return Closer(roster, TIMING, self.site.settings.ranges).close(window, readings)
+        return Closer(roster, TIMING, self.site.settings.kind_table).close(window, readings)
 
     def post(self, node, gateway, reports, token=None, skew_s=0.0):
         """The status, and the receipt or the text. Status 0 means that the node did not answer."""

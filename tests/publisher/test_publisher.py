@@ -16,7 +16,7 @@ from tests.publisher.town import (
     seen_by_reader,
 )
 from vicinal.core.estimates import Reason
-from vicinal.core.layout import LEQ
+from vicinal.core.kinds import LEQ
 from vicinal.core.report import Report
 from vicinal.results import codec
 from vicinal.results.rollup import Tally

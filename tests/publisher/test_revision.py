@@ -16,7 +16,7 @@ from tests.publisher.town import (
     reports,
     seen_by_reader,
 )
-from vicinal.core.layout import LEQ
+from vicinal.core.kinds import LEQ
 from vicinal.core.spread import normal_half_width
 from vicinal.results import codec
 

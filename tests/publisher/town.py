@@ -5,7 +5,8 @@ import numpy as np
 from vicinal.alerts.rules import DEFAULT_RULES
 from vicinal.core.city import City
 from vicinal.core.estimates import Estimates, Evidence, Hole, Reason
-from vicinal.core.layout import LEQ, Layout
+from vicinal.core.kinds import LEQ
+from vicinal.core.layout import Layout
 from vicinal.core.spread import NORMAL_CURVE
 from vicinal.gateway.windowing.aggregate import Closer
 from vicinal.publisher.publisher import Publisher
@@ -36,7 +37,7 @@ def make_readings(layout, seed=0):
 
 
 def report(layout, gateway, readings, window=WINDOW):
-    closer = Closer(layout.city.roster(gateway), layout.timing, layout.ranges)
+    closer = Closer(layout.city.roster(gateway), layout.timing, layout.kinds)
     return closer.close(window, readings[layout.city.members[gateway]])
 
 

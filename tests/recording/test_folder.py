@@ -6,7 +6,7 @@ import pytest
 
 from tests.recording.folders import START_S, found, write
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import Ranges
+from vicinal.core.kinds import DEFAULT_KINDS, Ranges
 from vicinal.core.timing import Timing
 from vicinal.recording import batches, slots
 from vicinal.recording.folder import Recording
@@ -100,7 +100,7 @@ def test_empty_windows_and_drops(tmp_path):
 def test_impossible_readings_are_missing_but_a_noisy_negative_is_kept(tmp_path):
     write(tmp_path, readings=f"time,sensor_id,value\n{START_S},b,-999\n{START_S + 1},b,-0.25\n")
     assert found(tmp_path) == {("b", 1): -0.25}
-    [frame] = Recording.open(tmp_path).windows(Timing(), Ranges(pm25=(-1000, 0)))
+    [frame] = Recording.open(tmp_path).windows(Timing(), Ranges(pm25=(-1000, 0)).applied_to(DEFAULT_KINDS))
     assert frame.truth[1, 0] == -999
 
 

@@ -5,7 +5,7 @@ import pytest
 
 from tests.alerts.town import rows, town
 from vicinal.core.errors import Damaged
-from vicinal.core.layout import LEQ
+from vicinal.core.kinds import LEQ
 from vicinal.core.spread import CONFIDENCES, NORMAL_CURVE
 from vicinal.results.block import SensorRows
 from vicinal.results.rollup import Samples, Tally

@@ -5,7 +5,7 @@ import pytest
 
 from tests.site.cities import grid_city
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import Ranges
+from vicinal.core.kinds import Kinds
 from vicinal.core.timing import Timing
 from vicinal.site.cells import cut_cells, home_cells, layout_of
 
@@ -25,7 +25,7 @@ def test_sixteen_nodes_each_get_one_first_turn_and_three_compact_cells():
     assert sorted(cell.replicas[0] for cell in cells) == sorted(names(16))
     assert set(Counter(node for cell in cells for node in cell.replicas).values()) == {3}
     for cell in cells:
-        layout = layout_of(city, cell, Timing(), Ranges())
+        layout = layout_of(city, cell, Timing(), Kinds())
         assert layout.owned == pytest.approx(1250, rel=0.05)
         assert np.ptp(layout.city.xy_m[: layout.owned], axis=0).max() < 0.36 * np.ptp(city.xy_m, axis=0).max()
         assert 0 < len(cell.halo) < len(cell.gateways)
@@ -39,7 +39,7 @@ def test_any_cut_owns_each_sensor_once_and_keeps_rosters_whole(seed):
     cells = cut_cells(city, names(nodes), 2, sensors_max=int(chance.integers(1, 200)))
     owned = []
     for cell in cells:
-        layout = layout_of(city, cell, Timing(), Ranges())
+        layout = layout_of(city, cell, Timing(), Kinds())
         own = layout.city.take(np.arange(layout.owned))
         owned += own.sensor_ids
         assert (own.district_ids, own.gateway_ids) == (list(cell.districts), list(cell.gateways))

@@ -74,7 +74,7 @@ class Machines:
             return error.code, error.read()
 
     def report(self, node, file, window, value=20.0):
-        body = Closer(file.roster, TIMING, file.ranges).close(window, np.full((6, 2), value, np.float32))
+        body = Closer(file.roster, TIMING, file.kind_table).close(window, np.full((6, 2), value, np.float32))
         batch = msgspec.msgpack.encode(Batch("g0", time.time(), [body]))
         return self.ask(self.site.node(node).link_port, "/v1/reports", file.token, batch)[0]
 

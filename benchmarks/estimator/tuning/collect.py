@@ -21,7 +21,7 @@ from benchmarks.accuracy.cases import in_parallel
 from benchmarks.estimator.runs import Run, load
 from benchmarks.estimator.tuning.fires import flammable, outage, with_fires
 from benchmarks.estimator.tuning.plan import FIRE, fires, names
-from vicinal.core.layout import LEQ
+from vicinal.core.kinds import LEQ
 from vicinal.estimator import channel
 from vicinal.estimator.answers import answer
 from vicinal.estimator.engine import Estimator

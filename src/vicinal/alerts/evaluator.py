@@ -33,7 +33,8 @@ from vicinal.alerts.state import (
 from vicinal.alerts.verdicts import Judge, lines_of, terms_of, windows_in
 from vicinal.core.arrays import Bools
 from vicinal.core.estimates import Reason
-from vicinal.core.layout import LEQ, Layout
+from vicinal.core.kinds import LEQ
+from vicinal.core.layout import Layout
 from vicinal.results.block import DistrictRows, Summary
 
 DARK_AFTER_S = 60

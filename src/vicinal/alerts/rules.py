@@ -10,8 +10,7 @@ import msgspec
 from msgspec import Meta
 
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import KIND_BY_LABEL, Kind, Ranges
-from vicinal.core.layout import LEQ
+from vicinal.core.kinds import KIND_BY_LABEL, LEQ, Kind, Kinds
 from vicinal.core.spread import CONFIDENCE_DEFAULT, check_confidence
 
 FILE_NAME = "alerts.toml"
@@ -99,8 +98,8 @@ class AlertSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             raise InputError(f"sender is 1 to 128 letters, digits, '@', '-', '_' or '.', not {self.sender!r}")
 
 
-def load(site_path: Path, ranges: Ranges | None = None) -> AlertSettings:
-    """The defaults if the site has no such file. With `ranges`, a threshold must be a possible reading."""
+def load(site_path: Path, kinds: Kinds | None = None) -> AlertSettings:
+    """The defaults if the site has no such file. With `kinds`, a threshold must be a possible reading."""
     path = Path(site_path) / FILE_NAME
     try:
         settings = msgspec.convert(tomllib.loads(path.read_text("utf-8-sig")), AlertSettings)
@@ -108,8 +107,8 @@ def load(site_path: Path, ranges: Ranges | None = None) -> AlertSettings:
         return AlertSettings()
     except (OSError, ValueError, msgspec.ValidationError, InputError) as error:
         raise InputError(f"{path}: {error}") from error
-    for rule in settings.rules if ranges else ():
-        low, high = getattr(ranges, rule.kind)
+    for rule in settings.rules if kinds else ():
+        low, high = (kinds or Kinds()).of(KIND_BY_LABEL[rule.kind])
         if not low < rule.threshold < high:
             raise InputError(
                 f"{path}: rule {rule.name}: no reading can cross {rule.threshold:g} {rule.unit}, "

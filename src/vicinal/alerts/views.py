@@ -7,8 +7,8 @@ import msgspec
 
 from vicinal.alerts.state import Alert, Correction, Event, Known, Link, State, Terms, Verdict
 from vicinal.alerts.verdicts import lines_of
-from vicinal.core.kinds import Kind
-from vicinal.core.layout import LEQ, Layout
+from vicinal.core.kinds import LEQ, Kind
+from vicinal.core.layout import Layout
 from vicinal.core.timing import Timing
 
 SUBJECTS = ("air temperature", "PM2.5", "noise", "noise (Leq)")

@@ -14,8 +14,7 @@ import pyarrow as pa
 from vicinal.api.http.params import Selection
 from vicinal.api.query.catalog import Index
 from vicinal.core.arrays import Ints
-from vicinal.core.kinds import Kind
-from vicinal.core.layout import LEQ
+from vicinal.core.kinds import LEQ, Kind
 from vicinal.results import table
 from vicinal.results.block import Block, Summary
 from vicinal.results.table import KINDS, STATUSES, Status, Values

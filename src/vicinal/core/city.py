@@ -7,7 +7,6 @@ from functools import cached_property
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.kinds import Kind
 from vicinal.core.roster import Roster
 
 EARTH_RADIUS_M = 6_371_000.0
@@ -15,7 +14,10 @@ EARTH_RADIUS_M = 6_371_000.0
 
 @dataclass(frozen=True, eq=False)
 class City:
-    """Every array has one entry a sensor. `gateway` and `district` index the sorted id lists."""
+    """Every array has one entry a sensor. `gateway` and `district` index the sorted id lists.
+
+    A sensor is an id and a kind. A device that measures several kinds has an entry for each, under one id.
+    """
 
     sensor_ids: list[str]
     gateway_ids: list[str]
@@ -62,6 +64,20 @@ class City:
         return {name: i for i, name in enumerate(self.sensor_ids)}
 
     @cached_property
+    def key_index(self) -> dict[tuple[str, int], int]:
+        """The place of each sensor, by its id and its kind's code."""
+        return {key: i for i, key in enumerate(zip(self.sensor_ids, self.kind.tolist(), strict=True))}
+
+    @cached_property
+    def _codes(self) -> list[int]:
+        return list(np.unique(self.kind).tolist())
+
+    def places(self, sensor_id: str) -> list[int]:
+        """The sensors with this id, one for each kind that it has. Empty if there is none."""
+        index = self.key_index
+        return [index[sensor_id, code] for code in self._codes if (sensor_id, code) in index]
+
+    @cached_property
     def gateway_index(self) -> dict[str, int]:
         return {name: i for i, name in enumerate(self.gateway_ids)}
 
@@ -77,7 +93,8 @@ class City:
     @cached_property
     def members(self) -> list[Ints]:
         """For each gateway, its sensors in roster order."""
-        by_id = np.array(sorted(range(len(self)), key=self.sensor_ids.__getitem__), dtype=np.int64)
+        by_kind = np.argsort(self.kind, kind="stable").tolist()
+        by_id = np.array(sorted(by_kind, key=self.sensor_ids.__getitem__), dtype=np.int64)
         grouped = by_id[np.argsort(self.gateway[by_id], kind="stable")]
         return list(np.split(grouped, np.cumsum(np.bincount(self.gateway))[:-1]))
 
@@ -86,7 +103,7 @@ class City:
         return Roster(
             self.gateway_ids[gateway],
             tuple(self.sensor_ids[i] for i in members.tolist()),
-            tuple(map(Kind, self.kind[members].tolist())),
+            tuple(self.kind[members].tolist()),
             tuple(self.lat[members].tolist()),
             tuple(self.lon[members].tolist()),
         )

@@ -22,6 +22,8 @@ class Reason(IntEnum):
     """The window was filled in afterwards, when the model no longer reached back to it."""
     FAILED = 6
     """The estimator raised an error, or gave numbers that cannot be published."""
+    OVERLOADED = 7
+    """The node had no time to estimate it before the window's deadline."""
 
 
 @dataclass(frozen=True)

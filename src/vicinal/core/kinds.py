@@ -1,13 +1,36 @@
-"""What sensors measure, and which readings are physically possible."""
+"""What sensors measure: one table with each kind's unit, range, transform and way of averaging.
 
+A kind's *code* is the number that sensor lists and blocks store. A *channel* is one published average:
+a kind's plain average has the kind's code, and its energy average (Leq) has `leq_channel(code)`.
+"""
+
+import math
+import re
+from collections.abc import Iterator, Mapping
 from enum import IntEnum
+from functools import cached_property
+from typing import Literal, overload
 
 import msgspec
+import numpy as np
 
+from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.errors import InputError
+
+CODES = 32
+CHANNELS = 2 * CODES
+LEQ = 3
+"""The channel of noise's energy average. It is stored, so no kind has this code."""
+
+Transform = Literal["linear", "root"]
+Averaging = Literal["plain", "energy"]
+
+_NAME = re.compile(r"[a-z][a-z0-9_]{0,31}")
 
 
 class Kind(IntEnum):
+    """The codes of the three kinds that report format 1 and the synthetic city know. `Kinds` has them all."""
+
     TEMPERATURE = 0
     PM25 = 1
     NOISE = 2
@@ -18,24 +41,163 @@ class Kind(IntEnum):
 
     @property
     def unit(self) -> str:
-        return ("°C", "µg/m³", "dB")[self]
+        return DEFAULT_KINDS[self].unit
 
 
 KIND_BY_LABEL = {kind.label: kind for kind in Kind}
 
 
-class Ranges(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """A reading outside its kind's closed range counts as missing."""
-
-    temperature: tuple[float, float] = (-60.0, 70.0)
-    pm25: tuple[float, float] = (-20.0, 10_000.0)
-    noise: tuple[float, float] = (0.0, 150.0)
+class KindSpec(msgspec.Struct, frozen=True):
+    code: int
+    name: str
+    unit: str
+    low: float
+    high: float
+    """A reading outside [low, high] counts as missing."""
+    transform: Transform = "linear"
+    """The scale on which errors are about Gaussian. `root` suits concentrations, whose spread grows."""
+    averaging: Averaging = "plain"
+    """With `energy` the readings are decibels, and the kind also has `stat=leq`."""
+    margin: float = 0.0
+    """The least difference from its neighbours that makes a sensor suspect. Zero leaves it to be learned."""
 
     def __post_init__(self) -> None:
-        for kind in Kind:
-            low, high = self.of(kind)
-            if not low < high:
-                raise InputError(f"the range of {kind.label} must rise, but goes from {low} to {high}")
+        if not _NAME.fullmatch(self.name):
+            raise InputError(f"a kind's name has small letters, digits and underscores, unlike {self.name!r}")
+        if not (math.isfinite(self.low) and math.isfinite(self.high) and self.low < self.high):
+            raise InputError(f"the range of {self.name} must rise, but goes from {self.low} to {self.high}")
+        if not 0 <= self.margin < math.inf:
+            raise InputError(f"the margin of {self.name} must be zero or more, not {self.margin}")
+        if not 0 <= self.code < CODES or self.code == LEQ:
+            raise InputError(f"there is no room for {self.name}: a site has at most {CODES - 1} kinds")
 
-    def of(self, kind: int) -> tuple[float, float]:
-        return (self.temperature, self.pm25, self.noise)[kind]
+    @property
+    def has_leq(self) -> bool:
+        return self.averaging == "energy"
+
+
+class KindSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """A `[kinds.NAME]` table. It changes a known kind, or with a unit and a range defines a new one."""
+
+    unit: str | None = None
+    range: tuple[float, float] | None = None
+    transform: Transform | None = None
+    averaging: Averaging | None = None
+    margin: float | None = None
+
+
+_SHIPPED = (
+    KindSpec(0, "temperature", "°C", -60.0, 70.0, margin=3.0),
+    KindSpec(1, "pm25", "µg/m³", -20.0, 10_000.0, "root", margin=90.0),
+    KindSpec(2, "noise", "dB", 0.0, 150.0, averaging="energy", margin=35.0),
+    KindSpec(4, "humidity", "%", 0.0, 105.0, margin=20.0),
+    KindSpec(5, "pm10", "µg/m³", -20.0, 20_000.0, "root", margin=150.0),
+    KindSpec(6, "no2", "µg/m³", -50.0, 5_000.0, "root", margin=100.0),
+    KindSpec(7, "ozone", "µg/m³", -50.0, 2_000.0, margin=80.0),
+)
+
+
+class Kinds(msgspec.Struct, frozen=True, dict=True, cache_hash=True):
+    """A site's kinds. Index it by code or by channel."""
+
+    specs: tuple[KindSpec, ...] = _SHIPPED
+
+    def __iter__(self) -> Iterator[KindSpec]:
+        return iter(self.specs)
+
+    def __getitem__(self, channel: int) -> KindSpec:
+        return self._by_code[kind_of(int(channel))]
+
+    @cached_property
+    def _by_code(self) -> dict[int, KindSpec]:
+        return {spec.code: spec for spec in self.specs}
+
+    @cached_property
+    def by_name(self) -> dict[str, KindSpec]:
+        return {spec.name: spec for spec in self.specs}
+
+    def named(self, name: str) -> KindSpec:
+        if name not in self.by_name:
+            raise InputError(f"kind {name!r} is not one of {', '.join(self.by_name)}")
+        return self.by_name[name]
+
+    def of(self, channel: int) -> tuple[float, float]:
+        """The lowest and highest possible reading."""
+        return self[channel].low, self[channel].high
+
+    @cached_property
+    def limits(self) -> Floats:
+        """(CHANNELS, 2): `of` for every channel, and infinite where there is no such kind."""
+        limits = np.tile(np.array([-np.inf, np.inf], np.float32), (CHANNELS, 1))
+        for spec in self.specs:
+            limits[[spec.code, leq_channel(spec.code)]] = spec.low, spec.high
+        return limits
+
+    @cached_property
+    def has_leq(self) -> Bools:
+        """(CODES,)"""
+        return np.isin(np.arange(CODES), [spec.code for spec in self.specs if spec.has_leq])
+
+    def changed(self, settings: Mapping[str, KindSettings]) -> "Kinds":
+        """Known kinds keep their codes, and new ones take the next in order of name."""
+        specs = dict(self.by_name)
+        for name, wanted in sorted(settings.items()):
+            given = msgspec.to_builtins(wanted)
+            given |= dict(zip(("low", "high"), given.pop("range", ()), strict=False))
+            if name in specs:
+                specs[name] = KindSpec(**msgspec.structs.asdict(specs[name]) | given)
+            elif wanted.unit is None or wanted.range is None:
+                raise InputError(f"the new kind {name} needs a unit and a range")
+            else:
+                specs[name] = KindSpec(max(spec.code for spec in specs.values()) + 1, name, **given)
+        return Kinds(tuple(specs.values()))
+
+
+DEFAULT_KINDS = Kinds()
+"""Those that every site has."""
+
+
+class Ranges(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The `ranges` of `site.toml` and of a gateway's file."""
+
+    temperature: tuple[float, float] = (_SHIPPED[0].low, _SHIPPED[0].high)
+    pm25: tuple[float, float] = (_SHIPPED[1].low, _SHIPPED[1].high)
+    noise: tuple[float, float] = (_SHIPPED[2].low, _SHIPPED[2].high)
+
+    def __post_init__(self) -> None:
+        self.applied_to(DEFAULT_KINDS)
+
+    def applied_to(self, kinds: Kinds) -> Kinds:
+        return kinds.changed(
+            {name: KindSettings(range=getattr(self, name)) for name in self.__struct_fields__}
+        )
+
+
+_LEQ_OF = np.arange(CODES, dtype=np.uint8) + CODES
+_LEQ_OF[Kind.NOISE] = LEQ
+_KIND_OF = np.arange(CHANNELS, dtype=np.uint8) % CODES
+_KIND_OF[LEQ] = Kind.NOISE
+
+
+@overload
+def leq_channel(code: int) -> int: ...
+@overload
+def leq_channel(code: Ints) -> Ints: ...
+def leq_channel(code: int | Ints) -> int | Ints:
+    return _LEQ_OF.item(code) if isinstance(code, int) else _LEQ_OF[code]
+
+
+@overload
+def kind_of(channel: int) -> int: ...
+@overload
+def kind_of(channel: Ints) -> Ints: ...
+def kind_of(channel: int | Ints) -> int | Ints:
+    return _KIND_OF.item(channel) if isinstance(channel, int) else _KIND_OF[channel]
+
+
+@overload
+def is_leq(channel: int) -> bool: ...
+@overload
+def is_leq(channel: Ints) -> Bools: ...
+def is_leq(channel: int | Ints) -> bool | Bools:
+    return (channel == LEQ) | (channel >= CODES)

@@ -7,12 +7,8 @@ import numpy as np
 
 from vicinal.core.arrays import Ints
 from vicinal.core.city import City
-from vicinal.core.kinds import Kind, Ranges
+from vicinal.core.kinds import CHANNELS, Kinds, leq_channel
 from vicinal.core.timing import Timing
-
-LEQ = len(Kind)
-"""A channel is a kind's plain average, or this: the energy average of noise."""
-CHANNELS = LEQ + 1
 
 
 @dataclass(frozen=True, eq=False)
@@ -25,18 +21,18 @@ class Layout:
     city: City
     owned: int
     timing: Timing = field(default_factory=Timing)
-    ranges: Ranges = field(default_factory=Ranges)
+    kinds: Kinds = field(default_factory=Kinds)
 
     @cached_property
     def row_sensor(self) -> Ints:
-        """The sensor of each sensor row: every owned sensor, then each owned noise sensor again for Leq."""
-        noise = np.flatnonzero(self.city.kind[: self.owned] == Kind.NOISE)
-        return np.concatenate([np.arange(self.owned), noise])
+        """The sensor of each sensor row: every owned sensor, then again each one whose kind has an Leq."""
+        again = np.flatnonzero(self.kinds.has_leq[self.city.kind[: self.owned]])
+        return np.concatenate([np.arange(self.owned), again])
 
     @cached_property
     def row_channel(self) -> Ints:
         channel = self.city.kind[self.row_sensor]
-        channel[self.owned :] = LEQ
+        channel[self.owned :] = leq_channel(channel[self.owned :])
         return channel
 
     @cached_property

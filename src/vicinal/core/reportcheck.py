@@ -9,7 +9,7 @@ import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import Kind, Ranges
+from vicinal.core.kinds import Kind, Kinds
 from vicinal.core.report import FORMAT, Report
 from vicinal.core.roster import Roster
 from vicinal.core.timing import Timing
@@ -32,17 +32,17 @@ class RosterFacts:
         return cls(roster.gateway, roster.digest(), bytes(roster.kinds))
 
 
-def limits(kinds: Sequence[int], ranges: Ranges) -> tuple[Floats, Floats]:
+def limits(kinds: Sequence[int], kind_table: Kinds) -> tuple[Floats, Floats]:
     """The lowest and highest possible reading of each of `kinds`, as float32."""
-    table = np.array([ranges.of(kind) for kind in Kind], dtype=np.float32)[list(kinds)]
+    table = kind_table.limits[list(kinds)]
     return table[:, 0].copy(), table[:, 1].copy()
 
 
 @lru_cache(maxsize=32_768)
-def _shape(kinds: bytes, readings: int, ranges: Ranges) -> tuple[Ints, Floats, Floats, bytes]:
+def _shape(kinds: bytes, readings: int, kind_table: Kinds) -> tuple[Ints, Floats, Floats, bytes]:
     """The sensor behind each mean and Leq, the limits of each, and the counts of a full window."""
     noise = [i for i, kind in enumerate(kinds) if kind == Kind.NOISE]
-    low, high = limits([*kinds, *[Kind.NOISE] * len(noise)], ranges)
+    low, high = limits([*kinds, *[Kind.NOISE] * len(noise)], kind_table)
     sensor = np.array([*range(len(kinds)), *noise], dtype=np.int16)
     return sensor, low, high, readings.to_bytes(2, "little") * len(kinds)
 
@@ -58,7 +58,7 @@ def decode_report(body: bytes) -> Report:
     return report
 
 
-def check_report(body: bytes, facts: RosterFacts, timing: Timing, ranges: Ranges) -> Report:
+def check_report(body: bytes, facts: RosterFacts, timing: Timing, kind_table: Kinds) -> Report:
     """Raises `InputError` unless the report is whole, possible, and made for this roster.
 
     Whether its window is too old or has not begun is for the caller, who has the clock.
@@ -70,7 +70,7 @@ def check_report(body: bytes, facts: RosterFacts, timing: Timing, ranges: Ranges
         raise InputError("the report was made for another list of sensors: update the gateway's file")
     if not 0 <= report.window * timing.window_s < TIME_S_MAX:
         raise InputError(f"there is no window {report.window}")
-    sensor, low, high, full = _shape(facts.kinds, timing.readings, ranges)
+    sensor, low, high, full = _shape(facts.kinds, timing.readings, kind_table)
     size = len(facts.kinds)
     if (len(report.counts), len(report.means), len(report.leqs)) != (
         2 * size,
@@ -91,7 +91,7 @@ def check_report(body: bytes, facts: RosterFacts, timing: Timing, ranges: Ranges
         raise InputError("the report holds an impossible value, or a value for a silent sensor")
     _check_suspects(report.suspects, counts)
     part_filled = np.frombuffer(facts.kinds, np.uint8)[(counts > 0) & (counts < timing.readings)]
-    _check_spread(report, np.bincount(part_filled, minlength=len(Kind)).tolist(), ranges)
+    _check_spread(report, np.bincount(part_filled, minlength=len(Kind)).tolist(), kind_table)
     return report
 
 
@@ -111,18 +111,18 @@ def lower_triangle(size: int) -> tuple[Ints, Ints]:
     return rows, columns
 
 
-def _check_spread(report: Report, part_filled: list[int], ranges: Ranges) -> None:
+def _check_spread(report: Report, part_filled: list[int], kind_table: Kinds) -> None:
     entries = [size * (size + 1) // 2 for size in part_filled]
     if len(report.covariance) != 4 * sum(entries) or len(report.leq_sds) != 4 * part_filled[Kind.NOISE]:
         raise InputError("the report's covariance does not fit its part-filled sensors")
     packed = np.frombuffer(report.covariance, "<f4")
     for kind, size in enumerate(part_filled):
         if size:
-            low, high = ranges.of(kind)
+            low, high = kind_table.of(kind)
             _check_covariance(packed[: entries[kind]], size, high - low)
             packed = packed[entries[kind] :]
     sds = np.frombuffer(report.leq_sds, "<f4")
-    if not ((sds > 0) & (sds <= 2 * (ranges.noise[1] - ranges.noise[0]))).all():
+    if not ((sds > 0) & (sds <= 2 * (kind_table[Kind.NOISE].high - kind_table[Kind.NOISE].low))).all():
         raise InputError("the report holds an impossible spread of Leq")
 
 

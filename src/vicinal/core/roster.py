@@ -4,17 +4,16 @@ import hashlib
 
 import msgspec
 
-from vicinal.core.kinds import Kind
-
 SENSORS_MAX = 500
 
 
 class Roster(msgspec.Struct, frozen=True):
-    """Sensors are sorted by id."""
+    """Sensors are sorted by id, and then by kind, since one id may have several."""
 
     gateway: str
     sensors: tuple[str, ...]
-    kinds: tuple[Kind, ...]
+    kinds: tuple[int, ...]
+    """Codes; see `core.kinds`."""
     lat: tuple[float, ...]
     lon: tuple[float, ...]
 

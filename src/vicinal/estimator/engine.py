@@ -5,8 +5,8 @@ from dataclasses import replace
 import numpy as np
 
 from vicinal.core.estimates import Estimates, Observations
-from vicinal.core.kinds import Kind
-from vicinal.core.layout import LEQ, Layout
+from vicinal.core.kinds import LEQ, Kind
+from vicinal.core.layout import Layout
 from vicinal.core.spread import CONFIDENCE_DEFAULT, NORMAL_CURVE
 from vicinal.estimator import snapshot
 from vicinal.estimator.model import Model

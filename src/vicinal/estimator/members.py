@@ -5,8 +5,8 @@ from dataclasses import dataclass
 import numpy as np
 
 from vicinal.core.arrays import Bools, Ints
-from vicinal.core.kinds import Kind
-from vicinal.core.layout import LEQ, Layout
+from vicinal.core.kinds import LEQ, Kind
+from vicinal.core.layout import Layout
 from vicinal.estimator.scales import Scale, scale_of
 
 

@@ -3,8 +3,7 @@
 import numpy as np
 
 from vicinal.core.arrays import Floats
-from vicinal.core.kinds import Kind
-from vicinal.core.layout import LEQ
+from vicinal.core.kinds import LEQ, Kind
 
 ROOT = 0.4
 KNEE = 2.0

@@ -60,8 +60,10 @@ class Desk:
             first = file.first_window
             spans = {file.roster: range(first, sys.maxsize), file.previous: range(first)}
         for roster, windows in spans.items():
-            book = next((b for b in old if (b.roster, b.ranges) == (roster, file.ranges)), None) or Book(
-                roster, self.timing, file.ranges, self.spool, self.clock.origin, self.counters, self._made
+            book = next(
+                (b for b in old if (b.roster, b.kind_table) == (roster, file.kind_table)), None
+            ) or Book(
+                roster, self.timing, file.kind_table, self.spool, self.clock.origin, self.counters, self._made
             )
             book.intake.windows = windows
             self.books.append(book)

@@ -25,11 +25,11 @@ SLACK = 1.3
 class _Past:
     def __init__(self, site: Site, story: Story, cell_id: str) -> None:
         layout = site.layout(cell_id)
-        self.publisher = Publisher(layout, rules.load(site.path, layout.ranges).rules)
+        self.publisher = Publisher(layout, rules.load(site.path, layout.kinds).rules)
         self._city, self._own = layout.city, set(site.cell(cell_id).gateways)
         self._scene = Scene(story, layout.city, 0, 0)
         rosters = map(layout.city.roster, range(len(layout.city.gateway_ids)))
-        self._closers = [Closer(roster, layout.timing, layout.ranges) for roster in rosters]
+        self._closers = [Closer(roster, layout.timing, layout.kinds) for roster in rosters]
 
     def publish(self, window: int) -> Value:
         city, truth = self._city, self._scene.truth(window)

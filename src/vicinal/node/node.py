@@ -55,7 +55,7 @@ class Node:
         self._name = name
         self._data_dir = data_dir
         # Read once, so that a half-made edit cannot stop a worker that starts later.
-        self._rules = rules.load(site.path, site.settings.ranges).rules
+        self._rules = rules.load(site.path, site.settings.kind_table).rules
         self._background = background = Background()
         # Looked up at each call, so that it follows `time.time` wherever that is replaced.
         self._clock = AgreedClock(lambda: time.time(), alone=lambda: site.is_alone(name))

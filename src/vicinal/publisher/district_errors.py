@@ -6,7 +6,7 @@ import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.estimates import Hole, Reason
-from vicinal.core.layout import LEQ
+from vicinal.core.kinds import LEQ
 from vicinal.publisher.indices import Wiring
 from vicinal.publisher.observations import subset_sd, sums
 from vicinal.results.block import SensorRows

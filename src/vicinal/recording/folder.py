@@ -8,7 +8,7 @@ import numpy as np
 
 from vicinal.core.city import City
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import Kind, Ranges
+from vicinal.core.kinds import Kinds
 from vicinal.core.timing import Timing
 from vicinal.recording.periods import Outage, Phase, read_outages, read_phases
 from vicinal.recording.rows import Rows, read_rows, read_span_s
@@ -57,8 +57,8 @@ class Recording:
             )
         return cls(path, city, outages, phases, *span_s, readings, _large_table(path, "drops"))
 
-    def windows(self, timing: Timing, ranges: Ranges | None = None) -> Iterator[Frame]:
-        """Every window in order. Readings outside `ranges` count as missing."""
+    def windows(self, timing: Timing, kinds: Kinds | None = None) -> Iterator[Frame]:
+        """Every window in order. Readings outside `kinds` count as missing."""
         windows = window_range(self, timing)
         if len(windows) > WINDOWS_MAX:
             raise InputError(
@@ -69,14 +69,14 @@ class Recording:
         drops = read_rows(self.drops_file, self.city, valued=False) if self.drops_file else ()
         for window, truth, dropped in zip(
             windows,
-            by_window(self._possible(ranges or Ranges()), len(self.city), windows, timing),
+            by_window(self._possible(kinds or Kinds()), len(self.city), windows, timing),
             by_window(drops, len(self.city), windows, timing),
             strict=True,
         ):
             yield Frame(window, truth, ~np.isnan(dropped))
 
-    def _possible(self, ranges: Ranges) -> Iterator[Rows]:
-        low, high = np.array([ranges.of(kind) for kind in Kind], np.float32)[self.city.kind].T.copy()
+    def _possible(self, kinds: Kinds) -> Iterator[Rows]:
+        low, high = kinds.limits[self.city.kind].T.copy()
         found = False
         for rows in read_rows(self.readings_file, self.city, valued=True):
             keep = (low[rows.sensor] <= rows.value) & (rows.value <= high[rows.sensor])

@@ -14,7 +14,7 @@ import numpy as np
 from vicinal.core.arrays import Floats, Ints
 from vicinal.core.city import City
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import Kind, Ranges
+from vicinal.core.kinds import Kind, Kinds
 from vicinal.core.roster import SENSORS_MAX
 from vicinal.recording.batches import Batch, header_of, read_batches
 from vicinal.recording.rows import Rows
@@ -165,7 +165,7 @@ class _Table:
                 value = batch.numbers(name)
                 if kind == Kind.TEMPERATURE and dialect.fahrenheit:
                     value = (value - 32) / 1.8
-                low, high = Ranges().of(kind)
+                low, high = Kinds().of(kind)
                 keep = (low <= value) & (value <= high)
                 sensor = np.array([index.get((device, kind), -1) for device in devices])[which]
                 yield Rows(time_us[keep], sensor[keep], value[keep].astype(np.float32)), len(value)

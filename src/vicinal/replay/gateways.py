@@ -12,7 +12,7 @@ import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
 from vicinal.core.errors import VicinalError
-from vicinal.core.kinds import Ranges
+from vicinal.core.kinds import Kinds
 from vicinal.core.roster import Roster
 from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.aggregate import Closer
@@ -30,8 +30,8 @@ class Sent(NamedTuple):
 class Bank:
     """Some gateways, which keep what they have learned from window to window."""
 
-    def __init__(self, rosters: dict[int, Roster], timing: Timing, ranges: Ranges) -> None:
-        self._closers = {gateway: Closer(roster, timing, ranges) for gateway, roster in rosters.items()}
+    def __init__(self, rosters: dict[int, Roster], timing: Timing, kind_table: Kinds) -> None:
+        self._closers = {gateway: Closer(roster, timing, kind_table) for gateway, roster in rosters.items()}
         self._window_s = timing.window_s
 
     def close(self, shipments: list[Shipment]) -> list[Sent]:
@@ -43,19 +43,21 @@ class Bank:
 
 
 def sent_reports(
-    source: Source, timing: Timing, ranges: Ranges, gateways: list[int], workers: int = 0
+    source: Source, timing: Timing, kind_table: Kinds, gateways: list[int], workers: int = 0
 ) -> Iterator[tuple[Frame, list[Sent]]]:
     """Each window with its reports. Workers close the next window while the caller is busy with this one."""
     rosters = {gateway: source.city.roster(gateway) for gateway in gateways}
     if not workers:
-        bank = Bank(rosters, timing, ranges)
+        bank = Bank(rosters, timing, kind_table)
         yield from ((frame, bank.close(shipments)) for frame, shipments in deliveries(source, timing))
         return
     try:
         with ExitStack() as stack:
             pipes = [_start_worker(stack) for _ in range(workers)]
             for number, pipe in enumerate(pipes):
-                pipe.send(({g: each for g, each in rosters.items() if g % workers == number}, timing, ranges))
+                pipe.send(
+                    ({g: each for g, each in rosters.items() if g % workers == number}, timing, kind_table)
+                )
             yield from _one_window_ahead(deliveries(source, timing), pipes)
     except (EOFError, ConnectionError) as error:
         raise VicinalError("a worker process of the replay ended early") from error

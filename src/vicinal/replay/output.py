@@ -8,7 +8,8 @@ import numpy as np
 import pyarrow as pa
 
 from vicinal.core.arrays import Ints
-from vicinal.core.layout import LEQ, Layout
+from vicinal.core.kinds import LEQ
+from vicinal.core.layout import Layout
 from vicinal.replay.run import Publication
 from vicinal.results.block import Rows
 from vicinal.results.table import ResultTable, Values, district_values, sensor_values

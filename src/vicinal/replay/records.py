@@ -10,8 +10,7 @@ from numpy.typing import NDArray
 
 from vicinal.core.arrays import Floats, Ints
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import Kind
-from vicinal.core.layout import LEQ
+from vicinal.core.kinds import LEQ, Kind
 from vicinal.recording.times import parse_time_s
 from vicinal.replay.truth import Catalogue
 from vicinal.results.table import KINDS, SCOPES, STATS, STATUSES

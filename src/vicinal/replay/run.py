@@ -7,7 +7,7 @@ from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from vicinal.alerts.rules import DEFAULT_RULES, Rule
-from vicinal.core.kinds import Ranges
+from vicinal.core.kinds import Kinds
 from vicinal.core.layout import Layout
 from vicinal.core.timing import Timing
 from vicinal.publisher.publisher import Publisher
@@ -58,7 +58,7 @@ class Replay:
         city = source.city
         if layouts is None:
             cells = cut_cells(city, ["replay"], 1, cell_sensors)
-            layouts = [layout_of(city, cell, timing, Ranges()) for cell in cells]
+            layouts = [layout_of(city, cell, timing, Kinds()) for cell in cells]
         self.source, self.timing, self.layouts = source, timing, list(layouts)
         self.publishers = [Publisher(layout, rules) for layout in layouts]
         self._workers = workers
@@ -77,8 +77,8 @@ class Replay:
         """For each window that awaits reports, each cell's encoded block and halo."""
 
     def __iter__(self) -> Iterator[Publication]:
-        ranges, gateways = self.layouts[0].ranges, list(self._routes)
-        for frame, reports in sent_reports(self.source, self.timing, ranges, gateways, self._workers):
+        kinds, gateways = self.layouts[0].kinds, list(self._routes)
+        for frame, reports in sent_reports(self.source, self.timing, kinds, gateways, self._workers):
             on_time = []
             for tick, gateway, body in reports:
                 if tick <= frame.window:

@@ -10,8 +10,7 @@ import numpy as np
 from scipy.spatial import cKDTree
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.kinds import Kind
-from vicinal.core.layout import CHANNELS, LEQ
+from vicinal.core.kinds import CHANNELS, LEQ, Kind
 from vicinal.recording.periods import Phase
 from vicinal.replay.truth import Catalogue, Truth
 from vicinal.results.table import SCOPES, STATS

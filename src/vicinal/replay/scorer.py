@@ -6,7 +6,7 @@ import numpy as np
 import pyarrow as pa
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.layout import LEQ
+from vicinal.core.kinds import LEQ
 from vicinal.core.spread import CONFIDENCES
 from vicinal.core.timing import Timing
 from vicinal.recording.delivery import Delivery

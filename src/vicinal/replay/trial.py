@@ -4,7 +4,8 @@ from collections.abc import Iterable, Sequence
 
 import numpy as np
 
-from vicinal.core.layout import LEQ, Layout
+from vicinal.core.kinds import LEQ
+from vicinal.core.layout import Layout
 from vicinal.core.spread import CONFIDENCE_DEFAULT
 from vicinal.core.timing import Timing
 from vicinal.recording.source import Frame, Source

@@ -6,8 +6,8 @@ import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.city import City
-from vicinal.core.kinds import Kind
-from vicinal.core.layout import CHANNELS, LEQ, Layout
+from vicinal.core.kinds import CHANNELS, LEQ, Kind
+from vicinal.core.layout import Layout
 from vicinal.core.timing import Timing
 from vicinal.recording.source import Frame
 
@@ -43,8 +43,8 @@ class Catalogue:
         """By scope, owner and channel. -1 where there is no such result."""
         self.row_of[self.scope, self.owner, self.channel] = np.arange(len(self.channel))
         self._by_channel = [np.flatnonzero(layout.row_channel == channel) for channel in range(CHANNELS)]
-        ranges = np.array([layout.ranges.of(kind) for kind in Kind], np.float32)[city.kind]
-        self._low, self._high = ranges[:, :1], ranges[:, 1:]
+        limits = layout.kinds.limits[city.kind]
+        self._low, self._high = limits[:, :1], limits[:, 1:]
 
     def __len__(self) -> int:
         return len(self.channel)

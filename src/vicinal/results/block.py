@@ -48,7 +48,9 @@ class Summary:
     silent_gateways: Ints
     """The layout's gateways that have owned sensors and no report in this block."""
     alerts: bytes
-    """The alert state, as `alerts.watch` encodes it."""
+    """The alert state, as `alerts.state` encodes it."""
+    configuration: tuple[int, bytes] | None = None
+    """The number and digest of the configuration that it was built under. None means its plan's own."""
 
 
 @dataclass(frozen=True)

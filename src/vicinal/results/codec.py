@@ -17,7 +17,8 @@ from vicinal.core.estimates import Evidence, Hole, Observations, Reason
 from vicinal.results.block import Block, DistrictRows, SensorRows, Summary
 from vicinal.results.columns import Column, pack, unpack, unpack_at
 
-FORMAT = 1
+FORMAT = 2
+"""Format 1 lacks the fields that have defaults here."""
 
 T = TypeVar("T")
 Columns = dict[str, Column]
@@ -28,6 +29,7 @@ class _Summary(msgspec.Struct, array_like=True):
     districts: Columns
     silent_gateways: Column
     alerts: bytes
+    configuration: tuple[int, bytes] | None = None
 
 
 class _Lists(msgspec.Struct, array_like=True):
@@ -58,7 +60,9 @@ class _Detail(msgspec.Struct, array_like=True):
 def encode(block: Block) -> tuple[bytes, bytes]:
     """The summary and the detail."""
     head = block.summary
-    summary = _Summary(head.window, _pack_fields(head.districts), pack(head.silent_gateways), head.alerts)
+    summary = _Summary(
+        head.window, _pack_fields(head.districts), pack(head.silent_gateways), head.alerts, head.configuration
+    )
     triangles = [hole.covariance[np.tri(len(hole.gateways), dtype=bool)] for hole in block.holes]
     detail = _Detail(
         _pack_fields(block.sensors),
@@ -78,7 +82,9 @@ def encode(block: Block) -> tuple[bytes, bytes]:
 def decode_summary(summary: bytes) -> Summary:
     stored = _open(summary, _Summary)
     districts = _unpack_fields(stored.districts, DistrictRows)
-    return Summary(stored.window, districts, unpack(stored.silent_gateways), stored.alerts)
+    return Summary(
+        stored.window, districts, unpack(stored.silent_gateways), stored.alerts, stored.configuration
+    )
 
 
 def decode(summary: bytes, detail: bytes) -> Block:
@@ -141,8 +147,8 @@ def _seal(part: msgspec.Struct) -> bytes:
 
 
 def _open(data: bytes, kind: type[T]) -> T:
-    if data and data[0] != FORMAT:
-        raise VicinalError(f"a block has format {data[0]}, and this release reads format {FORMAT}")
+    if data and not 1 <= data[0] <= FORMAT:
+        raise VicinalError(f"a block has format {data[0]}, and this release reads up to {FORMAT}")
     try:
         return msgspec.msgpack.decode(zstandard.decompress(data[1:]), type=kind)
     except (zstandard.ZstdError, msgspec.DecodeError) as error:

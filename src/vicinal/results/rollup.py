@@ -23,7 +23,8 @@ import numpy as np
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.errors import Damaged
 from vicinal.core.estimates import Reason
-from vicinal.core.layout import LEQ, Layout
+from vicinal.core.kinds import LEQ
+from vicinal.core.layout import Layout
 from vicinal.core.spread import CONFIDENCES, KNOT_Z, KNOTS, offsets_at
 from vicinal.results.block import DistrictRows, Rows, SensorRows
 

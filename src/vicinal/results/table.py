@@ -9,8 +9,8 @@ import pyarrow as pa
 
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.estimates import Reason
-from vicinal.core.kinds import Kind
-from vicinal.core.layout import LEQ, Layout
+from vicinal.core.kinds import CODES, Kind, is_leq, kind_of
+from vicinal.core.layout import Layout
 from vicinal.core.spread import offsets_at
 from vicinal.results.block import Block, DistrictRows, Rows, SensorRows, Summary
 
@@ -113,6 +113,12 @@ class ResultTable:
             "sensor": pa.array(layout.city.sensor_ids[: layout.owned], pa.string()),
             "district": pa.array(layout.city.district_ids, pa.string()),
         }
+        specs = layout.kinds.specs
+        self._place = np.zeros(CODES, np.int8)
+        self._place[[spec.code for spec in specs]] = np.arange(len(specs))
+        self._kinds = pa.array([spec.name for spec in specs])
+        units = pa.array([spec.unit for spec in specs]).dictionary_encode()
+        self._unit, self._units = units.indices.to_numpy(), units.dictionary
 
     def sensors(
         self, block: Block, confidence: float, stats: Sequence[str] = PLAIN, rows: Ints | None = None
@@ -128,7 +134,7 @@ class ResultTable:
 
     def arrow(self, window: int | Ints, values: Values, stats: Sequence[str] = PLAIN) -> pa.Table:
         """A row for each value and each of `stats` that it has. `window` may have an entry for each value."""
-        chosen = [np.flatnonzero((values.channel == LEQ) == (stat == "leq")) for stat in stats]
+        chosen = [np.flatnonzero(is_leq(values.channel) == (stat == "leq")) for stat in stats]
         pick = np.concatenate(chosen)
         stat = np.repeat([STATS.index(stat) for stat in stats], [len(each) for each in chosen])
         scale = np.where(stat == STATS.index("sum"), values.readings[pick], 1)
@@ -137,15 +143,15 @@ class ResultTable:
         start_ms = np.broadcast_to(window, values.mean.shape)[pick].astype(np.int64)
         start_ms *= self.layout.timing.window_s * 1000
         owner = values.owner[pick].astype(np.int32)
-        kind = np.minimum(values.channel[pick], int(Kind.NOISE))
+        kind = self._place[kind_of(values.channel[pick])]
         columns = [
             start_ms,
             start_ms + self.layout.timing.window_s * 1000,
             _labels(np.full(len(pick), SCOPES.index(values.scope), np.int8), _SCOPES),
             pa.DictionaryArray.from_arrays(owner, self._ids[values.scope], safe=False),
-            _labels(kind, _KINDS),
+            _labels(kind, self._kinds),
             _labels(stat, _STATS),
-            _labels(kind, _UNITS),
+            _labels(self._unit[kind], self._units),
             _labels(status, _STATUSES),
             *(pa.array(each[pick] * scale, mask=unknown) for each in (values.mean, values.lo, values.hi)),
             np.full(len(pick), values.confidence),
@@ -157,8 +163,7 @@ class ResultTable:
         return pa.Table.from_arrays(columns, schema=SCHEMA)
 
 
-_SCOPES, _KINDS, _STATS, _STATUSES, _REASONS = map(pa.array, (SCOPES, KINDS, STATS, STATUSES, REASONS))
-_UNITS = pa.array([kind.unit for kind in Kind])
+_SCOPES, _STATS, _STATUSES, _REASONS = map(pa.array, (SCOPES, STATS, STATUSES, REASONS))
 
 
 def _labels(codes: Ints, names: pa.Array, null: Bools | None = None) -> pa.Array:

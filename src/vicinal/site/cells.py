@@ -9,7 +9,7 @@ import numpy as np
 from vicinal.core.arrays import Floats, Ints
 from vicinal.core.city import City
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import Ranges
+from vicinal.core.kinds import Kinds
 from vicinal.core.layout import Layout
 from vicinal.core.timing import Timing
 from vicinal.site.plan import Cell
@@ -50,16 +50,16 @@ def cut_cells(
     return cells
 
 
-def layout_of(city: City, cell: Cell, timing: Timing, ranges: Ranges) -> Layout:
+def layout_of(city: City, cell: Cell, timing: Timing, kinds: Kinds) -> Layout:
     """Owned sensors come first, and both parts keep the city's order."""
     owned = np.isin(city.district, [city.district_index[name] for name in cell.districts], kind="table")
     if owned.all():
-        return Layout(city, len(city), timing, ranges)
+        return Layout(city, len(city), timing, kinds)
     heard = np.isin(
         city.gateway, [city.gateway_index[name] for name in cell.gateways + cell.halo], kind="table"
     )
     order = np.concatenate([np.flatnonzero(owned), np.flatnonzero(heard & ~owned)])
-    return Layout(city.take(order), int(owned.sum()), timing, ranges)
+    return Layout(city.take(order), int(owned.sum()), timing, kinds)
 
 
 def home_cells(city: City, cells: Sequence[Cell]) -> list[Cell]:

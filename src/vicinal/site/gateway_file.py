@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import Ranges
+from vicinal.core.kinds import DEFAULT_KINDS, Kinds, Ranges
 from vicinal.core.roster import Roster
 from vicinal.core.timing import Timing
 from vicinal.site import paths
@@ -59,6 +59,10 @@ class GatewayFile(msgspec.Struct, frozen=True):
     """The roster before that."""
     proof: bytes = b""
     """Of `plan`."""
+
+    @property
+    def kind_table(self) -> Kinds:
+        return self.ranges.applied_to(DEFAULT_KINDS)
 
     @classmethod
     def load(cls, site_path: Path | str, gateway_id: str, settings: Settings | None = None) -> "GatewayFile":

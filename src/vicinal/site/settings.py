@@ -4,12 +4,13 @@ import ipaddress
 import json
 import re
 import tomllib
+from functools import cached_property
 from pathlib import Path
 
 import msgspec
 
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import Kind, Ranges
+from vicinal.core.kinds import DEFAULT_KINDS, Kinds, KindSettings, Ranges
 from vicinal.core.timing import Timing
 from vicinal.site import paths
 from vicinal.site.files import check_format, write_atomic
@@ -46,7 +47,7 @@ class Node(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return "::" if ":" in self.host else "0.0.0.0"
 
 
-class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class Settings(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=True):
     nodes: list[Node]
     format: int = FORMAT
     timing: Timing = Timing()
@@ -56,6 +57,7 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     lateness_days: int = 35
     retention_days: int | None = None
     simulated: bool = False
+    kinds: dict[str, KindSettings] = {}
 
     def __post_init__(self) -> None:
         if len({node.name for node in self.nodes}) < len(self.nodes):
@@ -73,6 +75,12 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
                 f"retention_days must be more than lateness_days ({self.lateness_days}), "
                 "or late data could bring back a deleted window"
             )
+
+        _ = self.kind_table
+
+    @cached_property
+    def kind_table(self) -> Kinds:
+        return self.ranges.applied_to(DEFAULT_KINDS).changed(self.kinds)
 
     def reader_urls(self) -> list[str]:
         scheme = "https" if self.reader_tls else "http"
@@ -129,7 +137,7 @@ def write_settings(site_path: Path, settings: Settings) -> None:
         f"window_s = {settings.timing.window_s}",
         f"period_s = {settings.timing.period_s}",
         "\n[ranges]  # A reading outside its range counts as missing.",
-        *(f"{kind.label} = {list(settings.ranges.of(kind))}" for kind in Kind),
+        *(f"{name} = {list(each)}" for name, each in msgspec.structs.asdict(settings.ranges).items()),
     ]
     write_atomic(site_path / paths.SETTINGS, "\n".join([*lines, *_node_lines(settings.nodes), ""]).encode())
 

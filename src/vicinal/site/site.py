@@ -102,7 +102,7 @@ class Site:
         if cell_id not in self._layouts:
             index, cell = self._cells[cell_id]
             city = self.plans[index].city
-            self._layouts[cell_id] = layout_of(city, cell, self.settings.timing, self.settings.ranges)
+            self._layouts[cell_id] = layout_of(city, cell, self.settings.timing, self.settings.kind_table)
             self._forget_old_layouts()
         return self._layouts[cell_id]
 

@@ -9,7 +9,7 @@ import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
 from vicinal.core.city import City
-from vicinal.core.kinds import Kind, Ranges
+from vicinal.core.kinds import Kind, Kinds
 from vicinal.synth.noise import Hashes, key_of, lattice, normal, smooth_step, stir, uniform, wander
 from vicinal.synth.patterns import Air, Eddy, Points, bursts, eddies, puffs
 from vicinal.synth.streets import main_road_distance_m, to_metres
@@ -95,7 +95,7 @@ class World:
                 xy_m = self.xy_m[sensors[block]]
                 road = np.exp(-main_road_distance_m(xy_m) / 45)[:, None]
                 spots = Spots(self.keys[sensors[block]], xy_m[:, :1] + 1j * xy_m[:, 1:], road)
-                values[block] = np.clip(self.sense(kind, spots, time_s), *Ranges().of(kind))
+                values[block] = np.clip(self.sense(kind, spots, time_s), *Kinds().of(kind))
         for fault in self.faults:
             self._misread(fault, values, np.flatnonzero(sensors == fault.sensor), time_s)
         return values
@@ -180,7 +180,7 @@ class World:
             return
         draw = uniform(stir(key_of(self.air.key, "spike", fault.sensor), (time_s // 3).astype(np.int64)))
         spiked = values[rows] + np.round(fault.spike * (0.3 + 7 * draw), 1) * (during & (draw < 0.1))
-        values[rows] = np.clip(spiked, *Ranges().of(int(self.city.kind[fault.sensor])))
+        values[rows] = np.clip(spiked, *Kinds().of(int(self.city.kind[fault.sensor])))
 
 
 def _rush(time_s: Floats) -> Floats:

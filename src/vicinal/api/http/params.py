@@ -8,8 +8,7 @@ from aiohttp import web
 
 from vicinal.api.http.routing import ARROW, GEOJSON, Param
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import Kind
-from vicinal.core.layout import LEQ
+from vicinal.core.kinds import LEQ, Kind
 from vicinal.core.spread import CONFIDENCE_DEFAULT, CONFIDENCES, check_confidence
 from vicinal.results.table import KINDS, PLAIN, SCOPES, STATS
 from vicinal.schema.text import number as number

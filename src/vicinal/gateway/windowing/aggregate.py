@@ -5,7 +5,7 @@ import numpy as np
 
 from vicinal.core.arrays import Bools, Floats
 from vicinal.core.city import project_m
-from vicinal.core.kinds import Kind, Ranges
+from vicinal.core.kinds import Kind, Kinds
 from vicinal.core.report import FORMAT, Report
 from vicinal.core.reportcheck import limits, lower_triangle
 from vicinal.core.roster import Roster
@@ -21,13 +21,13 @@ _encode = msgspec.msgpack.Encoder().encode
 class Closer:
     """Give it a gateway's windows in order. An old one may be given again, with more readings."""
 
-    def __init__(self, roster: Roster, timing: Timing, ranges: Ranges) -> None:
+    def __init__(self, roster: Roster, timing: Timing, kind_table: Kinds) -> None:
         self._roster, self._digest = roster, roster.digest()
-        self._timing, self._ranges = timing, ranges
+        self._timing, self._kind_table = timing, kind_table
         kinds, size = np.array(roster.kinds), timing.readings
         self._members = {kind: rows for kind in Kind if len(rows := np.flatnonzero(kinds == kind))}
         self._noise = np.flatnonzero(kinds == Kind.NOISE)
-        self._low, self._high = (limit[:, None] for limit in limits(roster.kinds, ranges))
+        self._low, self._high = (limit[:, None] for limit in limits(roster.kinds, kind_table))
         self._reach = np.array([WILD[kind] / 2 for kind in roster.kinds], np.float32)[:, None]
         # Readings between these two are possible, and too ordinary to be suspect.
         self._plain_low = self._plain_high = np.full((len(kinds), size), np.nan, np.float32)
@@ -77,7 +77,7 @@ class Closer:
         for kind, rows in self._members.items():
             if part_filled[rows].any():
                 imputed = self._impute(kind, series[rows], suspect[rows])
-                low, high = self._ranges.of(kind)
+                low, high = self._kind_table.of(kind)
                 means[rows[imputed.rows]] = np.minimum(np.maximum(imputed.means, low), high)
                 covariance += _packed(imputed.covariance, high - low)
                 if kind is Kind.NOISE:

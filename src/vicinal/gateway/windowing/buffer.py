@@ -10,7 +10,7 @@ import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import Ranges
+from vicinal.core.kinds import Kinds
 from vicinal.core.reportcheck import limits
 from vicinal.core.roster import Roster
 from vicinal.core.timing import Timing
@@ -54,7 +54,7 @@ class Intake:
         self,
         roster: Roster,
         timing: Timing,
-        ranges: Ranges,
+        kind_table: Kinds,
         recall: Callable[[int], Sheet | None],
         counters: Counter[str],
     ) -> None:
@@ -68,7 +68,7 @@ class Intake:
         """How many sheets should be in memory at once."""
         self._sensors = roster.sensors
         self._row = {sensor: row for row, sensor in enumerate(roster.sensors)}
-        self._low, self._high = limits(roster.kinds, ranges)
+        self._low, self._high = limits(roster.kinds, kind_table)
         self._timing = timing
         self._recall = recall
         self._counters = counters

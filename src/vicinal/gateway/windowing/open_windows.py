@@ -4,7 +4,7 @@ from collections import Counter
 
 import numpy as np
 
-from vicinal.core.kinds import Ranges
+from vicinal.core.kinds import Kinds
 from vicinal.core.reportcheck import decode_report
 from vicinal.core.roster import Roster
 from vicinal.core.timing import Timing
@@ -20,15 +20,15 @@ class Book:
         self,
         roster: Roster,
         timing: Timing,
-        ranges: Ranges,
+        kind_table: Kinds,
         spool: Spool,
         origin: int,
         counters: Counter[str],
         made: list[Entry],
     ) -> None:
-        self.roster, self.ranges = roster, ranges
-        self.intake = Intake(roster, timing, ranges, self._recall, counters)
-        self._closer = Closer(roster, timing, ranges)
+        self.roster, self.kind_table = roster, kind_table
+        self.intake = Intake(roster, timing, kind_table, self._recall, counters)
+        self._closer = Closer(roster, timing, kind_table)
         self._spool, self._origin, self._counters, self._made = spool, origin, counters, made
         self._shape, self._digest = (len(roster.sensors), timing.readings), roster.digest()
 

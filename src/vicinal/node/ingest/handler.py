@@ -144,14 +144,14 @@ class Ingest:
         settings, gateway = self._site.settings, batch.gateway
         route = self._routes.under(self._site.plan_at(report.window), gateway)
         if route and route.facts.digest == report.roster:
-            check_report(body, route.facts, settings.timing, settings.ranges)
+            check_report(body, route.facts, settings.timing, settings.kind_table)
             return route, body
         if batch.plan > len(self._site.plans):
             raise Unavailable("this node has yet to learn the gateway's plan")
         if route is None:
             raise InputError(f"gateway {gateway!r} had no sensors in that window")
         source = self._routes.made_for(gateway, report.roster) or route
-        check_report(body, source.facts, settings.timing, settings.ranges)
+        check_report(body, source.facts, settings.timing, settings.kind_table)
         return route, translated(report, source.roster(), route.roster(), settings.timing.readings)
 
     def _assignment(self, batch: Batch) -> Assignment | None:
