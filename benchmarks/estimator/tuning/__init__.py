@@ -1,1 +1,0 @@
-"""Fits the rule that widens bounds, on many simulated runs."""
