@@ -119,7 +119,7 @@ def test_the_lane_checks_tokens_and_majorities(tmp_path, taken):
 
 
 def test_past_the_cap_the_longest_idle_connection_makes_room(tmp_path, monkeypatch):
-    monkeypatch.setattr(fastpath.limits, "CONNECTIONS_MAX", 2)
+    monkeypatch.setattr(fastpath.admission, "CONNECTIONS_MAX", 2)
 
     def read(connection):
         connection.sendall(request("/v1/sensors/s9"))

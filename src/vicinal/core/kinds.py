@@ -1,7 +1,7 @@
 """What sensors measure: one table with each kind's unit, range, transform and way of averaging.
 
 A kind's *code* is the number that sensor lists and blocks store. A *channel* is one published average:
-a kind's plain average has the kind's code, and its energy average (Leq) has `leq_channel(code)`.
+a kind's plain average has the kind's code, and its energy average (Leq) has `channels.leq_channel(code)`.
 """
 
 import math
@@ -9,12 +9,10 @@ import re
 from collections.abc import Iterator, Mapping
 from enum import IntEnum
 from functools import cached_property
-from typing import Literal, overload
+from typing import Literal
 
 import msgspec
-import numpy as np
 
-from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.errors import InputError
 
 CODES = 32
@@ -106,7 +104,7 @@ class Kinds(msgspec.Struct, frozen=True, dict=True, cache_hash=True):
         return iter(self.specs)
 
     def __getitem__(self, channel: int) -> KindSpec:
-        return self._by_code[kind_of(int(channel))]
+        return self._by_code[Kind.NOISE if channel == LEQ else int(channel) % CODES]
 
     @cached_property
     def _by_code(self) -> dict[int, KindSpec]:
@@ -124,19 +122,6 @@ class Kinds(msgspec.Struct, frozen=True, dict=True, cache_hash=True):
     def of(self, channel: int) -> tuple[float, float]:
         """The lowest and highest possible reading."""
         return self[channel].low, self[channel].high
-
-    @cached_property
-    def limits(self) -> Floats:
-        """(CHANNELS, 2): `of` for every channel, and infinite where there is no such kind."""
-        limits = np.tile(np.array([-np.inf, np.inf], np.float32), (CHANNELS, 1))
-        for spec in self.specs:
-            limits[[spec.code, leq_channel(spec.code)]] = spec.low, spec.high
-        return limits
-
-    @cached_property
-    def has_leq(self) -> Bools:
-        """(CODES,)"""
-        return np.isin(np.arange(CODES), [spec.code for spec in self.specs if spec.has_leq])
 
     def changed(self, settings: Mapping[str, KindSettings]) -> "Kinds":
         """Known kinds keep their codes, and new ones take the next in order of name."""
@@ -171,33 +156,3 @@ class Ranges(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return kinds.changed(
             {name: KindSettings(range=getattr(self, name)) for name in self.__struct_fields__}
         )
-
-
-_LEQ_OF = np.arange(CODES, dtype=np.uint8) + CODES
-_LEQ_OF[Kind.NOISE] = LEQ
-_KIND_OF = np.arange(CHANNELS, dtype=np.uint8) % CODES
-_KIND_OF[LEQ] = Kind.NOISE
-
-
-@overload
-def leq_channel(code: int) -> int: ...
-@overload
-def leq_channel(code: Ints) -> Ints: ...
-def leq_channel(code: int | Ints) -> int | Ints:
-    return _LEQ_OF.item(code) if isinstance(code, int) else _LEQ_OF[code]
-
-
-@overload
-def kind_of(channel: int) -> int: ...
-@overload
-def kind_of(channel: Ints) -> Ints: ...
-def kind_of(channel: int | Ints) -> int | Ints:
-    return _KIND_OF.item(channel) if isinstance(channel, int) else _KIND_OF[channel]
-
-
-@overload
-def is_leq(channel: int) -> bool: ...
-@overload
-def is_leq(channel: Ints) -> Bools: ...
-def is_leq(channel: int | Ints) -> bool | Bools:
-    return (channel == LEQ) | (channel >= CODES)

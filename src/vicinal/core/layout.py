@@ -6,8 +6,9 @@ from functools import cached_property
 import numpy as np
 
 from vicinal.core.arrays import Ints
+from vicinal.core.channels import has_leq, leq_channel
 from vicinal.core.city import City
-from vicinal.core.kinds import CHANNELS, Kinds, leq_channel
+from vicinal.core.kinds import CHANNELS, Kinds
 from vicinal.core.timing import Timing
 
 
@@ -26,7 +27,7 @@ class Layout:
     @cached_property
     def row_sensor(self) -> Ints:
         """The sensor of each sensor row: every owned sensor, then again each one whose kind has an Leq."""
-        again = np.flatnonzero(self.kinds.has_leq[self.city.kind[: self.owned]])
+        again = np.flatnonzero(has_leq(self.kinds)[self.city.kind[: self.owned]])
         return np.concatenate([np.arange(self.owned), again])
 
     @cached_property

@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
+from vicinal.core.channels import limits_of
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kind, Kinds
 from vicinal.core.report import FORMAT, Report
@@ -34,7 +35,7 @@ class RosterFacts:
 
 def limits(kinds: Sequence[int], kind_table: Kinds) -> tuple[Floats, Floats]:
     """The lowest and highest possible reading of each of `kinds`, as float32."""
-    table = kind_table.limits[list(kinds)]
+    table = limits_of(kind_table)[list(kinds)]
     return table[:, 0].copy(), table[:, 1].copy()
 
 

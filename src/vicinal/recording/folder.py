@@ -6,6 +6,7 @@ from pathlib import Path
 
 import numpy as np
 
+from vicinal.core.channels import limits_of
 from vicinal.core.city import City
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
@@ -76,7 +77,7 @@ class Recording:
             yield Frame(window, truth, ~np.isnan(dropped))
 
     def _possible(self, kinds: Kinds) -> Iterator[Rows]:
-        low, high = kinds.limits[self.city.kind].T.copy()
+        low, high = limits_of(kinds)[self.city.kind].T.copy()
         found = False
         for rows in read_rows(self.readings_file, self.city, valued=True):
             keep = (low[rows.sensor] <= rows.value) & (rows.value <= high[rows.sensor])

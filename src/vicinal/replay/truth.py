@@ -5,6 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.core.channels import limits_of
 from vicinal.core.city import City
 from vicinal.core.kinds import CHANNELS, LEQ, Kind
 from vicinal.core.layout import Layout
@@ -43,7 +44,7 @@ class Catalogue:
         """By scope, owner and channel. -1 where there is no such result."""
         self.row_of[self.scope, self.owner, self.channel] = np.arange(len(self.channel))
         self._by_channel = [np.flatnonzero(layout.row_channel == channel) for channel in range(CHANNELS)]
-        limits = layout.kinds.limits[city.kind]
+        limits = limits_of(layout.kinds)[city.kind]
         self._low, self._high = limits[:, :1], limits[:, 1:]
 
     def __len__(self) -> int:

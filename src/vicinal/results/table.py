@@ -8,8 +8,9 @@ import numpy as np
 import pyarrow as pa
 
 from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.core.channels import is_leq, kind_of
 from vicinal.core.estimates import Reason
-from vicinal.core.kinds import CODES, Kind, is_leq, kind_of
+from vicinal.core.kinds import CODES, Kind
 from vicinal.core.layout import Layout
 from vicinal.core.spread import offsets_at
 from vicinal.results.block import Block, DistrictRows, Rows, SensorRows, Summary

@@ -28,7 +28,7 @@ class Closer:
         self._members = {kind: rows for kind in Kind if len(rows := np.flatnonzero(kinds == kind))}
         self._noise = np.flatnonzero(kinds == Kind.NOISE)
         self._low, self._high = (limit[:, None] for limit in limits(roster.kinds, kind_table))
-        self._reach = np.array([WILD[kind] / 2 for kind in roster.kinds], np.float32)[:, None]
+        self._reach = np.array([WILD[Kind(kind)] / 2 for kind in roster.kinds], np.float32)[:, None]
         # Readings between these two are possible, and too ordinary to be suspect.
         self._plain_low = self._plain_high = np.full((len(kinds), size), np.nan, np.float32)
         self._full = np.full(len(kinds), size, "<u2").tobytes()
