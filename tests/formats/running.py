@@ -1,0 +1,168 @@
+"""Runs a copy of a released site, through nothing but the `vicinal` command and HTTP."""
+
+import csv
+import json
+import os
+import random
+import re
+import signal
+import socket
+import subprocess
+import sys
+import time
+import urllib.error
+import urllib.request
+from contextlib import ExitStack, suppress
+
+NODES = ("n1", "n2", "n3")
+PORTS = range(4000, 10_000)
+"""Below the ephemeral ports, and below those that other tests' sites choose."""
+CLOCK = """import time
+real = time.time
+time.time = lambda: real() + {shift_s!r}
+time.time_ns = lambda: int(time.time() * 1e9)
+"""
+NUMBERS = ("mean", "lo", "hi", "confidence", "observed", "version")
+
+_open = urllib.request.build_opener(urllib.request.ProxyHandler({})).open
+
+
+def until(condition, what, seconds=90):
+    deadline = time.monotonic() + seconds
+    while not (result := condition()):
+        assert time.monotonic() < deadline, f"gave up waiting for {what}"
+        time.sleep(0.2)
+    return result
+
+
+def free_ports(kind, holder):
+    """Each is reserved until `holder` closes, by binding the same number in the other protocol.
+
+    Copies of one site trust each other, so two that chose the same port would exchange their results.
+    """
+    other = socket.SOCK_DGRAM if kind == socket.SOCK_STREAM else socket.SOCK_STREAM
+    for port in random.SystemRandom().sample(PORTS, len(PORTS)):
+        twin = holder.enter_context(socket.socket(socket.AF_INET, other))
+        try:
+            twin.bind(("127.0.0.1", port))
+            with socket.socket(socket.AF_INET, kind) as probe:
+                probe.bind(("127.0.0.1", port))
+        except OSError:
+            twin.close()
+        else:
+            yield port
+
+
+class Running:
+    """The site in `root/site`, moved to free ports. Its processes' clocks start at `now_s`."""
+
+    def __init__(self, root, now_s):
+        self.root, self.site, self.processes = root, root / "site", {}
+        self._reserved = ExitStack()
+        ports, settings = free_ports(socket.SOCK_STREAM, self._reserved), self.site / "site.toml"
+        text = re.sub(r"(?m)^((?:link_)?port = )\d+", lambda m: f"{m[1]}{next(ports)}", settings.read_text())
+        settings.write_text(text)
+        self.ports = dict(zip(NODES, map(int, re.findall(r"(?m)^port = (\d+)", text)), strict=True))
+        ports = free_ports(socket.SOCK_DGRAM, self._reserved)
+        for file, port in zip(self.site.glob("gateways/*.json"), ports, strict=False):
+            file.write_text(re.sub(r'"udp_port":\d+', f'"udp_port":{port}', file.read_text()))
+            self.ports[file.stem] = port
+        self._shift_s = now_s - time.time()
+        (clock := root / "clock").mkdir(exist_ok=True)
+        (clock / "sitecustomize.py").write_text(CLOCK.format(shift_s=self._shift_s))
+        paths = filter(None, [str(clock), os.environ.get("PYTHONPATH")])
+        self._environment = os.environ | {"PYTHONPATH": os.pathsep.join(paths)}
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        for process in self.processes.values():
+            with suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
+            process.wait()
+        self._reserved.close()
+
+    def now_s(self):
+        return time.time() + self._shift_s
+
+    def _command(self, name, *arguments):
+        return [sys.executable, "-m", "vicinal", name, *map(str, [self.site, *arguments])]
+
+    def run(self, *command):
+        """What `vicinal COMMAND SITE ...` printed."""
+        done = subprocess.run(self._command(*command), env=self._environment, capture_output=True, text=True)
+        assert done.returncode == 0, done.stdout + done.stderr
+        return done.stdout
+
+    def start(self, *names):
+        for name in names:
+            command = ("central", "--node") if name in NODES else ("gateway", "--id")
+            self.processes[name] = subprocess.Popen(
+                self._command(*command, name), env=self._environment, start_new_session=True
+            )
+
+    def stop(self, *names):
+        for name in names:
+            self.processes[name].terminate()
+        for name in names:
+            self.processes[name].wait(60)
+            del self.processes[name]
+
+    def get(self, path, node="n1"):
+        """Waits while the node is starting or cannot confirm. Any other refusal is an error."""
+
+        def attempt():
+            assert self.processes[node].poll() is None, f"{node} has exited"
+            try:
+                with _open(f"http://127.0.0.1:{self.ports[node]}{path}", timeout=30) as answer:
+                    return json.load(answer)
+            except urllib.error.HTTPError as error:
+                assert error.code == 503, f"{path}: {error.code} {error.read().decode()}"
+            except OSError:
+                pass
+            return None
+
+        return until(attempt, f"{node} to answer {path}")
+
+    def rows(self, path, node="n1"):
+        """Of every page."""
+        found = []
+        while path:
+            page = self.get(path, node)
+            found, path = found + page["results"], page.get("next")
+        return found
+
+    def is_exact(self, sensor, start_s):
+        [row] = self.rows(f"/v1/sensors/{sensor}?stat=avg&at={start_s}")
+        return row["status"] == "exact"
+
+    def wait_until_exact(self, late):
+        for sensor, start_s, _ in late:
+            until(lambda s=sensor, at=start_s: self.is_exact(s, at), f"{sensor} to be exact at {start_s}")
+
+    def alerts(self, node="n1"):
+        def confirmed():
+            answer = self.get("/v1/alerts?limit=1000", node)
+            return not answer["unavailable"] and answer
+
+        return until(confirmed, f"{node} to confirm its alerts")
+
+    def exported(self, end_s):
+        out = self.root / "export.csv"
+        self.run("export", "--out", out, "--to", end_s, "--stat", "avg,leq")
+        with out.open(encoding="utf-8-sig", newline="") as file:
+            rows = list(csv.DictReader(file))
+        return [row | {name: float(row[name]) if row[name] else None for name in NUMBERS} for row in rows]
+
+
+def key(row):
+    return row["window_start"], row["scope"], row["id"], row["kind"], row["stat"]
+
+
+def to_columns(rows):
+    return {name: [row[name] for row in rows] for name in (rows[0] if rows else ())}
+
+
+def to_rows(columns):
+    return [dict(zip(columns, values, strict=True)) for values in zip(*columns.values(), strict=True)]

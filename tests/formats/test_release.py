@@ -1,0 +1,109 @@
+"""Real nodes open the files of release 0.1.0 (commit 08ca50a), and answer as that release did.
+
+Only released interfaces may be used here, so that no redesign has a reason to edit this test.
+`released/make_08ca50a.py` says what the fixture holds.
+"""
+
+import itertools
+import json
+import math
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from tests.formats.running import NODES, Running, key, to_rows, until
+from vicinal.gateway.spool import read_spool
+
+pytestmark = pytest.mark.live
+FIXTURE = Path(__file__).parent / "released" / "08ca50a.tar.xz"
+LASTING = ("type", "id", "rule", "district", "severity", "state", "opened", "closed", "terms")
+"""Of an open alert. The rest moves on with each new window."""
+
+
+@pytest.fixture
+def expected(tmp_path):
+    shutil.unpack_archive(FIXTURE, tmp_path)
+    return json.loads((tmp_path / "expected.json").read_text())
+
+
+@pytest.fixture
+def site(tmp_path, expected):
+    with Running(tmp_path, expected["now_s"]) as running:
+        yield running
+
+
+def same(old, new):
+    """New fields are allowed. Numbers may differ only as two machines' arithmetic does."""
+    if isinstance(old, dict):
+        return isinstance(new, dict) and all(name in new and same(old[name], new[name]) for name in old)
+    if isinstance(old, list):
+        return isinstance(new, list) and len(old) == len(new) and all(map(same, old, new))
+    if isinstance(old, float):
+        return isinstance(new, int | float) and math.isclose(old, new, rel_tol=1e-9, abs_tol=1e-7)
+    return old == new
+
+
+def check_results(site, expected, *stages):
+    """Windows and hours over HTTP, from each node in turn, and every sensor through `vicinal export`."""
+
+    def check(path, node):
+        wanted = {key(row): row for stage in stages for row in to_rows(expected[stage][path])}
+        rows = site.exported(expected["end_s"]) if path == "export" else site.rows(path, node)
+        assert sorted(map(key, rows)) == sorted(wanted), path
+        changed = [(wanted[key(row)], row) for row in rows if not same(wanted[key(row)], row)]
+        assert not changed, f"{path}: {len(changed)} rows differ. The first was, and is: {changed[0]}"
+
+    paths = sorted(expected["before"], key=lambda path: path != "export")
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(check, paths, itertools.cycle(NODES)))
+
+
+def check_alerts(site, expected):
+    old = expected["alerts"]
+    for node in NODES:
+        new = site.alerts(node)
+        found = {record["id"]: record for record in new["open"] + new["past"]}
+        for record in old["past"]:
+            assert same(record, found.get(record["id"])), (record, found.get(record["id"]))
+        for alert in old["open"]:
+            assert same({name: alert[name] for name in LASTING}, found.get(alert["id"])), (alert, new)
+            assert same(alert["steps"][0], found[alert["id"]]["steps"][0]), (alert, new)
+    for path, answer in expected["verdicts"].items():
+        assert same(answer["verdicts"], site.get(path)["verdicts"]), path
+
+
+def check_late_readings_count(site, late):
+    site.wait_until_exact(late)
+    for sensor, start_s, mean in late:
+        [row] = site.rows(f"/v1/sensors/{sensor}?stat=avg&at={start_s}")
+        assert (row["version"], row["observed"]) == (2, 1)
+        assert row["lo"] == row["mean"] == row["hi"] == pytest.approx(mean, abs=0.01)
+
+
+def test_its_nodes_keep_every_result_and_take_up_the_reports_that_waited(site, expected):
+    gateway = expected["held"]
+
+    def unsent():
+        entries = read_spool(site.site / "data" / "gateways" / gateway)
+        return {e.window * 10 for e in entries if e.outcome != "stored" and e.window * 10 < expected["end_s"]}
+
+    assert unsent() == {start_s for _, start_s, _ in expected["spooled"]}
+    site.start(*NODES)
+    check_late_readings_count(site, expected["waiting"])
+    site.run("gateway", "--id", gateway, "--resume")
+    site.start(gateway)
+    check_late_readings_count(site, expected["spooled"])
+    until(lambda: not unsent(), "the spool to drain")
+    check_alerts(site, expected)
+    check_results(site, expected, "before", "after")
+
+
+def test_its_backup_restores_and_reads_the_same(site, expected):
+    shutil.rmtree(site.site / "data")
+    for node in NODES:
+        site.run("restore", site.root / "backup", "--node", node)
+    site.start(*NODES)
+    check_alerts(site, expected)
+    check_results(site, expected, "before")
