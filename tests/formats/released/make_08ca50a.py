@@ -24,16 +24,16 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
+from vicinal.gateway.closer import Closer
+from vicinal.site.folder import Site, create_site
 
 from tests.formats.running import NODES, Running, key, to_columns
 from vicinal.alerts import rules
 from vicinal.core.city import City
 from vicinal.gateway import datagram
-from vicinal.gateway.closer import Closer
 from vicinal.publisher.publisher import Publisher
 from vicinal.recording.sensors import write_sensors
 from vicinal.replication.store import Filed, Value
-from vicinal.site.folder import Site, create_site
 from vicinal.storage import checkpoint, datadir
 from vicinal.storage.store import SqliteStore
 
