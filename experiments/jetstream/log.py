@@ -12,8 +12,8 @@ from contextlib import suppress
 import nats
 from nats.aio.msg import Msg
 
+from vicinal.aio import Background, Batcher, Signal, first_good, monotonic_s, outcome
 from vicinal.core.errors import Unavailable
-from vicinal.replication.tasks import Background, Batcher, Signal, first_good, monotonic_s, outcome
 
 REPEAT_S = 0.25
 """An unanswered append is sent again this often, so that a new leader gets it at once."""

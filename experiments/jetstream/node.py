@@ -6,8 +6,8 @@ from pathlib import Path
 
 from experiments.jetstream import server
 from experiments.jetstream.replica import LogReplica
+from vicinal.aio import together
 from vicinal.node import cell, node
-from vicinal.replication.tasks import together
 
 
 class LogNode(node.Node):

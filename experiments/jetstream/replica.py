@@ -15,11 +15,11 @@ from typing import Any
 import msgspec
 
 from experiments.jetstream.log import Log
+from vicinal.aio import monotonic_s, together
 from vicinal.core.errors import Unavailable
 from vicinal.replication.messages import Share
 from vicinal.replication.replica import Replica
 from vicinal.replication.store import Claim, Filed, Store, Value
-from vicinal.replication.tasks import monotonic_s, together
 
 HOLD_S = 12.0
 """Reports are held through an election, so that they need not wait for their gateways to try again."""

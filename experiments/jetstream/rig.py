@@ -17,13 +17,13 @@ import psutil
 from experiments.jetstream.log import Log
 from experiments.jetstream.replica import REPORTS
 from experiments.jetstream.server import WIRING, Wiring
+from vicinal.aio import Background
 from vicinal.chaos.cluster import MOST, Rig
 from vicinal.chaos.history import load_sent
 from vicinal.core.errors import Unavailable
 from vicinal.core.report import Outcome
 from vicinal.live.deployment import in_groups
 from vicinal.replication.messages import Share
-from vicinal.replication.tasks import Background
 from vicinal.site import paths
 from vicinal.site.port_allocation import loopback_addresses
 

@@ -4,10 +4,10 @@ import pytest
 
 from tests.node.test_changes import exact_throughout, now, sleep_until, without_a_sensor
 from tests.node.tier import until
+from vicinal.aio import Background
 from vicinal.core.errors import Unavailable
 from vicinal.node.cluster import config_repair
 from vicinal.replication.reconfiguration.messages import Packed
-from vicinal.replication.tasks import Background
 from vicinal.site.auth.ca import Authority
 from vicinal.site.plan import Header, pack_plan, write_packed_plan
 from vicinal.site.site import Site, create_site

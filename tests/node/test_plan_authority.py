@@ -12,12 +12,12 @@ from tests.node.test_rejoin import problems
 from tests.node.test_strangers import bundled, n2_calls_n1
 from tests.node.tier import until
 from tests.site.cities import grid_city, vicinal
+from vicinal.aio import Background
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.node.cluster.config_state import Registry
 from vicinal.node.messages.cluster import Propose
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.reconfiguration.messages import Poll
-from vicinal.replication.tasks import Background
 from vicinal.site.auth.ca import Authority
 from vicinal.site.cells import cut_cells
 from vicinal.site.plan import Header, checked_header, pack_plan, write_plan

@@ -11,13 +11,13 @@ import psutil
 import pytest
 
 from tests.node.tier import TIMING, Tier
+from vicinal.aio import Background
 from vicinal.node.cell import seat_of
 from vicinal.node.messages import worker as jobs
 from vicinal.node.node import Node
 from vicinal.node.rpc.peers import Legacy
 from vicinal.node.workers import handover, supervisor
 from vicinal.node.workers.priority import Crew
-from vicinal.replication.tasks import Background
 from vicinal.site.cells import cut_cells
 from vicinal.site.plan import Header, write_plan
 from vicinal.site.site import Site

@@ -2,12 +2,12 @@ import asyncio
 
 import pytest
 
+from vicinal.aio import Background, monotonic_s
 from vicinal.core.errors import Unavailable
 from vicinal.node.cluster.config_state import Registry
 from vicinal.node.cluster.fence_file import write_notes
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.reconfiguration.messages import Notes
-from vicinal.replication.tasks import Background, monotonic_s
 from vicinal.site.port_allocation import loopback_addresses
 from vicinal.site.site import create_site
 from vicinal.synth import make_city

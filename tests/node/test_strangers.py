@@ -7,6 +7,7 @@ from contextlib import asynccontextmanager
 import pytest
 
 from tests.site.cities import grid_city
+from vicinal.aio import Background
 from vicinal.core.errors import Unavailable
 from vicinal.node.cluster.config_state import Registry
 from vicinal.node.messages.cluster import AskNews, Grants, Propose, Stranger
@@ -15,7 +16,6 @@ from vicinal.node.rpc.peers import SITE, Mesh
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.messages import Done, Hello
 from vicinal.replication.reconfiguration.messages import AskNotes, AskPlan, Seal
-from vicinal.replication.tasks import Background
 from vicinal.site.auth import credentials
 from vicinal.site.auth import tokens as access_module
 from vicinal.site.auth.tokens import Access, Role

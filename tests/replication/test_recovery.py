@@ -9,9 +9,9 @@ from verification.simulation import clients
 from verification.simulation.disk import Platter
 from verification.simulation.loop import VirtualLoop
 from verification.simulation.world import NAMES, TIMING, World, true_s
+from vicinal.aio import monotonic_s
 from vicinal.replication.scheduling.backfill import STARVED_S
 from vicinal.replication.store import Filed
-from vicinal.replication.tasks import monotonic_s
 
 HOUR_S = 3600.0
 

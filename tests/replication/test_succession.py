@@ -7,12 +7,12 @@ from random import Random
 import pytest
 
 from verification.simulation.loop import VirtualLoop
+from vicinal.aio import Background, monotonic_s
 from vicinal.core.errors import Unavailable
 from vicinal.replication.reconfiguration import succession
 from vicinal.replication.reconfiguration.messages import Sealed
 from vicinal.replication.reconfiguration.succession import Succession
 from vicinal.replication.store import FOREVER
-from vicinal.replication.tasks import Background, monotonic_s
 
 NAMES = "abcd"
 PLACEMENTS = [[("a", "b", "c")], [("b", "c", "d"), ("d", "a", "b")], [("c", "d", "a"), ("a", "b", "c")]]

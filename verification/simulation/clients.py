@@ -4,9 +4,9 @@ import asyncio
 from contextlib import suppress
 
 from verification.simulation.world import TIMING, true_s
+from vicinal.aio import monotonic_s, outcome
 from vicinal.core.errors import Damaged, Unavailable
 from vicinal.replication.store import FOREVER, Claim, Filed, digest_of
-from vicinal.replication.tasks import monotonic_s, outcome
 
 
 async def on(host, work):

@@ -6,8 +6,8 @@ from contextlib import suppress
 from verification.simulation.clients import propose
 from verification.simulation.disk import Platter
 from verification.simulation.world import NAMES
+from vicinal.aio import monotonic_s
 from vicinal.replication.messages import Accept, Prepare, Share
-from vicinal.replication.tasks import monotonic_s
 
 KINDS = ("Share", "Prepare", "Promise", "Accept", "Done", "Commit", "Check", "Checked", "Values", "Numbers")
 

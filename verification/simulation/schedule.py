@@ -8,7 +8,7 @@ from verification.simulation import clients
 from verification.simulation.faults import Faults
 from verification.simulation.loop import VirtualLoop
 from verification.simulation.world import EPOCH_S, TIMING, World, true_s
-from vicinal.replication.tasks import monotonic_s
+from vicinal.aio import monotonic_s
 
 START_S = 3.0
 STORM_END_S = 20.0

@@ -7,13 +7,13 @@ from random import Random
 
 from verification.simulation.disk import FakeStore, Platter
 from verification.simulation.judge import Judge
+from vicinal.aio import Background, monotonic_s
 from vicinal.core.errors import Damaged, Unavailable
 from vicinal.core.timing import Timing
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.interfaces import Seat
 from vicinal.replication.replica import Replica
 from vicinal.replication.store import SPAN
-from vicinal.replication.tasks import Background, monotonic_s
 
 NAMES = ("a", "b", "c")
 TIMING = Timing(2, 1)

@@ -7,13 +7,13 @@ from dataclasses import dataclass
 from datetime import UTC, datetime
 
 from vicinal.admin.client import Line, line_to
+from vicinal.aio import monotonic_s
 from vicinal.core.city import City
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.node.messages.cluster import AskNews, News, Propose
 from vicinal.replication.reconfiguration.messages import AskNotes, AskPlan, Notes, Packed, Turn
 from vicinal.replication.reconfiguration.succession import TRANSFER_S
 from vicinal.replication.store import FOREVER
-from vicinal.replication.tasks import monotonic_s
 from vicinal.site import changes, paths
 from vicinal.site.cells import CELL_SENSORS, cut_cells
 from vicinal.site.locks import lock_folder

@@ -9,6 +9,7 @@ from random import SystemRandom
 
 import msgspec
 
+from vicinal.aio import Signal, monotonic_s, outcome, together
 from vicinal.alerts.rules import Rule
 from vicinal.core.errors import Damaged, Unavailable
 from vicinal.node.rpc.peers import AskLegacy, AskModel, CellRequest, Forward, Halo, Legacy, Mesh, Model
@@ -20,7 +21,6 @@ from vicinal.replication.interfaces import Seat
 from vicinal.replication.messages import Accept, Checked, Done, Prepare, Reply, Share
 from vicinal.replication.replica import Replica
 from vicinal.replication.store import SPAN, Claim, Value
-from vicinal.replication.tasks import Signal, monotonic_s, outcome, together
 from vicinal.schema.upstream import CellStatus
 from vicinal.site.site import Site
 from vicinal.storage import checkpoint

@@ -14,6 +14,7 @@ from typing import cast
 import msgspec
 import uvloop
 
+from vicinal.aio import Background, Batcher, monotonic_s, together
 from vicinal.alerts import rules
 from vicinal.core.errors import Unavailable
 from vicinal.core.logs import start_logging
@@ -33,7 +34,6 @@ from vicinal.node.workers.process import child
 from vicinal.replication.clock import AGREEMENT_S, AgreedClock
 from vicinal.replication.messages import Check, Done
 from vicinal.replication.store import Claim, Value
-from vicinal.replication.tasks import Background, Batcher, monotonic_s, together
 from vicinal.schema.upstream import NodeStatus
 from vicinal.site.auth.tokens import Access
 from vicinal.site.plan import Plan

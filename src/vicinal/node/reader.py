@@ -10,6 +10,7 @@ from pathlib import Path
 
 import msgspec
 
+from vicinal.aio import together
 from vicinal.api.http.server import serve
 from vicinal.core.errors import Unavailable
 from vicinal.core.logs import start_logging
@@ -18,7 +19,6 @@ from vicinal.node.rpc.connection import Channel
 from vicinal.node.workers.process import join_parent, run_child
 from vicinal.replication.messages import Done
 from vicinal.replication.store import Claim
-from vicinal.replication.tasks import together
 from vicinal.schema.upstream import NodeStatus
 from vicinal.site.plan import read_learned_plans
 from vicinal.site.site import Site

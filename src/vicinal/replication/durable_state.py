@@ -10,11 +10,11 @@ from dataclasses import dataclass, field
 from typing import TypeVar
 from weakref import WeakValueDictionary
 
+from vicinal.aio import Signal, monotonic_s
 from vicinal.core.errors import Damaged, Unavailable
 from vicinal.replication import acceptor
 from vicinal.replication.messages import Accept, Commit, Decided, Done, Outbid, Prepare, Promise
 from vicinal.replication.store import Filed, Store, Value, Vote
-from vicinal.replication.tasks import Signal, monotonic_s
 
 T = TypeVar("T")
 WRITE_FAILURE_MEMORY_S = 15.0

@@ -4,11 +4,11 @@ from collections.abc import Callable
 from functools import partial
 from typing import TypeVar
 
+from vicinal.aio import Background, first_good, monotonic_s
 from vicinal.core.errors import Unavailable
 from vicinal.replication.interfaces import Network, Seat
 from vicinal.replication.messages import Hello, Reply, Request, Standing
 from vicinal.replication.store import FOREVER
-from vicinal.replication.tasks import Background, first_good, monotonic_s
 
 R = TypeVar("R")
 TIMEOUT_S = 5.0

@@ -3,6 +3,7 @@
 import asyncio
 from random import Random
 
+from vicinal.aio import Background, monotonic_s
 from vicinal.core.errors import Unavailable
 from vicinal.replication import acceptor
 from vicinal.replication.durable_state import Ledger
@@ -11,7 +12,6 @@ from vicinal.replication.messages import Accept, Commit, Decided, Done, Outbid, 
 from vicinal.replication.peers import Peers
 from vicinal.replication.recovery.voting_floor import Trust
 from vicinal.replication.store import Ballot, Value
-from vicinal.replication.tasks import Background, monotonic_s
 
 TRIES = 6
 BACKOFF_S = 0.03

@@ -6,6 +6,7 @@ from contextlib import suppress
 from random import Random
 from typing import Any
 
+from vicinal.aio import Background, Batcher, monotonic_s, together
 from vicinal.core.errors import Unavailable
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.durable_state import Ledger
@@ -32,7 +33,6 @@ from vicinal.replication.recovery.voting_floor import Trust
 from vicinal.replication.scheduling.backfill import LateWork
 from vicinal.replication.scheduling.live import Turns
 from vicinal.replication.store import Claim, Filed, Store
-from vicinal.replication.tasks import Background, Batcher, monotonic_s, together
 
 HEARTBEAT_S = 0.25
 CALM_HEARTBEAT_S = 1.0

@@ -6,11 +6,11 @@ from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
+from vicinal.aio import Background, first_good
 from vicinal.core.errors import Damaged, Unavailable, VicinalError
 from vicinal.node.rpc.peers import SITE, Mesh
 from vicinal.replication.reconfiguration.messages import AskPlan, Packed
 from vicinal.replication.reconfiguration.succession import TRANSFER_S
-from vicinal.replication.tasks import Background, first_good
 from vicinal.site import paths
 from vicinal.site.plan import Plan, checked_header, write_packed_plan
 from vicinal.site.site import Site

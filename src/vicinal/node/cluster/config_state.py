@@ -10,6 +10,7 @@ from random import SystemRandom
 from statistics import median_low
 from typing import Any, TypeVar
 
+from vicinal.aio import Background, monotonic_s
 from vicinal.core.errors import Damaged, InputError, Unavailable
 from vicinal.node.cell import HeldCell
 from vicinal.node.cluster.fence_file import read_notes, write_notes
@@ -22,7 +23,6 @@ from vicinal.replication.reconfiguration.messages import Notes, Poll
 from vicinal.replication.reconfiguration.succession import Succession
 from vicinal.replication.recovery.voting_floor import GATEWAY_WAIT_S
 from vicinal.replication.store import FOREVER
-from vicinal.replication.tasks import Background, monotonic_s
 from vicinal.site import paths
 from vicinal.site.auth.signatures import proves
 from vicinal.site.auth.tokens import Access

@@ -4,11 +4,11 @@ import asyncio
 from collections.abc import Mapping
 from functools import partial
 
+from vicinal.aio import Background, Batcher, first_good
 from vicinal.node.cell import HeldCell
 from vicinal.node.rpc.peers import Forward, Halo, Mesh
 from vicinal.replication.messages import Share
 from vicinal.replication.store import Filed
-from vicinal.replication.tasks import Background, Batcher, first_good
 from vicinal.site.site import Site
 
 FORWARD_LINGER_S = 0.02

@@ -8,6 +8,7 @@ from http import HTTPStatus
 
 import msgspec
 
+from vicinal.aio import monotonic_s, outcome
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.report import BATCH_REPORTS_MAX, SKEW_S_MAX, Assignment, Batch, Outcome, Receipt, Report
 from vicinal.core.reportcheck import check_report, decode_report
@@ -17,7 +18,6 @@ from vicinal.node.ingest.remap import translated
 from vicinal.node.ingest.routing_table import Route, Routes
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.store import Filed
-from vicinal.replication.tasks import monotonic_s, outcome
 from vicinal.schema.upstream import GatewayStatus
 from vicinal.site.auth.tokens import Access
 from vicinal.site.gateway_file import links_to

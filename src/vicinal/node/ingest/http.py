@@ -11,8 +11,8 @@ from typing import cast
 
 import httptools
 
+from vicinal.aio import monotonic_s
 from vicinal.core.report import BATCH_BYTES_MAX, content_type
-from vicinal.replication.tasks import monotonic_s
 
 log = logging.getLogger(__name__)
 HEAD_BYTES_MAX = 16 << 10

@@ -7,10 +7,10 @@ from dataclasses import dataclass, field
 
 import msgspec
 
+from vicinal.aio import Background
 from vicinal.core.errors import Damaged, Unavailable, VicinalError
 from vicinal.core.reportcheck import RosterFacts
 from vicinal.core.roster import Roster
-from vicinal.replication.tasks import Background
 from vicinal.site.cells import gateway_replicas
 from vicinal.site.plan import Plan
 from vicinal.site.site import Site

@@ -14,8 +14,8 @@ from typing import Any, cast
 
 import msgspec
 
+from vicinal.aio import Background, monotonic_s
 from vicinal.core.errors import Unavailable, VicinalError
-from vicinal.replication.tasks import Background, monotonic_s
 
 log = logging.getLogger(__name__)
 FRAME_BYTES_MAX = 1 << 29

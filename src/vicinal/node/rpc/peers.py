@@ -5,11 +5,11 @@ from typing import Any
 
 import msgspec
 
+from vicinal.aio import Background, monotonic_s, outcome
 from vicinal.core.errors import Unavailable
 from vicinal.node.messages.cluster import SiteReply, SiteRequest
 from vicinal.node.rpc.connection import Channel
 from vicinal.replication.messages import Message, Reply, Request, Share
-from vicinal.replication.tasks import Background, monotonic_s, outcome
 from vicinal.site.auth import tls
 from vicinal.site.auth.tokens import Access
 from vicinal.site.settings import Node

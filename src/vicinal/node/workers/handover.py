@@ -11,13 +11,13 @@ from contextlib import suppress
 from functools import partial
 from typing import Any
 
+from vicinal.aio import Background, Signal, first_good, monotonic_s, together
 from vicinal.core.errors import Unavailable
 from vicinal.node.messages import worker as jobs
 from vicinal.node.rpc.peers import AskLegacy, Legacy
 from vicinal.node.workers.supervisor import MODEL_S, WorkerBuilder
 from vicinal.replication.replica import Replica
 from vicinal.replication.store import SPAN, Value
-from vicinal.replication.tasks import Background, Signal, first_good, monotonic_s, together
 from vicinal.site.plan import Cell
 from vicinal.site.site import Site
 

@@ -7,7 +7,7 @@ import asyncio
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
-from vicinal.replication.tasks import monotonic_s
+from vicinal.aio import monotonic_s
 
 POLL_S = 0.05
 

@@ -8,6 +8,7 @@ from typing import Any
 
 import msgspec
 
+from vicinal.aio import Signal, monotonic_s, together
 from vicinal.core.errors import Unavailable
 from vicinal.node.messages import worker
 from vicinal.node.rpc.connection import Channel
@@ -16,7 +17,6 @@ from vicinal.node.workers.priority import POLL_S, Crew
 from vicinal.node.workers.process import child
 from vicinal.replication.replica import Replica
 from vicinal.replication.store import SPAN, Value
-from vicinal.replication.tasks import Signal, monotonic_s, together
 
 log = logging.getLogger(__name__)
 WORKER = "vicinal.node.workers.main"

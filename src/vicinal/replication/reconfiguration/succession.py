@@ -18,6 +18,7 @@ from typing import Any, Protocol
 
 from msgspec.structs import replace
 
+from vicinal.aio import Background, Signal, first_good, monotonic_s, outcome
 from vicinal.core.errors import Unavailable
 from vicinal.replication import acceptor
 from vicinal.replication.messages import Done, Outbid, Promise
@@ -36,7 +37,6 @@ from vicinal.replication.reconfiguration.messages import (
     Turn,
 )
 from vicinal.replication.store import FOREVER, Ballot, Value
-from vicinal.replication.tasks import Background, Signal, first_good, monotonic_s, outcome
 
 ASK_S = 10.0
 TRANSFER_S = 60.0

@@ -5,6 +5,7 @@ import logging
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
+from vicinal.aio import Signal, monotonic_s
 from vicinal.core.errors import Unavailable
 from vicinal.replication.durable_state import Ledger
 from vicinal.replication.interfaces import Seat
@@ -22,7 +23,6 @@ from vicinal.replication.messages import (
 from vicinal.replication.peers import Peers
 from vicinal.replication.recovery.voting_floor import Trust
 from vicinal.replication.store import FOREVER, SPAN
-from vicinal.replication.tasks import Signal, monotonic_s
 
 log = logging.getLogger(__name__)
 PAGE_BYTES = 1 << 20

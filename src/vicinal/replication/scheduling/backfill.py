@@ -5,6 +5,7 @@ import logging
 from collections.abc import Callable
 from contextlib import suppress
 
+from vicinal.aio import monotonic_s
 from vicinal.core.errors import Unavailable
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.durable_state import Ledger
@@ -15,7 +16,6 @@ from vicinal.replication.proposer import Proposer
 from vicinal.replication.recovery.voting_floor import Trust
 from vicinal.replication.scheduling.live import Turns
 from vicinal.replication.store import SPAN
-from vicinal.replication.tasks import monotonic_s
 
 log = logging.getLogger(__name__)
 IDLE_S = 0.25

@@ -4,6 +4,7 @@ import asyncio
 import logging
 from collections.abc import Callable
 
+from vicinal.aio import Background, monotonic_s
 from vicinal.core.errors import Unavailable
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.durable_state import Ledger
@@ -11,7 +12,6 @@ from vicinal.replication.interfaces import Seat
 from vicinal.replication.peers import Peers
 from vicinal.replication.proposer import Proposer
 from vicinal.replication.scheduling.watermark import Arrivals
-from vicinal.replication.tasks import Background, monotonic_s
 
 log = logging.getLogger(__name__)
 TURN_S = 0.9

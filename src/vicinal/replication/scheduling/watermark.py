@@ -3,8 +3,8 @@
 from collections import defaultdict, deque
 from statistics import median_low
 
+from vicinal.aio import Signal
 from vicinal.core.timing import Timing
-from vicinal.replication.tasks import Signal
 
 GRACE_S_MIN = 0.45
 GRACE_S_FIRST = 2.0

@@ -1,9 +1,9 @@
-"""Small patterns of concurrency that the protocol shares."""
+"""Shared asyncio helpers: a task owner, a hedged call, a batcher and a signal."""
 
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, Self, TypeVar
 
 from vicinal.core.errors import Unavailable, VicinalError
 
@@ -16,11 +16,22 @@ def monotonic_s() -> float:
 
 
 class Background:
-    """Owns tasks that nobody awaits, so that they can all be stopped."""
+    """Owns tasks that nobody awaits, so that they can all be stopped. Leaving `async with` stops them.
+
+    A task may end with a `VicinalError`. Any other error is a bug, which is logged and raised by `crash`.
+    """
 
     def __init__(self) -> None:
         self._tasks: dict[asyncio.Task[Any], None] = {}
         self._stopped = False
+        self._bug: BaseException | None = None
+        self._crashed = asyncio.Event()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.stop()
 
     def spawn(self, work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
         task = asyncio.get_running_loop().create_task(work)
@@ -37,23 +48,28 @@ class Background:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
 
+    async def crash(self) -> None:
+        """Waits until a task fails with a bug, and raises it."""
+        await self._crashed.wait()
+        assert self._bug is not None
+        raise self._bug
+
     def _finished(self, task: asyncio.Task[Any]) -> None:
         del self._tasks[task]
         error = None if task.cancelled() else task.exception()
         if error is not None and not isinstance(error, VicinalError):
             log.error("a background task failed", exc_info=error)
+            self._bug = self._bug or error
+            self._crashed.set()
 
 
 async def together(*loops: Coroutine[Any, Any, object]) -> None:
     """Runs the loops until one of them ends, stops the rest, and raises whatever that one raised."""
-    background = Background()
-    try:
+    async with Background() as background:
         ended, _ = await asyncio.wait(
             [background.spawn(loop) for loop in loops], return_when=asyncio.FIRST_COMPLETED
         )
         ended.pop().result()
-    finally:
-        await background.stop()
 
 
 class Signal:
@@ -89,11 +105,14 @@ async def first_good(
     attempts: Sequence[Callable[[], Coroutine[Any, Any, T]]],
     good: Callable[[T], bool] = lambda _: True,
     stagger_s: float = 0.0,
+    patience_s: float | None = None,
+    failure: str = "no majority: ",
 ) -> T:
-    """The first good result, or else the last poor one. Raises `Unavailable` if every attempt does.
+    """A hedged call: the first good result, or else the last poor one, or else `Unavailable`.
 
-    Each attempt starts `stagger_s` after the one before, or as soon as that one fails. Attempts that have
-    started run on to their end.
+    Each attempt starts `stagger_s` after the one before, or as soon as that one fails. Once all have
+    started, it gives up when none has ended for `patience_s`. The losers run on until `background` stops.
+    The error's text is `failure`, then the attempts' own.
     """
     waiting = list(attempts)
     running: list[asyncio.Task[T]] = []
@@ -103,14 +122,17 @@ async def first_good(
         starting = 1 if stagger_s else len(waiting)
         running += [background.spawn(attempt()) for attempt in waiting[:starting]]
         del waiting[:starting]
-        await asyncio.wait(
-            running, timeout=stagger_s if waiting else None, return_when=asyncio.FIRST_COMPLETED
+        ended, _ = await asyncio.wait(
+            running, timeout=stagger_s if waiting else patience_s, return_when=asyncio.FIRST_COMPLETED
         )
+        if not ended and not waiting:
+            failures.append("no answer in time")
+            break
         for task in [task for task in running if task.done()]:
             running.remove(task)
             try:
                 if task.cancelled():
-                    raise Unavailable("this replica is stopping")
+                    raise Unavailable("this process is stopping")
                 if good(task.result()):
                     return task.result()
                 poor.append(task.result())
@@ -118,7 +140,7 @@ async def first_good(
                 failures.append(str(error))
     if poor:
         return poor[-1]
-    raise Unavailable("no majority: " + "; ".join(failures))
+    raise Unavailable(failure + "; ".join(failures))
 
 
 class Batcher(Generic[T]):
@@ -154,4 +176,4 @@ async def outcome(shared: asyncio.Task[T]) -> T:
         current = asyncio.current_task()
         if current is not None and current.cancelling():
             raise
-        raise Unavailable("this replica is stopping") from None
+        raise Unavailable("this process is stopping") from None
