@@ -5,6 +5,7 @@ import vicinal
 
 LAYERS = [
     "core",
+    "rpc",
     "recording",
     "synth",
     "site",

@@ -98,7 +98,7 @@ def test_a_worker_that_is_starved_as_it_loads_starts_again_once_it_is_needed(tmp
 
     def start(command, **given):
         process = popen(command, **given)
-        if "vicinal.node.workers.process" in command:
+        if "vicinal.rpc.child" in command:
             process.send_signal(signal.SIGSTOP)
             starved.append(process)
         return process

@@ -12,8 +12,8 @@ import msgspec
 
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.node.messages.cluster import AskNews, Grants, News, SiteReply, SiteRequest
-from vicinal.node.rpc.connection import Channel
 from vicinal.replication.messages import Done
+from vicinal.rpc.connection import Channel
 from vicinal.site import paths
 from vicinal.site.auth.ca import Authority
 from vicinal.site.auth.credentials import require_authority

@@ -26,14 +26,14 @@ from vicinal.node.ingest.handler import Ingest
 from vicinal.node.ingest.routing_table import Routes
 from vicinal.node.messages import reader as asks
 from vicinal.node.messages.cluster import SiteRequest
-from vicinal.node.rpc.connection import Channel
 from vicinal.node.rpc.listener import Link
 from vicinal.node.rpc.peers import SITE, CellRequest, Mesh, ToCell
 from vicinal.node.workers.priority import Crew
-from vicinal.node.workers.process import child
 from vicinal.replication.clock import AGREEMENT_S, AgreedClock
 from vicinal.replication.messages import Check, Done
 from vicinal.replication.store import Claim, Value
+from vicinal.rpc.child import child
+from vicinal.rpc.connection import Channel
 from vicinal.schema.upstream import NodeStatus
 from vicinal.site.auth.tokens import Access
 from vicinal.site.plan import Plan

@@ -15,10 +15,10 @@ from vicinal.api.http.server import serve
 from vicinal.core.errors import Unavailable
 from vicinal.core.logs import start_logging
 from vicinal.node.messages import reader
-from vicinal.node.rpc.connection import Channel
-from vicinal.node.workers.process import join_parent, run_child
 from vicinal.replication.messages import Done
 from vicinal.replication.store import Claim
+from vicinal.rpc.child import join_parent, run_child
+from vicinal.rpc.connection import Channel
 from vicinal.schema.upstream import NodeStatus
 from vicinal.site.plan import read_learned_plans
 from vicinal.site.site import Site

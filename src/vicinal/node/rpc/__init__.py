@@ -1,1 +1,1 @@
-"""Calls between nodes, and between a node and its children."""
+"""Calls between nodes: dialling peers, and the port that they and the gateways call."""

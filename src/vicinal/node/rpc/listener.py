@@ -15,9 +15,9 @@ from vicinal.node.cluster.config_state import Registry
 from vicinal.node.ingest.handler import Ingest
 from vicinal.node.ingest.http import Inlet
 from vicinal.node.messages.cluster import AskNews, Grants, Propose, SiteRequest, Stranger
-from vicinal.node.rpc.connection import Channel, Handler
 from vicinal.node.rpc.peers import REQUESTS, ToCell
 from vicinal.replication.messages import Done
+from vicinal.rpc.connection import Channel, Handler
 from vicinal.site.auth import tls
 from vicinal.site.auth.tokens import Access
 from vicinal.site.site import Site

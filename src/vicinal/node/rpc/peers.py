@@ -8,8 +8,8 @@ import msgspec
 from vicinal.aio import Background, monotonic_s, outcome
 from vicinal.core.errors import Unavailable
 from vicinal.node.messages.cluster import SiteReply, SiteRequest
-from vicinal.node.rpc.connection import Channel
 from vicinal.replication.messages import Message, Reply, Request, Share
+from vicinal.rpc.connection import Channel
 from vicinal.site.auth import tls
 from vicinal.site.auth.tokens import Access
 from vicinal.site.settings import Node

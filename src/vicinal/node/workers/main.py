@@ -11,11 +11,11 @@ from vicinal.alerts.rules import Rule
 from vicinal.core.errors import Damaged, Unavailable
 from vicinal.core.logs import start_logging
 from vicinal.node.messages import worker as jobs
-from vicinal.node.rpc.connection import Channel
-from vicinal.node.workers.process import join_parent, run_child
 from vicinal.publisher.publisher import Publisher
 from vicinal.replication.messages import Done
 from vicinal.replication.store import SPAN
+from vicinal.rpc.child import join_parent, run_child
+from vicinal.rpc.connection import Channel
 from vicinal.site.site import Site
 from vicinal.storage import checkpoint
 from vicinal.storage.archive import Archive

@@ -11,12 +11,12 @@ import msgspec
 from vicinal.aio import Signal, monotonic_s, together
 from vicinal.core.errors import Unavailable
 from vicinal.node.messages import worker
-from vicinal.node.rpc.connection import Channel
 from vicinal.node.rpc.peers import AskModel, Mesh
 from vicinal.node.workers.priority import POLL_S, Crew
-from vicinal.node.workers.process import child
 from vicinal.replication.replica import Replica
 from vicinal.replication.store import SPAN, Value
+from vicinal.rpc.child import child
+from vicinal.rpc.connection import Channel
 
 log = logging.getLogger(__name__)
 WORKER = "vicinal.node.workers.main"

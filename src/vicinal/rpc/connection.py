@@ -92,7 +92,11 @@ class Channel(asyncio.Protocol):
         while len(buffer) >= _HEADER.size:
             size, number, kind = _HEADER.unpack_from(buffer)
             end = _HEADER.size + size
-            if size <= self._frame_bytes_max and len(buffer) < end:
+            if size > self._frame_bytes_max:
+                log.error("%s sent a frame of %d bytes, which is over the limit", self._name, size)
+                self.close()
+                return
+            if len(buffer) < end:
                 return
             try:
                 self._receive(number, kind, buffer[_HEADER.size : end])
@@ -125,8 +129,11 @@ class Channel(asyncio.Protocol):
         except Exception as error:
             log.exception("a call from %s failed", self._name)
             kind, message = _Kind.REFUSAL, f"internal error: {error!r}"
-        with suppress(Unavailable):
+        try:
             self._send(number, kind, message)
+        except Unavailable as error:
+            with suppress(Unavailable):
+                self._send(number, _Kind.REFUSAL, str(error))
 
     def _send(self, number: int, kind: _Kind, message: object) -> None:
         transport = self._transport
@@ -135,4 +142,6 @@ class Channel(asyncio.Protocol):
         if transport.get_write_buffer_size() > UNSENT_BYTES_MAX:
             raise Unavailable(f"{self._name} is not reading")
         payload = _encode(message)
+        if len(payload) > FRAME_BYTES_MAX:
+            raise Unavailable(f"a message of {len(payload)} bytes is too large to send to {self._name}")
         transport.write(_HEADER.pack(len(payload), number, kind) + payload)

@@ -16,7 +16,7 @@ from typing import Any
 import uvloop
 
 from vicinal.core.errors import VicinalError
-from vicinal.node.rpc.connection import Channel
+from vicinal.rpc.connection import Channel
 
 log = logging.getLogger(__name__)
 GENTLE_NICENESS = 7

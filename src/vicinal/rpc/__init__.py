@@ -1,0 +1,1 @@
+"""Calls over one stream, to a peer or to a child process."""

@@ -1,0 +1,54 @@
+import asyncio
+import socket
+import struct
+
+import msgspec
+import pytest
+
+from vicinal.core.errors import Unavailable
+from vicinal.rpc import connection
+from vicinal.rpc.connection import Channel
+
+ANY = msgspec.msgpack.Decoder()
+
+
+async def joined(channel, sock):
+    await asyncio.get_running_loop().create_unix_connection(lambda: channel, sock=sock)
+    return channel
+
+
+def test_a_frame_over_the_limit_ends_the_connection_and_is_never_handled():
+    async def story():
+        handled = []
+
+        async def handle(request):
+            handled.append(request)
+
+        ours, theirs = socket.socketpair()
+        channel = await joined(Channel("a peer", ANY, handle, frame_bytes_max=4), ours)
+        payload = msgspec.msgpack.encode("far too long")
+        with theirs:
+            theirs.sendall(struct.pack("<IQB", len(payload), 1, 0) + payload)
+            await asyncio.wait_for(channel.closed.wait(), 30)
+        assert handled == []
+
+    asyncio.run(story())
+
+
+def test_a_reply_over_the_limit_is_a_refusal_and_the_connection_lives_on(monkeypatch):
+    monkeypatch.setattr(connection, "FRAME_BYTES_MAX", 200)
+
+    async def story():
+        async def handle(size):
+            return bytes(size)
+
+        ours, theirs = socket.socketpair()
+        caller = await joined(Channel("the server", ANY), ours)
+        server = await joined(Channel("the caller", ANY, handle), theirs)
+        with pytest.raises(Unavailable, match="too large"):
+            await caller.call(1000, 30)
+        assert await caller.call(3, 30) == bytes(3)
+        caller.close()
+        await server.closed.wait()
+
+    asyncio.run(story())
