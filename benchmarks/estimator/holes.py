@@ -13,8 +13,8 @@ import numpy as np
 from benchmarks.estimator.runs import load
 from benchmarks.estimator.trial import CHANNELS, arguments, configure
 from vicinal.core.kinds import Kind
-from vicinal.estimator.field import solve
-from vicinal.estimator.fitting import Fitter
+from vicinal.estimator.fit.whittle import Fitter
+from vicinal.estimator.kriging.posterior import solve
 from vicinal.estimator.model import Model
 
 HOLES = (0.075, 2), (0.075, 12), (0.075, 40), (0.075, 60), (0.001, 20)

@@ -14,9 +14,8 @@ from benchmarks.estimator.tuning.sample import Sample, weights
 from scipy.optimize import brentq
 from scipy.special import expit
 from vicinal.estimator.doubts import SIGNS
-from vicinal.estimator.widths import USUAL
-
 from vicinal.estimator.unseen import IS_ALARM, TERMS
+from vicinal.estimator.widths import USUAL
 
 HIDDEN, FOLDS, STEPS, BATCH = (0, 8, 32), 3, 2000, 128
 PRICE, SOFTNESS, RESTRAINT, HELD, MISSES = 350, 0.12, 0.004, 0.93, 0.003

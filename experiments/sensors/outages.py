@@ -18,12 +18,12 @@ import numpy as np
 from benchmarks.estimator.runs import load
 from benchmarks.estimator.trial import arguments, configure
 from vicinal.core.kinds import Kind
-from vicinal.estimator.field import solve
-from vicinal.estimator.fitting import Fitter
+from vicinal.estimator.fit.whittle import Fitter
 from vicinal.estimator.history import History
+from vicinal.estimator.kriging.districts import totals
+from vicinal.estimator.kriging.posterior import solve
 from vicinal.estimator.model import Model
 from vicinal.estimator.screening import Screen
-from vicinal.estimator.totals import totals
 
 AGES = np.array([0.04, 0.15, 0.3, 0.5, 0.7, 0.95])
 """As shares of the run's outage."""

@@ -4,10 +4,19 @@ import numpy as np
 import pytest
 
 from tests.estimator.towns import hole, rms, town
-from vicinal.estimator.field import solve
-from vicinal.estimator.geometry import Geometry
+from vicinal.estimator.covariance.geometry import Geometry
+from vicinal.estimator.covariance.kernel import (
+    MOVING,
+    ROUGH,
+    SMOOTH,
+    TIME_TERMS,
+    Drift,
+    Flow,
+    Kernel,
+    time_correlation,
+)
 from vicinal.estimator.history import History
-from vicinal.estimator.kernel import MOVING, ROUGH, SMOOTH, TIME_TERMS, Drift, Flow, Kernel, time_correlation
+from vicinal.estimator.kriging.posterior import solve
 
 WINDOWS, DARK_FOR = 8, 4
 

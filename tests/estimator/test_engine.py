@@ -10,8 +10,9 @@ from vicinal.core.errors import Damaged
 from vicinal.core.estimates import Reason
 from vicinal.core.kinds import LEQ, Kind
 from vicinal.core.layout import Layout
-from vicinal.estimator import field, routes
+from vicinal.estimator import routes
 from vicinal.estimator.engine import Estimator
+from vicinal.estimator.kriging import posterior
 
 
 def check_form(layout, estimates, silent):
@@ -111,7 +112,7 @@ def test_a_failed_solve_gives_unknown(outage, monkeypatch):
     def fail(*_):
         raise np.linalg.LinAlgError
 
-    monkeypatch.setattr(field, "downscale", fail)
+    monkeypatch.setattr(posterior, "downscale", fail)
     estimator = taught(layout, values[:12])
     estimates = estimator.estimate(12, seen(values[12], dark))
     assert set(estimates.reason) | {part.reason for part in estimates.holes} == {Reason.FAILED}

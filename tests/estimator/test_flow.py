@@ -6,14 +6,15 @@ import numpy as np
 import pytest
 
 from tests.estimator.towns import hole, rms, town, weather
-from vicinal.estimator import conditioning, fitting, flow, wind
-from vicinal.estimator.covariances import covariances
-from vicinal.estimator.field import solve
-from vicinal.estimator.fitting import Fitter
-from vicinal.estimator.geometry import Geometry
+from vicinal.estimator.covariance.geometry import Geometry
+from vicinal.estimator.covariance.kernel import MOVING, TIME_TERMS, Drift, Flow
+from vicinal.estimator.covariance.space_time import covariances
+from vicinal.estimator.fit import advection, optical_flow, whittle
+from vicinal.estimator.fit.likelihood import Likelihood, Tile
+from vicinal.estimator.fit.whittle import Fitter
 from vicinal.estimator.history import History
-from vicinal.estimator.kernel import MOVING, TIME_TERMS, Drift, Flow
-from vicinal.estimator.likelihood import Likelihood, Tile
+from vicinal.estimator.kriging import solver
+from vicinal.estimator.kriging.posterior import solve
 from vicinal.estimator.routes import KernelRoute
 
 
@@ -43,13 +44,13 @@ def test_the_slope_equals_differences_of_the_likelihood_under_the_solvers_covari
     drifts = [Drift(velocity, squared, 3 * squared, random.uniform(0.1, 0.5, (2, len(MOVING))))]
 
     def log_likelihood(packed):
-        moved, carried = flow._unpacked(packed, still, drifts)
+        moved, carried = advection._unpacked(packed, still, drifts)
         lower = covariances(Flow(moved, tuple(carried)), edges, sites, in_space, known, ~known)[0]
         root = np.linalg.cholesky(lower)
         return -np.log(root.diagonal()).sum() - (np.linalg.solve(root, values[known]) ** 2).sum() / 2
 
     slope, _, _ = Likelihood(edges, still, drifts, 0.0).of([Tile(values, in_space, sites.apart())])
-    packed = flow._packed(still, drifts)
+    packed = advection._packed(still, drifts)
     which = np.r_[random.choice(still.size - 1, 10), still.size : len(packed)]
     steps = 0.01 * np.eye(len(packed))[which]
     differences = [(log_likelihood(packed + step) - log_likelihood(packed - step)) / 0.02 for step in steps]
@@ -62,7 +63,9 @@ def test_a_wind_is_found_steadily_from_any_side(seed):
     layout, wind_m = town(10, 5, seed), (25 + 15 * seed) * np.exp(1j * (np.pi + 1.7 * seed))
     geometry, _, kernels = fitted(layout, weather(layout, 70, seed, wind_m), last=8)
     ratios = (
-        np.array([wind.prevailing(kernel.flow.drifts) for kernel in kernels]) * geometry.spacing_m / wind_m
+        np.array([optical_flow.prevailing(kernel.flow.drifts) for kernel in kernels])
+        * geometry.spacing_m
+        / wind_m
     )
     assert np.abs(ratios[1:] - 1).max() < 0.25
 
@@ -71,7 +74,7 @@ def test_a_wind_is_found_steadily_from_any_side(seed):
 def test_a_field_that_stays_put_has_no_wind(seed):
     layout = town(10, 5, seed)
     _, _, kernels = fitted(layout, weather(layout, 70, seed), last=6)
-    assert not any(wind.prevailing(kernel.flow.drifts) for kernel in kernels)
+    assert not any(optical_flow.prevailing(kernel.flow.drifts) for kernel in kernels)
 
 
 def test_drifts_that_agree_add_up_to_a_wind_and_eddies_outrank_a_front():
@@ -79,10 +82,17 @@ def test_drifts_that_agree_add_up_to_a_wind_and_eddies_outrank_a_front():
         return Drift(velocity, np.ones(1), np.ones(1), np.ones((1, len(MOVING))), front, clarity=clarity)
 
     weak = drift(2 + 0.2j, 0.6)
-    assert wind.prevailing([]) == wind.prevailing([weak]) == wind.prevailing([weak, drift(-2, -5)]) == 0
-    assert wind.prevailing([drift(2, 1.2), drift(-2, 0.6)]) == 0
-    assert wind.prevailing([weak, drift(2 - 0.2j, 0.6, front=True)]) == pytest.approx(2)
-    assert wind.prevailing([weak, drift(2 - 0.2j, 0.6), drift(12j, 9, front=True)]) == pytest.approx(2)
+    assert (
+        optical_flow.prevailing([])
+        == optical_flow.prevailing([weak])
+        == optical_flow.prevailing([weak, drift(-2, -5)])
+        == 0
+    )
+    assert optical_flow.prevailing([drift(2, 1.2), drift(-2, 0.6)]) == 0
+    assert optical_flow.prevailing([weak, drift(2 - 0.2j, 0.6, front=True)]) == pytest.approx(2)
+    assert optical_flow.prevailing([weak, drift(2 - 0.2j, 0.6), drift(12j, 9, front=True)]) == pytest.approx(
+        2
+    )
 
 
 @pytest.mark.parametrize("wind_m", [0j, 40j])
@@ -91,15 +101,15 @@ def test_two_kinds_of_a_small_town_tell_wind_from_calm_within_three_minutes(wind
     for seed in range(0, 16, 2):
         fits = [fitted(layout, weather(layout, 18, seed + kind, wind_m), last=4) for kind in (0, 1)]
         drifts = [drift for _, _, kernels in fits for drift in kernels[-1].flow.drifts]
-        found_m.append(wind.prevailing(drifts) * fits[0][0].spacing_m)
+        found_m.append(optical_flow.prevailing(drifts) * fits[0][0].spacing_m)
     assert np.mean(np.abs(np.array(found_m) - wind_m) <= 0.5 * abs(wind_m)) >= 7 / 8
 
 
 def test_the_wind_sharpens_estimates(monkeypatch):
     layout, errors = town(16, 5), []
     centres_m = [(east, north) for east in (-900, 0, 900) for north in (-900, 0, 900)]
-    for clarity_min in np.inf, wind.CLARITY_MIN:
-        monkeypatch.setattr(wind, "CLARITY_MIN", clarity_min)
+    for clarity_min in np.inf, optical_flow.CLARITY_MIN:
+        monkeypatch.setattr(optical_flow, "CLARITY_MIN", clarity_min)
         for seed in range(3):
             values = weather(layout, 70, seed, 45 - 30j)
             geometry, history, (kernel,) = fitted(layout, values)
@@ -167,7 +177,7 @@ def test_energies_of_very_different_sizes_are_all_matched():
     for _ in range(30):
         design = np.eye(12) + (random.random((12, 12)) < 0.1)
         energy = design @ 10 ** random.uniform(-3, 4, 12)
-        ratio = design @ fitting._match(energy, np.ones(12), design) / energy
+        ratio = design @ whittle._match(energy, np.ones(12), design) / energy
         assert np.abs(np.log(ratio)).max() < 0.7
 
 
@@ -181,7 +191,7 @@ def test_a_patch_that_was_factored_ahead_gives_the_same_answer(monkeypatch):
 
     solve(geometry, history, kernel, 49, values[48], targets)
     with monkeypatch.context() as patched:
-        patched.delattr(conditioning, "Solver")
+        patched.delattr(solver, "Solver")
         ahead = solve(geometry, history, kernel, 49, values[49], targets)
     grown = solve(geometry, history, kernel, 49, values[49], other)
     for found, expected in zip((ahead, grown), afresh, strict=True):

@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from tests.estimator.towns import town
-from vicinal.estimator.geometry import Geometry
+from vicinal.estimator.covariance.geometry import Geometry
 from vicinal.estimator.history import BLOCKS, SPAN_MAX, History
 
 

@@ -5,13 +5,13 @@ import pytest
 
 from tests.estimator.towns import hole, rms, town, weather
 from vicinal.core.kinds import Kind
-from vicinal.estimator.field import prepare, solve
-from vicinal.estimator.fitting import Fitter
-from vicinal.estimator.geometry import Geometry
+from vicinal.estimator.covariance.geometry import Geometry
+from vicinal.estimator.covariance.local import Local
+from vicinal.estimator.fit.whittle import Fitter
 from vicinal.estimator.history import History
-from vicinal.estimator.local import Local
+from vicinal.estimator.kriging.districts import totals
+from vicinal.estimator.kriging.posterior import prepare, solve
 from vicinal.estimator.members import Members
-from vicinal.estimator.totals import totals
 
 
 def outage(layout, values, dark, heard: int, by_street=False):

@@ -5,9 +5,9 @@ import pytest
 
 from tests.estimator.test_sensors import outage, scattered
 from tests.estimator.towns import layout_at, rms, town, weather
-from vicinal.estimator import shadows
-from vicinal.estimator.field import solve
-from vicinal.estimator.geometry import Geometry
+from vicinal.estimator.covariance.geometry import Geometry
+from vicinal.estimator.intervals import holdout
+from vicinal.estimator.kriging.posterior import solve
 
 STREETS, EACH, LENGTH_M = 100, 16, 900
 
@@ -50,14 +50,14 @@ def test_shadows_of_a_dead_gateway_hide_whole_gateways_even_if_those_are_not_the
     gateway = random.permutation(city.gateway)
     geometry, dead = Geometry(city.xy_m, gateway), gateway == 3
     for _ in range(30):
-        targets = shadows.choose(geometry, ~dead, 5.0 * dead, random).targets
+        targets = holdout.choose(geometry, ~dead, 5.0 * dead, random).targets
         np.testing.assert_array_equal(targets, np.flatnonzero(np.isin(gateway, gateway[targets])))
 
 
 def test_shadows_of_single_sensors_hide_single_sensors():
     city, random = town().city, np.random.default_rng(0)
     geometry, dead = Geometry(city.xy_m, city.gateway), np.arange(len(city)) % 80 == 0
-    hidden = [shadows.choose(geometry, ~dead, 5.0 * dead, random).targets for _ in range(30)]
+    hidden = [holdout.choose(geometry, ~dead, 5.0 * dead, random).targets for _ in range(30)]
     assert np.median([np.bincount(city.gateway[targets]).max() for targets in hidden]) == 1
 
 

@@ -9,8 +9,8 @@ from vicinal.core.kinds import LEQ, Kind
 from vicinal.core.layout import Layout
 from vicinal.core.spread import CONFIDENCE_DEFAULT, NORMAL_CURVE
 from vicinal.estimator import snapshot
+from vicinal.estimator.fit.optical_flow import prevailing
 from vicinal.estimator.model import Model
-from vicinal.estimator.wind import prevailing
 
 
 class Estimator:

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.estimator.geometry import Geometry
+from vicinal.estimator.covariance.geometry import Geometry
 
 BLOCKS = 56
 SPAN_MAX = 1 << 14

@@ -7,7 +7,7 @@ import numpy as np
 from vicinal.core.arrays import Bools, Ints
 from vicinal.core.kinds import LEQ, Kind
 from vicinal.core.layout import Layout
-from vicinal.estimator.scales import Scale, scale_of
+from vicinal.estimator.covariance.transforms import Scale, scale_of
 
 
 def kind_of(channel: int) -> Kind:

@@ -5,14 +5,14 @@ from scipy.spatial.distance import cdist
 
 from vicinal.core.arrays import Floats, Ints
 from vicinal.core.estimates import Reason
-from vicinal.estimator import shadows, vouching
-from vicinal.estimator.dynamics import MEMORY
-from vicinal.estimator.field import Field, Neighbours, prepare, solve
-from vicinal.estimator.fitting import Fitter
-from vicinal.estimator.geometry import Geometry
+from vicinal.estimator.covariance.geometry import Geometry
+from vicinal.estimator.covariance.kernel import Kernel
+from vicinal.estimator.fit.whittle import Fitter
 from vicinal.estimator.history import History
-from vicinal.estimator.kernel import Kernel
-from vicinal.estimator.tracker import SENSORS_MAX, Tracker
+from vicinal.estimator.intervals import abstain, holdout
+from vicinal.estimator.kriging.posterior import Field, Neighbours, prepare, solve
+from vicinal.estimator.small_network.kalman import SENSORS_MAX, Tracker
+from vicinal.estimator.small_network.var import MEMORY
 
 WINDOWS_MIN = 3
 KERNEL_AGE_MAX = 4
@@ -64,7 +64,7 @@ class KernelRoute:
         return self.shadow(window, values, age, random) if due else None
 
     def shadow(self, window: int, values: Floats, age: Floats, random: np.random.Generator) -> Field | None:
-        shadow = shadows.choose(self._geometry, ~np.isnan(values), age, random)
+        shadow = holdout.choose(self._geometry, ~np.isnan(values), age, random)
         if self.kernel is None or shadow is None:
             return None
         return solve(self._geometry, self.history, self.kernel, window, values, shadow.targets, shadow.age)
@@ -76,7 +76,7 @@ class KernelRoute:
             prepare(self._geometry, self.history, self.kernel, window, values, np.flatnonzero(age))
 
     def vouch(self, field: Field, values: Floats) -> Ints:
-        return vouching.of_kernel(self._geometry, field, values)
+        return abstain.of_kernel(self._geometry, field, values)
 
     def _refit(self, window: int, values: Floats) -> None:
         self.kernel = (
@@ -115,7 +115,7 @@ class PairsRoute:
         if tracker is None or tracker.belief.window != window:
             return None
         if not len(tracker.hidden):
-            shadow = shadows.choose(self._geometry, live, age, random)
+            shadow = holdout.choose(self._geometry, live, age, random)
             if shadow is None or random.random() < BLACKOUT_CHANCE:
                 tracker.hide(np.arange(len(live)), EPISODE_MIN)
             else:
@@ -132,7 +132,7 @@ class PairsRoute:
         if self.tracker is None:
             return np.full(len(field.targets), Reason.LEARNING)
         dynamics = self.tracker.dynamics
-        return vouching.of_pairs(field, dynamics.heard[field.targets], dynamics.variance()[field.targets])
+        return abstain.of_pairs(field, dynamics.heard[field.targets], dynamics.variance()[field.targets])
 
     def _field(self, values: Floats, targets: Ints, age: Floats, mean: Floats, covariance: Floats) -> Field:
         geometry, live = self._geometry, ~np.isnan(values)

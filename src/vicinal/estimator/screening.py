@@ -4,8 +4,8 @@ import numpy as np
 
 from vicinal.core.arrays import Bools, Floats
 from vicinal.core.kinds import Kind
-from vicinal.estimator.geometry import Geometry
-from vicinal.estimator.scales import scale_of
+from vicinal.estimator.covariance.geometry import Geometry
+from vicinal.estimator.covariance.transforms import scale_of
 
 WILD = {Kind.TEMPERATURE: 3.0, Kind.PM25: 90.0, Kind.NOISE: 35.0}
 """The least leap that can be suspect, from a usual level of `USUAL`, in a window of 10 s."""

@@ -9,9 +9,9 @@ from vicinal.core.arrays import Floats, Ints
 from vicinal.core.errors import Damaged
 from vicinal.core.layout import Layout
 from vicinal.estimator.channel import LeqChannel
-from vicinal.estimator.dynamics import Dynamics
 from vicinal.estimator.model import Model
-from vicinal.estimator.tracker import Belief, Tracker
+from vicinal.estimator.small_network.kalman import Belief, Tracker
+from vicinal.estimator.small_network.var import Dynamics
 
 FORMAT = 1
 

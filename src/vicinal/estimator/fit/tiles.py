@@ -3,9 +3,9 @@
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.estimator.geometry import Geometry
+from vicinal.estimator.covariance.geometry import Geometry
+from vicinal.estimator.fit.likelihood import Tile
 from vicinal.estimator.history import Past
-from vicinal.estimator.likelihood import Tile
 
 LAGS, OLDER = (1, 3, 7, 14, 26), 3
 """Where the newest intervals end, and how many more cover the rest of the history."""

@@ -5,9 +5,9 @@ from dataclasses import dataclass
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.estimator.calibration import pool_of
-from vicinal.estimator.field import Field
-from vicinal.estimator.geometry import Geometry
+from vicinal.estimator.covariance.geometry import Geometry
+from vicinal.estimator.intervals.quantiles import pool_of
+from vicinal.estimator.kriging.posterior import Field
 from vicinal.estimator.members import Members
 
 MUTUAL = 0.95

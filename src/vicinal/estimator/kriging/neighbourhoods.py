@@ -7,7 +7,7 @@ from scipy.spatial import KDTree
 from scipy.spatial.distance import cdist
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.estimator.geometry import Geometry, halve
+from vicinal.estimator.covariance.geometry import Geometry, halve
 
 NEAR_EACH = 5
 CLUSTERS_MAX = 140

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats
-from vicinal.estimator.kernel import RESOLUTION
+from vicinal.estimator.covariance.kernel import RESOLUTION
 
 RATES = np.array([1, 0.55, 0.17, 0.04])
 HARMONICS = 3

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.estimator.scales import Scale
+from vicinal.estimator.covariance.transforms import Scale
 
 MEMORY = 100
 """In scored windows."""

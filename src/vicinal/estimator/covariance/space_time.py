@@ -3,8 +3,16 @@
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.estimator.geometry import Sites
-from vicinal.estimator.kernel import DRIFT_JITTER, JITTER, MOVING, Drift, Flow, passing, time_correlation
+from vicinal.estimator.covariance.geometry import Sites
+from vicinal.estimator.covariance.kernel import (
+    DRIFT_JITTER,
+    JITTER,
+    MOVING,
+    Drift,
+    Flow,
+    passing,
+    time_correlation,
+)
 
 LEVEL = 10
 """The level is unknown, so it gets this many times the variance of all the rest."""

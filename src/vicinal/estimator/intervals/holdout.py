@@ -6,7 +6,7 @@ import numpy as np
 from scipy.spatial import KDTree
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.estimator.geometry import Geometry, joined
+from vicinal.estimator.covariance.geometry import Geometry, joined
 
 SENSORS_MAX = 1100
 SMALL_HOLES_MAX = 8

@@ -5,8 +5,8 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.estimator.dynamics import RATES, Dynamics, absorbed, clock
-from vicinal.estimator.kernel import RESOLUTION
+from vicinal.estimator.covariance.kernel import RESOLUTION
+from vicinal.estimator.small_network.var import RATES, Dynamics, absorbed, clock
 
 SENSORS_MAX = 80
 REFIT_EVERY = 16

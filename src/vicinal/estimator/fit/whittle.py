@@ -8,11 +8,11 @@ import numpy as np
 from scipy.linalg import block_diag
 
 from vicinal.core.arrays import Floats
-from vicinal.estimator.flow import FlowFitter
-from vicinal.estimator.geometry import Geometry
+from vicinal.estimator.covariance.geometry import Geometry
+from vicinal.estimator.covariance.kernel import RESOLUTION, TIME_TERMS, Flow, Kernel
+from vicinal.estimator.fit.advection import FlowFitter
+from vicinal.estimator.fit.spectrum import Spectrum, levelled
 from vicinal.estimator.history import History
-from vicinal.estimator.kernel import RESOLUTION, TIME_TERMS, Flow, Kernel
-from vicinal.estimator.spectrum import Spectrum, levelled
 
 SAMPLES_MIN = 40
 TRUSTED = 500

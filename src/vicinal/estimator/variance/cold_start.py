@@ -6,7 +6,7 @@ import numpy as np
 from scipy.spatial.distance import cdist
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.estimator.geometry import Geometry
+from vicinal.estimator.covariance.geometry import Geometry
 from vicinal.estimator.history import Past
 
 HEARD_SHORT = 20

@@ -6,10 +6,10 @@ import numpy as np
 from scipy.spatial.distance import cdist
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.estimator.conditioning import solvers_for
-from vicinal.estimator.geometry import Geometry
-from vicinal.estimator.kernel import Spans
-from vicinal.estimator.patches import NEAR_EACH, Patch, cut_patches, nearest
+from vicinal.estimator.covariance.geometry import Geometry
+from vicinal.estimator.covariance.kernel import Spans
+from vicinal.estimator.kriging.neighbourhoods import NEAR_EACH, Patch, cut_patches, nearest
+from vicinal.estimator.kriging.solver import solvers_for
 
 ACROSS_PATCHES = 0.7
 GAP_CLOSED, GAP_OPEN = 2 * np.pi / 3, np.pi

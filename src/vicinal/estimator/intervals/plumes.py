@@ -19,8 +19,8 @@ from scipy.spatial import KDTree
 
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.kinds import Kind
+from vicinal.estimator.covariance.transforms import Scale
 from vicinal.estimator.history import History, Past
-from vicinal.estimator.scales import Scale
 
 
 class Source(NamedTuple):

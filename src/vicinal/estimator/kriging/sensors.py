@@ -9,9 +9,9 @@ from dataclasses import dataclass
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.estimator.geometry import Geometry
-from vicinal.estimator.local import Local
-from vicinal.estimator.patches import nearest
+from vicinal.estimator.covariance.geometry import Geometry
+from vicinal.estimator.covariance.local import Local
+from vicinal.estimator.kriging.neighbourhoods import nearest
 
 CLUSTERS = 9
 RIM, RIM_LEAN = 24, 14

@@ -10,10 +10,10 @@ import numpy as np
 from scipy.sparse import csr_array
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.estimator.geometry import Geometry
+from vicinal.estimator.covariance.geometry import Geometry
+from vicinal.estimator.covariance.kernel import Drift
+from vicinal.estimator.fit.tiles import centred
 from vicinal.estimator.history import Past
-from vicinal.estimator.kernel import Drift
-from vicinal.estimator.tiles import centred
 
 AROUND = 9
 RUNS = 5

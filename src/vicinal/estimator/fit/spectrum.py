@@ -9,10 +9,10 @@ from dataclasses import dataclass
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.estimator.geometry import Geometry
+from vicinal.estimator.covariance.geometry import Geometry
+from vicinal.estimator.covariance.kernel import time_correlation
+from vicinal.estimator.fit.tiles import centred
 from vicinal.estimator.history import Past
-from vicinal.estimator.kernel import time_correlation
-from vicinal.estimator.tiles import centred
 
 TRIPLES = 600
 """For each spatial octave."""

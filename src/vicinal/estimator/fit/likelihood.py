@@ -18,7 +18,7 @@ from scipy.linalg.blas import dtrsv, ssyrk, strmm
 from scipy.linalg.lapack import dlauum, dtrtri
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.estimator.kernel import DRIFT_JITTER, JITTER, MOVING, Drift, passing, time_correlation
+from vicinal.estimator.covariance.kernel import DRIFT_JITTER, JITTER, MOVING, Drift, passing, time_correlation
 
 FORM = 3
 """A drift's parameters besides its powers: log `across` (for all its shapes at once), log speed, bearing."""

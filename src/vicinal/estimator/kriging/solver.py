@@ -15,11 +15,11 @@ from scipy.linalg.blas import dtrmm
 from scipy.linalg.lapack import dtrtri
 
 from vicinal.core.arrays import Bools, Floats
-from vicinal.estimator import surprise
-from vicinal.estimator.covariances import covariances
-from vicinal.estimator.geometry import Geometry
-from vicinal.estimator.kernel import Spans
-from vicinal.estimator.patches import Patch
+from vicinal.estimator.covariance.geometry import Geometry
+from vicinal.estimator.covariance.kernel import Spans
+from vicinal.estimator.covariance.space_time import covariances
+from vicinal.estimator.kriging.neighbourhoods import Patch
+from vicinal.estimator.variance import innovations as surprise
 
 
 @dataclass(frozen=True)

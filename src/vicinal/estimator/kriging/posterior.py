@@ -5,8 +5,10 @@ from dataclasses import dataclass
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.estimator import events, liveliness
-from vicinal.estimator.changes import (
+from vicinal.estimator.covariance.geometry import Geometry
+from vicinal.estimator.covariance.kernel import Kernel, Spans
+from vicinal.estimator.history import History, Past
+from vicinal.estimator.kriging.baselines import (
     SHARE_MIN,
     change_weights,
     common_course,
@@ -14,11 +16,9 @@ from vicinal.estimator.changes import (
     interval_means,
     last_seen,
 )
-from vicinal.estimator.coarse import Coarse, estimate_clusters
-from vicinal.estimator.downscale import Groups, Inputs, downscale, gather
-from vicinal.estimator.geometry import Geometry
-from vicinal.estimator.history import History, Past
-from vicinal.estimator.kernel import Kernel, Spans
+from vicinal.estimator.kriging.clusters import Coarse, estimate_clusters
+from vicinal.estimator.kriging.sensors import Groups, Inputs, downscale, gather
+from vicinal.estimator.variance import cold_start, local_scale
 
 PRIVATE = 5
 """Neighbours supply most of the fine grain too, so a baseline is chosen mainly for a sensor's own noise."""
@@ -148,7 +148,7 @@ def _pose(
     if groups:
         course = common_course(means[:count], held[:count])
         means, level = means - course, level + course[0]
-    passing = events.find(geometry, past, cuts, means[:count], held[:count], dark)
+    passing = cold_start.find(geometry, past, cuts, means[:count], held[:count], dark)
     means -= passing.size[home]
     spans = kernel.over(past.edges[cuts])
     for in_time in spans.still, spans.in_place:
@@ -168,9 +168,9 @@ def _peers(live: Bools) -> Ints:
 def _as_clusters(geometry: Geometry, problem: _Problem) -> Field:
     """In a small network each sensor is a cluster, so the first stage has done it all."""
     coarse, targets = problem.coarse, problem.targets
-    lively = liveliness.measure(geometry, problem.spans.kernel, problem.past, targets)
+    lively = local_scale.measure(geometry, problem.spans.kernel, problem.past, targets)
     home, kept = coarse.place[targets], np.ones(len(coarse.surprise))
-    kept[home] = lively.clusters[targets] ** liveliness.ALONE_POWER
+    kept[home] = lively.clusters[targets] ** local_scale.ALONE_POWER
     covariance = coarse.covariance(kept)
     return Field(
         targets,
@@ -192,7 +192,7 @@ def _to_sensors(geometry: Geometry, problem: _Problem, groups: Groups) -> Field:
     cluster, group = geometry.cluster[targets], groups.of_target
     clusters = np.where(np.isnan(coarse.means), problem.means[:count], coarse.means)
     clusters[np.isnan(coarse.means[:, 0])] = np.nan
-    lively = liveliness.measure(geometry, problem.spans.kernel, problem.past, np.r_[problem.rim, targets])
+    lively = local_scale.measure(geometry, problem.spans.kernel, problem.past, np.r_[problem.rim, targets])
     typical = np.column_stack([np.bincount(group, w) for w in weights.T]) / np.bincount(group)[:, None]
     # A live cluster that lacks many members no longer stands for its whole area.
     lacking = np.bincount(cluster, minlength=count) > LACKING * geometry.cluster_size
@@ -208,7 +208,7 @@ def _to_sensors(geometry: Geometry, problem: _Problem, groups: Groups) -> Field:
     confined = inputs.confined.sum(axis=1) / (
         inputs.power[:, :-1].sum(axis=1) + inputs.confined[:, -1] + 1e-300
     )
-    of_noise, of_grain, of_shared = liveliness.factors(
+    of_noise, of_grain, of_shared = local_scale.factors(
         lively, cluster, fine.surprise, coarse.surprise[home], depth, confined[group]
     )
     noise = np.minimum(((weights @ problem.spans.still[0]) * weights).sum(axis=1), fine.own)
@@ -222,7 +222,7 @@ def _to_sensors(geometry: Geometry, problem: _Problem, groups: Groups) -> Field:
     passing = problem.passing[cluster] * fine.kept
     doubted, first = np.unique(cluster[passing > 0], return_index=True)
     places = np.ix_(coarse.place[doubted], coarse.place[doubted])
-    covariance[places] += events.covariance(geometry, doubted, passing[passing > 0][first])
+    covariance[places] += cold_start.covariance(geometry, doubted, passing[passing > 0][first])
     own += passing**2
 
     sets = [(np.isin(cluster, patch.dark), np.r_[patch.near, patch.far]) for patch in coarse.patches]

@@ -5,7 +5,7 @@ from functools import lru_cache
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.estimator.geometry import Geometry, Sites
+from vicinal.estimator.covariance.geometry import Geometry, Sites
 
 JITTER = 1e-4
 RANGE_MAX = 5

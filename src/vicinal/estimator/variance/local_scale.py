@@ -7,9 +7,9 @@ from weakref import WeakKeyDictionary
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.estimator.geometry import Geometry
+from vicinal.estimator.covariance.geometry import Geometry
+from vicinal.estimator.covariance.kernel import Kernel
 from vicinal.estimator.history import Past
-from vicinal.estimator.kernel import Kernel
 
 BESIDE = 3
 STEP = np.array([0, 3, 6])

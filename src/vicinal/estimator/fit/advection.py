@@ -10,12 +10,12 @@ import numpy as np
 from scipy.linalg import cho_factor, cho_solve
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.estimator import tiles
-from vicinal.estimator.geometry import Geometry
+from vicinal.estimator.covariance.geometry import Geometry
+from vicinal.estimator.covariance.kernel import MOVING, RESOLUTION, Drift, Flow
+from vicinal.estimator.fit import tiles
+from vicinal.estimator.fit.likelihood import FORM, Likelihood
+from vicinal.estimator.fit.optical_flow import Vane
 from vicinal.estimator.history import Past
-from vicinal.estimator.kernel import MOVING, RESOLUTION, Drift, Flow
-from vicinal.estimator.likelihood import FORM, Likelihood
-from vicinal.estimator.wind import Vane
 
 
 @dataclass(frozen=True)

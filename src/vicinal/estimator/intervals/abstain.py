@@ -7,9 +7,9 @@ import numpy as np
 from vicinal.core.arrays import Floats, Ints
 from vicinal.core.estimates import Reason
 from vicinal.estimator.answers import Answer
-from vicinal.estimator.field import Field
-from vicinal.estimator.geometry import Geometry
-from vicinal.estimator.kernel import RESOLUTION
+from vicinal.estimator.covariance.geometry import Geometry
+from vicinal.estimator.covariance.kernel import RESOLUTION
+from vicinal.estimator.kriging.posterior import Field
 from vicinal.estimator.members import Members
 
 FRESH = 2

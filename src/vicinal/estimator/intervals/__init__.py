@@ -1,0 +1,1 @@
+"""From modelled errors to published bounds, or to unknown."""

@@ -1,0 +1,1 @@
+"""Conditions silent sensors on live ones: first their clusters, then each sensor."""

@@ -1,0 +1,1 @@
+"""A learned vector autoregression and its Kalman filter, for networks of a few dozen sensors."""
