@@ -1,0 +1,126 @@
+"""Accepts connections no faster than the event loop can shake hands with them.
+
+A TLS handshake costs a hundred times as much as a refusal. So connections wait in a short queue, and each
+turn of the loop takes up only a few, which leaves time for those that are open. The newest go first, since
+in a storm the oldest are those whose clients are about to give up. The rest are reset, unread.
+"""
+
+import asyncio
+import errno
+import socket
+import ssl
+import struct
+from collections import deque
+from collections.abc import Callable
+from contextlib import suppress
+from itertools import islice
+
+ACCEPTS_A_TURN = 12
+HANDSHAKES_A_TURN = 2
+HANDSHAKES_PER_S_MIN = 100
+"""When turns are long, each takes up more, so that open connections cannot shut out new ones."""
+NO_FILES_PAUSE_S = 0.1
+_ESTABLISHED = b"\x01"
+_RESET_ON_CLOSE = struct.pack("ii", 1, 0)
+
+
+class Acceptor:
+    """Listens from its creation until `close`. Raises `OSError` if it cannot."""
+
+    def __init__(
+        self,
+        protocol: Callable[[], asyncio.Protocol],
+        host: str,
+        port: int,
+        context: ssl.SSLContext | None,
+        *,
+        waiting_max: int = 1024,
+        wait_s: float = 2.0,
+        handshake_s: float = 10.0,
+    ) -> None:
+        """`waiting_max` bounds the kernel's queue, this one's, and the handshakes in progress, each."""
+        self.refused = 0
+        self._protocol = protocol
+        self._context = context
+        self._waiting_max = waiting_max
+        self._wait_s = wait_s
+        self._handshake_s = handshake_s
+        self._loop = asyncio.get_running_loop()
+        self._waiting: deque[tuple[socket.socket, float]] = deque()
+        self._shaking: dict[asyncio.Task[None], None] = {}
+        """Oldest first."""
+        self._turn: asyncio.Handle | None = None
+        self._sockets: list[socket.socket] = []
+        try:
+            for family, *_, address in set(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)):
+                self._sockets.append(socket.create_server(address, family=family, backlog=waiting_max))
+                self._listen(self._sockets[-1])
+        except OSError:
+            self.close()
+            raise
+
+    def close(self) -> None:
+        """Connections that have reached their protocol stay open."""
+        for listening in self._sockets:
+            self._loop.remove_reader(listening.fileno())
+            listening.close()
+        self._sockets = []
+        while self._waiting:
+            self._waiting.pop()[0].close()
+        for task in self._shaking:
+            task.cancel()
+
+    def _listen(self, listening: socket.socket) -> None:
+        if listening in self._sockets:
+            listening.setblocking(False)
+            self._loop.add_reader(listening.fileno(), self._accept, listening)
+
+    def _accept(self, listening: socket.socket) -> None:
+        now_s = self._loop.time()
+        for _ in range(ACCEPTS_A_TURN):
+            try:
+                self._waiting.append((listening.accept()[0], now_s))
+            except OSError as error:
+                if error.errno in (errno.EMFILE, errno.ENFILE, errno.ENOBUFS, errno.ENOMEM):
+                    self._loop.remove_reader(listening.fileno())
+                    self._loop.call_later(NO_FILES_PAUSE_S, self._listen, listening)
+                break
+        if self._turn is None:
+            self._take_turn(now_s)
+
+    def _take_turn(self, last_s: float) -> None:
+        waiting, now_s = self._waiting, self._loop.time()
+        while waiting and (len(waiting) > self._waiting_max or waiting[0][1] < now_s - self._wait_s):
+            self._refuse(waiting.popleft()[0])
+        room = HANDSHAKES_A_TURN + min(int((now_s - last_s) * HANDSHAKES_PER_S_MIN), ACCEPTS_A_TURN)
+        while waiting and room:
+            client = waiting.pop()[0]
+            if self._context and _has_left(client):
+                self._refuse(client)
+                continue
+            room -= 1
+            for stalled in islice(self._shaking, max(len(self._shaking) + 1 - self._waiting_max, 0)):
+                stalled.cancel()
+            task = self._loop.create_task(self._shake_hands(client))
+            self._shaking[task] = None
+            task.add_done_callback(self._shaking.pop)
+        self._turn = self._loop.call_soon(self._take_turn, now_s) if waiting else None
+
+    async def _shake_hands(self, client: socket.socket) -> None:
+        timeout_s = self._handshake_s if self._context else None
+        with suppress(OSError):
+            await self._loop.connect_accepted_socket(
+                self._protocol, client, ssl=self._context, ssl_handshake_timeout=timeout_s
+            )
+
+    def _refuse(self, client: socket.socket) -> None:
+        self.refused += 1
+        with client, suppress(OSError):
+            client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
+
+
+def _has_left(client: socket.socket) -> bool:
+    """Only Linux can tell without reading. A client that has closed its side cannot finish a handshake."""
+    return hasattr(socket, "TCP_INFO") and (
+        client.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) != _ESTABLISHED
+    )
