@@ -179,7 +179,7 @@ def test_a_plan_that_comes_while_a_reader_subscribes_ends_its_stream(rig, monkey
 
     async def begin_as_the_plan_comes(self, *arguments):
         await begin(self, *arguments)
-        self._reads._desk.site.extend(read_plans(site.path))
+        self._reads._catalog.site.extend(read_plans(site.path))
 
     monkeypatch.setattr(Subscription, "begin", begin_as_the_plan_comes)
     with Stream(rig) as stream:

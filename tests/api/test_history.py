@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from tests.api.rig import DARK, START_S, Rig, W, until
 from vicinal.api.http.params import Selection
-from vicinal.api.query.catalog import Desk
+from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.requests import Tallies
 from vicinal.api.rollups import cache as hourly
 from vicinal.api.rollups import loader
@@ -98,8 +98,8 @@ def test_cached_and_computed_hours_agree_to_the_bit_and_late_data_revises_both(r
     rig.publish(range(W, W + 361), silent=[DARK])
     rig.stop("n1")
     rig.start("n1")
-    desk = Desk(rig.site, rig.site.data_dir("n1"))
-    cache = hourly.Hourly(desk, rig.cell)
+    catalog = Catalog(rig.site, rig.site.data_dir("n1"))
+    cache = hourly.HourlyCache(catalog, rig.cell)
     until(lambda: cache.digests("sensor"), 60)
     paths = [f"{owner}/history?{ALL}&step=hour" for owner in (DISTRICT, "/v1/sensors/s8")]
     before = [rig.get(path) for path in paths]
@@ -115,23 +115,23 @@ def test_cached_and_computed_hours_agree_to_the_bit_and_late_data_revises_both(r
 
 
 def test_the_cache_spares_the_blocks_and_damage_to_it_changes_no_answer(hours, tmp_path, monkeypatch):
-    desk, piece = Desk(hours.site, hours.site.data_dir("n3")), (W + SPAN, W + 2 * SPAN)
-    desk.archive(hours.cell)
-    desk.data_dir = tmp_path
+    catalog, piece = Catalog(hours.site, hours.site.data_dir("n3")), (W + SPAN, W + 2 * SPAN)
+    catalog.archive(hours.cell)
+    catalog.data_dir = tmp_path
     pieces = [piece, (piece[0], piece[0] + 180), (piece[0] + 180, piece[1])]
     monkeypatch.setattr(loader, "JOB_S", 1000)
     question = Tallies([[piece]], "sensor", "s8", Selection(stats=("avg", "leq")))
-    computed = loader.load(desk, hours.cell, question, pieces)
+    computed = loader.load(catalog, hours.cell, question, pieces)
     monkeypatch.setattr(hourly, "CHUNK_ROWS", 16)
-    hourly.build(desk, hours.cell, "sensor", piece[0] // SPAN)
+    hourly.build(catalog, hours.cell, "sensor", piece[0] // SPAN)
     with monkeypatch.context() as patch:
         patch.setattr(loader, "_tally", None)
-        assert loader.load(desk, hours.cell, question, pieces) == computed
+        assert loader.load(catalog, hours.cell, question, pieces) == computed
     (file,) = (tmp_path / "hourly").glob("*.sqlite")
     whole = file.read_bytes()
     for at in np.random.default_rng(0).choice(np.flatnonzero(np.frombuffer(whole, np.uint8)), 60).tolist():
         file.write_bytes(whole[:at] + bytes([whole[at] ^ 0x10]) + whole[at + 1 :])
-        assert loader.load(desk, hours.cell, question, pieces) == computed
+        assert loader.load(catalog, hours.cell, question, pieces) == computed
 
 
 @pytest.mark.parametrize(

@@ -13,8 +13,8 @@ from vicinal.api.http import server
 from vicinal.api.http.admission import Gate
 from vicinal.api.http.fastpath import Lane
 from vicinal.api.query import coordinator, hedge, lines, remote
-from vicinal.api.query.catalog import Desk
-from vicinal.api.query.local_replica import Replica
+from vicinal.api.query.catalog import Catalog
+from vicinal.api.query.local_replica import LocalReplica
 from vicinal.api.query.requests import Blocks, Fetch, Pulse, Serials
 from vicinal.api.routes.alerts import RECEIVERS_PATH
 from vicinal.core.errors import Unavailable
@@ -31,8 +31,8 @@ class Cell:
         self.loop, self.asked = loop, []
         self.takes_s = dict.fromkeys(["n1", "n2", "n3"], 0.005)
         site = SimpleNamespace(cell=lambda _: SimpleNamespace(replicas=list(self.takes_s)))
-        desk = SimpleNamespace(site=site, cells_over=None)
-        self.reads = coordinator.Reads(STRANGER, desk, None, self, Gate("loads", 1))
+        catalog = SimpleNamespace(site=site, cells_over=None)
+        self.reads = coordinator.Coordinator(STRANGER, catalog, None, self, Gate("loads", 1))
 
     async def ask(self, peer, cell, question):
         self.asked.append(peer)
@@ -109,7 +109,7 @@ def test_abandoned_questions_cost_a_slow_peer_no_connections_and_little_work(rig
     rig.publish(W)
     rig.stop("n1", "n3")
     connections, heard, wake = [], [], asyncio.Event()
-    connection_made, answer = Lane.connection_made, Replica.answer
+    connection_made, answer = Lane.connection_made, LocalReplica.answer
 
     def connected(lane, transport):
         connections.append(lane)
@@ -122,10 +122,10 @@ def test_abandoned_questions_cost_a_slow_peer_no_connections_and_little_work(rig
         return await answer(replica, question)
 
     monkeypatch.setattr(Lane, "connection_made", connected)
-    monkeypatch.setattr(Replica, "answer", answer_late)
+    monkeypatch.setattr(LocalReplica, "answer", answer_late)
 
     async def scene():
-        caller = remote.Peers(Desk(rig.site, rig.site.data_dir("n1")), "n1")
+        caller = remote.Peers(Catalog(rig.site, rig.site.data_dir("n1")), "n1")
         for wave in range(1, 4):
             wake.clear()
             asks = [asyncio.create_task(caller.ask("n2", rig.cell, Serials(W, W + 1))) for _ in range(100)]
@@ -182,7 +182,7 @@ def test_a_paused_peer_with_every_line_taken_holds_up_no_read(spread):
 )
 def test_a_cell_that_is_stuck_takes_no_line_from_another(spread, monkeypatch, question, sent):
     stuck, well = (cell.id for cell in spread.site.cells_of("n2")[:2])
-    heard, answer = [], Replica.answer
+    heard, answer = [], LocalReplica.answer
 
     async def answer_unless_stuck(replica, question):
         if replica.cell == stuck:
@@ -190,10 +190,10 @@ def test_a_cell_that_is_stuck_takes_no_line_from_another(spread, monkeypatch, qu
             await asyncio.sleep(NEVER_S)
         return await answer(replica, question)
 
-    monkeypatch.setattr(Replica, "answer", answer_unless_stuck)
+    monkeypatch.setattr(LocalReplica, "answer", answer_unless_stuck)
 
     async def scene():
-        caller = remote.Peers(Desk(spread.site, spread.site.data_dir("n1")), "n1")
+        caller = remote.Peers(Catalog(spread.site, spread.site.data_dir("n1")), "n1")
         asks = [asyncio.create_task(caller.ask("n2", stuck, question)) for _ in range(100)]
         try:
             async with asyncio.timeout(10):

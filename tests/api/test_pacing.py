@@ -21,7 +21,7 @@ def pace(scene):
 
     async def run():
         async with asyncio.timeout(20):
-            await scene(coalescer.Rounds(call, NEVER_S).join)
+            await scene(coalescer.Coalescer(call, NEVER_S).join)
 
     asyncio.run(run())
     return sizes

@@ -10,7 +10,7 @@ import pytest
 
 from tests.api.rig import START_S, Rig, W, small_city, until
 from vicinal.api.query import local_replica
-from vicinal.api.query.coalescer import Rounds
+from vicinal.api.query.coalescer import Coalescer
 from vicinal.core.errors import Damaged
 from vicinal.site.cells import cut_cells
 from vicinal.site.plan import Header, write_plan
@@ -127,7 +127,7 @@ def test_one_call_serves_all_who_were_waiting():
             await asyncio.sleep(0.01)
             return [(key, began) for key in keys]
 
-        rounds = Rounds(call)
+        rounds = Coalescer(call)
         first = [rounds.join(key % 2) for key in range(100)]
         first[0].cancel()
         while not calls:

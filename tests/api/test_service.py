@@ -183,7 +183,7 @@ def test_workers_are_replaced_when_they_die_and_end_with_the_service(tmp_path):
     assert workers() == []
 
 
-def endless(desk):
+def endless(catalog):
     print("working", file=sys.stderr, flush=True)
     signal.pause()
 

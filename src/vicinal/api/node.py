@@ -6,13 +6,13 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from vicinal.api.cache import Cache
-from vicinal.api.feed.watcher import Ledgers
+from vicinal.api.feed.watcher import Watchers
 from vicinal.api.http.admission import Limits
 from vicinal.api.http.request_metrics import Traffic
-from vicinal.api.query.catalog import Desk
-from vicinal.api.query.coalescer import Rounds
-from vicinal.api.query.coordinator import Reads
-from vicinal.api.query.local_replica import Replica
+from vicinal.api.query.catalog import Catalog
+from vicinal.api.query.coalescer import Coalescer
+from vicinal.api.query.coordinator import Coordinator
+from vicinal.api.query.local_replica import LocalReplica
 from vicinal.api.query.remote import Peers
 from vicinal.api.workers import Workers
 from vicinal.replication.store import FOREVER
@@ -32,32 +32,32 @@ class ReadNode:
         self.name = name
         self.data_dir = data_dir
         self.upstream = upstream
-        self.desk = Desk(site, data_dir)
+        self.catalog = Catalog(site, data_dir)
         self.access = Access(site.path, data_dir)
         self.limits = Limits()
         self.traffic = Traffic()
         self.workers = Workers(site.path, data_dir)
-        self.peers = Peers(self.desk, name)
-        self.reads = Reads(name, self.desk, self.replica, self.peers, self.limits.loads)
-        self.ledgers = Ledgers(self.reads, self.desk)
+        self.peers = Peers(self.catalog, name)
+        self.reads = Coordinator(name, self.catalog, self.replica, self.peers, self.limits.loads)
+        self.watchers = Watchers(self.reads, self.catalog)
         self.rendered: Cache[bytes] = Cache(RENDERED_BYTES_MAX)
         """Fragments of answers. A key names a serial, so what it holds is never out of date."""
         self.values: Cache[Values | int] = Cache(VALUE_ROWS_MAX)
         """Every row of a busy block at one confidence, or until then how often it has been asked."""
-        self._statuses: Rounds[None, NodeStatus] = Rounds(self._ask_status)
+        self._statuses: Coalescer[None, NodeStatus] = Coalescer(self._ask_status)
         self._rendering: dict[Hashable, asyncio.Future[bytes]] = {}
-        self._replicas: dict[str, Replica] = {}
+        self._replicas: dict[str, LocalReplica] = {}
         self._disk = ThreadPoolExecutor(1, "archive")
 
     @property
     def site(self) -> Site:
-        return self.desk.site
+        return self.catalog.site
 
-    def replica(self, cell: str) -> Replica:
+    def replica(self, cell: str) -> LocalReplica:
         if cell not in self._replicas:
-            if not self.desk.knows(cell) or self.name not in self.site.cell(cell).replicas:
+            if not self.catalog.knows(cell) or self.name not in self.site.cell(cell).replicas:
                 raise NotFound(f"node {self.name} does not replicate a cell {cell!r}")
-            self._replicas[cell] = Replica(cell, self.desk, self.upstream, self._disk, self.workers)
+            self._replicas[cell] = LocalReplica(cell, self.catalog, self.upstream, self._disk, self.workers)
         return self._replicas[cell]
 
     def replica_status(self) -> Awaitable[NodeStatus]:
@@ -79,7 +79,7 @@ class ReadNode:
             end = first + 1
         else:
             first, end = max((cell.newest_window or 0 for cell in status.cells), default=0) + 1, FOREVER
-        cells = [cell for cell, _, _ in self.desk.cells_over(first, end)]
+        cells = [cell for cell, _, _ in self.catalog.cells_over(first, end)]
         return [cell for cell in cells if self.name in self.site.cell(cell).replicas]
 
     def admits(self, authorization: str | None) -> bool:
@@ -109,7 +109,7 @@ class ReadNode:
 
     async def close(self) -> None:
         self._statuses.close()
-        self.ledgers.close()
+        self.watchers.close()
         self.reads.close()
         for replica in self._replicas.values():
             replica.close()

@@ -19,7 +19,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any, Concatenate, ParamSpec, TypeVar, cast
 
-from vicinal.api.query.catalog import Desk
+from vicinal.api.query.catalog import Catalog
 from vicinal.core.errors import Unavailable, VicinalError
 from vicinal.schema.errors import Overloaded
 from vicinal.storage.files import CellFiles
@@ -41,9 +41,9 @@ class Worker:
         self._process: asyncio.subprocess.Process | None = None
 
     async def run(
-        self, job: Callable[Concatenate[Desk, Args], Result], /, *args: Args.args, **kwargs: Args.kwargs
+        self, job: Callable[Concatenate[Catalog, Args], Result], /, *args: Args.args, **kwargs: Args.kwargs
     ) -> Result:
-        """Calls a module-level function in the child, with the child's `Desk` as its first argument."""
+        """Calls a module-level function in the child, with the child's `Catalog` as its first argument."""
         result = pickle.loads(await self._call(pickle.dumps((job, args, kwargs))))
         if isinstance(result, Exception):
             raise result
@@ -94,7 +94,7 @@ class Workers:
         self._track(worker, asyncio.create_task(worker.run(_prepare)))
 
     async def run(
-        self, job: Callable[Concatenate[Desk, Args], Result], /, *args: Args.args, **kwargs: Args.kwargs
+        self, job: Callable[Concatenate[Catalog, Args], Result], /, *args: Args.args, **kwargs: Args.kwargs
     ) -> Result:
         """As `Worker.run`, in the first child that is free."""
         if self.queued >= QUEUED_MAX:
@@ -129,11 +129,11 @@ class Workers:
         await asyncio.gather(*(worker.stop() for worker in self._all))
 
 
-def _prepare(desk: Desk) -> None:
+def _prepare(catalog: Catalog) -> None:
     importlib.import_module("vicinal.api.routes.history")
-    for cell in desk.site.plans[-1].cells:
-        if CellFiles(desk.data_dir, cell.id).index.path.exists():
-            desk.index(cell.id)
+    for cell in catalog.site.plans[-1].cells:
+        if CellFiles(catalog.data_dir, cell.id).index.path.exists():
+            catalog.index(cell.id)
 
 
 def _end_with_parent() -> None:
@@ -150,7 +150,7 @@ def work() -> None:
     signal.signal(signal.SIGPIPE, signal.SIG_DFL)
     os.nice(int(sys.argv[3]))
     answers, sys.stdout = sys.stdout.buffer, sys.stderr
-    desk = Desk.open(Path(sys.argv[1]), Path(sys.argv[2]))
+    catalog = Catalog.open(Path(sys.argv[1]), Path(sys.argv[2]))
     while True:
         try:
             job, args, kwargs = pickle.load(sys.stdin.buffer)
@@ -158,7 +158,7 @@ def work() -> None:
             return
         result: Any
         try:
-            result = job(desk, *args, **kwargs)
+            result = job(catalog, *args, **kwargs)
         except VicinalError as error:
             result = error
         except Exception:
@@ -167,5 +167,5 @@ def work() -> None:
         answers.write(LENGTH.pack(len(answer)))
         answers.write(answer)
         answers.flush()
-        for plan in desk.site.plans:
+        for plan in catalog.site.plans:
             plan.forget_city()  # A worker keeps the layouts that it uses, and not the whole city.

@@ -48,6 +48,8 @@ class NodeStatus(msgspec.Struct, frozen=True):
     """Totals since the start, such as `reports_stored`."""
     clock_agreed: bool = True
     """False if no other clock has vouched for the time yet. `now_s` is then this machine's."""
+    warnings: list[str] = []
+    """What will become a problem unless someone acts."""
 
 
 class Upstream(Protocol):

@@ -64,7 +64,7 @@ async def shapes(node: ReadNode, request: web.Request) -> web.StreamResponse:
         # A node whose map nobody opens need not load scipy's geometry.
         from vicinal.web.shapes import shapes_of
 
-        layout = node.desk.index(cell).layout
+        layout = node.catalog.index(cell).layout
         return {"sensors": layout.owned, **msgspec.structs.asdict(shapes_of(layout))}
 
     return await _send_shared(node, request, (cell, "map shapes"), make)
@@ -75,7 +75,7 @@ async def frame(node: ReadNode, request: web.Request) -> web.StreamResponse:
     entry = await node.reads.newest(cell, detail)
     if entry is None:
         raise NotPublished("no window has been published yet")
-    site, index = node.site, node.desk.index(cell)
+    site, index = node.site, node.catalog.index(cell)
     key = (entry.key, "map frame", detail)
     return await _send_shared(node, request, key, lambda: _frame(site, index, entry, detail))
 
@@ -128,7 +128,7 @@ async def _send_shared(
 
 
 def _cell_of(node: ReadNode, request: web.Request) -> str:
-    if not node.desk.knows(cell := request.match_info["cell"]):
+    if not node.catalog.knows(cell := request.match_info["cell"]):
         raise NotFound(f"there is no cell {cell!r}")
     return cell
 

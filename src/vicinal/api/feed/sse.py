@@ -33,7 +33,7 @@ HEARTBEAT_S = 0.5
 
 
 @dataclass(frozen=True)
-class Wish:
+class Interest:
     selection: Selection
     form: str
     scopes: tuple[str, ...]
@@ -46,7 +46,7 @@ class Wish:
 
 
 async def changes(node: ReadNode, request: web.Request) -> web.StreamResponse:
-    wish, site = _wish_of(node, request), node.site
+    interest, site = _interest_of(node, request), node.site
     timing, plans = site.settings.timing, len(site.plans)
     resumed = request.headers.get("Last-Event-ID") or request.query.get("cursor")
     place = cursor.decode(site.id, resumed) if resumed else cursor.Place()
@@ -55,21 +55,25 @@ async def changes(node: ReadNode, request: web.Request) -> web.StreamResponse:
     if had:
         # For the cells of a plan that has come since.
         first = min((each.had.edge for each in had.values() if each.had.edge), default=0)
-    spans = [span for span in node.desk.cells_over(0, FOREVER) if not wish.owners or span[0] in wish.owners]
-    recent = await _time_reached(node, spans) - node.ledgers.reach_spans * SPAN
+    spans = [
+        span
+        for span in node.catalog.cells_over(0, FOREVER)
+        if not interest.owners or span[0] in interest.owners
+    ]
+    recent = await _time_reached(node, spans) - node.watchers.reach_spans * SPAN
     oldest = recent if had or first is None else min(recent, first)
     cells = [cell for cell, _, end in spans if end > oldest or cell in had]
     subscription = Subscription(node.reads, place)
     with node.limits.subscribers, node.limits.requests.stepped_out(), ExitStack() as stack:
-        ledgers = [stack.enter_context(node.ledgers.listen(cell, subscription)) for cell in cells]
-        await together(subscription.begin(ledger, first) for ledger in ledgers)
+        watchers = [stack.enter_context(node.watchers.listen(cell, subscription)) for cell in cells]
+        await together(subscription.begin(watcher, first) for watcher in watchers)
         subscription.advance()
         response = web.StreamResponse(headers=HEADERS)
         await response.prepare(request)
         if request.method == "HEAD":
             return response
         try:
-            await _stream(node, request, response, subscription, wish, plans)
+            await _stream(node, request, response, subscription, interest, plans)
         except Unavailable as error:
             reason = msgspec.json.encode({"error": refusal_of(error)[1], "detail": str(error)})
             await write(request, response, [b"event: unavailable\ndata: %b\n\n" % reason])
@@ -89,7 +93,7 @@ async def _stream(
     request: web.Request,
     response: web.StreamResponse,
     subscription: Subscription,
-    wish: Wish,
+    interest: Interest,
     plans: int,
 ) -> None:
     """`plans` is how many there were when the cells were chosen."""
@@ -101,8 +105,8 @@ async def _stream(
     async def next_event() -> tuple[int, list[bytes]]:
         while True:
             owed = await subscription.next()
-            if entry := owed and await node.reads.window(*owed, wish.detail):
-                return entry.serial, await _event(node, entry, wish)
+            if entry := owed and await node.reads.window(*owed, interest.detail):
+                return entry.serial, await _event(node, entry, interest)
             subscription.advance()
 
     await emit([b"retry: 500\n", HEARTBEAT])
@@ -122,7 +126,7 @@ async def _stream(
     raise Unavailable("the site has a new plan, or the token has been revoked; resume with your cursor")
 
 
-def _wish_of(node: ReadNode, request: web.Request) -> Wish:
+def _interest_of(node: ReadNode, request: web.Request) -> Interest:
     form, names = one_of("form", request.query.get("form"), FORMS), request.query.getall("id", [])
     scopes = scopes_of(request, "district")
     if len(names) > admission.SUBSCRIBED_IDS_MAX:
@@ -131,30 +135,30 @@ def _wish_of(node: ReadNode, request: web.Request) -> Wish:
         raise InputError("the compact form holds every sensor, so it takes no id")
     owners: dict[str, list[tuple[str, str]]] = {}
     for name in dict.fromkeys(names):
-        homes = [(cell, scope) for scope in scopes for cell in node.desk.find(scope, name)]
+        homes = [(cell, scope) for scope in scopes for cell in node.catalog.find(scope, name)]
         if not homes:
             raise NotFound(f"there is no {' or '.join(scopes)} {name!r}; is scope right?")
         for cell, scope in homes:
             owners.setdefault(cell, []).append((scope, name))
-    return Wish(selection_of(request), form, scopes, owners or None)
+    return Interest(selection_of(request), form, scopes, owners or None)
 
 
-async def _event(node: ReadNode, entry: Entry, wish: Wish) -> list[bytes]:
+async def _event(node: ReadNode, entry: Entry, interest: Interest) -> list[bytes]:
     start = time_text(node.site.settings.timing.start_s(entry.window))
     head = msgspec.json.encode({"cell": entry.cell, "window_start": start, "serial": entry.serial})
     parts = [b"event: results\ndata: ", head[:-1]]
-    if wish.form == "notice":
+    if interest.form == "notice":
         return [*parts, b"}"]
-    if wish.form == "compact":
-        index, confidence = node.desk.index(entry.cell), wish.selection.confidence
+    if interest.form == "compact":
+        index, confidence = node.catalog.index(entry.cell), interest.selection.confidence
         key = (entry.key, "compact", confidence)
         parts += [b",", await node.render(key, lambda: asyncio.to_thread(_compact, index, entry, confidence))]
-    if wish.owners is not None:
-        named = wish.owners[entry.cell]
-        rows = [joined(owner_fragment(node, entry, scope, name, wish.selection) for scope, name in named)]
+    if interest.owners is not None:
+        named = interest.owners[entry.cell]
+        rows = [joined(owner_fragment(node, entry, scope, name, interest.selection) for scope, name in named)]
     else:
-        scopes = ("district",) if wish.form == "compact" else wish.scopes
-        fragments = [await view_fragment(node, entry, scope, View(wish.selection)) for scope in scopes]
+        scopes = ("district",) if interest.form == "compact" else interest.scopes
+        fragments = [await view_fragment(node, entry, scope, View(interest.selection)) for scope in scopes]
         rows = [piece for fragment in fragments if fragment for piece in (b",", fragment)][1:]
     return [*parts, b',"results":[', *rows, b"]}"]
 

@@ -24,8 +24,8 @@ from vicinal.api.feed.cursor import (
     state_of,
     states_at,
 )
-from vicinal.api.feed.watcher import Ledger, unseen
-from vicinal.api.query.coordinator import Reads
+from vicinal.api.feed.watcher import Watcher, unseen
+from vicinal.api.query.coordinator import Coordinator
 from vicinal.core.errors import InputError
 from vicinal.replication.store import FOREVER, SPAN
 from vicinal.schema.errors import Overloaded
@@ -47,11 +47,11 @@ class Owed(NamedTuple):
 
 
 class Subscription:
-    def __init__(self, reads: Reads, place: Place) -> None:
+    def __init__(self, reads: Coordinator, place: Place) -> None:
         self.place = place
         """Covers only what has been sent."""
         self._reads = reads
-        self._ledgers: dict[str, Ledger] = {}
+        self._watchers: dict[str, Watcher] = {}
         self._positions: dict[str, Position] = {}
         self._swept = place.swept
         self._sending: Owed | None = None
@@ -60,34 +60,34 @@ class Subscription:
         self._failure: Exception | None = None
         self._stirred = asyncio.Event()
 
-    async def begin(self, ledger: Ledger, first: int | None) -> None:
+    async def begin(self, watcher: Watcher, first: int | None) -> None:
         """Owes what has changed since the reader's place, or else the windows from `first`, or the newest."""
-        await ledger.refresh()
-        cell, resumed = ledger.cell, self.place.positions.get(ledger.cell)
-        edge = max(ledger.edge - 1, 0) if first is None else min(first, ledger.edge)
+        await watcher.refresh()
+        cell, resumed = watcher.cell, self.place.positions.get(watcher.cell)
+        edge = max(watcher.edge - 1, 0) if first is None else min(first, watcher.edge)
         # From here on changes are noted, so none can slip between the reads below.
-        self._positions[cell] = position = resumed or Position(edge, Snapshot(edge, [], ledger.edge))
-        self._ledgers[cell] = ledger
+        self._positions[cell] = position = resumed or Position(edge, Snapshot(edge, [], watcher.edge))
+        self._watchers[cell] = watcher
         had = position.had
-        revisable = (had.newest_edge - 1) // SPAN - ledger.reach_spans if resumed else FOREVER
+        revisable = (had.newest_edge - 1) // SPAN - watcher.reach_spans if resumed else FOREVER
         oldest_span = max(min(had.edge // SPAN, revisable), 0)
         if (
-            oldest_span < ledger.floor_span
-            and min(await self._reads.spans(cell, oldest_span), default=FOREVER) < ledger.floor_span
+            oldest_span < watcher.floor_span
+            and min(await self._reads.spans(cell, oldest_span), default=FOREVER) < watcher.floor_span
         ):
             raise InputError(
                 "the feed does not reach that far back; export the past, and subscribe from its end"
             )
-        self._owe_range(cell, NEW, position.reached, ledger.edge, True)
+        self._owe_range(cell, NEW, position.reached, watcher.edge, True)
         if not resumed:
-            states = await self._states_now(ledger, edge)
+            states = await self._states_now(watcher, edge)
             self._positions[cell] = Position(edge, Snapshot(edge, states, had.newest_edge))
             return
         ahead, stop = self._ahead(cell)
-        for start, end, filled in await self._differences(ledger, had, position.reached):
+        for start, end, filled in await self._differences(watcher, had, position.reached):
             self._owe_range(cell, THIS_SWEEP, max(start, ahead), min(end, stop), filled)
         if self._swept:
-            for start, end, filled in await self._differences(ledger, position.aim, position.reached):
+            for start, end, filled in await self._differences(watcher, position.aim, position.reached):
                 self._owe_range(cell, NEXT_SWEEP, start, min(end, ahead, stop), filled)
                 self._owe_range(cell, NEXT_SWEEP, max(start, stop), end, filled)
 
@@ -115,8 +115,8 @@ class Subscription:
         self._queued.remove(owed)
         if owed.turn == THIS_SWEEP:
             if self._swept is None:
-                for cell, ledger in self._ledgers.items():
-                    self._positions[cell] = self._positions[cell].aiming_at(ledger.snapshot())
+                for cell, watcher in self._watchers.items():
+                    self._positions[cell] = self._positions[cell].aiming_at(watcher.snapshot())
             self._swept = max(self._swept or START, (owed.first, owed.cell if owed.listed else ""))
         if not owed.listed:
             serials = await self._reads.serials(owed.cell, owed.first, owed.end)
@@ -134,8 +134,8 @@ class Subscription:
             self._positions[sent.cell] = self._positions[sent.cell].with_new(sent.first, serial)
         if not self._queue:
             self._swept = None
-            for cell, ledger in self._ledgers.items():
-                self._positions[cell] = Position(ledger.edge, ledger.snapshot())
+            for cell, watcher in self._watchers.items():
+                self._positions[cell] = Position(watcher.edge, watcher.snapshot())
         elif self._queue[0].turn == NEXT_SWEEP:
             self._swept = None
             self._positions = {
@@ -153,23 +153,25 @@ class Subscription:
         window, last_cell = self._swept
         return window + (cell <= last_cell), position.aim.edge
 
-    async def _states_now(self, ledger: Ledger, edge: int) -> list[State]:
-        top = await self._reads.serials(ledger.cell, (edge - 1) // SPAN * SPAN, edge) if edge else {}
-        return states_at(edge, ledger.reach_spans, top, ledger.spans)
+    async def _states_now(self, watcher: Watcher, edge: int) -> list[State]:
+        top = await self._reads.serials(watcher.cell, (edge - 1) // SPAN * SPAN, edge) if edge else {}
+        return states_at(edge, watcher.reach_spans, top, watcher.spans)
 
-    async def _state_now(self, ledger: Ledger, first: int, end: int) -> State:
+    async def _state_now(self, watcher: Watcher, first: int, end: int) -> State:
         low = min(-(-first // SPAN) * SPAN, end)
         high = max(end // SPAN * SPAN, low)
-        parts = [state for span, state in ledger.spans.items() if low <= span * SPAN < high]
+        parts = [state for span, state in watcher.spans.items() if low <= span * SPAN < high]
         for start, stop in ((first, low), (high, end)):
             if start < stop:
-                parts.append(state_of((await self._reads.serials(ledger.cell, start, stop)).items()))
+                parts.append(state_of((await self._reads.serials(watcher.cell, start, stop)).items()))
         return merged(parts)
 
-    async def _differences(self, ledger: Ledger, old: Snapshot, reached: int) -> list[tuple[int, int, bool]]:
+    async def _differences(
+        self, watcher: Watcher, old: Snapshot, reached: int
+    ) -> list[tuple[int, int, bool]]:
         """The ranges that have changed since a snapshot, each with whether a gap was filled."""
-        bounds = [(old.edge, reached), *ranges(old.edge, ledger.reach_spans)]
-        now = [await self._state_now(ledger, old.edge, reached), *await self._states_now(ledger, old.edge)]
+        bounds = [(old.edge, reached), *ranges(old.edge, watcher.reach_spans)]
+        now = [await self._state_now(watcher, old.edge, reached), *await self._states_now(watcher, old.edge)]
         before, after = (
             itertools.chain(each, itertools.repeat(EMPTY)) for each in ([old.tail, *old.states], now)
         )
@@ -186,7 +188,7 @@ class Subscription:
             self._owe(Owed(turn, window, True, cell, window + 1))
 
     def _owe_range(self, cell: str, turn: int, first: int, end: int, filled: bool) -> None:
-        for span in self._ledgers[cell].spans if first < end else ():
+        for span in self._watchers[cell].spans if first < end else ():
             start, stop = max(first, span * SPAN), min(end, (span + 1) * SPAN)
             if start < stop:
                 self._owe(Owed(turn, start, False, cell, stop, filled))

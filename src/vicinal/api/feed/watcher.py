@@ -9,9 +9,9 @@ from typing import Protocol
 
 from vicinal.api.cache import Cache
 from vicinal.api.feed.cursor import EMPTY, Snapshot, State, state_of, states_at
-from vicinal.api.query.catalog import Desk
-from vicinal.api.query.coalescer import Rounds
-from vicinal.api.query.coordinator import WINDOW_GATHER_S, Reads
+from vicinal.api.query.catalog import Catalog
+from vicinal.api.query.coalescer import Coalescer
+from vicinal.api.query.coordinator import WINDOW_GATHER_S, Coordinator
 from vicinal.core.errors import Unavailable
 from vicinal.replication.store import SPAN
 
@@ -32,10 +32,10 @@ def unseen(serials: Mapping[int, int], filled: bool) -> list[int]:
     return [window for window, serial in serials.items() if filled or serial > 1]
 
 
-class Ledger:
+class Watcher:
     """Every change to `spans` is told to the listeners in the same step, so a snapshot never runs ahead."""
 
-    def __init__(self, reads: Reads, cell: str, reach_spans: int) -> None:
+    def __init__(self, reads: Coordinator, cell: str, reach_spans: int) -> None:
         self.cell = cell
         self.reach_spans = reach_spans
         """How far back late data can revise."""
@@ -51,11 +51,11 @@ class Ledger:
         self._serials: Cache[dict[int, int]] = Cache(SPANS_KEPT)
         self._snapshot: Snapshot | None = None
         self._lock = asyncio.Lock()
-        self._rounds: Rounds[None, None] = Rounds(self._refresh, WINDOW_GATHER_S)
+        self._rounds: Coalescer[None, None] = Coalescer(self._refresh, WINDOW_GATHER_S)
         self._task = asyncio.create_task(self._watch())
 
     async def refresh(self) -> None:
-        """Afterwards the ledger is at least as new as anything that any reader had before."""
+        """Afterwards the watcher is at least as new as anything that any reader had before."""
         await self._rounds.join(None)
 
     def snapshot(self) -> Snapshot:
@@ -117,32 +117,32 @@ class Ledger:
                 listener.note_changes(self.cell, changed)
 
 
-class Ledgers:
-    """A cell has a ledger only while someone listens."""
+class Watchers:
+    """A cell has a watcher only while someone listens."""
 
-    def __init__(self, reads: Reads, desk: Desk) -> None:
+    def __init__(self, reads: Coordinator, catalog: Catalog) -> None:
         self._reads = reads
-        self._desk = desk
-        self._open: dict[str, Ledger] = {}
+        self._catalog = catalog
+        self._open: dict[str, Watcher] = {}
 
     @property
     def reach_spans(self) -> int:
-        settings = self._desk.site.settings
+        settings = self._catalog.site.settings
         return math.ceil(settings.lateness_days * 86_400 / settings.timing.window_s / SPAN) + 1
 
     @contextmanager
-    def listen(self, cell: str, listener: Listener) -> Iterator[Ledger]:
+    def listen(self, cell: str, listener: Listener) -> Iterator[Watcher]:
         if cell not in self._open:
-            self._open[cell] = Ledger(self._reads, cell, self.reach_spans)
-        ledger = self._open[cell]
-        ledger.listeners.add(listener)
+            self._open[cell] = Watcher(self._reads, cell, self.reach_spans)
+        watcher = self._open[cell]
+        watcher.listeners.add(listener)
         try:
-            yield ledger
+            yield watcher
         finally:
-            ledger.listeners.discard(listener)
-            if not ledger.listeners:
+            watcher.listeners.discard(listener)
+            if not watcher.listeners:
                 self._open.pop(cell).close()
 
     def close(self) -> None:
-        for ledger in self._open.values():
-            ledger.close()
+        for watcher in self._open.values():
+            watcher.close()

@@ -148,7 +148,7 @@ async def _keep_running(job: Callable[[ReadNode], Awaitable[None]], node: ReadNo
 
 async def _pass_on_commits(node: ReadNode) -> None:
     async for cell, window, serial in node.upstream.commits():
-        if node.desk.knows(cell):
+        if node.catalog.knows(cell):
             node.replica(cell).note_commit(window, serial)
             node.reads.note_change(cell)
 
@@ -158,9 +158,9 @@ async def _warm_up(node: ReadNode) -> None:
 
     def load() -> None:
         plan = node.site.plans[-1]
-        node.desk.find("sensor", "")
+        node.catalog.find("sensor", "")
         for cell in sorted(plan.cells, key=lambda cell: node.name not in cell.replicas):
-            _ = node.desk.index(cell.id).table
+            _ = node.catalog.index(cell.id).table
 
     await asyncio.to_thread(load)
     sys.setswitchinterval(SWITCH_S)

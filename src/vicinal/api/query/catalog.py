@@ -91,7 +91,7 @@ class LocatingArchive(Archive):
             raise DamagedWindow(str(damage), first) from damage
 
 
-class Desk:
+class Catalog:
     def __init__(self, site: Site, data_dir: Path) -> None:
         self.site = site
         self.data_dir = data_dir
@@ -100,7 +100,7 @@ class Desk:
         self._district_cells: dict[int, dict[str, str]] = {}
 
     @classmethod
-    def open(cls, site_path: Path, data_dir: Path) -> "Desk":
+    def open(cls, site_path: Path, data_dir: Path) -> "Catalog":
         return cls(Site.open(site_path, data_dir), data_dir)
 
     def archive(self, cell: str) -> Archive:

@@ -21,7 +21,7 @@ ALONE_S = 1.0
 """With no two reads at once for this long, there is nobody to gather."""
 
 
-class Rounds(Generic[Key, Result]):
+class Coalescer(Generic[Key, Result]):
     """Runs `call` on batches of distinct keys. A result always comes from a call that began after `join`.
 
     A call costs the replicas as much as ten reads, so calls begin `gather_s` apart. They begin sooner if a

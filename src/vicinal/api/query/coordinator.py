@@ -9,12 +9,12 @@ from typing import Any, TypeVar
 
 from vicinal.api.cache import Cache
 from vicinal.api.http.admission import Gate
-from vicinal.api.query.catalog import Desk
-from vicinal.api.query.coalescer import Rounds
+from vicinal.api.query.catalog import Catalog
+from vicinal.api.query.coalescer import Coalescer
 from vicinal.api.query.hedge import Pace, hedge
-from vicinal.api.query.local_replica import Replica
+from vicinal.api.query.local_replica import LocalReplica
 from vicinal.api.query.remote import Peers
-from vicinal.api.query.requests import AnyQuestion, Blocks, Fetch, Heavy, Mark, Pulse, Serials, Spans, Stored
+from vicinal.api.query.requests import AnyRequest, Blocks, Fetch, Heavy, Mark, Pulse, Serials, Spans, Stored
 from vicinal.core.errors import Unavailable
 from vicinal.results.block import Block, Summary
 from vicinal.results.codec import decode, decode_summary
@@ -55,29 +55,29 @@ class Entry:
         return self.block if scope == "sensor" else self.summary
 
 
-class Reads:
+class Coordinator:
     """A method returns only what a majority confirmed after it was called, or raises `Unavailable`."""
 
     def __init__(
-        self, name: str, desk: Desk, replicas: Callable[[str], Replica], peers: Peers, loads: Gate
+        self, name: str, catalog: Catalog, replicas: Callable[[str], LocalReplica], peers: Peers, loads: Gate
     ) -> None:
         self.borrowed = 0
         """Answers that another node gave."""
         self._name = name
-        self._desk = desk
+        self._catalog = catalog
         self._replicas = replicas
         self._peers = peers
         self._loads = loads
         self._pace = Pace()
         self._first_choice: dict[str, tuple[str, float]] = {}
-        self._rounds: Cache[Rounds[bool, Entry | None]] = Cache(1024)
+        self._rounds: Cache[Coalescer[bool, Entry | None]] = Cache(1024)
         self._newest: dict[tuple[str, bool], Entry] = {}
         self._newest_windows: dict[str, int] = {}
         self._entries: Cache[Entry] = Cache(ENTRY_BYTES_MAX)
         self._changes: dict[str, asyncio.Future[None]] = {}
         self._followers: dict[str, asyncio.Task[None]] = {}
         self._followed_s: dict[str, float] = {}
-        self.cells_over = desk.cells_over
+        self.cells_over = catalog.cells_over
 
     def newest(self, cell: str, detail: bool = False) -> Awaitable[Entry | None]:
         return self._join(cell, None, detail)
@@ -92,7 +92,7 @@ class Reads:
         """
         found: list[tuple[Entry, set[str]]] = []
         done: set[str] = set()
-        for plan in reversed(self._desk.site.plans):
+        for plan in reversed(self._catalog.site.plans):
             entries = await together(self.newest(cell.id) for cell in plan.cells)
             for cell, entry in zip(plan.cells, entries, strict=True):
                 if entry and (districts := set(cell.districts) - done):
@@ -130,7 +130,7 @@ class Reads:
         if future := self._changes.pop(cell, None):
             future.set_result(None)
 
-    async def ask(self, cell: str, question: AnyQuestion) -> Any:
+    async def ask(self, cell: str, question: AnyRequest) -> Any:
         """Asks the replica that answered last, and the others if that one is slow or cannot confirm."""
         if isinstance(question, Heavy):
             await self.newest(cell)
@@ -162,7 +162,7 @@ class Reads:
             follower.cancel()
 
     def _sources(self, cell: str) -> list[str]:
-        replicas = self._desk.site.cell(cell).replicas
+        replicas = self._catalog.site.cell(cell).replicas
         chosen, chosen_s = self._first_choice.get(cell, ("", 0.0))
         if self._name in replicas and time.monotonic() - chosen_s > BORROW_S:
             chosen = self._name
@@ -176,7 +176,7 @@ class Reads:
                 return [await self._fetch(cell, window, any(details))] * len(details)
 
             gather_s = NEWEST_GATHER_S if window is None else WINDOW_GATHER_S
-            rounds = self._rounds.put((cell, window), Rounds(fetch, gather_s))
+            rounds = self._rounds.put((cell, window), Coalescer(fetch, gather_s))
         return rounds.join(detail)
 
     async def _fetch(self, cell: str, window: int | None, detail: bool) -> Entry | None:

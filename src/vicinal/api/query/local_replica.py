@@ -13,10 +13,10 @@ from operator import xor
 from typing import Any, TypeVar
 
 from vicinal.api.cache import Cache
-from vicinal.api.query.catalog import Desk
-from vicinal.api.query.coalescer import Rounds
+from vicinal.api.query.catalog import Catalog
+from vicinal.api.query.coalescer import Coalescer
 from vicinal.api.query.requests import (
-    AnyQuestion,
+    AnyRequest,
     Blocks,
     Fetch,
     Mark,
@@ -46,14 +46,16 @@ Item = TypeVar("Item")
 Loader = Callable[[list[int]], Awaitable[dict[int, tuple[int, Item]]]]
 
 
-class Replica:
-    def __init__(self, cell: str, desk: Desk, upstream: Upstream, disk: Executor, workers: Workers) -> None:
+class LocalReplica:
+    def __init__(
+        self, cell: str, catalog: Catalog, upstream: Upstream, disk: Executor, workers: Workers
+    ) -> None:
         self.cell = cell
         self.workers = workers
-        self._desk = desk
+        self._catalog = catalog
         self._upstream = upstream
         self._disk = disk
-        self._claims: Rounds[Claim, bool] = Rounds(upstream.confirm)
+        self._claims: Coalescer[Claim, bool] = Coalescer(upstream.confirm)
         self._last: Mark = (0, 0)
         self._newest: Mark = (0, 0)
         self._committed = asyncio.Event()
@@ -70,7 +72,7 @@ class Replica:
     def close(self) -> None:
         self._claims.close()
 
-    async def answer(self, question: AnyQuestion) -> Any:
+    async def answer(self, question: AnyRequest) -> Any:
         try:
             match question:
                 case Fetch():
@@ -102,7 +104,7 @@ class Replica:
 
     async def read(self, job: Callable[[Archive], Item]) -> Item:
         loop = asyncio.get_running_loop()
-        return await loop.run_in_executor(self._disk, lambda: job(self._desk.archive(self.cell)))
+        return await loop.run_in_executor(self._disk, lambda: job(self._catalog.archive(self.cell)))
 
     async def attempts(self) -> AsyncIterator[int]:
         """Paces the tries after a false claim, and gives up in the end."""

@@ -7,9 +7,9 @@ import aiohttp
 import msgspec
 
 from vicinal.api.http.routing import MSGPACK
-from vicinal.api.query.catalog import Desk
+from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.lines import Lines
-from vicinal.api.query.requests import AnyQuestion, Heavy, Pulse, Question
+from vicinal.api.query.requests import AnyRequest, Heavy, Pulse, Request
 from vicinal.core.errors import Unavailable
 from vicinal.site.auth.tls import client_context
 from vicinal.site.auth.tokens import node_token
@@ -24,16 +24,16 @@ CONNECTIONS_MAX = 64
 
 
 class Peers:
-    def __init__(self, desk: Desk, name: str) -> None:
-        self._desk = desk
+    def __init__(self, catalog: Catalog, name: str) -> None:
+        self._catalog = catalog
         self._name = name
         self._token: str | None = None
         self._lines: dict[tuple[str, str], Lines] = {}
-        tls = client_context(desk.site.path)
+        tls = client_context(catalog.site.path)
         pools = (aiohttp.TCPConnector(limit=0, limit_per_host=CONNECTIONS_MAX, ssl=tls) for _ in range(2))
         self._quick, self._heavy = (aiohttp.ClientSession(connector=pool) for pool in pools)
 
-    async def ask(self, peer: str, cell: str, question: AnyQuestion) -> Any:
+    async def ask(self, peer: str, cell: str, question: AnyRequest) -> Any:
         call = partial(self._call, peer, ASK_PATH.format(cell=cell), msgspec.msgpack.encode(question))
         if isinstance(question, Heavy):  # Its work costs more than a connection, so it ends with its reader.
             body = await call(self._heavy)
@@ -61,7 +61,7 @@ class Peers:
         return self._lines[peer, subject]
 
     async def _call(self, peer: str, path: str, body: bytes | None, session: aiohttp.ClientSession) -> bytes:
-        site = self._desk.site
+        site = self._catalog.site
         names = [node.name for node in site.settings.nodes]
         if peer not in names:
             raise Unavailable(f"node {peer} has left the site")
@@ -90,5 +90,5 @@ class Peers:
 
 
 @cache
-def _decoder(kind: type[Question]) -> "msgspec.msgpack.Decoder[Any]":
+def _decoder(kind: type[Request]) -> "msgspec.msgpack.Decoder[Any]":
     return msgspec.msgpack.Decoder(kind.answer)

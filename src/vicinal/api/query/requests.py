@@ -24,7 +24,7 @@ class Stored(msgspec.Struct, array_like=True, frozen=True):
     detail: bytes = b""
 
 
-class Question(msgspec.Struct, frozen=True, tag=True):
+class Request(msgspec.Struct, frozen=True, tag=True):
     answer: ClassVar[Any]
     patience_s: ClassVar[float] = 0.15
     """The least time to wait for one replica before asking another too."""
@@ -33,7 +33,7 @@ class Question(msgspec.Struct, frozen=True, tag=True):
     deadline_s: ClassVar[float] = 3.0
 
 
-class Fetch(Question, frozen=True, tag="Fetch"):
+class Fetch(Request, frozen=True, tag="Fetch"):
     """One window, or the newest. None means that it is not published."""
 
     answer: ClassVar[Any] = Stored | None
@@ -42,7 +42,7 @@ class Fetch(Question, frozen=True, tag="Fetch"):
     have: Mark | None = None
 
 
-class Pulse(Question, frozen=True, tag="Pulse"):
+class Pulse(Request, frozen=True, tag="Pulse"):
     """Waits a moment for a commit other than `seen`, and names the last one. Only a hint: not confirmed."""
 
     answer: ClassVar[Any] = Mark
@@ -51,20 +51,20 @@ class Pulse(Question, frozen=True, tag="Pulse"):
     seen: Mark
 
 
-class Serials(Question, frozen=True, tag="Serials"):
+class Serials(Request, frozen=True, tag="Serials"):
     answer: ClassVar[Any] = dict[int, int]
     first: int
     end: int
 
 
-class Spans(Question, frozen=True, tag="Spans"):
+class Spans(Request, frozen=True, tag="Spans"):
     """The count and digest of each span from this one on."""
 
     answer: ClassVar[Any] = dict[int, tuple[int, int]]
     first_span: int
 
 
-class Heavy(Question, frozen=True, tag="Heavy"):
+class Heavy(Request, frozen=True, tag="Heavy"):
     """Slowness is no sign of failure here, so a quick question first finds a replica that is alive."""
 
     patience_s: ClassVar[float] = 10.0
@@ -102,4 +102,4 @@ class Tallies(Heavy, frozen=True, tag="Tallies"):
     selection: Selection
 
 
-AnyQuestion = Fetch | Pulse | Serials | Spans | Blocks | Series | Tallies
+AnyRequest = Fetch | Pulse | Serials | Spans | Blocks | Series | Tallies

@@ -1,6 +1,6 @@
 """Finds since when each silent gateway has been silent, from this node's own copy. Runs in a worker."""
 
-from vicinal.api.query.catalog import Desk
+from vicinal.api.query.catalog import Catalog
 from vicinal.replication.store import SPAN
 from vicinal.results.codec import decode_summary
 
@@ -8,9 +8,9 @@ _last: dict[str, tuple[int, dict[int, int]]] = {}
 """For each cell, the newest window at the last call and what was found then."""
 
 
-def silent_since(desk: Desk, cell: str) -> dict[str, int]:
+def silent_since(catalog: Catalog, cell: str) -> dict[str, int]:
     """The first window of each gateway's silence. Further back than a span, it looks at one window a span."""
-    archive = desk.archive(cell)
+    archive = catalog.archive(cell)
     if (extent := archive.extent()) is None:
         return {}
     oldest, newest = extent
@@ -28,5 +28,5 @@ def silent_since(desk: Desk, cell: str) -> dict[str, int]:
         if not silent or window == seen:
             break
     _last[cell] = (newest, since)
-    ids = desk.index(cell).layout.city.gateway_ids
+    ids = catalog.index(cell).layout.city.gateway_ids
     return {ids[gateway]: window for gateway, window in since.items()}

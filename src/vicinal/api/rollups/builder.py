@@ -68,7 +68,7 @@ async def _wanted(node: ReadNode, seen: dict[str, Spans]) -> list[Job]:
 def _stale(node: ReadNode, cell: str, spans: Spans) -> list[tuple[str, int]]:
     """Leaves out the newest span, which is still growing, and forgets spans that the archive has let go."""
     stale, newest = [], max(spans)
-    with closing(hourly.Hourly(node.desk, cell)) as cache:
+    with closing(hourly.HourlyCache(node.catalog, cell)) as cache:
         for scope in SCOPES:
             cached = cache.digests(scope)
             cache.drop(scope, cached.keys() - spans.keys())

@@ -13,7 +13,7 @@ from pathlib import Path
 import numpy as np
 import zstandard
 
-from vicinal.api.query.catalog import Desk
+from vicinal.api.query.catalog import Catalog
 from vicinal.core.arrays import Ints
 from vicinal.core.errors import Damaged
 from vicinal.replication.store import SPAN, digest_of
@@ -42,10 +42,10 @@ SCHEMA = """
 log = logging.getLogger(__name__)
 
 
-class Hourly:
-    def __init__(self, desk: Desk, cell: str) -> None:
-        name = f"{desk.site.id}-{safe_name(cell)}-{FORMAT}.{int.from_bytes(TALLY_FORMAT[2:])}.sqlite"
-        self._path = desk.data_dir / "hourly" / name
+class HourlyCache:
+    def __init__(self, catalog: Catalog, cell: str) -> None:
+        name = f"{catalog.site.id}-{safe_name(cell)}-{FORMAT}.{int.from_bytes(TALLY_FORMAT[2:])}.sqlite"
+        self._path = catalog.data_dir / "hourly" / name
         self._connection: sqlite3.Connection | None = None
 
     def close(self) -> None:
@@ -127,10 +127,10 @@ def side_by_side(tallies: list[Tally]) -> Tally:
 
 
 def samples(
-    desk: Desk, cell: str, scope: str, rows: Ints, windows: list[int]
+    catalog: Catalog, cell: str, scope: str, rows: Ints, windows: list[int]
 ) -> Iterator[tuple[int, int, Samples]]:
     """The window, serial and samples of each of the windows, which must be in order."""
-    archive = desk.archive(cell)
+    archive = catalog.archive(cell)
     if scope == "sensor":
         for value in filter(None, map(archive.value, windows)):
             chosen = decode_sensors(value.detail, rows)
@@ -141,26 +141,26 @@ def samples(
                 yield window, serial, Samples.of_districts(decode_summary(summary).districts, rows)
 
 
-def tally_of(desk: Desk, cell: str, scope: str, rows: Ints, windows: list[Samples]) -> Tally:
-    index = desk.index(cell)
+def tally_of(catalog: Catalog, cell: str, scope: str, rows: Ints, windows: list[Samples]) -> Tally:
+    index = catalog.index(cell)
     sizes = index.layout.total_size[rows] if scope == "district" else np.ones_like(rows)
     return Tally.of(Samples.stack(windows), index.channel[scope][rows], sizes, index.layout.timing.readings)
 
 
-def build(desk: Desk, cell: str, scope: str, span: int) -> None:
+def build(catalog: Catalog, cell: str, scope: str, span: int) -> None:
     """Tallies every row of a span. Runs in a worker."""
-    early, late = (_build_part(desk, cell, scope, span * SPAN + a, span * SPAN + b) for a, b in PARTS[1:])
+    early, late = (_build_part(catalog, cell, scope, span * SPAN + a, span * SPAN + b) for a, b in PARTS[1:])
     whole = early[0] ^ late[0], Tally.merge([early[1], late[1]])
-    with closing(Hourly(desk, cell)) as hourly:
+    with closing(HourlyCache(catalog, cell)) as hourly:
         hourly.put(scope, span, [whole, early, late])
 
 
-def _build_part(desk: Desk, cell: str, scope: str, first: int, end: int) -> tuple[int, Tally]:
-    rows = np.arange(len(desk.index(cell).channel[scope]))
-    windows = sorted(desk.archive(cell).serials(first, end))
+def _build_part(catalog: Catalog, cell: str, scope: str, first: int, end: int) -> tuple[int, Tally]:
+    rows = np.arange(len(catalog.index(cell).channel[scope]))
+    windows = sorted(catalog.archive(cell).serials(first, end))
     tally, digest, step = Tally.empty(len(rows)), 0, max(1, BUILD_ROWS // len(rows))
     for at in range(0, len(windows), step):
-        if loaded := list(samples(desk, cell, scope, rows, windows[at : at + step])):
+        if loaded := list(samples(catalog, cell, scope, rows, windows[at : at + step])):
             digest ^= digest_of((window, serial) for window, serial, _ in loaded)
-            tally = Tally.merge([tally, tally_of(desk, cell, scope, rows, [each for *_, each in loaded])])
+            tally = Tally.merge([tally, tally_of(catalog, cell, scope, rows, [each for *_, each in loaded])])
     return digest, tally

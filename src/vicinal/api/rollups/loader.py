@@ -7,9 +7,9 @@ from contextlib import closing
 import numpy as np
 
 from vicinal.api.cache import Cache
-from vicinal.api.query.catalog import Desk
+from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.requests import Piece, Tallies
-from vicinal.api.rollups.cache import PARTS, Hourly, samples, tally_of
+from vicinal.api.rollups.cache import PARTS, HourlyCache, samples, tally_of
 from vicinal.replication.store import SPAN, digest_of
 from vicinal.results.rollup import Samples, Tally
 
@@ -24,22 +24,24 @@ def pieces_of(first: int, end: int) -> list[Piece]:
     return list(itertools.pairwise([first, *cuts, end])) if first < end else []
 
 
-def load(desk: Desk, cell: str, question: Tallies, pieces: list[Piece]) -> dict[Piece, tuple[int, bytes]]:
+def load(
+    catalog: Catalog, cell: str, question: Tallies, pieces: list[Piece]
+) -> dict[Piece, tuple[int, bytes]]:
     """The digest and tally of as many of the pieces as `JOB_S` allows. A tally has a row a chosen channel."""
-    index, scope, channels = desk.index(cell), question.scope, question.selection.channels()
+    index, scope, channels = catalog.index(cell), question.scope, question.selection.channels()
     rows = index.rows_of(scope, question.id, question.selection)
     places = [channels.index(channel) for channel in index.channel[scope][rows].tolist()]
-    spans, loaded, until_s = desk.archive(cell).spans(), {}, time.monotonic() + JOB_S
-    with closing(Hourly(desk, cell)) as hourly:
+    spans, loaded, until_s = catalog.archive(cell).spans(), {}, time.monotonic() + JOB_S
+    with closing(HourlyCache(catalog, cell)) as hourly:
         for first, end in pieces:
             span, tally = first // SPAN, None
             count, digest = spans.get(span, (0, 0))
             if count and rows and (part := (first - span * SPAN, end - span * SPAN)) in PARTS:
                 if end - first < SPAN:
-                    digest = digest_of(desk.archive(cell).serials(first, end).items())
+                    digest = digest_of(catalog.archive(cell).serials(first, end).items())
                 tally = hourly.get(scope, span, PARTS.index(part), digest, rows)
             if count and tally is None:
-                digest, tally = _tally(desk, cell, scope, rows, first, end)
+                digest, tally = _tally(catalog, cell, scope, rows, first, end)
             full = Tally.empty(len(channels))
             if tally is not None:
                 full.limbs[:, places], full.extremes[places] = tally.limbs, tally.extremes
@@ -50,9 +52,9 @@ def load(desk: Desk, cell: str, question: Tallies, pieces: list[Piece]) -> dict[
 
 
 def _tally(
-    desk: Desk, cell: str, scope: str, rows: list[int], first: int, end: int
+    catalog: Catalog, cell: str, scope: str, rows: list[int], first: int, end: int
 ) -> tuple[int, Tally | None]:
-    serials = desk.archive(cell).serials(first, end)
+    serials = catalog.archive(cell).serials(first, end)
     if not rows or not serials:
         return digest_of(serials.items()), None
     whose, chosen, windows = (cell, scope, *rows), np.array(rows), {}
@@ -60,8 +62,8 @@ def _tally(
         if (known := _recent.get((whose, window, serial))) is not None:
             windows[window, serial] = known
     missing = sorted(window for window, serial in serials.items() if (window, serial) not in windows)
-    for window, serial, each in samples(desk, cell, scope, chosen, missing):
+    for window, serial, each in samples(catalog, cell, scope, chosen, missing):
         windows[window, serial] = _recent.put((whose, window, serial), each)
     return digest_of(windows), tally_of(
-        desk, cell, scope, chosen, list(windows.values())
+        catalog, cell, scope, chosen, list(windows.values())
     ) if windows else None

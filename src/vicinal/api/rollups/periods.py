@@ -10,7 +10,7 @@ import numpy as np
 
 from vicinal.api.http.params import Selection
 from vicinal.api.node import ReadNode
-from vicinal.api.query.catalog import Desk
+from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.requests import Piece, Tallies
 from vicinal.api.rollups.cache import side_by_side
 from vicinal.api.rollups.loader import pieces_of
@@ -70,7 +70,7 @@ async def collect(
         windows_of(settings.timing, p) if kept else (0, 0) for p, kept in zip(periods, whole, strict=True)
     ]
     asked = []
-    for cell in node.desk.homes(scope, name):
+    for cell in node.catalog.homes(scope, name):
         start, stop = node.site.span(cell)
         pieces = [pieces_of(max(first, start), min(end, stop)) for first, end in ranges]
         groups = [list(itertools.chain(*pieces))] if joint else pieces
@@ -105,13 +105,18 @@ def rolled_of(
 
 
 def render(
-    desk: Desk, scope: str, name: str, selection: Selection, periods: list[Period], tallies: list[list[bytes]]
+    catalog: Catalog,
+    scope: str,
+    name: str,
+    selection: Selection,
+    periods: list[Period],
+    tallies: list[list[bytes]],
 ) -> bytes:
     """A JSON fragment. A period with no published window has no rows. Runs in a worker."""
     channels = selection.channels()
     if not channels or not periods:
         return b""
-    rolled = rolled_of(desk.site.settings.timing, channels, periods, tallies)
+    rolled = rolled_of(catalog.site.settings.timing, channels, periods, tallies)
     keep = np.flatnonzero(rolled.version)
     low, high = rolled.bound(selection.confidence)
     values = Values(

@@ -4,16 +4,16 @@ from dataclasses import replace
 
 import numpy as np
 
-from vicinal.api.query.catalog import Desk
+from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.requests import Series
 from vicinal.api.rows import fragment, fragment_of
 from vicinal.results.codec import decode_sensors, decode_summary
 from vicinal.results.table import sensor_values
 
 
-def load(desk: Desk, cell: str, question: Series, windows: list[int]) -> dict[int, tuple[int, bytes]]:
+def load(catalog: Catalog, cell: str, question: Series, windows: list[int]) -> dict[int, tuple[int, bytes]]:
     """The serial and the JSON fragment of each of the windows, which must be in order."""
-    index, archive, selection = desk.index(cell), desk.archive(cell), question.selection
+    index, archive, selection = catalog.index(cell), catalog.archive(cell), question.selection
     rows = np.array(index.rows_of(question.scope, question.id, selection), np.intp)
     loaded = {}
     if question.scope == "district":

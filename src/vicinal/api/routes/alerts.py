@@ -70,8 +70,8 @@ _offices: WeakKeyDictionary[ReadNode, _Office] = WeakKeyDictionary()
 
 def _office(node: ReadNode) -> _Office:
     if node not in _offices:
-        desk = node.desk
-        _offices[node] = _Office(rules.load(node.site.path), Book(lambda: desk.site, node.reads))
+        catalog = node.catalog
+        _offices[node] = _Office(rules.load(node.site.path), Book(lambda: catalog.site, node.reads))
     return _offices[node]
 
 

@@ -14,7 +14,7 @@ from vicinal.api.http.streaming import send
 from vicinal.api.node import ReadNode
 from vicinal.api.query.catalog import Index
 from vicinal.api.query.remote import ASK_PATH, PLAN_HEADER
-from vicinal.api.query.requests import AnyQuestion, Blocks
+from vicinal.api.query.requests import AnyRequest, Blocks
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.replication.store import FOREVER
 from vicinal.results.table import KINDS
@@ -23,7 +23,7 @@ from vicinal.schema.text import time_s
 
 PLAN_PATIENCE_S = 2.0
 """Nodes take up a new plan moments apart, so a question may come just ahead of its cell."""
-_questions: "msgspec.msgpack.Decoder[Any]" = msgspec.msgpack.Decoder(AnyQuestion)
+_questions: "msgspec.msgpack.Decoder[Any]" = msgspec.msgpack.Decoder(AnyRequest)
 
 
 class CellInfo(msgspec.Struct):
@@ -60,7 +60,7 @@ class CellSensors(msgspec.Struct):
 
 async def cells(node: ReadNode, request: web.Request) -> web.StreamResponse:
     site, infos = node.site, []
-    for name, first, end in node.desk.cells_over(0, FOREVER):
+    for name, first, end in node.catalog.cells_over(0, FOREVER):
         cell = site.cell(name)
         ends = None if end == FOREVER else end
         infos.append(CellInfo(name, first, ends, list(cell.districts), list(cell.replicas), cell.sensors))
@@ -71,7 +71,7 @@ async def cells(node: ReadNode, request: web.Request) -> web.StreamResponse:
 
 async def cell_sensors(node: ReadNode, request: web.Request) -> web.StreamResponse:
     cell = _cell_of(node, request)
-    body = await node.render((cell,), lambda: asyncio.to_thread(_sensors, cell, node.desk.index(cell)))
+    body = await node.render((cell,), lambda: asyncio.to_thread(_sensors, cell, node.catalog.index(cell)))
     return await send(request, JSON, [body])
 
 
@@ -115,7 +115,7 @@ async def ask(node: ReadNode, request: web.Request) -> web.StreamResponse:
         raise InputError(f"not a question: {error}") from None
     plan = int(request.headers.get(PLAN_HEADER, len(node.site.plans)))
     until_s = time.monotonic() + PLAN_PATIENCE_S
-    while not node.desk.knows(request.match_info["cell"]) and time.monotonic() < until_s:
+    while not node.catalog.knows(request.match_info["cell"]) and time.monotonic() < until_s:
         await asyncio.sleep(0.02)
     answer = await node.replica(request.match_info["cell"]).answer(question)
     if plan < len(node.site.plans) and node.site.outdates(plan, (await node.upstream.status()).now_s):
@@ -124,7 +124,7 @@ async def ask(node: ReadNode, request: web.Request) -> web.StreamResponse:
 
 
 def _cell_of(node: ReadNode, request: web.Request) -> str:
-    if not node.desk.knows(cell := request.match_info["cell"]):
+    if not node.catalog.knows(cell := request.match_info["cell"]):
         raise NotFound(f"there is no cell {cell!r}")
     return cell
 

@@ -11,7 +11,7 @@ from vicinal.api.http.params import SELECTION, Selection, confidence_of, format_
 from vicinal.api.http.routing import ARROW, JSON, Param, Route, choice, json_response
 from vicinal.api.http.streaming import send
 from vicinal.api.node import ReadNode
-from vicinal.api.query.catalog import Desk
+from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.requests import Series
 from vicinal.api.rollups import periods
 from vicinal.api.rollups.periods import DAY_S, HOUR_S, Period
@@ -111,9 +111,9 @@ async def district_nowcast(node: ReadNode, request: web.Request) -> web.StreamRe
 
 
 def _nowcast(
-    desk: Desk, name: str, confidence: float, hours: list[Period], tallies: list[list[bytes]]
+    catalog: Catalog, name: str, confidence: float, hours: list[Period], tallies: list[list[bytes]]
 ) -> Nowcast:
-    timing = desk.site.settings.timing
+    timing = catalog.site.settings.timing
     hourly = [
         periods.rolled_of(timing, [Kind.PM25], [hour], [parts])
         for hour, parts in zip(hours, tallies, strict=True)
@@ -136,7 +136,7 @@ def _nowcast(
 
 async def _published_until(node: ReadNode, scope: str, name: str) -> int:
     """The close of the newest window, or 0. It stands in for the clock, which may be wrong."""
-    for cell in node.desk.homes(scope, name):
+    for cell in node.catalog.homes(scope, name):
         if entry := await node.reads.newest(cell):
             return node.site.settings.timing.close_s(entry.window)
     return 0
@@ -154,7 +154,7 @@ async def _end_of(node: ReadNode, request: web.Request, scope: str, step_s: int)
 async def _skip_empty(node: ReadNode, scope: str, name: str, start_s: float) -> float:
     """Moves the start up to the first span that has anything, so that pages are not empty."""
     timing = node.site.settings.timing
-    for cell in reversed(node.desk.homes(scope, name)):
+    for cell in reversed(node.catalog.homes(scope, name)):
         if spans := await node.reads.spans(cell, timing.window_at(start_s) // SPAN):
             return max(start_s, timing.start_s(min(spans) * SPAN))
     return start_s
@@ -165,9 +165,9 @@ async def _windows(
 ) -> bytes:
     if not chosen:
         return b""
-    homes, fragments = node.desk.homes(scope, name), []
+    homes, fragments = node.catalog.homes(scope, name), []
     whole = periods.windows_of(node.site.settings.timing, (chosen[0][0], chosen[-1][1]))
-    for cell, first, end in node.desk.cells_over(*whole):
+    for cell, first, end in node.catalog.cells_over(*whole):
         if cell in homes:
             fragments += await node.reads.ask(cell, Series(first, end, scope, name, selection))
     return joined(fragments)
@@ -180,7 +180,7 @@ async def _periods(
     return await node.workers.run(periods.render, scope, name, selection, chosen, tallies)
 
 
-def _as_arrow(_: Desk, rows: bytes) -> bytes:
+def _as_arrow(_: Catalog, rows: bytes) -> bytes:
     return ARROW_HEAD + arrow_fragment(table_of(msgspec.json.decode(b"[%b]" % rows))) + ARROW_TAIL
 
 

@@ -51,7 +51,7 @@ def _districts(node: ReadNode, entry: Entry, names: set[str], selection: Selecti
         return joined(owner_fragment(node, entry, "district", name, selection) for name in sorted(names))
     key = (entry.key, selection)
     if (rows := node.rendered.get(key)) is None:
-        index = node.desk.index(entry.cell)
+        index = node.catalog.index(entry.cell)
         chosen = index.rows_in("district", selection)
         rows = node.remember(key, fragment(index, entry.summary, "district", chosen, selection, "json"))
     return rows
@@ -69,14 +69,14 @@ async def newest_body(
 ) -> bytes:
     entry, more = await entry_of(node, scope, name, at), b""
     if explain:
-        more = b',"evidence":' + msgspec.json.encode(_neighbours(node.desk.index(entry.cell), entry, name))
+        more = b',"evidence":' + msgspec.json.encode(_neighbours(node.catalog.index(entry.cell), entry, name))
     return b'{"results":[%b]%b}' % (owner_fragment(node, entry, scope, name, selection), more)
 
 
 async def entry_of(node: ReadNode, scope: str, name: str, at: str | None = None) -> Entry:
     """The newest entry that has this sensor or district, or the one that holds the time `at`."""
     window = None if at is None else node.site.settings.timing.window_at(time_s(at, "at"))
-    for cell in node.desk.homes(scope, name):
+    for cell in node.catalog.homes(scope, name):
         if window is None:
             entry = await node.reads.newest(cell, scope == "sensor")
         elif window in range(*node.site.span(cell)):
@@ -91,7 +91,7 @@ async def entry_of(node: ReadNode, scope: str, name: str, at: str | None = None)
 def owner_fragment(node: ReadNode, entry: Entry, scope: str, name: str, selection: Selection) -> bytes:
     key = (entry.key, selection, scope, name)
     if (rows := node.rendered.get(key)) is None:
-        index = node.desk.index(entry.cell)
+        index = node.catalog.index(entry.cell)
         chosen = index.rows_of(scope, name, selection)
         values = _values(node, index, entry, scope, selection.confidence, np.array(chosen, np.intp))
         rows = node.remember(key, fragment_of(index, entry.window, values, selection, "json"))

@@ -88,7 +88,7 @@ def _add_node(scrape: Scrape, status: NodeStatus) -> None:
 
 
 def _add_cell(scrape: Scrape, node: ReadNode, status: NodeStatus, cell: CellStatus) -> None:
-    if not node.desk.knows(cell.cell):
+    if not node.catalog.knows(cell.cell):
         return
     newest, end = cell.newest_window, node.site.span(cell.cell)[1]
     timing = node.site.settings.timing
@@ -117,7 +117,7 @@ def _add_cell(scrape: Scrape, node: ReadNode, status: NodeStatus, cell: CellStat
 
 
 def _add_results(scrape: Scrape, node: ReadNode, entry: Entry) -> None:
-    cell, index = entry.cell, node.desk.index(entry.cell)
+    cell, index = entry.cell, node.catalog.index(entry.cell)
     scrape.add("gateways", "Gateways with sensors in the cell", len(node.site.cell(cell).gateways), cell=cell)
     silent = len(entry.summary.silent_gateways)
     scrape.add("silent_gateways", "Those with no report in the newest window", silent, cell=cell)

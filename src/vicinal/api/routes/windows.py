@@ -11,7 +11,7 @@ from vicinal.api.http.params import SELECTION, Box, Selection, box_of, format_of
 from vicinal.api.http.routing import ARROW, GEOJSON, JSON, Param, Route, choice
 from vicinal.api.http.streaming import send
 from vicinal.api.node import ReadNode
-from vicinal.api.query.catalog import Desk
+from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.coordinator import Entry, together
 from vicinal.api.query.requests import Stored
 from vicinal.api.rows import Results, fragment
@@ -45,7 +45,7 @@ async def window(node: ReadNode, request: web.Request) -> web.StreamResponse:
     wait_s = number("wait", request.query.get("wait", "0"))
     if not 0 <= wait_s <= admission.WAIT_S_MAX:
         raise InputError(f"wait must be from 0 to {admission.WAIT_S_MAX:g} seconds, not {wait_s:g}")
-    if only is not None and not node.desk.knows(only):
+    if only is not None and not node.catalog.knows(only):
         raise NotFound(f"there is no cell {only!r}")
     start = request.match_info["start"]
     newest = await _newest(node, view, only, "sensor" in scopes) if start == "latest" else []
@@ -81,7 +81,7 @@ def _cells(node: ReadNode, plan: Plan, view: View, only: str | None) -> list[str
     if view.box is None:
         return cells
     # An empty box still asks one cell, so that it cannot answer for a window that is yet to come.
-    return [cell for cell in cells if len(node.desk.index(cell).sensors_in(view.box))] or cells[:1]
+    return [cell for cell in cells if len(node.catalog.index(cell).sensors_in(view.box))] or cells[:1]
 
 
 async def _newest(node: ReadNode, view: View, only: str | None, detail: bool) -> list[Entry]:
@@ -94,7 +94,9 @@ async def _newest(node: ReadNode, view: View, only: str | None, detail: bool) ->
 
 def _check_size(node: ReadNode, cells: list[str], scopes: tuple[str, ...], view: View) -> None:
     if view.form != "arrow" and "sensor" in scopes and len(cells) > 1:
-        rows = sum(len(node.desk.index(cell).rows_in("sensor", view.selection, view.box)) for cell in cells)
+        rows = sum(
+            len(node.catalog.index(cell).rows_in("sensor", view.selection, view.box)) for cell in cells
+        )
         if rows * len(view.selection.stats) > admission.JSON_ROWS_MAX:
             raise InputError(
                 f"an answer in JSON holds at most {admission.JSON_ROWS_MAX} rows; "
@@ -117,7 +119,7 @@ async def _published(node: ReadNode, cell: str, window: int, detail: bool, until
 async def view_fragment(node: ReadNode, entry: Entry, scope: str, view: View) -> bytes:
     """A few rows are made here, and many in a worker. Arrow is all array work, so a thread will do."""
 
-    key, index = (entry.key, scope, view), node.desk.index(entry.cell)
+    key, index = (entry.key, scope, view), node.catalog.index(entry.cell)
     if (made := node.rendered.get(key)) is not None:
         return made
     rows = index.rows_in(scope, view.selection, view.box)
@@ -134,8 +136,8 @@ async def view_fragment(node: ReadNode, entry: Entry, scope: str, view: View) ->
     )
 
 
-def _make_in_worker(desk: Desk, cell: str, stored: Stored, scope: str, view: View) -> bytes:
-    index = desk.index(cell)
+def _make_in_worker(catalog: Catalog, cell: str, stored: Stored, scope: str, view: View) -> bytes:
+    index = catalog.index(cell)
     rows = index.rows_in(scope, view.selection, view.box)
     return fragment(index, Entry(cell, stored).part(scope), scope, rows, view.selection, view.form)
 
