@@ -6,7 +6,7 @@ from dataclasses import replace
 import numpy as np
 
 from vicinal.core.kinds import Kind, Kinds
-from vicinal.core.reportcheck import decode_report
+from vicinal.core.report import decode_report
 from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.aggregate import Closer
 from vicinal.synth.scenarios import build

@@ -7,11 +7,12 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
+from msgspec.structs import astuple
 
 from tests.publisher.town import seen_by_reader
 from vicinal.alerts import state
 from vicinal.core.kinds import Kind
-from vicinal.core.reportcheck import decode_report
+from vicinal.core.report import decode_report
 from vicinal.gateway.assignment import read_kept
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool.spool import Spool, read_spool
@@ -86,7 +87,9 @@ def node_files(path):
 
 def gateway_files(path):
     data = Site.open(path).gateway_data_dir(GATEWAY)
-    entries = [[e.window, e.outcome, e.settled_s, decode_report(e.report)] for e in read_spool(data)]
+    entries = [
+        [e.window, e.outcome, e.settled_s, astuple(decode_report(e.report))[:10]] for e in read_spool(data)
+    ]
     due = [entry.window for entry in Spool(data, Notices(GATEWAY)).due(10, FOREVER, ())]
     return plain([entries, due, read_kept(data)])
 

@@ -5,7 +5,7 @@ import pytest
 
 from tests.gateway.street import TIMING, make_readings, make_roster, unpack
 from vicinal.core.kinds import Kind, Kinds
-from vicinal.core.reportcheck import lower_triangle
+from vicinal.core.report import lower_triangle
 from vicinal.core.spread import offsets_at
 from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.aggregate import Closer
@@ -56,8 +56,11 @@ def test_an_impossible_value_is_as_if_missing_and_a_slightly_negative_one_is_kep
     readings[4] = -0.25
     spoilt, gapped = readings.copy(), readings.copy()
     spoilt[1, 3::7], gapped[1, 3::7] = bad, np.nan
-    assert [r for r, _, _ in close_all(spoilt)] == [r for r, _, _ in close_all(gapped)]
-    _, counts, means = close_all(spoilt)[-1]
+    assert [(r.counts, r.means) for r, _, _ in close_all(spoilt)] == [
+        (r.counts, r.means) for r, _, _ in close_all(gapped)
+    ]
+    report, counts, means = close_all(spoilt)[-1]
+    assert np.frombuffer(report.rejected, "<u2").tolist() == [0, 1] + [0] * 48
     assert (counts[1], counts[4], means[4]) == (9, 10, -0.25)
 
 

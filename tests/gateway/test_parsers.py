@@ -91,7 +91,7 @@ def floats(*values):
 @pytest.mark.parametrize(
     ("change", "message"),
     [
-        ({"format": 2}, "format 2"),
+        ({"format": 3}, "format 3"),
         ({"gateway": "other"}, "cannot report for"),
         ({"roster": 1}, "another list"),
         ({"window": -1}, "no window"),

@@ -15,8 +15,7 @@ import uvloop
 from tests.gateway.centre import Centre, true_time, until
 from tests.gateway.street import make_readings
 from vicinal.core.errors import InputError
-from vicinal.core.report import Outcome
-from vicinal.core.reportcheck import decode_report
+from vicinal.core.report import Outcome, decode_report
 from vicinal.core.timing import Timing
 from vicinal.gateway import control, service
 from vicinal.gateway.notices import Notices

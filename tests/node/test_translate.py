@@ -3,7 +3,8 @@ import numpy as np
 import pytest
 
 from vicinal.core.kinds import Kind, Kinds
-from vicinal.core.reportcheck import RosterFacts, check_report, lower_triangle
+from vicinal.core.report import lower_triangle
+from vicinal.core.reportcheck import RosterFacts, check_report
 from vicinal.core.roster import Roster
 from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.aggregate import Closer
@@ -53,7 +54,7 @@ def test_sensors_that_stay_keep_every_figure_and_the_rest_are_silent(seed):
     report = check_report(Closer(old, TIMING, RANGES).close(7, readings), RosterFacts.of(old), TIMING, RANGES)
     report = msgspec.structs.replace(report, suspects=b"\0\0")
 
-    body = translated(report, old, new, TIMING.readings)
+    body = translated(report, old, new, TIMING.readings, RANGES)
 
     staying = set(zip(new.sensors, new.kinds, strict=True))
     expected = {key: value for key, value in figures(report, old).items() if staying.issuperset(key[1:])}

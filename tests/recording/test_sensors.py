@@ -54,10 +54,10 @@ def test_one_run_names_many_mistakes(tmp_path):
         read_sensors(write(tmp_path, sensors=HEADER + lines) / "sensors.csv")
 
 
-def test_a_gateway_holds_500_sensors(tmp_path):
-    lines = [f"s{i},g,d,noise,45,-8\n" for i in range(501)]
-    assert len(read_sensors(write(tmp_path, sensors=HEADER + "".join(lines[:500])) / "sensors.csv")) == 500
-    with pytest.raises(InputError, match="row 502: gateway 'g' has more than 500"):
+def test_a_gateway_holds_2000_sensors(tmp_path):
+    lines = [f"s{i},g,d,noise,45,-8\n" for i in range(2001)]
+    assert len(read_sensors(write(tmp_path, sensors=HEADER + "".join(lines[:2000])) / "sensors.csv")) == 2000
+    with pytest.raises(InputError, match="row 2002: gateway 'g' has more than 2000"):
         read_sensors(write(tmp_path, sensors=HEADER + "".join(lines)) / "sensors.csv")
 
 

@@ -83,8 +83,8 @@ def test_bad_nodes_are_named(tmp_path, nodes, message):
 
 
 def test_an_oversized_gateway_is_refused(tmp_path):
-    with pytest.raises(InputError, match="'g0' has 501"):
-        create_site(tmp_path, grid_city(1, 501))
+    with pytest.raises(InputError, match="'g0' has 1,300"):
+        create_site(tmp_path, grid_city(1, 1300))
 
 
 def test_link_ports_avoid_each_other_and_stay_in_their_band():

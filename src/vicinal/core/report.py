@@ -1,15 +1,24 @@
 """What a gateway sends to `POST /v1/reports`, and what it gets back. Both are MessagePack."""
 
+from collections import Counter
+from collections.abc import Iterable
 from enum import StrEnum
+from functools import lru_cache
 
 import msgspec
+import numpy as np
 
-from vicinal.core.roster import Roster
+from vicinal.core.arrays import Ints
+from vicinal.core.errors import InputError
+from vicinal.core.kinds import Kinds
+from vicinal.core.roster import SENSORS_MAX, Roster
 
-FORMAT = 1
+FORMAT = 2
 CONTENT_TYPE = "application/msgpack"
 BATCH_REPORTS_MAX = 64
 BATCH_BYTES_MAX = 1 << 20
+REPORT_BYTES_MAX = BATCH_BYTES_MAX - (1 << 14)
+"""The room for reports in a batch, beside its notices and other fields."""
 SKEW_S_MAX = 2.0
 """A batch whose `sent_s` is further than this ahead of the central clock is refused."""
 
@@ -30,13 +39,56 @@ class Report(msgspec.Struct, array_like=True, frozen=True):
     means: bytes
     """float32 a sensor; NaN where the count is zero."""
     leqs: bytes
-    """float32 a noise sensor: the energy average in dB; NaN where the count is zero."""
+    """float32 a sensor whose kind has an Leq: the energy average in dB; NaN where the count is zero."""
     suspects: bytes = b""
     """uint16: the places in the roster of the sensors whose readings look wrong."""
     covariance: bytes = b""
-    """float32: for each kind in turn, the lower triangle, row by row, for its part-filled sensors' means."""
+    """float32: for each kind by code, the lower triangle, row by row, for its part-filled sensors' means."""
     leq_sds: bytes = b""
-    """float32 a part-filled noise sensor."""
+    """float32 a part-filled sensor whose kind has an Leq."""
+    rejected: bytes = b""
+    """uint16 a sensor: periods whose reading was outside its kind's range. Empty if there is none."""
+    site: str = ""
+    """The id of the site that the readings were taken for. Format 1 does not say."""
+    simulated: bool = False
+    """Whether any of the readings were marked as made up."""
+
+
+_decode = msgspec.msgpack.Decoder(Report).decode
+
+
+def decode_report(body: bytes) -> Report:
+    """Reads a report of any format. Format 1 lacks the last three fields, which take their defaults.
+
+    Only the outer form is checked: enough to learn the window, and so which roster applies.
+    """
+    try:
+        report = _decode(body)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise InputError(f"not a report: {error}") from None
+    if not 1 <= report.format <= FORMAT:
+        raise InputError(f"the report has format {report.format}, and this release reads up to {FORMAT}")
+    return report
+
+
+@lru_cache(maxsize=64)
+def lower_triangle(size: int) -> tuple[Ints, Ints]:
+    """The row and column of each entry that `Report.covariance` holds for `size` sensors of a kind."""
+    rows, columns = np.tril_indices(size)
+    return rows, columns
+
+
+def check_gateway_size(gateway: str, kinds: Iterable[int]) -> None:
+    """Raises `InputError` unless a report of sensors of these kinds always fits a batch.
+
+    The largest has every sensor part-filled, and so a whole triangle of covariances for each kind.
+    """
+    sizes = Counter(kinds).values()
+    if sum(sizes) > SENSORS_MAX or sum(2 * n * (n + 1) + 18 * n for n in sizes) + 512 > REPORT_BYTES_MAX:
+        raise InputError(
+            f"gateway {gateway!r} has {sum(sizes):,} sensors, too many for one report: the most is 713 "
+            f"of one kind, 502 each of two, 409 each of three, and {SENSORS_MAX:,} in all"
+        )
 
 
 class Batch(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -53,6 +105,10 @@ class Batch(msgspec.Struct, frozen=True, omit_defaults=True):
     """The newest plan that the gateway knows. With 0 it gets no `Assignment`."""
     proof: bytes = b""
     """That plan's, from its `Assignment`. Once on each connection is enough."""
+    format: int = 1
+    """The newest format that the gateway reads."""
+    withheld: int = 0
+    """Reports that it will not send unless it is ordered to, since their clock was never verified."""
 
 
 class Outcome(StrEnum):
@@ -74,10 +130,15 @@ class Assignment(msgspec.Struct, frozen=True, omit_defaults=True):
     """The name, host and link port of each replica, in the order to try them."""
     proof: bytes = b""
     """It shows any node that the plan exists."""
+    kinds: Kinds | None = None
+    """The site's table. Only a gateway of format 2 reads it."""
 
 
 class Receipt(msgspec.Struct, frozen=True):
-    """The status is 200 only if every report is stored, else 503 if any is to be retried, else 422."""
+    """The status is 200 only if every report is stored, else 503 if any is to be retried, else 422.
+
+    A gateway of format 1 skips the fields that it does not know.
+    """
 
     now_s: float
     """The central tier's clock."""
@@ -87,6 +148,11 @@ class Receipt(msgspec.Struct, frozen=True):
     plan: int = 0
     """The newest plan that the node knows."""
     assignment: Assignment | None = None
+    """For a gateway of format 1, only one whose `roster.format()` is 1."""
+    release: bool = False
+    """The operator's order to send the withheld reports."""
+    resend: tuple[float, float] | None = None
+    """What was acknowledged between these times may have been lost in a restore. Send it again."""
 
 
 def content_type(answer: bytes) -> str:

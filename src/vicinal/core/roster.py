@@ -1,10 +1,14 @@
 """One gateway's sensors, in the order that its reports use."""
 
 import hashlib
+from collections import Counter
 
 import msgspec
 
-SENSORS_MAX = 500
+from vicinal.core.kinds import Kind, Kinds
+
+SENSORS_MAX = 2000
+"""In all. `report.check_gateway_size` has the limits for each kind."""
 
 
 class Roster(msgspec.Struct, frozen=True):
@@ -21,3 +25,15 @@ class Roster(msgspec.Struct, frozen=True):
         """Names the order and kinds, so that a report cannot be read against another list."""
         text = msgspec.msgpack.encode((self.gateway, self.sensors, self.kinds))
         return int.from_bytes(hashlib.blake2b(text, digest_size=8).digest(), signed=True)
+
+    def names(self, kind_table: Kinds) -> tuple[str, ...]:
+        """What each sensor's readings are sent under: its id, or `ID/KIND` if the id has several kinds."""
+        kinds = Counter(self.sensors)
+        return tuple(
+            sensor if kinds[sensor] == 1 else f"{sensor}/{kind_table[code].name}"
+            for sensor, code in zip(self.sensors, self.kinds, strict=True)
+        )
+
+    def format(self) -> int:
+        """The oldest gateway format that can serve it. Format 1 knows three kinds, and one for each id."""
+        return 1 if max(self.kinds) < len(Kind) and len(set(self.sensors)) == len(self.sensors) else 2

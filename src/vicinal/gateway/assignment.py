@@ -43,6 +43,7 @@ class Kept(msgspec.Struct, frozen=True):
             links=tuple(known.get(link[0], Link(*link)) for link in given.links),
             first_window=given.first_window,
             previous=self.previous,
+            kinds=given.kinds or file.kinds,
         )
 
     def save(self, data_dir: Path) -> None:

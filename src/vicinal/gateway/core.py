@@ -63,7 +63,14 @@ class Desk:
             book = next(
                 (b for b in old if (b.roster, b.kind_table) == (roster, file.kind_table)), None
             ) or Book(
-                roster, self.timing, file.kind_table, self.spool, self.clock.origin, self.counters, self._made
+                roster,
+                self.timing,
+                file.kind_table,
+                self.spool,
+                self.clock.origin,
+                self.counters,
+                self._made,
+                file.site,
             )
             book.intake.windows = windows
             self.books.append(book)

@@ -15,22 +15,28 @@ BYTES_MAX = 65_000
 TIME_S_MAX = 1e11
 
 
-class _Wire(msgspec.Struct, array_like=True, frozen=True):
+class _Wire(msgspec.Struct, array_like=True, frozen=True, omit_defaults=True):
     format: int
     sensors: tuple[str, ...]
     time_s: float
     step_s: float
     values: bytes
+    simulated: bool = False
 
 
 @dataclass(frozen=True, slots=True)
 class Datagram:
-    """`values[i, k]` is what `sensors[i]` read at `time_s + k * step_s`. NaN means no reading."""
+    """`values[i, k]` is what `sensors[i]` read at `time_s + k * step_s`. NaN means no reading.
+
+    A sensor is named by its id, or as `ID/KIND`, which an id with several kinds needs.
+    """
 
     sensors: tuple[str, ...]
     time_s: float
     step_s: float
     values: Floats
+    simulated: bool = False
+    """Whether the readings are made up."""
 
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -38,13 +44,18 @@ _decode = msgspec.msgpack.Decoder(_Wire).decode
 
 
 def encode(
-    sensors: Sequence[str], time_s: float, values: Floats | Sequence[float], step_s: float = 1.0
+    sensors: Sequence[str],
+    time_s: float,
+    values: Floats | Sequence[float],
+    step_s: float = 1.0,
+    *,
+    simulated: bool = False,
 ) -> bytes:
     """`values` is (sensors,) for one instant, or (sensors, instants) for a run of them."""
     array = np.asarray(values, dtype="<f4")
     if array.ndim not in (1, 2) or len(array) != len(sensors) or not array.size:
         raise InputError(f"{len(sensors)} sensors cannot have values of shape {array.shape}")
-    data = _encode(_Wire(FORMAT, tuple(sensors), float(time_s), float(step_s), array.tobytes()))
+    data = _encode(_Wire(FORMAT, tuple(sensors), float(time_s), float(step_s), array.tobytes(), simulated))
     if len(data) > BYTES_MAX:
         raise InputError(f"a datagram holds at most {BYTES_MAX} bytes, not {len(data)}: send fewer readings")
     return data
@@ -62,4 +73,4 @@ def decode(data: bytes) -> Datagram:
     if not (0 <= wire.time_s < TIME_S_MAX and 0 <= wire.step_s < math.inf):
         raise InputError(f"the datagram has time {wire.time_s} and step {wire.step_s}")
     values = np.frombuffer(wire.values, "<f4").reshape(len(wire.sensors), -1)
-    return Datagram(wire.sensors, wire.time_s, wire.step_s, values)
+    return Datagram(wire.sensors, wire.time_s, wire.step_s, values, wire.simulated)

@@ -3,17 +3,15 @@
 from collections.abc import Iterable
 from dataclasses import dataclass
 
-import msgspec
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.core.errors import InputError
 from vicinal.core.estimates import Observations
-from vicinal.core.report import FORMAT, Report
+from vicinal.core.report import Report, decode_report
 from vicinal.publisher.indices import Wiring
 from vicinal.results.block import Block
 from vicinal.results.columns import rounded_up
-
-_decode = msgspec.msgpack.Decoder(Report).decode
 
 
 @dataclass
@@ -87,13 +85,13 @@ class Heard:
 
     def _recognise(self, window: int, body: bytes) -> tuple[int, Report] | None:
         try:
-            report = _decode(body)
-        except (msgspec.DecodeError, UnicodeDecodeError):
+            report = decode_report(body)
+        except InputError:
             return None
         gateway = self.wiring.layout.city.gateway_index.get(report.gateway)
         if gateway is None or report.roster != self.wiring.digests[gateway]:
             return None
-        return (gateway, report) if (report.format, report.window) == (FORMAT, window) else None
+        return (gateway, report) if report.window == window else None
 
     def _merge(self, gateways: list[int], reports: list[Report], halo: bool) -> None:
         """Merges one report from each of these gateways, in one pass over all their sensors."""

@@ -15,7 +15,8 @@ from vicinal.site.auth.tls import trusting
 from vicinal.site.files import check_format
 from vicinal.site.settings import Settings, authority, read_settings
 
-FORMAT = 1
+FORMAT = 2
+"""A file is written as format 1 wherever a gateway of that format can serve it."""
 
 
 class Link(msgspec.Struct, frozen=True):
@@ -38,7 +39,7 @@ class _Format(msgspec.Struct):
     format: int
 
 
-class GatewayFile(msgspec.Struct, frozen=True):
+class GatewayFile(msgspec.Struct, frozen=True, omit_defaults=True):
     format: int
     site: str
     plan: int
@@ -59,10 +60,12 @@ class GatewayFile(msgspec.Struct, frozen=True):
     """The roster before that."""
     proof: bytes = b""
     """Of `plan`."""
+    kinds: Kinds | None = None
+    """The site's table, where it is more than the shipped one with `ranges`."""
 
     @property
     def kind_table(self) -> Kinds:
-        return self.ranges.applied_to(DEFAULT_KINDS)
+        return self.kinds or self.ranges.applied_to(DEFAULT_KINDS)
 
     @classmethod
     def load(cls, site_path: Path | str, gateway_id: str, settings: Settings | None = None) -> "GatewayFile":
@@ -89,6 +92,7 @@ class GatewayFile(msgspec.Struct, frozen=True):
             self,
             links=tuple(current.get(link.name, link) for link in self.links),
             ranges=settings.ranges,
+            kinds=settings.kind_table if settings.kinds else None,
             lateness_days=settings.lateness_days,
         )
 
@@ -102,7 +106,8 @@ class GatewayFile(msgspec.Struct, frozen=True):
         return msgspec.structs.replace(file, roster=roster, first_window=first_window, previous=self.roster)
 
     def encode(self) -> bytes:
-        return msgspec.json.encode(self) + b"\n"
+        needed = max(roster.format() for roster in (self.roster, self.previous) if roster)
+        return msgspec.json.encode(msgspec.structs.replace(self, format=2 if self.kinds else needed)) + b"\n"
 
     def ssl_context(self) -> ssl.SSLContext:
         """Trusts this site's nodes alone. One context can serve every gateway of a site."""

@@ -6,13 +6,13 @@ from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
-import numpy as np
 
 from vicinal.core.city import City
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Ranges
 from vicinal.core.layout import Layout
-from vicinal.core.roster import SENSORS_MAX, Roster
+from vicinal.core.report import check_gateway_size
+from vicinal.core.roster import Roster
 from vicinal.core.timing import FOREVER, Timing
 from vicinal.site import gateway_file, paths, port_allocation
 from vicinal.site.auth.tokens import Grant, Role, new_token, write_grants
@@ -194,10 +194,8 @@ def create_site(
 def check_city(city: City) -> None:
     if not len(city):
         raise InputError("a site needs at least one sensor")
-    sizes = np.bincount(city.gateway)
-    if sizes.max() > SENSORS_MAX:
-        name = city.gateway_ids[sizes.argmax()]
-        raise InputError(f"gateway {name!r} has {sizes.max()} sensors, but the most is {SENSORS_MAX}")
+    for gateway in range(len(city.gateway_ids)):
+        check_gateway_size(city.gateway_ids[gateway], city.kind[city.members[gateway]].tolist())
 
 
 def _write_gateways(folder: Path, plan: Header, city: City, settings: Settings, ca_pem: str) -> list[Grant]:

@@ -8,8 +8,7 @@ import numpy as np
 from vicinal.chaos.checkers.observations import Things
 from vicinal.chaos.history import Sent
 from vicinal.core.arrays import Floats
-from vicinal.core.report import Outcome
-from vicinal.core.reportcheck import decode_report
+from vicinal.core.report import Outcome, decode_report
 
 
 class Expected(NamedTuple):

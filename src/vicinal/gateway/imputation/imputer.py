@@ -5,19 +5,21 @@ from dataclasses import dataclass
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.kinds import Kind
+from vicinal.core.kinds import KindSpec
 from vicinal.gateway.imputation.calibration import Calibration
 from vicinal.gateway.imputation.conditioning import Conditioner
 from vicinal.gateway.imputation.fallback import fill_by_averaging
 from vicinal.gateway.imputation.model import Model, learn
+from vicinal.gateway.imputation.outliers import least_leap
 
 CONTEXT = 3
 """How many readings of the window before are used."""
 SPAN_CONDITIONED_MAX = 40
 MISSING_CONDITIONED_MAX = 400
-SCALE_PRIOR = {Kind.TEMPERATURE: 0.3, Kind.PM25: 4.0, Kind.NOISE: 4.0}
-"""A generous change in one second, for a gateway that has seen almost nothing."""
-SCALE_MIN = {Kind.TEMPERATURE: 0.002, Kind.PM25: 0.02, Kind.NOISE: 0.02}
+PRIOR_PER_LEAP = 0.04
+"""A generous change in one second, for a gateway that has seen almost nothing, over the least leap."""
+PRIOR_LEQ_DB = 4.0
+SCALE_MIN_PER_PRIOR = 0.005
 LONG_WINDOW_LEQ_SLACK = 1.25
 """A long window's gaps can hide whole loud events, too rare for rehearsals to find in time."""
 NEPERS_PER_DB = np.log(10) / 10
@@ -25,7 +27,7 @@ NEPERS_PER_DB = np.log(10) / 10
 
 @dataclass(frozen=True, slots=True)
 class Imputed:
-    """Each array follows `rows`. The last two are empty unless the kind is noise."""
+    """Each array follows `rows`. The last two are empty unless the kind has an Leq."""
 
     rows: Ints
     means: Floats
@@ -37,16 +39,17 @@ class Imputed:
 class Imputer:
     """A `series` is (sensors, CONTEXT + readings), NaN where missing. `learn` must come first."""
 
-    def __init__(self, kind: Kind, distance_m: Floats, readings: int, period_s: int) -> None:
+    def __init__(self, kind: KindSpec, distance_m: Floats, readings: int, period_s: int) -> None:
         self._kind, self._distance_m, self._readings = kind, distance_m, readings
-        self._prior = SCALE_PRIOR[kind] * period_s**0.3
+        prior = PRIOR_LEQ_DB if kind.has_leq else PRIOR_PER_LEAP * least_leap(kind)
+        self._prior, self._scale_min = prior * period_s**0.3, prior * SCALE_MIN_PER_PRIOR
         self.calibration, self.leq_calibration = Calibration(), Calibration()
         self._model: Model
         self._conditioner: Conditioner | None = None
 
     def learn(self, history: Floats) -> None:
         span = CONTEXT + self._readings
-        self._model = learn(history, self._distance_m, span, self._prior, SCALE_MIN[self._kind])
+        self._model = learn(history, self._distance_m, span, self._prior, self._scale_min)
         self._conditioner = Conditioner(self._model) if span <= SPAN_CONDITIONED_MAX else None
 
     def impute(self, series: Floats, suspect: Bools) -> Imputed:
@@ -72,7 +75,7 @@ class Imputer:
         counts = heard.sum(axis=1)
         means = np.where(heard, truth, 0).sum(axis=1) / counts
         self.calibration.add((means - raw.means) / np.sqrt(raw.covariance.diagonal()))
-        if self._kind is Kind.NOISE:
+        if self._kind.has_leq:
             leqs = np.log(np.where(heard, np.exp(truth * NEPERS_PER_DB), 0).sum(axis=1) / counts)
             self.leq_calibration.add((leqs / NEPERS_PER_DB - raw.leqs) / raw.leq_sds)
 
@@ -94,7 +97,7 @@ class Imputer:
         values, share = filled.series[rows] * scale[:, None], scale / counts
         means = (values[:, CONTEXT:] * counted).sum(axis=1) / counts
         covariance = filled.covariance * share * share[:, None]
-        if self._kind is not Kind.NOISE:
+        if not self._kind.has_leq:
             return Imputed(rows, means, covariance, means[:0], means[:0])
         gaps = wanted[rows]
         gap_sd = np.minimum(np.sqrt(covariance.diagonal()) * counts / gaps.sum(axis=1) * NEPERS_PER_DB, 10)

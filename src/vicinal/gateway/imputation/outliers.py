@@ -8,28 +8,34 @@ see the neighbouring gateways too.
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.kinds import Kind
+from vicinal.core.kinds import KindSpec
 
-WILD = {Kind.TEMPERATURE: 8.0, Kind.PM25: 150.0, Kind.NOISE: 45.0}
-"""The least leap, or distance from the siblings, that can be suspect."""
+_WILD = {"temperature": 8.0, "pm25": 150.0, "noise": 45.0}
 SIBLINGS_MIN = 2
 ECHO_SHARE = 0.2
 STUCK_READINGS_MIN = 3
 
 
-def inspect(series: Floats, before: int, earlier: Bools, kind: Kind, period_s: int) -> tuple[Bools, Floats]:
+def least_leap(kind: KindSpec) -> float:
+    """The least leap, or distance from the siblings, that can be suspect."""
+    return _WILD.get(kind.name) or 2 * kind.margin or (kind.high - kind.low) / 2
+
+
+def inspect(
+    series: Floats, before: int, earlier: Bools, kind: KindSpec, period_s: int
+) -> tuple[Bools, Floats]:
     """`series` is (sensors, readings), NaN where missing; its first `before` columns are the last window's.
 
     `earlier` marks those that were suspect when last heard. Returns the suspects, and a level for each
-    sensor: while all keep within `WILD / 2` of theirs, there is no need to look again. It is NaN for a
-    sensor that needs watching.
+    sensor: while all keep within half the least leap of theirs,
+    there is no need to look again. It is NaN for a sensor that needs watching.
     """
     now = series[:, before:]
     level = (np.fmax.reduce(now, axis=1) + np.fmin.reduce(now, axis=1)) / 2
     alive, suspect = np.sort(level[level == level]), np.zeros(len(series), bool)
     if len(alive) <= SIBLINGS_MIN:
         return suspect, level
-    usual, wild = alive[len(alive) // 2], WILD[kind] * max(period_s / 10, 1) ** 0.25
+    usual, wild = alive[len(alive) // 2], least_leap(kind) * max(period_s / 10, 1) ** 0.25
     offset, swing = level - usual, np.fmax.reduce(series, axis=1) - np.fmin.reduce(series, axis=1)
     far = np.abs(offset) > wild
     for sensor in np.flatnonzero((far | (swing > wild)) & (level == level)).tolist():

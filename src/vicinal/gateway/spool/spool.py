@@ -7,7 +7,7 @@ from collections.abc import Collection, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from vicinal.core.report import BATCH_BYTES_MAX, Outcome
+from vicinal.core.report import REPORT_BYTES_MAX, Outcome
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool.records import Filed, Settled, Vouched
 from vicinal.gateway.spool.segment import Segment
@@ -112,7 +112,7 @@ class Spool:
     def due(self, count: int, before: int, busy: Collection[tuple[int, int]]) -> list[Entry]:
         """Up to `count` reports to deliver, oldest first, that fit one batch."""
         entries: list[Entry] = []
-        room = BATCH_BYTES_MAX - (1 << 14)
+        room = REPORT_BYTES_MAX
         for entry in self._pending():
             if entry.window < before and entry.key not in busy:
                 room -= len(entry.report)

@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable
 
 from vicinal.core.errors import Unavailable
-from vicinal.core.report import BATCH_REPORTS_MAX, Batch, Outcome
+from vicinal.core.report import BATCH_REPORTS_MAX, FORMAT, Batch, Outcome
 from vicinal.gateway.clock import error_s
 from vicinal.gateway.core import Desk
 from vicinal.gateway.spool.spool import Entry
@@ -148,7 +148,17 @@ class Uplink:
             origin, notices = desk.clock.origin, desk.notices.current()
             backlog, reports = max(desk.spool.backlog() - len(entries), 0), [e.report for e in entries]
             texts = list(notices.values())
-            batch = Batch(desk.gateway, time.time(), reports, backlog, texts, desk.plan, desk.proof)
+            batch = Batch(
+                desk.gateway,
+                time.time(),
+                reports,
+                backlog,
+                texts,
+                desk.plan,
+                desk.proof,
+                FORMAT,
+                desk.withheld(),
+            )
             started_s = time.monotonic()
             receipt = await link.post(replica, batch)
         except Unavailable as error:

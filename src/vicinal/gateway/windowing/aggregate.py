@@ -4,15 +4,15 @@ import msgspec
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats
+from vicinal.core.channels import has_leq, limits_of
 from vicinal.core.city import project_m
-from vicinal.core.kinds import Kind, Kinds
-from vicinal.core.report import FORMAT, Report
-from vicinal.core.reportcheck import limits, lower_triangle
+from vicinal.core.kinds import Kinds, KindSpec
+from vicinal.core.report import FORMAT, lower_triangle
 from vicinal.core.roster import Roster
 from vicinal.core.timing import Timing
 from vicinal.gateway.imputation.history import History
 from vicinal.gateway.imputation.imputer import CONTEXT, NEPERS_PER_DB, Imputed, Imputer
-from vicinal.gateway.imputation.outliers import WILD, inspect
+from vicinal.gateway.imputation.outliers import inspect, least_leap
 from vicinal.gateway.imputation.refit import Trainer
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -21,14 +21,18 @@ _encode = msgspec.msgpack.Encoder().encode
 class Closer:
     """Give it a gateway's windows in order. An old one may be given again, with more readings."""
 
-    def __init__(self, roster: Roster, timing: Timing, kind_table: Kinds) -> None:
+    def __init__(self, roster: Roster, timing: Timing, kind_table: Kinds, site: str = "") -> None:
         self._roster, self._digest = roster, roster.digest()
-        self._timing, self._kind_table = timing, kind_table
+        self._timing, self._site = timing, site
         kinds, size = np.array(roster.kinds), timing.readings
-        self._members = {kind: rows for kind in Kind if len(rows := np.flatnonzero(kinds == kind))}
-        self._noise = np.flatnonzero(kinds == Kind.NOISE)
-        self._low, self._high = (limit[:, None] for limit in limits(roster.kinds, kind_table))
-        self._reach = np.array([WILD[Kind(kind)] / 2 for kind in roster.kinds], np.float32)[:, None]
+        self._members = {
+            kind_table[code]: np.flatnonzero(kinds == code) for code in sorted(set(roster.kinds))
+        }
+        self._with_leq = np.flatnonzero(has_leq(kind_table)[kinds])
+        self._low, self._high = limits_of(kind_table)[kinds].T.copy()[:, :, None]
+        self._reach = np.array([least_leap(kind_table[code]) / 2 for code in roster.kinds], np.float32)[
+            :, None
+        ]
         # Readings between these two are possible, and too ordinary to be suspect.
         self._plain_low = self._plain_high = np.full((len(kinds), size), np.nan, np.float32)
         self._full = np.full(len(kinds), size, "<u2").tobytes()
@@ -36,35 +40,44 @@ class Closer:
         self._level = np.full((len(kinds), 1), np.nan, np.float32)
         self._ones = np.ones(size)
         self._history = History(len(kinds), size)
-        self._trainers: dict[Kind, Trainer] = {}
+        self._trainers: dict[KindSpec, Trainer] = {}
 
-    def close(self, window: int, readings: Floats) -> bytes | None:
+    def close(self, window: int, readings: Floats, simulated: bool = False) -> bytes | None:
         """`readings` is (sensors, readings), NaN where missing. Returns None if nothing was heard."""
         plain = (readings >= self._plain_low) & (readings <= self._plain_high)
         if np.count_nonzero(plain) < plain.size:
-            return self._close_with_care(window, readings, plain)
+            return self._close_with_care(window, readings, plain, simulated)
         self._history.put(window, readings)
         means, leqs = self._averages(readings)
-        return self._report(window, self._full, means.astype("<f4").tobytes(), leqs.astype("<f4").tobytes())
+        return self._report(
+            window,
+            self._full,
+            means.astype("<f4").tobytes(),
+            leqs.astype("<f4").tobytes(),
+            simulated=simulated,
+        )
 
     def silence(self, window: int) -> bytes:
         """The report of a window in which nothing was heard."""
         nothing, size = np.array([np.nan], "<f4").tobytes(), len(self._roster.sensors)
-        return self._report(window, bytes(2 * size), nothing * size, nothing * len(self._noise))
+        return self._report(window, bytes(2 * size), nothing * size, nothing * len(self._with_leq))
 
-    def _report(self, window: int, *arrays: bytes) -> bytes:
-        return _encode(Report(FORMAT, self._roster.gateway, window, self._digest, *arrays))
+    def _report(self, window: int, *arrays: bytes, simulated: bool = False) -> bytes:
+        arrays += (b"",) * (7 - len(arrays))
+        return _encode((FORMAT, self._roster.gateway, window, self._digest, *arrays, self._site, simulated))
 
     def _averages(self, readings: Floats) -> tuple[Floats, Floats]:
         """NaN for a sensor that misses any reading."""
         values, size = readings.astype(np.float64), len(self._ones)
-        energy = np.exp(values.take(self._noise, axis=0) * NEPERS_PER_DB).dot(self._ones)
+        energy = np.exp(values.take(self._with_leq, axis=0) * NEPERS_PER_DB).dot(self._ones)
         return values.dot(self._ones) / size, np.log(energy / size) / NEPERS_PER_DB
 
-    def _close_with_care(self, window: int, readings: Floats, plain: Bools) -> bytes | None:
+    def _close_with_care(self, window: int, readings: Floats, plain: Bools, simulated: bool) -> bytes | None:
         heard = (readings >= self._low) & (readings <= self._high)
         counts = heard.sum(axis=1)
-        if not counts.any():
+        refused = (readings == readings) ^ heard
+        rejected = refused.sum(axis=1, dtype="<u2").tobytes() if np.count_nonzero(refused) else b""
+        if not (rejected or counts.any()):
             return None
         readings = np.where(heard, readings, np.nan)
         series = np.concatenate([self._history.before(window, CONTEXT), readings], axis=1, dtype=np.float64)
@@ -73,23 +86,31 @@ class Closer:
         self._history.put(window, readings, () if ordinary else tuple(suspect.nonzero()[0].tolist()))
         means, leqs = self._averages(readings)
         part_filled = (counts > 0) & (counts < self._timing.readings)
-        covariance = leq_sds = b""
+        covariance, leq_sds = b"", np.empty(len(leqs), "<f4")
         for kind, rows in self._members.items():
             if part_filled[rows].any():
                 imputed = self._impute(kind, series[rows], suspect[rows])
-                low, high = self._kind_table.of(kind)
+                low, high = kind.low, kind.high
                 means[rows[imputed.rows]] = np.minimum(np.maximum(imputed.means, low), high)
                 covariance += _packed(imputed.covariance, high - low)
-                if kind is Kind.NOISE:
-                    leqs[imputed.rows] = np.minimum(np.maximum(imputed.leqs, low), high)
-                    leq_sds = np.minimum(imputed.leq_sds, high - low).astype("<f4").tobytes()
+                if kind.has_leq:
+                    places = self._with_leq.searchsorted(rows[imputed.rows])
+                    leqs[places] = np.minimum(np.maximum(imputed.leqs, low), high)
+                    leq_sds[places] = np.minimum(imputed.leq_sds, high - low)
         arrays = (
             counts.astype("<u2"),
             means.astype("<f4"),
             leqs.astype("<f4"),
             suspect.nonzero()[0].astype("<u2"),
         )
-        return self._report(window, *(array.tobytes() for array in arrays), covariance, leq_sds)
+        return self._report(
+            window,
+            *(array.tobytes() for array in arrays),
+            covariance,
+            leq_sds[part_filled[self._with_leq]].tobytes(),
+            rejected,
+            simulated=simulated,
+        )
 
     def _find_suspects(self, window: int, series: Floats) -> Bools:
         suspect, level = np.zeros(len(series), bool), np.empty((len(series), 1), np.float32)
@@ -106,7 +127,7 @@ class Closer:
             self._plain_high = np.minimum(level + self._reach, self._high).repeat(size, axis=1)
         return suspect
 
-    def _impute(self, kind: Kind, series: Floats, suspect: Bools) -> Imputed:
+    def _impute(self, kind: KindSpec, series: Floats, suspect: Bools) -> Imputed:
         if kind not in self._trainers:
             rows = self._members[kind]
             xy_m = project_m(np.array(self._roster.lat), np.array(self._roster.lon))[rows]

@@ -9,9 +9,9 @@ from dataclasses import dataclass
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
+from vicinal.core.channels import limits_of
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
-from vicinal.core.reportcheck import limits
 from vicinal.core.roster import Roster
 from vicinal.core.timing import Timing
 from vicinal.gateway.datagram import Datagram
@@ -66,9 +66,11 @@ class Intake:
         sheet_bytes = 5 * len(roster.sensors) * timing.readings
         self.windows_max = min(max(OPEN_BYTES_MAX // sheet_bytes, 6), OPEN_WINDOWS_MAX)
         """How many sheets should be in memory at once."""
-        self._sensors = roster.sensors
-        self._row = {sensor: row for row, sensor in enumerate(roster.sensors)}
-        self._low, self._high = limits(roster.kinds, kind_table)
+        self._sensors = roster.names(kind_table)
+        pairs = enumerate(zip(roster.sensors, roster.kinds, strict=True))
+        self._row = {f"{sensor}/{kind_table[code].name}": row for row, (sensor, code) in pairs}
+        self._row |= {name: row for row, name in enumerate(self._sensors)}
+        self._low, self._high = limits_of(kind_table)[list(roster.kinds)].T.copy()
         self._timing = timing
         self._recall = recall
         self._counters = counters

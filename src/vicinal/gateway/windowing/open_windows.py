@@ -5,7 +5,7 @@ from collections import Counter
 import numpy as np
 
 from vicinal.core.kinds import Kinds
-from vicinal.core.reportcheck import decode_report
+from vicinal.core.report import decode_report
 from vicinal.core.roster import Roster
 from vicinal.core.timing import Timing
 from vicinal.gateway.spool.spool import Entry, Spool
@@ -25,10 +25,11 @@ class Book:
         origin: int,
         counters: Counter[str],
         made: list[Entry],
+        site: str,
     ) -> None:
         self.roster, self.kind_table = roster, kind_table
         self.intake = Intake(roster, timing, kind_table, self._recall, counters)
-        self._closer = Closer(roster, timing, kind_table)
+        self._closer = Closer(roster, timing, kind_table, site)
         self._spool, self._origin, self._counters, self._made = spool, origin, counters, made
         self._shape, self._digest = (len(roster.sensors), timing.readings), roster.digest()
 

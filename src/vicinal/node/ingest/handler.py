@@ -10,8 +10,17 @@ import msgspec
 
 from vicinal.aio import monotonic_s, outcome
 from vicinal.core.errors import InputError, Unavailable
-from vicinal.core.report import BATCH_REPORTS_MAX, SKEW_S_MAX, Assignment, Batch, Outcome, Receipt, Report
-from vicinal.core.reportcheck import check_report, decode_report
+from vicinal.core.report import (
+    BATCH_REPORTS_MAX,
+    SKEW_S_MAX,
+    Assignment,
+    Batch,
+    Outcome,
+    Receipt,
+    Report,
+    decode_report,
+)
+from vicinal.core.reportcheck import check_report
 from vicinal.node.cluster.config_state import Registry
 from vicinal.node.ingest.forwarder import Courier
 from vicinal.node.ingest.remap import translated
@@ -144,15 +153,17 @@ class Ingest:
         settings, gateway = self._site.settings, batch.gateway
         route = self._routes.under(self._site.plan_at(report.window), gateway)
         if route and route.facts.digest == report.roster:
-            check_report(body, route.facts, settings.timing, settings.kind_table)
+            check_report(report, route.facts, settings.timing, settings.kind_table)
             return route, body
         if batch.plan > len(self._site.plans):
             raise Unavailable("this node has yet to learn the gateway's plan")
         if route is None:
             raise InputError(f"gateway {gateway!r} had no sensors in that window")
         source = self._routes.made_for(gateway, report.roster) or route
-        check_report(body, source.facts, settings.timing, settings.kind_table)
-        return route, translated(report, source.roster(), route.roster(), settings.timing.readings)
+        check_report(report, source.facts, settings.timing, settings.kind_table)
+        return route, translated(
+            report, source.roster(), route.roster(), settings.timing.readings, settings.kind_table
+        )
 
     def _assignment(self, batch: Batch) -> Assignment | None:
         plan = self._site.plans[-1]
@@ -160,7 +171,9 @@ class Ingest:
             if 0 < batch.plan < plan.number and (route := self._routes.under(plan, batch.gateway)):
                 links = links_to(route.replicas, self._site.settings)
                 addresses = tuple((link.name, link.host, link.port) for link in links)
-                return Assignment(plan.number, plan.first_window, route.roster(), addresses, plan.proof)
+                roster, kinds = route.roster(), self._site.settings.kind_table if batch.format > 1 else None
+                if roster.format() <= batch.format:
+                    return Assignment(plan.number, plan.first_window, roster, addresses, plan.proof, kinds)
         return None
 
     def _note(self, batch: Batch, now_s: float, ours: str) -> None:

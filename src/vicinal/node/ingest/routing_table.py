@@ -40,7 +40,9 @@ def routes_of(plan: Plan) -> dict[str, Route]:
     routes = {}
     for at, replicas in enumerate(gateway_replicas(city, plan.cells)):
         roster = city.roster(at)
-        routes[roster.gateway] = Route(RosterFacts.of(roster), msgspec.msgpack.encode(roster), replicas)
+        routes[roster.gateway] = Route(
+            RosterFacts.of(roster, plan.site), msgspec.msgpack.encode(roster), replicas
+        )
     for cell in plan.cells:
         for gateway in cell.gateways:
             routes[gateway].owners.append(cell.id)
