@@ -14,7 +14,7 @@ import typer
 from vicinal.chaos import roles
 from vicinal.core.errors import InputError
 from vicinal.live import harness
-from vicinal.live.bench import plan_fault
+from vicinal.live.bench import LOSS, plan_fault
 from vicinal.live.costs import Costs
 from vicinal.live.display import measurements, verdict
 from vicinal.live.fault import Fault
@@ -44,6 +44,10 @@ def prepare(
     lead_in: Annotated[int, typer.Option(help="Seconds that the city runs before measuring.")] = 40,
     cell_sensors: int = CELL_SENSORS,
     dead_share: Annotated[float, typer.Option(help="Of the gateways, all adjacent.")] = SUBSTATION_SHARE,
+    loss: Annotated[float, typer.Option(help="The share of readings lost, in bursts.")] = LOSS,
+    stall: Annotated[
+        bool, typer.Option(help="Pause every node for 20 s, a third of the way through.")
+    ] = False,
     taken_port: Annotated[
         list[int] | None, typer.Option(help="A UDP port that the gateways' machines use already. Repeatable.")
     ] = None,
@@ -59,6 +63,8 @@ def prepare(
         lead_in_s=lead_in,
         cell_sensors=cell_sensors,
         dead_share=dead_share,
+        loss=loss,
+        stall=stall,
     )
     made, dark = Site.open(site), set(story.dark)
     _avoid_ports(made, set(taken_port or ()))
@@ -89,7 +95,7 @@ def central(
         rejoined = time.time() > live.boot_s
         warmed = {} if rejoined else live.warm([node])
         live.start_nodes([node])
-        plan_fault(live, fault, node)
+        plan_fault(live, Fault.STALL if live.story.stall else fault, node)
         network = []
         for time_s in (live.story.start_s, live.story.end_s):
             live.agenda.add(time_s, lambda: network.append(psutil.net_io_counters()))
@@ -119,6 +125,10 @@ def gateways(
     data: roles.Data,
     out: Out,
     per_process: Annotated[int | None, typer.Option(help="By default 1, or 100 past 1,000 gateways.")] = None,
+    light: Annotated[bool, typer.Option(help="As `vicinal bench --light`.")] = False,
+    source: Annotated[
+        Path | None, typer.Option(help="With --light: the src folder of another version, whose gateways run.")
+    ] = None,
     linger: roles.Linger = 30,
 ) -> None:
     """Run every `of`th gateway with its sensors, and kill or cut off those that the story names."""
@@ -126,9 +136,13 @@ def gateways(
         own = live.gateways[share::of]
         if not own or not 0 <= share < of:
             raise InputError(f"share {share} of {of} holds none of the {len(live.gateways)} gateways")
-        live.reserve_ports(own)
+        if not light:
+            live.reserve_ports(own)
         sleep_until(live.boot_s - roles.GATEWAYS_AHEAD_S)
-        live.start_field(own, per_process)
+        if light:
+            live.start_light(own, source=source and source.resolve())
+        else:
+            live.start_field(own, per_process)
         with Costs(live, []) as costs:
             live.play()
         record = {"share": share, "fed": gather_fed(live.records), "ended": live.unasked_endings()}
@@ -187,6 +201,7 @@ def summarise(records: Annotated[list[Path], typer.Argument(help="Every role's J
         "gateways_measured": sum(share["gateways"] for share in shares),
         "gateway_memory_mb": sum(share["memory_mb"] for share in shares),
         "datagrams_overdue": sum(share["fed"]["overdue"] for share in shares),
+        "gateway_lag_s_max": max((share["fed"]["lag_s_max"] for share in shares), default=None),
         "ended_unasked": [text for part in nodes + shares for text in part["ended"]],
     }
     print(msgspec.json.encode(whole).decode())

@@ -15,10 +15,12 @@ from vicinal.live.fault import Fault
 from vicinal.live.feeder import Fed
 from vicinal.live.harness import LiveCity, prepare, usable_cores
 from vicinal.live.outcome import Outcome, gather, gather_fed
+from vicinal.live.scenario import PEAK_S
 from vicinal.site.cells import CELL_SENSORS
 
-PEAK_S = 0.1
-"""After a close: reports are pouring in, and the window is not yet published."""
+LOSS = 0.02
+CONNECT_S = 2.5
+"""The lead-in is longer by this for each thousand gateways, so that they have all connected."""
 
 
 @dataclass(frozen=True)
@@ -33,6 +35,8 @@ class Trial:
     window_s: int = 10
     history: int = harness.HISTORY
     cell_sensors: int = CELL_SENSORS
+    light: bool = False
+    loss: float = LOSS
 
 
 @dataclass(frozen=True)
@@ -67,11 +71,14 @@ def share_cores(
 
 
 def plan_fault(live: LiveCity, fault: Fault, node: str) -> None:
-    """Strikes at the peak in the middle of the run, and is undone at a peak a fifth of the run later."""
+    """A kill or pause strikes at the peak in the middle of the run, and lasts for a fifth of the run."""
     story = live.story
     first = story.windows // 2
     end = first + max(1, story.windows // 5)
-    if fault != Fault.NONE:
+    if fault == Fault.STALL and story.stall_span_s:
+        live.agenda.add(story.stall_span_s[0], live.pause_node, node)
+        live.agenda.add(story.stall_span_s[1], live.resume_node, node)
+    elif fault != Fault.NONE:
         do, undo = (
             (live.kill_node, live.restart_node)
             if fault == Fault.KILL
@@ -91,21 +98,25 @@ def run(trial: Trial, folder: Path, say: Callable[[str], None] = lambda _: None)
         nodes=trial.nodes,
         timing=Timing(trial.window_s),
         history=trial.history,
-        lead_in_s=min(harness.LEAD_IN_S, 8 + trial.window_s * 1.2),
+        lead_in_s=min(harness.LEAD_IN_S, 8 + trial.window_s * 1.2) + trial.gateways // 1000 * CONNECT_S,
+        loss=trial.loss,
+        stall=trial.fault == Fault.STALL,
         cell_sensors=trial.cell_sensors,
     )
     with LiveCity(folder) as live:
         story = live.story
         node_cores, load_cores = share_cores(live.nodes, trial.cores, usable_cores())
         say(f"Warming up. Measuring starts in {story.start_s - time.time():.0f} s.")
-        live.reserve_ports(live.gateways)
+        if not trial.light:
+            live.reserve_ports(live.gateways)
         warmed = live.warm(live.nodes)
-        live.start_field(live.gateways, cores=load_cores)
+        (live.start_light if trial.light else live.start_field)(live.gateways, cores=load_cores)
         live.start_nodes(live.nodes, node_cores)
         live.start_clients(trial.reads, load_cores)
         live.wait_ready(live.nodes)
         live.write_listing()
-        plan_fault(live, trial.fault, live.cells[0].replicas[0])
+        for node in live.nodes if story.stall else live.cells[0].replicas[:1]:
+            plan_fault(live, trial.fault, node)
         say(f"Running for {story.end_s - time.time():.0f} s.")
         with Costs(live, live.nodes) as costs:
             live.play()

@@ -71,9 +71,17 @@ class Deployment:
     def gateway_data(self, gateway: str) -> Path:
         return self.data / self.site.gateway_data_dir(gateway).relative_to(self.site.path / paths.DATA)
 
-    def start(self, name: str, function: str, *arguments: Any, cores: Sequence[int] = ()) -> None:
-        """Runs "module:function" in a fresh interpreter. Its output goes to the log of that name."""
-        call = ("-m", "vicinal.live.call", function, msgspec.json.encode(arguments).decode())
+    def start(
+        self, name: str, function: str, *arguments: Any, cores: Sequence[int] = (), source: Path | None = None
+    ) -> None:
+        """Runs "module:function" in a fresh interpreter. Its output goes to the log of that name.
+
+        `source` is a folder that holds another version of the package, to run instead of this one.
+        """
+        file = self.logs / f"{name}.json"  # a command line is too short for some
+        file.write_bytes(msgspec.json.encode(arguments))
+        first = f"import sys; sys.path.insert(0, {str(source)!r}); " if source else ""
+        call = ("-c", f"{first}from vicinal.live.call import main; main()", function, str(file))
         self._start([Job(name, "vicinal.live.supervisor:run_python", call, str(self.log(name)), cores)])
 
     def log(self, name: str) -> Path:

@@ -3,9 +3,19 @@
 from vicinal.live.bench import Result
 from vicinal.live.fault import Fault
 from vicinal.live.outcome import Outcome, Spread
+from vicinal.live.scenario import STALL_S
 
-_WAITS = {"district": "districts", "sensor": "sensors", "outage_start": "an outage's first window"}
-_FAULTS = {Fault.NONE: "", Fault.KILL: "killed and restarted", Fault.PAUSE: "paused and resumed"}
+_WAITS = {
+    "district": "districts",
+    "sensor": "sensors",
+    "outage_start": "an outage's first window",
+    "after_stall": "after the stall",
+}
+_FAULTS = {
+    Fault.KILL: "The publishing node was killed and restarted",
+    Fault.PAUSE: "The publishing node was paused and resumed",
+    Fault.STALL: f"Every node was paused for {STALL_S} s",
+}
 
 
 def describe(result: Result) -> str:
@@ -16,7 +26,7 @@ def describe(result: Result) -> str:
         + ("" if result.isolated else ", shared with each other or the load: this machine has too few"),
     ]
     if trial.fault != Fault.NONE:
-        lines.append(f"The publishing node was {_FAULTS[trial.fault]}")
+        lines.append(_FAULTS[trial.fault])
     if result.history_windows < trial.history:
         lines.append(
             f"There was time for only {result.history_windows} of {trial.history} windows of history"
@@ -47,6 +57,10 @@ def verdict(outcome: Outcome) -> list[str]:
 def measurements(outcome: Outcome) -> list[str]:
     lines = [f"{'Wait from close until read, s':<32}{'p50':>8}{'p99':>8}{'max':>8}"]
     lines += [f"  {_WAITS[name]:<30}{_spread(spread, 1, '.2f')}" for name, spread in outcome.waits.items()]
+    if "after_stall" in outcome.waits:
+        recovered = "never" if outcome.recovered_s is None else f"{outcome.recovered_s:.1f} s after the stall"
+        lines.append(f"Waits were normal again: {recovered}")
+    lines.append(f"Reported on time, but first published unheard: {outcome.unheard_share:.3%} of sensors")
     lines += [
         "",
         f"{'95% bounds of averages':<26}{'estimates':>11}{'coverage':>10}{'score':>10}{'unknown':>9}",

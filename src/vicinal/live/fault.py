@@ -7,3 +7,5 @@ class Fault(StrEnum):
     NONE = "none"
     KILL = "kill"
     PAUSE = "pause"
+    STALL = "stall"
+    """Every node is paused at once."""

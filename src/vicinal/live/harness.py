@@ -14,14 +14,15 @@ import socket
 import time
 from collections.abc import Mapping, Sequence
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.timing import Timing
-from vicinal.live import load_generator, sensor_feed, warm
+from vicinal.live import light, load_generator, sensor_feed, warm
 from vicinal.live.deployment import Deployment, in_groups
-from vicinal.live.scenario import Story, substation
+from vicinal.live.scenario import STALL_S, Story, substation
 from vicinal.live.schedule import Agenda, sleep_until
 from vicinal.live.supervisor import raise_file_limit
 from vicinal.site.cells import CELL_SENSORS
@@ -56,6 +57,8 @@ def prepare(
     cell_sensors: int = CELL_SENSORS,
     open_reads: bool = False,
     dead_share: float = SUBSTATION_SHARE,
+    loss: float = 0.0,
+    stall: bool = False,
 ) -> Story:
     """Writes a site and its substation story. Readers need TLS and a token, unless `open_reads`.
 
@@ -65,6 +68,9 @@ def prepare(
     city = make_city(gateways, seed)
     windows, lead_in = round(60 * minutes / timing.window_s), math.ceil(lead_in_s / timing.window_s)
     story = substation(city, seed, timing, windows, history, lead_in, dead_share)
+    story = msgspec.structs.replace(story, loss=loss, stall=stall)
+    if stall and (windows - windows // 3 - 2) * timing.window_s < STALL_S:
+        raise InputError(f"the run is too short to recover from a stall of {STALL_S} s")
     addresses = loopback_addresses(nodes) if isinstance(nodes, int) else nodes
     site = create_site(path, city, addresses, sensors_max=cell_sensors, timing=timing, simulated=True)
     settings = msgspec.structs.replace(site.settings, reader_tls=not open_reads, public_reads=open_reads)
@@ -179,6 +185,17 @@ class LiveCity(Deployment):
             self.agenda.add(first_s + 0.7 * story.timing.window_s, self.kill_gateways, dark)
             self.agenda.add(end_s - GATEWAY_START_S, self.restart_gateways, dark)
 
+    def start_light(
+        self, gateways: Sequence[str], cores: Sequence[int] = (), source: Path | None = None
+    ) -> None:
+        """Starts these gateways in a few processes, which play their part in the outage by themselves."""
+        count = light.processes_for(len(gateways), len(cores or usable_cores()))
+        for number in range(count):
+            name, group = f"light{number}", gateways[number::count]
+            data = {gateway: str(self.gateway_data(gateway)) for gateway in group}
+            self._call(name, "light:run", str(self.records), data, name, cores=cores, source=source)
+            self._hosts.update(dict.fromkeys(group, name))
+
     def start_clients(self, reads: float = 0, cores: Sequence[int] = ()) -> None:
         """The observer, and a crowd that makes `reads` more a second. They write to `records`."""
         for number, cells in enumerate(in_groups([cell.id for cell in self.cells], 2)):
@@ -226,5 +243,5 @@ class LiveCity(Deployment):
                 raise Unavailable(f"{job} failed: {self.last_words(job)}")
         return any(job not in exits for job in jobs)
 
-    def _call(self, name: str, function: str, *arguments: object, cores: Sequence[int] = ()) -> None:
-        self.start(name, f"vicinal.live.{function}", str(self.site.path), self.story, *arguments, cores=cores)
+    def _call(self, name: str, function: str, *arguments: object, **options: Any) -> None:
+        self.start(name, f"vicinal.live.{function}", str(self.site.path), self.story, *arguments, **options)

@@ -221,7 +221,9 @@ class _Crowd:
             stamp = self._stamps[key]
             if floor and stamp < floor:
                 self.tally.wrong["an older window or version than an earlier answer"] += 1
-            if stamp[0] + self._story.timing.window_s + STALE_S < due_s:
+            stall = self._story.stall_span_s
+            stalled = stall and stall[0] <= due_s < stall[1] + STALE_S
+            if stamp[0] + self._story.timing.window_s + STALE_S < due_s and not stalled:
                 self.tally.wrong[f"a newest value more than {STALE_S:.0f} s overdue"] += 1
             self._floors[pick] = max(stamp, self._floors.get(pick, stamp))
 

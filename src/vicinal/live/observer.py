@@ -18,7 +18,7 @@ from vicinal.site.plan import Cell
 from vicinal.site.site import Site
 
 WAITS = "waits.json"
-PATIENCE_S = 45.0
+PATIENCE_S = 60.0
 """How long after its close a window is given up."""
 STALL_S = 0.5
 """Another replica is asked when no byte has come for this long."""

@@ -17,6 +17,9 @@ from vicinal.replay.verdict import PROMISES, coverage_broken
 
 T = TypeVar("T")
 WAIT_S_MAX = 15.0
+RETURN_S_MAX = 30.0
+"""A window that closed during a stall is due this long after it."""
+NORMAL_WAIT_S = 3.0
 _WEIGHTED = ("coverage", "width", "mae")
 
 
@@ -47,8 +50,15 @@ class Outcome(msgspec.Struct, frozen=True):
     wait_max_s: float | None
     """Until a cell's whole window had been read: the districts and then the sensors."""
     waits: dict[str, Spread]
-    """`district`, `sensor`, and `outage_start`: the sensors in the first window of each outage."""
+    """`district`, `sensor`, and `outage_start`: the sensors in the first window of each outage.
+
+    `after_stall` has the sensors in the windows that closed after a stall.
+    """
     wait_by_window_s: list[float]
+    recovered_s: float | None
+    """From the end of a stall until the last slow window had been read. None if the run ended slow."""
+    unheard_share: float
+    """Of the sensors that were reported on time, those first published with no reading in."""
     coverage_min: float | None
     unknown_share: float | None
     """Of the averages that were not exact when first published."""
@@ -81,6 +91,9 @@ def gather(records: Path, story: Story) -> Outcome:
     latencies_s = {
         kind: [s for tally in tallies for s in tally.latencies_s[kind]] for kind in load_generator.MIX
     }
+    closes_s = [(story.timing.close_s(wait.window), timed(wait.sensor_s)) for wait in waits]
+    stall = story.stall_span_s
+    after = {"after_stall": Spread.of([s for close_s, s in closes_s if close_s > stall[1]])} if stall else {}
     return Outcome(
         sensors.p50_s,
         sensors.p99_s,
@@ -89,8 +102,11 @@ def gather(records: Path, story: Story) -> Outcome:
             "district": Spread.of([timed(wait.district_s) for wait in waits]),
             "sensor": sensors,
             "outage_start": Spread.of([timed(wait.sensor_s) for wait in waits if wait.window in starts]),
+            **after,
         },
         [by_window[window] for window in sorted(by_window)],
+        recovery_s(closes_s, stall[1]) if stall else None,
+        sum(each.unheard for each in findings) / max(1, sum(each.on_time for each in findings)),
         min(coverages, default=None),
         sum(score.unknown for score in averages) / inexact if inexact else None,
         averages,
@@ -107,7 +123,25 @@ def gather(records: Path, story: Story) -> Outcome:
             if tallies
         },
         max((tally.lag_s_max for tally in tallies), default=0.0),
-        _broken([timed(wait.sensor_s) for wait in waits], findings, tallies, scores),
+        _broken(count_overdue(closes_s, stall), findings, tallies, scores),
+    )
+
+
+def recovery_s(waits: Sequence[tuple[float, float]], resume_s: float) -> float | None:
+    """`waits` are the close and the wait of each window of each cell."""
+    slow = [(close_s, wait_s) for close_s, wait_s in waits if wait_s >= NORMAL_WAIT_S]
+    if slow and max(slow)[0] == max(waits)[0]:
+        return None
+    return round(max([0.0, *(close_s + wait_s - resume_s for close_s, wait_s in slow)]), 3)
+
+
+def count_overdue(waits: Sequence[tuple[float, float]], stall: tuple[float, float] | None) -> int:
+    def due_s(close_s: float) -> float:
+        stalled = stall and stall[0] - WAIT_S_MAX < close_s <= stall[1]
+        return stall[1] + RETURN_S_MAX if stall and stalled else close_s + WAIT_S_MAX
+
+    return sum(
+        wait_s >= observer.PATIENCE_S or close_s + wait_s > due_s(close_s) for close_s, wait_s in waits
     )
 
 
@@ -147,7 +181,7 @@ def _merged(parts: list[Score]) -> Score:
 
 
 def _broken(
-    waits_s: list[float],
+    slow: int,
     findings: list[judge.Findings],
     tallies: list[load_generator.Tally],
     scores: list[Score],
@@ -158,7 +192,7 @@ def _broken(
         f"{PROMISES[part.promise]} ({part.count:,}): {'; '.join(part.examples)}"
         for part in found + coverage_broken(scores)
     ]
-    if slow := sum(wait_s > WAIT_S_MAX for wait_s in waits_s):
+    if slow:
         broken.append(f"every window is published within {WAIT_S_MAX:.0f} s ({slow:,})")
     if went_back := sum(each.went_back for each in findings):
         broken.append(f"a version never goes back ({went_back:,})")

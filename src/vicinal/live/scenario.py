@@ -12,12 +12,13 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from vicinal.core.arrays import Floats
+from vicinal.core.arrays import Bools, Floats
 from vicinal.core.city import City
 from vicinal.core.errors import InputError
 from vicinal.core.timing import Timing
 from vicinal.recording.periods import Outage, Phase
 from vicinal.recording.source import Frame, window_range
+from vicinal.synth.noise import key_of, stir, uniform
 from vicinal.synth.scenarios import FIRST_DAY_S
 from vicinal.synth.stage import SUBSTATION_SHARE, adjacent_gateways
 from vicinal.synth.world import World
@@ -27,6 +28,11 @@ LATE_SHARE = 0.025
 DEAD_SHARE_MAX = 0.85
 """It leaves some gateways to deliver late."""
 WINDOWS_MIN = 4
+BURST_MAX = 5
+"""The radio loses from one to this many readings of a sensor in a row."""
+PEAK_S = 0.1
+"""After a close: reports are pouring in, and the window is not yet published."""
+STALL_S = 20
 
 
 class Story(msgspec.Struct, frozen=True):
@@ -46,6 +52,10 @@ class Story(msgspec.Struct, frozen=True):
     """Scattered gateways that lose their uplink, and deliver when it is back."""
     late_span: tuple[int, int] = (0, 0)
     start_s: int = 0
+    loss: float = 0.0
+    """The share of readings that never reach their gateway."""
+    stall: bool = False
+    """Whether every node is paused for `STALL_S`, a third of the way through."""
 
     def starting(self, start_s: float) -> "Story":
         """From the first window boundary that is not before `start_s`."""
@@ -66,6 +76,11 @@ class Story(msgspec.Struct, frozen=True):
     def measured(self) -> range:
         first = self.timing.window_at(self.start_s)
         return range(first, first + self.windows)
+
+    @property
+    def stall_span_s(self) -> tuple[float, float] | None:
+        first_s = self.at_s(self.windows // 3) + PEAK_S
+        return (first_s, first_s + STALL_S) if self.stall else None
 
     def save(self, site_path: Path) -> None:
         (site_path / FILE).write_bytes(msgspec.json.encode(self))
@@ -144,8 +159,16 @@ class Scene:
         return self._world.readings(np.arange(len(self.city)), from_s, timing.window_s)[:, :: timing.period_s]
 
     def frame(self, window: int) -> Frame:
-        truth = self.truth(window)
-        return Frame(window, truth, np.zeros(truth.shape, bool))
+        return Frame(window, self.truth(window), self.dropped(window))
+
+    def dropped(self, window: int) -> Bools:
+        """(sensors, readings). Any reading may begin a burst, which is longer the lower its draw."""
+        story, size = self.story, self.story.timing.readings
+        slots = (window - story.measured.start) * size + np.arange(1 - BURST_MAX, size)
+        draws = uniform(stir(stir(self._world.keys, key_of("bursts"))[:, None], slots))
+        begins = story.loss * 2 / (BURST_MAX + 1)
+        lost = [draws[:, at : at + size] < begins * (at + 1) / BURST_MAX for at in range(BURST_MAX)]
+        return np.asarray(np.any(lost, axis=0))
 
     def windows(self, timing: Timing) -> Iterator[Frame]:
         return map(self.frame, window_range(self, timing))

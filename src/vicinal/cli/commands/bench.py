@@ -16,9 +16,21 @@ def command(
     ] = 3,
     cores: Annotated[int, typer.Option(min=1, help="For each central node.")] = 2,
     reads: Annotated[int, typer.Option(min=0, max=100_000, help="Reads a second, offered open loop.")] = 500,
-    fault: Annotated[Fault, typer.Option(help="What befalls the publishing node, at peak.")] = Fault.NONE,
+    fault: Annotated[
+        Fault, typer.Option(help="Kill or pause the publishing node, or stall all for 20 s.")
+    ] = Fault.NONE,
     seed: Annotated[int, typer.Option(min=0, help="Picks the city, its weather and the outage.")] = 0,
     nodes: Annotated[int, typer.Option(min=3, max=64, help="Central nodes.")] = 3,
+    light: Annotated[
+        bool,
+        typer.Option("--light", help="Send real reports from a few processes, made ahead of each close."),
+    ] = False,
+    loss: Annotated[
+        float, typer.Option(min=0, max=0.5, help="The share of readings lost, in bursts.")
+    ] = 0.02,
+    history: Annotated[
+        int, typer.Option(min=0, help="Windows that nodes learn from before they start.")
+    ] = 60,
     keep: Annotated[
         Path | None,
         typer.Option(metavar="DIR", help="Run in this new folder, and keep the site and its logs."),
@@ -35,7 +47,9 @@ def command(
     from vicinal.live.signals import interrupt_on_termination
 
     interrupt_on_termination()
-    trial = bench.Trial(gateways, minutes, cores, reads, fault, seed, nodes)
+    trial = bench.Trial(
+        gateways, minutes, cores, reads, fault, seed, nodes, history=history, light=light, loss=loss
+    )
     with tempfile.TemporaryDirectory(prefix="vicinal-bench-") as scratch:
         result = bench.run(trial, keep or Path(scratch), lambda line: print(line, file=sys.stderr))
     print(msgspec.json.encode(result.flat()).decode() if as_json else describe(result))
