@@ -17,7 +17,7 @@ from vicinal.replication.store import FOREVER
 from vicinal.site import changes, paths
 from vicinal.site.cells import CELL_SENSORS, cut_cells
 from vicinal.site.locks import lock_folder
-from vicinal.site.plan import Cell, Header, checked_header, pack_plan, write_packed_plan
+from vicinal.site.plan import Cell, Header, Plan, checked_header, pack_plan, write_packed_plan
 from vicinal.site.site import Site, check_city
 
 LEAD_S = 60
@@ -109,7 +109,7 @@ async def _catch_up(line: Line, say: Say, names: list[str] | None = None) -> dic
             raise InputError(
                 f"node {ahead} cannot be trusted: {error}; revoke and replace that node"
             ) from None
-        site.extend([write_packed_plan(site.path, packed.plan)])
+        site.extend([Plan.read(write_packed_plan(site.path, packed.plan), site.newest)])
     if issued := changes.follow_plan(site):
         say(f"New gateways need their files: {changes.some(issued)}. See `vicinal bundle SITE --gateway ID`.")
     await line.send_credentials(answered)

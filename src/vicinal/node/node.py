@@ -211,7 +211,7 @@ class Node:
 def run(site_path: Path, name: str, data_dir: Path | None = None) -> None:
     """Runs until SIGINT or SIGTERM."""
     data_dir = data_dir or Site.open(site_path).data_dir(name)
-    site = Site.open(site_path, data_dir)
+    site = Site.start(site_path, data_dir)
     site.node(name)
     start_logging(name)
     sys.setswitchinterval(SWITCH_INTERVAL_S)
@@ -224,6 +224,10 @@ def run(site_path: Path, name: str, data_dir: Path | None = None) -> None:
         for number in (signal.SIGINT, signal.SIGTERM):
             asyncio.get_running_loop().add_signal_handler(number, stop.set)
         node = Node(site, name, data_dir)
+        try:
+            site.keep_settings(data_dir)
+        except OSError as error:
+            log.warning("cannot keep a copy of the settings: %s", error)
         gc.freeze()
         await together(node.run(), stop.wait())
 

@@ -20,7 +20,6 @@ from vicinal.replication.store import Claim
 from vicinal.rpc.child import join_parent, run_child
 from vicinal.rpc.connection import Channel
 from vicinal.schema.upstream import NodeStatus
-from vicinal.site.plan import read_learned_plans
 from vicinal.site.site import Site
 
 log = logging.getLogger(__name__)
@@ -74,11 +73,15 @@ class ParentUpstream:
         return Done()
 
 
-async def follow_plans(site: Site, data_dir: Path, upstream: ParentUpstream) -> None:
+async def follow_plans(site: Site, upstream: ParentUpstream) -> None:
     """Returns if it learns of a plan too late: a read that is under way could then miss newer windows."""
     while True:
         await asyncio.sleep(PLAN_POLL_S)
-        if plans := read_learned_plans(data_dir, len(site.plans)):
+        plans = site.unread()
+        if plans and plans[0].edit:
+            site.take_up_edits()
+            await asyncio.to_thread(site.prepared, [])
+        elif plans:
             later, _ = await asyncio.gather(
                 asyncio.to_thread(site.prepared, plans), asyncio.sleep(CELLS_START_S)
             )
@@ -99,7 +102,7 @@ async def main(link: socket.socket, site_path: str, node: str, data_dir: str) ->
     await together(
         join_parent(link, upstream.channel),
         serve(site, node, data, upstream),
-        follow_plans(site, data, upstream),
+        follow_plans(site, upstream),
     )
 
 

@@ -52,7 +52,7 @@ def cut_cells(
 
 def layout_of(city: City, cell: Cell, timing: Timing, kinds: Kinds) -> Layout:
     """Owned sensors come first, and both parts keep the city's order."""
-    owned = np.isin(city.district, [city.district_index[name] for name in cell.districts], kind="table")
+    owned = np.isin(city.district, _places(city.district_index, cell.districts), kind="table")
     if owned.all():
         return Layout(city, len(city), timing, kinds)
     heard = np.isin(
@@ -66,7 +66,7 @@ def home_cells(city: City, cells: Sequence[Cell]) -> list[Cell]:
     """For each gateway, the cell that owns most of its sensors."""
     owner = np.empty(len(city.district_ids), np.int64)
     for index, cell in enumerate(cells):
-        owner[[city.district_index[name] for name in cell.districts]] = index
+        owner[_places(city.district_index, cell.districts)] = index
     pairs, sizes = np.unique(
         city.gateway.astype(np.int64) * len(cells) + owner[city.district], return_counts=True
     )
@@ -116,6 +116,10 @@ def _nearest_gateways(city: City) -> Ints:
     centres = _centres(city, city.gateway)
     ranks = range(1, min(HALO_NEIGHBOURS + 1, len(centres)) + 1)
     return np.asarray(cKDTree(centres).query(centres, k=list(ranks))[1])
+
+
+def _places(index: dict[str, int], names: Sequence[str]) -> Ints:
+    return np.array([index[name] for name in names if name in index], np.int64)
 
 
 def _names(ids: list[str], chosen: Ints) -> tuple[str, ...]:

@@ -1,37 +1,52 @@
-"""Which sensors exist, and which nodes hold them, from some window on."""
+"""The chain of signed configurations, and its files.
+
+Each configuration applies from some window on. A *recut*, which the manual calls a plan, makes new cells. An
+*edit* keeps the cells and their replicas, and changes anything else. Large parts have files of their own, and
+a configuration stores only those that it replaces.
+"""
 
 import hashlib
 import logging
 import zlib
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
+from typing import Any
 
 import msgspec
 import numpy as np
 
 from vicinal.core.arrays import Ints
 from vicinal.core.city import City
+from vicinal.core.configuration import Correction, District, Name, SharedSettings
 from vicinal.core.errors import Damaged, InputError
+from vicinal.core.kinds import Kinds
 from vicinal.core.timing import Timing
 from vicinal.site import paths
 from vicinal.site.auth.signatures import Sign, make_proof, proves
-from vicinal.site.files import make_folder, seal, unseal, write_atomic
+from vicinal.site.files import SECRET, make_folder, seal, unseal, write_atomic
 from vicinal.site.settings import Node
 
 log = logging.getLogger(__name__)
-FORMAT = 1
+FORMAT = 2
+"""Format 1 has none of the fields that follow `proof`, and always has a list of sensors."""
+PARTS = ("city", "retired", "corrections", "districts")
+"""Also the suffixes of their files."""
+NAME_BYTES = 8
 _PLAN_MAGIC = b"VICIPLAN"
-_CITY_MAGIC = b"VICICITY"
+_PART_MAGIC = b"VICICITY"
+_PART_FORMAT = 1
 _COLUMNS = {"gateway": "<i4", "district": "<i4", "kind": "u1", "lat": "<f8", "lon": "<f8"}
 
 
 class Cell(msgspec.Struct, frozen=True):
-    """A compact group of whole districts. Its sensors and replicas never change: a new plan has new cells."""
+    """A compact group of whole districts. Its replicas never change: a recut makes new cells."""
 
     id: str
     """Unique across plans, and safe as a file name."""
     districts: tuple[str, ...]
+    """All that it has had, including any that edits have left without sensors."""
     replicas: tuple[str, ...]
     """Node names, in the order of their turns. Three, or one on a site with a single node."""
     gateways: tuple[str, ...]
@@ -42,7 +57,7 @@ class Cell(msgspec.Struct, frozen=True):
 
 
 class Header(msgspec.Struct, frozen=True):
-    """All of a plan but its sensors, which are large and kept in a file of their own."""
+    """All of a configuration but its large parts."""
 
     site: str
     """A random id that tells one site's data from another's."""
@@ -54,12 +69,53 @@ class Header(msgspec.Struct, frozen=True):
     """Those that cells may be placed on. An address in `site.toml` wins over one here."""
     sensors_max: int | None = None
     proof: bytes = b""
-    """See `vicinal.site.auth.signatures`. Empty in a plan from before they were signed."""
+    """See `vicinal.site.auth.signatures`."""
+    edit: bool = False
+    settings: SharedSettings | None = None
+    """None until the first `apply`. Until then a site goes by the files that it first started with."""
+    kinds: Kinds | None = None
+    """Without `settings`, this fixes the codes of the kinds that the site was made with."""
+    parts: dict[str, bytes] = {}
+    """The digest of each part that it replaces."""
+
+
+class Contents(msgspec.Struct, frozen=True):
+    """The large parts of a configuration. None keeps the previous configuration's."""
+
+    city: City | None = None
+    retired: dict[str, str] | None = None
+    """The last district of each sensor that edits have retired since the recut."""
+    corrections: tuple[Correction, ...] | None = None
+    districts: dict[str, District] | None = None
+
+
+class _Part:
+    """One file, read on first use. Every configuration that keeps the part shares this object."""
+
+    def __init__(self, path: Path, type_: Any) -> None:
+        self.path, self._type = path, type_
+
+    def read(self) -> Any:
+        body = unseal(_PART_MAGIC, _PART_FORMAT, self.path.read_bytes(), self.path)
+        if self._type is not City:
+            return msgspec.msgpack.decode(body, type=self._type)
+        stored = msgspec.msgpack.decode(body)
+        return City(**stored | {name: np.frombuffer(stored[name], kind) for name, kind in _COLUMNS.items()})
+
+    @cached_property
+    def value(self) -> Any:
+        return self.read()
+
+    def forget(self) -> None:
+        vars(self).pop("value", None)
+
+
+_TYPES = dict(zip(PARTS, (City, dict[str, str], tuple[Correction, ...], dict[str, District]), strict=True))
 
 
 @dataclass(frozen=True, eq=False)
-class Plan:
-    """Applies from `first_window` until the next plan's. The first plan applies from window 0."""
+class Configuration:
+    """It is due from `first_window`, but each block names the one that it was really built under."""
 
     number: int
     first_window: int
@@ -69,102 +125,137 @@ class Plan:
     nodes: tuple[Node, ...]
     sensors_max: int | None
     proof: bytes
+    edit: bool
+    signed_settings: SharedSettings | None
+    """See `Site.shared_settings`."""
+    kinds: Kinds | None
+    name: Name
     path: Path = field(repr=False)
+    parts: Mapping[str, _Part] = field(repr=False)
 
     @classmethod
-    def read(cls, path: Path) -> "Plan":
-        return cls(**msgspec.structs.asdict(_header(path.read_bytes(), path)), path=path)
+    def read(cls, path: Path, previous: "Configuration | None" = None) -> "Configuration":
+        data = path.read_bytes()
+        fields = msgspec.structs.asdict(header := _header(data, path))
+        own = {part: _Part(path.with_suffix(f".{part}"), _TYPES[part]) for part in _own_parts(header)}
+        fields["parts"] = {**previous.parts, **own} if previous else own
+        fields["signed_settings"] = fields.pop("settings")
+        return cls(**fields, name=(header.number, hashlib.sha256(data).digest()[:NAME_BYTES]), path=path)
 
     def packed(self) -> bytes:
-        """Both of its files, checked, to send to another machine."""
-        return _pack(*self.checked_files())
+        """Its own files, checked, to send to another machine."""
+        return _pack(self.checked_files())
 
-    def checked_files(self) -> tuple[bytes, bytes]:
-        """The header and the sensors. Raises `Damaged`."""
-        header, city = self.path.read_bytes(), self.path.with_suffix(".city").read_bytes()
-        _header(header, self.path)
-        unseal(_CITY_MAGIC, FORMAT, city, self.path.with_suffix(".city"))
-        return header, city
+    def checked_files(self) -> list[bytes]:
+        """The header, and then each part that it replaces. Raises `Damaged`."""
+        files = [self.path.read_bytes()]
+        for part in _own_parts(_header(files[0], self.path)):
+            files.append(self.parts[part].path.read_bytes())
+            unseal(_PART_MAGIC, _PART_FORMAT, files[-1], self.parts[part].path)
+        return files
 
-    @cached_property
+    @property
     def city(self) -> City:
         """Read on first use."""
-        return self.read_city()
+        city: City = self.parts["city"].value
+        return city
+
+    def read_city(self) -> City:
+        """A copy that does not stay in memory."""
+        city: City = self.parts["city"].read()
+        return city
 
     def forget_city(self) -> None:
-        vars(self).pop("city", None)
+        self.parts["city"].forget()
+
+    @property
+    def retired(self) -> dict[str, str]:
+        return self.parts["retired"].value if "retired" in self.parts else {}
+
+    @property
+    def corrections(self) -> tuple[Correction, ...]:
+        return self.parts["corrections"].value if "corrections" in self.parts else ()
+
+    @property
+    def districts(self) -> dict[str, District]:
+        """Names and boundaries, by id, of the districts for which the operator gave any."""
+        return self.parts["districts"].value if "districts" in self.parts else {}
 
     def district_of(self, sensor: str) -> str | None:
         """From an index of 12 bytes a sensor, so that old plans can be searched without their lists."""
-        hashes, districts, names = self._districts
+        hashes, districts, names = self._district_index
         at = hashes.searchsorted(wanted := hash(sensor))
         return names[districts.item(at)] if at < len(hashes) and hashes.item(at) == wanted else None
 
     @cached_property
-    def _districts(self) -> tuple[Ints, Ints, list[str]]:
+    def _district_index(self) -> tuple[Ints, Ints, list[str]]:
         city = self.read_city()
         hashes = np.fromiter(map(hash, city.sensor_ids), np.int64, len(city))
         order = np.argsort(hashes)
         return hashes[order], city.district[order], city.district_ids
 
-    def read_city(self) -> City:
-        path = self.path.with_suffix(".city")
-        stored = msgspec.msgpack.decode(unseal(_CITY_MAGIC, FORMAT, path.read_bytes(), path))
-        return City(**stored | {name: np.frombuffer(stored[name], kind) for name, kind in _COLUMNS.items()})
+
+Plan = Configuration
+"""A configuration that is a recut."""
 
 
-def read_plans(site_path: Path) -> list[Plan]:
-    """Oldest first."""
-    return [Plan.read(path) for path in sorted((site_path / paths.PLANS).glob("[0-9]*.plan"))]
+def read_plans(site_path: Path) -> list[Configuration]:
+    """Edits too, oldest first."""
+    chain: list[Configuration] = []
+    for path in sorted((site_path / paths.PLANS).glob("[0-9]*.plan")):
+        chain.append(Configuration.read(path, chain[-1] if chain else None))
+    return chain
 
 
-def read_learned_plans(data_dir: Path, after: int) -> list[Plan]:
+def read_learned_plans(data_dir: Path, after: Configuration) -> list[Configuration]:
     """A node's own copies. One that is missing or damaged ends the list, and is fetched again."""
-    plans: list[Plan] = []
-    while (path := _path(data_dir / paths.LEARNED, after + len(plans) + 1)).exists():
+    chain = [after]
+    while (path := _path(data_dir / paths.LEARNED, chain[-1].number + 1)).exists():
         try:
-            plans.append(Plan.read(path))
+            learned = Configuration.read(path, chain[-1])
         except Damaged as damage:
-            log.warning("ignoring a plan until a peer has sent it again: %s", damage)
+            log.warning("ignoring a configuration until a peer has sent it again: %s", damage)
             break
-    return plans
+        if learned.site != after.site:
+            break
+        chain.append(learned)
+    return chain[1:]
 
 
-def write_plan(site_path: Path, header: Header, city: City, sign: Sign | None = None) -> None:
-    _write(site_path, *_encode(header, city, sign))
+def write_plan(site_path: Path, header: Header, contents: City | Contents, sign: Sign | None = None) -> None:
+    _write(site_path, _encode(header, contents, sign))
 
 
-def pack_plan(header: Header, city: City, sign: Sign | None) -> bytes:
-    return _pack(*_encode(header, city, sign))
+def pack_plan(header: Header, contents: City | Contents, sign: Sign | None) -> bytes:
+    return _pack(_encode(header, contents, sign))
 
 
-def checked_header(packed: bytes, previous: Plan, site_path: Path) -> Header:
-    """Raises `InputError` unless the plan can follow `previous`. A signed one demands a signature."""
+def checked_header(packed: bytes, previous: Configuration, site_path: Path) -> Header:
+    """Raises `InputError` unless the site's authority signed it, and it follows `previous`."""
     source = Path("a plan that was sent")
     try:
-        sealed, compressed = _unpack(packed)
-        header, sensors = _header(sealed, source), zlib.decompress(compressed)
-    except (msgspec.DecodeError, zlib.error, Damaged) as error:
+        sealed, *parts = _unpack(packed)
+        header = _header(sealed, source)
+    except (msgspec.DecodeError, zlib.error, Damaged, ValueError) as error:
         raise InputError(f"{source} cannot be read: {error}") from None
     if (header.site, header.number) != (previous.site, previous.number + 1):
         raise InputError("the plan does not follow this site's")
-    whole = header.proof.startswith(_digest(unseal(_PLAN_MAGIC, FORMAT, sealed, source), sensors))
-    if previous.proof and not (whole and proves(header.proof, header.number, site_path)):
+    whole = header.proof.startswith(_digest(unseal(_PLAN_MAGIC, FORMAT, sealed, source), parts))
+    if not (whole and proves(header.proof, header.number, site_path)):
         raise InputError(f"plan {header.number} is refused, as the site's authority did not sign it")
     return header
 
 
-def write_packed_plan(site_path: Path, packed: bytes) -> Plan:
-    """Only for a plan that the nodes have decided on. Check one from elsewhere with `checked_header`."""
-    header, city = _unpack(packed)
-    return Plan.read(_write(site_path, header, zlib.decompress(city)))
+def write_packed_plan(site_path: Path, packed: bytes) -> Path:
+    """Only for one that the nodes have decided on. Check one from elsewhere with `checked_header`."""
+    return _write(site_path, _unpack(packed))
 
 
-def keep_plans(plans: list[Plan], data_dir: Path) -> None:
-    """Copies the later plans beside a node's data, which can then be read with a bundle of any age."""
-    for plan in plans[1:]:
-        if not _path(data_dir / paths.LEARNED, plan.number).exists():
-            write_packed_plan(data_dir / paths.LEARNED, plan.packed())
+def keep_plans(chain: list[Configuration], data_dir: Path) -> None:
+    """Copies all but the first beside a node's data, which can then be read with a bundle of any age."""
+    for each in chain[1:]:
+        if not _path(data_dir / paths.LEARNED, each.number).exists():
+            _write(data_dir / paths.LEARNED, each.checked_files())
 
 
 def _path(site_path: Path, number: int) -> Path:
@@ -175,34 +266,55 @@ def _header(data: bytes, source: Path) -> Header:
     return msgspec.msgpack.decode(unseal(_PLAN_MAGIC, FORMAT, data, source), type=Header)
 
 
-def _pack(header: bytes, city: bytes) -> bytes:
-    return msgspec.msgpack.encode((header, zlib.compress(city, 1)))
+def _is_format_1(header: Header) -> bool:
+    return not (header.edit or header.settings or header.kinds or header.parts)
 
 
-def _unpack(packed: bytes) -> tuple[bytes, bytes]:
-    return msgspec.msgpack.decode(packed, type=tuple[bytes, bytes])
+def _own_parts(header: Header) -> list[str]:
+    return ["city"] if _is_format_1(header) else [part for part in PARTS if part in header.parts]
 
 
-def _digest(header: bytes | memoryview, sensors: bytes) -> bytes:
+def _pack(files: list[bytes]) -> bytes:
+    return msgspec.msgpack.encode([files[0], *(zlib.compress(part, 1) for part in files[1:])])
+
+
+def _unpack(packed: bytes) -> list[bytes]:
+    header, *parts = msgspec.msgpack.decode(packed, type=list[bytes])
+    return [header, *map(zlib.decompress, parts)]
+
+
+def _digest(header: bytes | memoryview, parts: list[bytes]) -> bytes:
     """It covers the fields that the header was written with, which a later release may add to."""
     fields = msgspec.msgpack.decode(header) | {"proof": b""}
-    return hashlib.sha256(msgspec.msgpack.encode(fields) + sensors).digest()
+    return hashlib.sha256(b"".join([msgspec.msgpack.encode(fields), *parts])).digest()
 
 
-def _encode(header: Header, city: City, sign: Sign | None) -> tuple[bytes, bytes]:
-    ids = {"sensor_ids": city.sensor_ids, "gateway_ids": city.gateway_ids, "district_ids": city.district_ids}
-    columns = {name: getattr(city, name).astype(kind).tobytes() for name, kind in _COLUMNS.items()}
-    sensors = seal(_CITY_MAGIC, FORMAT, msgspec.msgpack.encode(ids | columns))
+def _encode(header: Header, contents: City | Contents, sign: Sign | None) -> list[bytes]:
+    given = msgspec.structs.asdict(Contents(contents) if isinstance(contents, City) else contents)
+    parts = {part: _encode_part(value) for part, value in given.items() if value is not None}
+    if not _is_format_1(header) or list(parts) != ["city"]:
+        digests = {part: hashlib.sha256(data).digest() for part, data in parts.items()}
+        header = msgspec.structs.replace(header, parts=digests)
     if sign:
-        proof = make_proof(header.number, _digest(msgspec.msgpack.encode(header), sensors), sign)
-        header = msgspec.structs.replace(header, proof=proof)
-    return seal(_PLAN_MAGIC, FORMAT, msgspec.msgpack.encode(header)), sensors
+        digest = _digest(msgspec.msgpack.encode(header), list(parts.values()))
+        header = msgspec.structs.replace(header, proof=make_proof(header.number, digest, sign))
+    format_ = 1 if _is_format_1(header) else FORMAT
+    return [seal(_PLAN_MAGIC, format_, msgspec.msgpack.encode(header)), *parts.values()]
 
 
-def _write(site_path: Path, header: bytes, city: bytes) -> Path:
-    """The sensors first, since a plan exists once its header does."""
-    path = _path(site_path, _header(header, site_path).number)
+def _encode_part(value: Any) -> bytes:
+    if isinstance(value, City):
+        ids = {name: getattr(value, name) for name in ("sensor_ids", "gateway_ids", "district_ids")}
+        value = ids | {name: getattr(value, name).astype(kind).tobytes() for name, kind in _COLUMNS.items()}
+    return seal(_PART_MAGIC, _PART_FORMAT, msgspec.msgpack.encode(value))
+
+
+def _write(site_path: Path, files: list[bytes]) -> Path:
+    """The parts first, since a configuration exists once its header does."""
+    header = _header(files[0], site_path)
+    path = _path(site_path, header.number)
     make_folder(path.parent)
-    write_atomic(path.with_suffix(".city"), city)
-    write_atomic(path, header)
+    for part, data in zip(_own_parts(header), files[1:], strict=True):
+        write_atomic(path.with_suffix(f".{part}"), data)
+    write_atomic(path, files[0], SECRET)  # It may hold a webhook's password.
     return path

@@ -3,13 +3,15 @@
 import secrets
 from bisect import bisect_right
 from collections.abc import Sequence
+from itertools import takewhile
 from pathlib import Path
 
 import msgspec
 
 from vicinal.core.city import City
-from vicinal.core.errors import InputError
-from vicinal.core.kinds import Ranges
+from vicinal.core.configuration import CellConfiguration, Name, SharedSettings
+from vicinal.core.errors import InputError, Unavailable
+from vicinal.core.kinds import Kinds, Ranges
 from vicinal.core.layout import Layout
 from vicinal.core.report import check_gateway_size
 from vicinal.core.roster import Roster
@@ -19,66 +21,161 @@ from vicinal.site.auth.tokens import Grant, Role, new_token, write_grants
 from vicinal.site.cells import CELL_SENSORS, REPLICAS, cut_cells, gateway_replicas, layout_of
 from vicinal.site.files import SECRET, new_folder, write_new
 from vicinal.site.gateway_file import GatewayFile
-from vicinal.site.plan import Cell, Header, Plan, read_learned_plans, read_plans, write_plan
+from vicinal.site.plan import Cell, Configuration, Header, Plan, read_learned_plans, read_plans, write_plan
 from vicinal.site.settings import Node, Settings, is_loopback, read_settings, write_settings
+from vicinal.site.shared import Started, keep_started, read_started, wanted_settings
 
-"""A window later than any other, to end an open range."""
-OLD_PLANS_LOADED = 3
+OLD_LAYOUTS_LOADED = 3
+"""Configurations whose sensors stay in memory, besides the two newest."""
 NOTICE_S = 3.0
 """Whoever answers reads must know of a plan this long before its first window closes."""
 
 
 class Site:
-    def __init__(self, path: Path, settings: Settings, plans: list[Plan]) -> None:
+    """A site's settings, and its chain of configurations."""
+
+    def __init__(
+        self,
+        path: Path,
+        settings: Settings,
+        configurations: list[Configuration],
+        founding: SharedSettings | None = None,
+        data_dir: Path | None = None,
+    ) -> None:
         self.path = path
         self.settings = settings
+        """Those that each node may have its own of. For the others, see `shared`."""
+        self.configurations: list[Configuration] = []
+        """Recuts and edits, oldest first. Number `n` is at place `n - 1`."""
         self.plans: list[Plan] = []
-        """Oldest first."""
-        self.id = plans[0].site
+        """The recuts alone. Their sensors and cells are as they were before any edit."""
+        self.id = configurations[0].site
+        self._founding = founding
+        self._data_dir = data_dir
         self._cells: dict[str, tuple[int, Cell]] = {}
-        self._layouts: dict[str, Layout] = {}
-        self.extend(plans)
-
-    def extend(self, plans: list[Plan]) -> None:
-        """Takes up those of the plans that are new to it, with the nodes that they add."""
-        later = [plan for plan in plans if plan.number > len(self.plans)]
-        named = {node.name for node in self.settings.nodes}
-        added = {n.name: n for plan in later if plan.number > 1 for n in plan.nodes if n.name not in named}
-        if added:
-            nodes = [*self.settings.nodes, *added.values()]
-            self.settings = msgspec.structs.replace(self.settings, nodes=nodes)
-        self.plans = self.plans + later
-        self._cells = {cell.id: (index, cell) for index, plan in enumerate(self.plans) for cell in plan.cells}
+        self._layouts: dict[tuple[Path, Kinds], dict[Cell, Layout]] = {}
+        self._of_cells: dict[tuple[str, int], CellConfiguration] = {}
+        self.extend(configurations)
 
     @classmethod
     def open(cls, path: Path | str, data_dir: Path | None = None) -> "Site":
         """Reads the settings and the cells. Sensor lists are read on first use.
 
-        With a node's `data_dir`, it adds the plans that the node has learned since its bundle was made.
+        With a node's `data_dir`, it adds the configurations that the node has learned since its bundle was
+        made, and has the settings that the node started with, whatever has happened to the files since.
         """
         path = Path(path)
-        settings, plans = read_settings(path), read_plans(path)
-        if not plans or [plan.number for plan in plans] != list(range(1, len(plans) + 1)):
+        started = read_started(data_dir) if data_dir else None
+        settings = started.settings if started else read_settings(path)
+        return cls._open(path, settings, started and started.founding, data_dir)
+
+    @classmethod
+    def start(cls, path: Path, data_dir: Path) -> "Site":
+        """As `open`, for a node that is starting: it reads `site.toml` again."""
+        started = read_started(data_dir)
+        return cls._open(path, read_settings(path), started and started.founding, data_dir)
+
+    @classmethod
+    def _open(
+        cls, path: Path, settings: Settings, founding: SharedSettings | None, data_dir: Path | None
+    ) -> "Site":
+        chain = read_plans(path)
+        if not chain or [each.number for each in chain] != list(range(1, len(chain) + 1)):
             raise InputError(f"{path / paths.PLANS} lacks a plan; copy it again with `vicinal bundle`")
-        if settings.timing != plans[0].timing:
+        if settings.timing != chain[0].timing:
             raise InputError(
                 f"{path / paths.SETTINGS}: timing cannot change, as history is filed by it; put back "
-                f"window_s = {plans[0].timing.window_s} and period_s = {plans[0].timing.period_s}"
+                f"window_s = {chain[0].timing.window_s} and period_s = {chain[0].timing.period_s}"
             )
-        learned = read_learned_plans(data_dir, len(plans)) if data_dir else []
-        site = cls(path, settings, plans + [plan for plan in learned if plan.site == plans[0].site])
+        site = cls(path, settings, chain, founding, data_dir)
+        site.extend(site.unread())
         missing = {name for cell in site.plans[-1].cells for name in cell.replicas}
         missing -= {node.name for node in site.settings.nodes}
         if missing:
             raise InputError(f"{path / paths.SETTINGS} lacks node {min(missing)}, which holds cells")
         return site
 
+    def keep_settings(self, data_dir: Path) -> None:
+        """For `open` to find. Call it once the settings are known to be sound."""
+        keep_started(data_dir, Started(self.settings, self.founding))
+
+    def unread(self) -> list[Configuration]:
+        """Those in the node's data folder that follow the newest one here."""
+        return read_learned_plans(self._data_dir, self.newest) if self._data_dir else []
+
+    def extend(self, configurations: list[Configuration]) -> None:
+        """Takes up those that are new to it, with the nodes that they add."""
+        later = [each for each in configurations if each.number > len(self.configurations)]
+        named = {node.name for node in self.settings.nodes}
+        added = {n.name: n for each in later if each.number > 1 for n in each.nodes if n.name not in named}
+        if added:
+            nodes = [*self.settings.nodes, *added.values()]
+            self.settings = msgspec.structs.replace(self.settings, nodes=nodes)
+        plans, cells = list(self.plans), dict(self._cells)
+        for each in later:
+            plans += [] if each.edit else [each]
+            cells |= {cell.id: (len(plans) - 1, cell) for cell in each.cells}
+        self.configurations, self.plans, self._cells = self.configurations + later, plans, cells
+
+    def take_up_edits(self) -> None:
+        """Reads the edits that the node has stored since, as far as the next recut."""
+        self.extend(list(takewhile(lambda each: each.edit, self.unread())))
+
+    @property
+    def newest(self) -> Configuration:
+        """It may not be due yet."""
+        return self.configurations[-1]
+
+    @property
+    def founding(self) -> SharedSettings:
+        """The shared settings until the first `apply`: those of the files at the node's first start."""
+        if self._founding is None:
+            self._founding = wanted_settings(self.path, self.settings, self.configurations[0].kinds)
+        return self._founding
+
+    def shared_settings(self, configuration: Configuration) -> SharedSettings:
+        return configuration.signed_settings or self.founding
+
+    @property
+    def shared(self) -> SharedSettings:
+        """The newest configuration's. Whatever goes into a block comes from `of_cell` instead."""
+        return self.shared_settings(self.newest)
+
     def plan_at(self, window: int) -> Plan:
         return self.plans[bisect_right(self.plans, window, lo=1, key=lambda plan: plan.first_window) - 1]
 
-    def outdates(self, plan: int, now_s: float) -> bool:
-        """Whether someone who knows only the plans up to this one could miss a published window."""
-        later = self.plans[plan:]
+    def due(self, window: int) -> Configuration:
+        """What a first block of the window is built under, as far as this process knows."""
+        chain = self.configurations
+        return chain[bisect_right(chain, window, lo=1, key=lambda each: each.first_window) - 1]
+
+    def last_of(self, plan: Plan) -> Configuration:
+        """The plan's newest edit, or the plan itself."""
+        later = [each.number for each in self.plans if each.number > plan.number]
+        return self.configurations[later[0] - 2] if later else self.newest
+
+    def named(self, cell_id: str, name: Name | None) -> Configuration:
+        """The configuration that a block of the cell names. Raises `Unavailable` if the node lacks it."""
+        if name is None:
+            return self.plans[self._cells[cell_id][0]]
+        if name[0] > len(self.configurations):
+            self.take_up_edits()
+        if not 0 < name[0] <= len(self.configurations) or self.configurations[name[0] - 1].name != name:
+            raise Unavailable(f"this node lacks configuration {name[0]}, which a block names")
+        return self.configurations[name[0] - 1]
+
+    def homes(self, scope: str, name: str) -> list[str]:
+        """The cell of a sensor or district under each plan that had it at any time. Newest first."""
+        homes = []
+        for plan in reversed(self.plans):
+            last = self.last_of(plan)
+            district = (last.district_of(name) or last.retired.get(name)) if scope == "sensor" else name
+            homes += [cell.id for cell in last.cells if district in cell.districts]
+        return homes
+
+    def outdates(self, plans: int, now_s: float) -> bool:
+        """Whether someone who knows only so many of `self.plans` could miss a published window."""
+        later = self.plans[plans:]
         return bool(later) and now_s > self.settings.timing.close_s(later[0].first_window) - NOTICE_S
 
     def span(self, cell_id: str) -> tuple[int, int]:
@@ -88,6 +185,7 @@ class Site:
         return self.plans[index].first_window, end
 
     def cell(self, cell_id: str) -> Cell:
+        """As its newest edit left it."""
         return self._cells[cell_id][1]
 
     def cells_of(self, node: str) -> list[Cell]:
@@ -98,33 +196,52 @@ class Site:
         """Whether the newest plan has only this node, whichever others are waiting to join."""
         return self.plans[-1].cells[0].replicas == (node,)
 
-    def layout(self, cell_id: str) -> Layout:
-        if cell_id not in self._layouts:
-            index, cell = self._cells[cell_id]
-            city = self.plans[index].city
-            self._layouts[cell_id] = layout_of(city, cell, self.settings.timing, self.settings.kind_table)
-            self._forget_old_layouts()
-        return self._layouts[cell_id]
+    def layout(self, cell_id: str, name: Name | None = None) -> Layout:
+        """The order of the rows in a block of this cell, given the block's `Summary.configuration`."""
+        return self.of_cell(cell_id, name).layout
 
-    def has_loaded(self, cell_id: str) -> bool:
-        return cell_id in self._layouts
+    def of_cell(self, cell_id: str, name: Name | None) -> CellConfiguration:
+        """All that a block of this cell is built under, given its `Summary.configuration`."""
+        configuration = self.named(cell_id, name)
+        key = (cell_id, configuration.number)
+        if (found := self._of_cells.get(key)) is None:
+            settings = self.shared_settings(configuration)
+            cell = next(cell for cell in configuration.cells if cell.id == cell_id)
+            layouts = self._layouts.setdefault(self._layout_key(configuration), {})
+            if cell not in layouts:
+                layouts[cell] = layout_of(configuration.city, cell, self.settings.timing, settings.kinds)
+            found = CellConfiguration(layouts[cell], settings, configuration.corrections, configuration.name)
+            self._of_cells[key] = found
+            self._forget_old_layouts()
+        return found
+
+    def has_loaded(self, cell_id: str, name: Name | None = None) -> bool:
+        return (cell_id, self.named(cell_id, name).number) in self._of_cells
+
+    def _layout_key(self, configuration: Configuration) -> tuple[Path, Kinds]:
+        return configuration.parts["city"].path, self.shared_settings(configuration).kinds
 
     def _forget_old_layouts(self) -> None:
-        """Memory must not grow with the number of plans. Those that were loaded last stay."""
-        places = {cell: self._cells[cell][0] for cell in list(self._layouts) if cell in self._cells}
-        old = [index for index in dict.fromkeys(reversed(places.values())) if index < len(self.plans) - 2]
-        for cell, index in places.items():
-            if index in old[OLD_PLANS_LOADED:]:
-                self._layouts.pop(cell, None)
-                self.plans[index].forget_city()
+        """Memory must not grow with the number of configurations. Those that were loaded last stay."""
+        chain = self.configurations
+        loaded = dict.fromkeys(number for _, number in reversed(list(self._of_cells)))
+        old = [number for number in loaded if number < len(chain) - 1][OLD_LAYOUTS_LOADED:]
+        for key in [key for key in list(self._of_cells) if key[1] in old]:
+            self._of_cells.pop(key, None)
+        kept = {self._layout_key(chain[n - 1]) for n in loaded if n not in old and n <= len(chain)}
+        for number in old:
+            if (stale := self._layout_key(chain[number - 1])) not in kept:
+                self._layouts.pop(stale, None)
+                chain[number - 1].forget_city()
 
-    def prepared(self, plans: list[Plan]) -> "Site":
-        """This site with later plans, whose sensors are loaded. The two share what is loaded."""
-        site = Site(self.path, self.settings, self.plans + plans)
-        site._layouts = self._layouts
-        for cell in site.plans[-1].cells:
-            _ = site.layout(cell.id).city.sensor_index
-        site.plans[-1].district_of("")
+    def prepared(self, configurations: list[Configuration]) -> "Site":
+        """This site with later configurations, whose sensors are loaded. The two share what is loaded."""
+        site = Site(self.path, self.settings, self.configurations, self._founding, self._data_dir)
+        site.extend(configurations)
+        site._layouts, site._of_cells = self._layouts, self._of_cells
+        for cell in site.newest.cells:
+            _ = site.layout(cell.id, site.newest.name).city.key_index
+        site.newest.district_of("")
         return site
 
     def node(self, name: str) -> Node:

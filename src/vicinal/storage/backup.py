@@ -82,7 +82,7 @@ def back_up(
                 saved = earlier[cell.id].spans if cell.id in earlier else {}
                 linkable = _Linkable(CellFiles(link_to or draft, cell.id), saved)
                 manifest.cells[cell.id] = _back_up_cell(source, target, linkable, progress)
-        keep_plans(site.plans, draft)
+        keep_plans(site.configurations, draft)
         write_new(draft / MANIFEST, seal(_MAGIC, FORMAT, msgspec.json.encode(manifest)), SECRET)
     return manifest
 
@@ -102,7 +102,7 @@ def restore(site: Site, node: str, backup: Path, data_dir: Path, progress: Progr
                 _put_back(source.history(number), target.history(number), saved.spans[number].sha256)
             _copy_checkpoint(source, target)
             Disk(target).close()  # Builds the index, so that the node starts quickly.
-        keep_plans(site.plans, draft)
+        keep_plans(site.configurations, draft)
         if manifest.credentials:
             Access(site.path, draft).adopt(manifest.credentials)
         write_stamp(draft, Stamp(site.id, node))

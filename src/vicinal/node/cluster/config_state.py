@@ -70,7 +70,7 @@ class Registry:
 
     async def run(self) -> None:
         try:
-            await self._on_disk(keep_plans, self._site.plans, self._data_dir)
+            await self._on_disk(keep_plans, self._site.configurations, self._data_dir)
         except Unavailable as error:
             log.warning("%s", error)
         self._follow_nodes()
@@ -193,7 +193,8 @@ class Registry:
             self._plan_refusal = f"a peer offers a plan that cannot be taken: {error}"
             raise Unavailable(self._plan_refusal) from None
         self._plan_refusal = ""
-        plan = await self._on_disk(write_packed_plan, self._data_dir / paths.LEARNED, packed)
+        path = await self._on_disk(write_packed_plan, self._data_dir / paths.LEARNED, packed)
+        plan = await self._on_disk(Plan.read, path, self._site.newest)
         self._site.extend([plan])
         self._informed = False
         log.info("plan %d applies from window %d", plan.number, plan.first_window)

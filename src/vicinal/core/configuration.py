@@ -1,0 +1,114 @@
+"""What a block is built under: a cell's sensors, and the settings that all replicas must share."""
+
+import math
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from functools import cached_property
+from typing import Any, Literal
+
+import msgspec
+import numpy as np
+
+from vicinal.core.arrays import Bools, Floats
+from vicinal.core.errors import InputError
+from vicinal.core.kinds import Kinds
+from vicinal.core.layout import Layout
+
+Name = tuple[int, bytes]
+"""A configuration's number and digest, as in `Summary.configuration`."""
+
+
+class Mute(msgspec.Struct, frozen=True):
+    """Keeps a sensor, or a gateway's, out of the screened value in windows that begin before `end_s`."""
+
+    target: Literal["sensor", "gateway"]
+    id: str
+    reason: str
+    start_s: float
+    """When it was asked for. It holds from its configuration's first window."""
+    end_s: float
+
+
+class Correction(msgspec.Struct, frozen=True, array_like=True, order=True):
+    """In windows that begin at `from_s` or later, a sensor's value is `gain * reading + offset`."""
+
+    sensor: str
+    kind: int
+    from_s: float
+    gain: float = 1.0
+    offset: float = 0.0
+
+    def __post_init__(self) -> None:
+        if not (0 < self.gain < math.inf and math.isfinite(self.offset)):
+            raise InputError(
+                f"sensor {self.sensor!r} needs a gain above zero and a finite offset, "
+                f"not {self.gain} and {self.offset}"
+            )
+
+
+Ring = list[tuple[float, float]]
+"""Longitude and latitude. The last point repeats the first."""
+
+
+class District(msgspec.Struct, frozen=True):
+    name: str
+    polygons: list[list[Ring]] = []
+    """The coordinates of a GeoJSON MultiPolygon: each polygon's outer ring, and then its holes."""
+
+
+class SharedSettings(msgspec.Struct, frozen=True):
+    """Settings on which a block or a verdict depends, so that no replica may have its own."""
+
+    kinds: Kinds = Kinds()
+    alerts: dict[str, Any] = {}
+    """The tables of `alerts.toml`, for `alerts.rules` to read."""
+    lateness_days: int = 35
+    retention_days: int | None = None
+    simulated: bool = False
+    mutes: tuple[Mute, ...] = ()
+
+
+@dataclass(frozen=True, eq=False)
+class CellConfiguration:
+    """One configuration as one cell sees it. Those with the same sensors and kinds share a `Layout`."""
+
+    layout: Layout
+    settings: SharedSettings = field(default_factory=SharedSettings)
+    corrections: tuple[Correction, ...] = ()
+    """Sorted."""
+    name: Name | None = None
+
+    def muted(self, window: int) -> Bools:
+        """For each sensor of the layout."""
+        city, start_s = self.layout.city, self.layout.timing.start_s(window)
+        muted = np.zeros(len(city), bool)
+        for mute in self.settings.mutes:
+            if start_s >= mute.end_s:
+                continue
+            if mute.target == "sensor":
+                muted[city.places(mute.id)] = True
+            elif mute.id in city.gateway_index:
+                muted |= city.gateway == city.gateway_index[mute.id]
+        return muted
+
+    def correction(self, window: int) -> tuple[Floats, Floats] | None:
+        """Each sensor's gain and offset, or None if no sensor has any."""
+        places, from_s, gains, offsets = self._correction_columns
+        due = from_s <= self.layout.timing.start_s(window)
+        if not due.any():
+            return None
+        gain, offset = np.ones(len(self.layout.city)), np.zeros(len(self.layout.city))
+        latest = due & ~np.append(due[1:] & (places[1:] == places[:-1]), False)
+        gain[places[latest]], offset[places[latest]] = gains[latest], offsets[latest]
+        return gain, offset
+
+    @cached_property
+    def _correction_columns(self) -> tuple[Any, Floats, Floats, Floats]:
+        index: Mapping[tuple[str, int], int] = self.layout.city.key_index if self.corrections else {}
+        rows = [
+            (index[each.sensor, each.kind], each.from_s, each.gain, each.offset)
+            for each in self.corrections
+            if (each.sensor, each.kind) in index
+        ]
+        places, from_s, gains, offsets = np.array(rows, np.float64).reshape(-1, 4).T
+        return places.astype(np.int64), from_s, gains, offsets
