@@ -48,7 +48,7 @@ def test_a_running_node_names_the_damage_until_a_peer_answers(tmp_path, monkeypa
     sign = Authority.load(tmp_path / "site").sign
     packed = pack_plan(Header(first.site, first.timing, 2, 100, first.cells), first.city, sign)
     unsigned = pack_plan(Header(first.site, first.timing, 2, 90, first.cells), first.city, None)
-    path = write_packed_plan(tmp_path / "data" / "site", packed).path.with_suffix(suffix)
+    path = write_packed_plan(tmp_path / "data" / "site", packed).with_suffix(suffix)
     site, whole, running = Site.open(tmp_path / "site", tmp_path / "data"), path.read_bytes(), set()
 
     class Mesh:

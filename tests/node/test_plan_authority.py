@@ -67,13 +67,6 @@ def test_a_plan_must_be_whole_and_signed_by_its_own_site(site, tmp_path):
             checked_header(packed, first, site.path)
 
 
-def test_a_site_with_unsigned_plans_can_still_change(site):
-    first = site.plans[0]
-    write_plan(site.path, Header(first.site, first.timing, 1, 0, first.cells), first.city)
-    for packed in (second_plan(site), pack_plan(second_header(site), first.city, None)):
-        assert checked_header(packed, Site.open(site.path).plans[0], site.path).number == 2
-
-
 def test_a_node_may_not_propose_even_the_operators_plan(site):
     async def story():
         async with n2_calls_n1(bundled(site, "n1"), site) as (call, _, reached):

@@ -208,5 +208,5 @@ def test_old_plans_are_searched_and_read_without_staying_in_memory(tmp_path):
         assert plan.cells[0].sensors == len(city)
         assert list(map(plan.district_of, city.sensor_ids)) == [city.district_ids[d] for d in city.district]
         assert plan.district_of("nobody") is None
-    assert [plan.number for plan in site.plans if "city" in vars(plan)] == [7, 8, 9, 10, 11]
+    assert [plan.number for plan in site.plans if "value" in vars(plan.parts["city"])] == [7, 8, 9, 10, 11]
     assert [plan.number for plan in site.plans if site.has_loaded(plan.cells[0].id)] == [7, 8, 9, 10, 11]

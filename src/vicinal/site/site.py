@@ -67,13 +67,13 @@ class Site:
         path = Path(path)
         started = read_started(data_dir) if data_dir else None
         settings = started.settings if started else read_settings(path)
-        return cls._open(path, settings, started and started.founding, data_dir)
+        return cls._open(path, settings, started.founding if started else None, data_dir)
 
     @classmethod
     def start(cls, path: Path, data_dir: Path) -> "Site":
         """As `open`, for a node that is starting: it reads `site.toml` again."""
         started = read_started(data_dir)
-        return cls._open(path, read_settings(path), started and started.founding, data_dir)
+        return cls._open(path, read_settings(path), started.founding if started else None, data_dir)
 
     @classmethod
     def _open(
