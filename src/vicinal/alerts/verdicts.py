@@ -10,6 +10,8 @@ from vicinal.alerts.average import Average, row_keys
 from vicinal.alerts.rules import Rule
 from vicinal.alerts.state import JUDGED, Terms, Verdict
 from vicinal.core.arrays import Floats, Ints
+from vicinal.core.channels import leq_channel
+from vicinal.core.kinds import DEFAULT_KINDS
 from vicinal.core.layout import Layout
 from vicinal.core.spread import KNOT_Z, KNOTS, offsets_at
 from vicinal.results.block import DistrictRows
@@ -18,9 +20,10 @@ _Z_STEPS = np.diff(KNOT_Z, prepend=0.0)
 
 
 def terms_of(rule: Rule) -> Terms:
+    spec = DEFAULT_KINDS.named(rule.kind)
     return Terms(
         rule.name,
-        int(rule.channel),
+        leq_channel(spec.code) if spec.has_leq else spec.code,
         float(rule.threshold),
         rule.average_s,
         rule.duration_s,

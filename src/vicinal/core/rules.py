@@ -1,0 +1,89 @@
+"""Alert rules: what is watched, against which threshold, and for how long."""
+
+import re
+from collections.abc import Collection, Iterable
+from typing import Literal
+
+import msgspec
+
+from vicinal.core.errors import InputError
+from vicinal.core.kinds import Kinds
+from vicinal.core.spread import CONFIDENCE_DEFAULT, check_confidence
+
+DARK = "dark"
+"""The built-in alert for a district that cannot be seen."""
+SUSPECT = "suspect"
+"""The built-in notice for a district that is over only by its suspect sensors."""
+WATCHDOG = "watchdog"
+CORRECTION = "correction"
+SPAN_S_MAX = 86_400
+
+Severity = Literal["minor", "moderate", "severe", "extreme"]
+
+
+class Rule(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """Warns when a district's average may be at or over `threshold`, and alerts once it surely stays so.
+
+    Times are rounded up to whole windows.
+    """
+
+    name: str
+    kind: str
+    threshold: float
+    average_s: int = 300
+    duration_s: int = 60
+    clear_s: int = 300
+    """How long the average must be surely back before the alert ends."""
+    severity: Severity = "moderate"
+    confidence: float = CONFIDENCE_DEFAULT
+    """A verdict is sure when the bound at this confidence lies wholly on one side of the threshold."""
+    below: bool = False
+    """Whether the hazard is at or under the threshold, as for cold."""
+    districts: tuple[str, ...] = ()
+    """With none, the rule watches every district."""
+    warn: bool = True
+    chance: float = 0.45
+    """The probability of being over at which it warns."""
+
+    def __post_init__(self) -> None:
+        if not re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}", self.name):
+            raise InputError(f"a rule's name is 1 to 64 letters, digits, '-', '_' or '.', not {self.name!r}")
+        if self.name in (DARK, WATCHDOG, CORRECTION):
+            raise InputError(f"the name {self.name!r} belongs to a built-in notice: choose another")
+        if not abs(self.threshold) < 1e9:
+            raise InputError(f"rule {self.name}: threshold must be a number, not {self.threshold}")
+        for field, least in (("average_s", 1), ("duration_s", 0), ("clear_s", 0)):
+            if not least <= (value := getattr(self, field)) <= SPAN_S_MAX:
+                raise InputError(
+                    f"rule {self.name}: {field} must be from {least} to {SPAN_S_MAX}, not {value}"
+                )
+        if not 0.01 <= self.chance <= 0.99:
+            raise InputError(f"rule {self.name}: chance must be from 0.01 to 0.99, not {self.chance}")
+        check_confidence(self.confidence)
+
+
+DEFAULT_RULES = (
+    Rule("heat", "temperature", 35.0, duration_s=300),
+    Rule("extreme-heat", "temperature", 40.0, duration_s=300, severity="severe"),
+    Rule("smoke", "pm25", 55.5),
+    Rule("dense-smoke", "pm25", 125.5, severity="severe"),
+)
+
+
+def check_kinds(rules: Iterable[Rule], kinds: Kinds) -> None:
+    """Each rule must name a kind, and a threshold that its readings can cross."""
+    for rule in rules:
+        if rule.kind not in kinds.by_name:
+            raise InputError(f"rule {rule.name}: kind {rule.kind!r} is not one of {', '.join(kinds.by_name)}")
+        spec = kinds.by_name[rule.kind]
+        if not spec.low < rule.threshold < spec.high:
+            raise InputError(
+                f"rule {rule.name}: no reading can cross {rule.threshold:g} {spec.unit}, "
+                f"since they run from {spec.low:g} to {spec.high:g}"
+            )
+
+
+def check_districts(rules: Iterable[Rule], districts: Collection[str]) -> None:
+    for rule in rules:
+        if unknown := sorted(set(rule.districts).difference(districts)):
+            raise InputError(f"rule {rule.name}: the sensor list has no district {unknown[0]!r}")

@@ -1,0 +1,80 @@
+"""The alert settings that an operator may edit, in `alerts.toml`: rules, and who is told."""
+
+import re
+import tomllib
+from pathlib import Path
+from typing import Annotated, Literal
+from urllib.parse import urlsplit
+
+import msgspec
+from msgspec import Meta
+
+from vicinal.core.errors import InputError
+from vicinal.core.kinds import Kinds
+from vicinal.core.rules import DEFAULT_RULES, SPAN_S_MAX, Rule, check_kinds
+from vicinal.site import paths
+
+RULES_MAX = 32
+
+
+class AlertSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    format: Literal[1] = 1
+    rules: Annotated[tuple[Rule, ...], Meta(max_length=RULES_MAX)] = ()
+    default_rules: bool | tuple[str, ...] = True
+    """Whether the default rules apply too, or the names of those that do."""
+    alertmanagers: tuple[str, ...] = ()
+    """The base address of every instance."""
+    webhooks: tuple[str, ...] = ()
+    webhook_watchdog_s: Annotated[int, Meta(ge=0, le=SPAN_S_MAX)] = 300
+    """How often a webhook is told that publishing goes on. Zero means never."""
+    sender: str = "vicinal"
+    """Names this site in CAP messages and in Alertmanager's labels."""
+    map_url: str | None = None
+    """Where messages link to. By default, a node's own address."""
+
+    def __post_init__(self) -> None:
+        names = [rule.name for rule in self.rules]
+        if repeated := sorted({name for name in names if names.count(name) > 1}):
+            raise InputError(f"two rules are named {repeated[0]}")
+        defaults = [rule.name for rule in DEFAULT_RULES]
+        if isinstance(self.default_rules, tuple) and (unknown := set(self.default_rules) - set(defaults)):
+            raise InputError(f"default_rules has {min(unknown)!r}, but they are {', '.join(defaults)}")
+        for field in ("alertmanagers", "webhooks"):
+            for place, url in enumerate(getattr(self, field), 1):
+                _check_url(url, f"entry {place} of {field}")
+        if self.map_url is not None:
+            _check_url(self.map_url, "map_url")
+        if not re.fullmatch(r"[A-Za-z0-9@_.-]{1,128}", self.sender):
+            raise InputError(f"sender is 1 to 128 letters, digits, '@', '-', '_' or '.', not {self.sender!r}")
+
+    @property
+    def rules_in_force(self) -> tuple[Rule, ...]:
+        """The listed rules add to the defaults, and one of the same name replaces its default."""
+        kept = self.default_rules
+        defaults = [rule for rule in DEFAULT_RULES if (kept if isinstance(kept, bool) else rule.name in kept)]
+        return tuple({rule.name: rule for rule in (*defaults, *self.rules)}.values())
+
+
+def load(site_path: Path, kinds: Kinds | None = None) -> AlertSettings:
+    """The defaults if the site has no such file. With `kinds`, the listed rules are checked against them."""
+    path = Path(site_path) / paths.ALERTS
+    try:
+        settings = msgspec.convert(tomllib.loads(path.read_text("utf-8-sig")), AlertSettings)
+        if kinds:
+            check_kinds(settings.rules, kinds)
+    except FileNotFoundError:
+        return AlertSettings()
+    except (OSError, ValueError, msgspec.ValidationError, InputError) as error:
+        raise InputError(f"{path}: {error}") from error
+    return settings
+
+
+def _check_url(url: str, name: str) -> None:
+    """The message leaves out the address, which may hold a password."""
+    try:
+        parts = urlsplit(url)
+        if parts.scheme in ("http", "https") and parts.hostname and parts.port != 0:
+            return
+    except ValueError:
+        pass
+    raise InputError(f"{name} must begin http://HOST or https://HOST, with a port if need be")
