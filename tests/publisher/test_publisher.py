@@ -19,6 +19,7 @@ from vicinal.core.estimates import Reason
 from vicinal.core.kinds import LEQ
 from vicinal.core.report import Report
 from vicinal.results import codec
+from vicinal.results.block import View
 from vicinal.results.rollup import Tally
 
 LAYOUT = make_layout()
@@ -143,7 +144,7 @@ def test_an_unreadable_snapshot_starts_from_nothing():
     assert (publisher.first(WINDOW, [], []).sensors.reason != Reason.KNOWN).all()
 
 
-def test_a_suspect_counts_in_the_mean_but_not_in_the_clean_mean():
+def test_a_suspect_counts_in_the_mean_but_is_estimated_in_the_screened_mean():
     layout = make_layout(districts=1)
     readings = make_readings(layout)
     members = layout.city.members[0]
@@ -154,7 +155,10 @@ def test_a_suspect_counts_in_the_mean_but_not_in_the_clean_mean():
     districts, pm25 = block.summary.districts, layout.city.kind == 1
     assert districts.suspect.tolist() == [False, True, False, False]
     assert districts.mean[1] == pytest.approx(readings[pm25].mean())
-    assert districts.clean_mean[1] == pytest.approx(readings[pm25 & (readings[:, 0] < 900)].mean())
+    screened = block.summary.view(View.SCREENED)
+    assert screened.mean[1] == pytest.approx(np.where(readings < 900, readings, 12)[pm25].mean())
+    assert (districts.offsets[1] == 0).all()
+    assert (screened.offsets[1] > 0).all()
     assert np.flatnonzero(block.sensors.suspect).tolist() == [members[place]]
 
 

@@ -2,11 +2,13 @@
 
 import numpy as np
 
-from vicinal.core.kinds import Kind
+from vicinal.core.channels import has_leq, is_leq, kind_of, limits_of
+from vicinal.core.kinds import CHANNELS
 from vicinal.core.layout import Layout
+from vicinal.results.imputed_tails import tails_of
 
 
-class Wiring:
+class Indices:
     """A *pair* is the sensors that one gateway gives to one district row of plain averages."""
 
     def __init__(self, layout: Layout) -> None:
@@ -16,7 +18,9 @@ class Wiring:
         self.readings = layout.timing.readings
         self.totals = len(layout.total_size)
         self.digests = [city.roster(gateway).digest() for gateway in range(gateways)]
-        self.is_noise = city.kind == Kind.NOISE
+        self.has_leq = has_leq(layout.kinds)[city.kind]
+        self.limits = limits_of(layout.kinds)
+        self.tails = tails_of(layout.kinds)
         self.leq_sensor = layout.row_sensor[owned:]
         self.row_gateway = city.gateway[layout.row_sensor]
 
@@ -29,6 +33,13 @@ class Wiring:
         self.pair_total = pairs // gateways
         self.sensor_pair = np.concatenate([pair, np.full(len(city) - owned, self.pairs)])
         """The halo is one more pair, whose figures are thrown away."""
+
+        self.total_is_leq = is_leq(layout.total_channel)
+        first = layout.total_district * CHANNELS
+        self.plain_total = np.searchsorted(
+            first + layout.total_channel, first + kind_of(layout.total_channel)
+        )
+        """For each district row, that of the same district's and kind's plain average."""
 
         by_total = np.argsort(layout.row_total, kind="stable")
         self.total_rows = np.split(by_total, np.cumsum(layout.total_size)[:-1])

@@ -1,7 +1,7 @@
 """What has been heard from each sensor in one window, and how reports add to it."""
 
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -9,16 +9,16 @@ from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.errors import InputError
 from vicinal.core.estimates import Observations
 from vicinal.core.report import Report, decode_report
-from vicinal.publisher.indices import Wiring
+from vicinal.publisher.indices import Indices
 from vicinal.results.block import Block
 from vicinal.results.columns import rounded_up
 
 
 @dataclass
-class Heard:
+class Received:
     """The first six arrays have an entry for each sensor of the layout, as in `Observations`."""
 
-    wiring: Wiring
+    indices: Indices
     count: Ints
     mean: Floats
     sd: Floats
@@ -30,34 +30,47 @@ class Heard:
     """For each gateway of the layout."""
 
     @classmethod
-    def nothing(cls, wiring: Wiring) -> "Heard":
-        size = len(wiring.layout.city)
+    def nothing(cls, indices: Indices) -> "Received":
+        size = len(indices.layout.city)
         return cls(
-            wiring,
+            indices,
             count=np.zeros(size, np.uint16),
             mean=np.full(size, np.nan, np.float32),
             sd=np.zeros(size, np.float32),
             leq=np.full(size, np.nan, np.float32),
             leq_sd=np.zeros(size, np.float32),
             suspect=np.zeros(size, bool),
-            pair_variance=np.zeros(wiring.pairs, np.float32),
-            reported=np.zeros(len(wiring.digests), bool),
+            pair_variance=np.zeros(indices.pairs, np.float32),
+            reported=np.zeros(len(indices.digests), bool),
         )
 
     @classmethod
-    def in_block(cls, wiring: Wiring, block: Block) -> "Heard":
-        heard, rows, owned = cls.nothing(wiring), block.sensors, wiring.layout.owned
+    def in_block(cls, indices: Indices, block: Block) -> "Received":
+        heard, rows, owned = cls.nothing(indices), block.sensors, indices.layout.owned
         silent = rows.count == 0
         mean, sd = np.where(silent, np.nan, rows.mean), np.where(silent, 0, rows.sd)
         heard.count[:owned], heard.suspect[:owned] = rows.count[:owned], rows.suspect[:owned]
         heard.mean[:owned], heard.sd[:owned] = mean[:owned], sd[:owned]
-        heard.leq[wiring.leq_sensor], heard.leq_sd[wiring.leq_sensor] = mean[owned:], sd[owned:]
+        heard.leq[indices.leq_sensor], heard.leq_sd[indices.leq_sensor] = mean[owned:], sd[owned:]
         for name, values in vars(block.outside).items():
-            getattr(heard, name)[wiring.outside] = values
+            getattr(heard, name)[indices.outside] = values
         heard.pair_variance[:] = block.imputed_variance
-        heard.reported[wiring.own_gateways] = True
+        heard.reported[indices.own_gateways] = True
         heard.reported[block.summary.silent_gateways] = False
         return heard
+
+    def silent_gateways(self) -> Ints:
+        gateways = self.indices.own_gateways
+        return gateways[~self.reported[gateways]]
+
+    def trusted(self) -> "Received":
+        """With the suspect sensors silent. `pair_variance` is still that of all."""
+        if not self.suspect.any():
+            return self
+        kept = ~self.suspect
+        mean, leq = np.where(kept, self.mean, np.nan), np.where(kept, self.leq, np.nan)
+        sd, leq_sd = self.sd * kept, self.leq_sd * kept
+        return replace(self, count=self.count * kept, mean=mean, sd=sd, leq=leq, leq_sd=leq_sd)
 
     def observations(self, sensors: Ints | None = None) -> Observations:
         """A copy."""
@@ -88,34 +101,34 @@ class Heard:
             report = decode_report(body)
         except InputError:
             return None
-        gateway = self.wiring.layout.city.gateway_index.get(report.gateway)
-        if gateway is None or report.roster != self.wiring.digests[gateway]:
+        gateway = self.indices.layout.city.gateway_index.get(report.gateway)
+        if gateway is None or report.roster != self.indices.digests[gateway]:
             return None
         return (gateway, report) if report.window == window else None
 
     def _merge(self, gateways: list[int], reports: list[Report], halo: bool) -> None:
         """Merges one report from each of these gateways, in one pass over all their sensors."""
-        wiring, city = self.wiring, self.wiring.layout.city
+        indices, city = self.indices, self.indices.layout.city
         sensors = np.concatenate([city.members[gateway] for gateway in gateways])
         count = np.frombuffer(b"".join([report.counts for report in reports]), "<u2")
         fuller = count > self.count[sensors]
         if halo:
-            fuller &= sensors >= wiring.layout.owned
+            fuller &= sensors >= indices.layout.owned
         else:
             self.reported[gateways] = True
 
-        noise, part = wiring.is_noise[sensors], (count > 0) & (count < wiring.readings)
+        noise, part = indices.has_leq[sensors], (count > 0) & (count < indices.readings)
         sd, leq, leq_sd = np.zeros((3, len(sensors)), np.float32)
         leq[:] = np.nan
         leq[noise] = _floats([report.leqs for report in reports])
         leq_sd[noise & part] = _floats([report.leq_sds for report in reports])
-        new_variance: Floats = np.zeros(wiring.pairs)
+        new_variance: Floats = np.zeros(indices.pairs)
         if part.any():
             place = np.repeat(np.arange(len(reports)), [len(report.counts) // 2 for report in reports])
             group = (place * 256 + city.kind[sensors])[part]
-            pair = np.where(fuller, wiring.sensor_pair[sensors], wiring.pairs)[part]
+            pair = np.where(fuller, indices.sensor_pair[sensors], indices.pairs)[part]
             triangles = _floats([report.covariance for report in reports])
-            sd[part], new_variance = _read_triangles(triangles, group, pair, wiring.pairs)
+            sd[part], new_variance = _read_triangles(triangles, group, pair, indices.pairs)
 
         sd, leq_sd, taken = rounded_up(sd), rounded_up(leq_sd), sensors[fuller]
         if not halo:
@@ -127,7 +140,7 @@ class Heard:
 
     def _replace_variance(self, taken: Ints, new_variance: Floats) -> None:
         """No report gives the covariance between its sensors and another's, so standard deviations add."""
-        pairs, pair = self.wiring.pairs, self.wiring.sensor_pair
+        pairs, pair = self.indices.pairs, self.indices.sensor_pair
         kept_sd = np.sqrt(self.pair_variance.astype(np.float64))
         if self.sd[taken].any():
             before = sums(pair, self.sd, pairs)

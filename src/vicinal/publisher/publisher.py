@@ -5,27 +5,24 @@ from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
-
-import numpy as np
+from functools import cached_property
 
 from vicinal.alerts.evaluator import Watch
 from vicinal.alerts.rules import Rule
 from vicinal.core.estimates import Evidence, Hole, Reason
 from vicinal.core.layout import Layout
 from vicinal.estimator.engine import Estimator
-from vicinal.publisher.district_errors import first_holes, shrink_holes
-from vicinal.publisher.districts import district_rows, revised_rows
-from vicinal.publisher.indices import Wiring
-from vicinal.publisher.observations import Heard
+from vicinal.publisher.blocks import Suspicion, first_block, revised_block
+from vicinal.publisher.district_errors import first_holes
+from vicinal.publisher.indices import Indices
+from vicinal.publisher.observations import Received
 from vicinal.publisher.sensors import (
     estimated_rows,
     silent_rows,
-    with_heard,
-    without_idle_guesses,
-    without_spare_curves,
+    with_received,
 )
 from vicinal.results import codec
-from vicinal.results.block import Block, DistrictRows, SensorRows, Summary
+from vicinal.results.block import Block, SensorRows
 
 log = logging.getLogger(__name__)
 
@@ -45,66 +42,69 @@ class Publisher:
     ) -> None:
         """`shared` says that other replicas publish this cell too. `since` is as for `Watch`."""
         self.layout = layout
-        self.estimator = Estimator(layout)
         self.watch = Watch(layout, rules, shared, since)
         self.errors = Counter(estimator=0, alerts=0)
         self.skipped_reports = 0
-        self._wiring = Wiring(layout)
+        self._indices = Indices(layout)
+
+    @cached_property
+    def estimator(self) -> Estimator:
+        return Estimator(self.layout)
 
     def build(
-        self, window: int, previous: tuple[bytes, bytes] | None, reports: list[bytes], halo: list[bytes]
+        self,
+        window: int,
+        previous: tuple[bytes, bytes] | None,
+        reports: list[bytes],
+        halo: list[bytes],
+        *,
+        overloaded: bool = False,
     ) -> tuple[bytes, bytes]:
-        """The window's first block if `previous` is None, else its revision: summary and detail."""
+        """The window's first block if `previous` is None, else its revision: summary and detail.
+
+        With `overloaded` the estimator is not asked, and silent sensors are unknown.
+        """
         if previous is None:
-            return codec.encode(self.first(window, reports, halo))
+            return codec.encode(self.first(window, reports, halo, overloaded=overloaded))
         return codec.encode(self.revise(codec.decode(*previous), reports))
 
     def absorb(self, window: int, summary: bytes, detail: bytes, halo: list[bytes]) -> None:
         """Call with every committed block, in any order."""
         self.absorb_block(codec.decode(summary, detail), halo)
 
-    def first(self, window: int, reports: list[bytes], halo: list[bytes]) -> Block:
-        heard = Heard.nothing(self._wiring)
-        self.skipped_reports += heard.add(window, reports)
-        outside = heard.observations(self._wiring.outside)
-        heard.add(window, halo, halo=True)
-        sensors, holes, evidence = self._estimate(window, heard)
-        sensors = without_idle_guesses(self._wiring, sensors, holes)
-        sensors, holes = without_spare_curves(sensors, holes)
-        districts = district_rows(self._wiring, sensors, holes, heard.pair_variance)
-        alerts = b""
+    def first(
+        self, window: int, reports: list[bytes], halo: list[bytes], *, overloaded: bool = False
+    ) -> Block:
+        received = Received.nothing(self._indices)
+        self.skipped_reports += received.add(window, reports)
+        outside = received.observations(self._indices.outside)
+        received.add(window, halo, halo=True)
+        estimated, holes, evidence = self._estimate(window, received, overloaded)
+        suspicion = Suspicion.of_flags(window, received.suspect)
+        block = first_block(window, received, suspicion, estimated, holes, evidence, outside)
         with self._guard("alerts", window):
-            alerts = self.watch.decide(window, districts)
-        summary = self._summary(window, districts, heard, alerts)
-        return Block(summary, sensors, holes, evidence, heard.pair_variance, outside)
+            return _with_alerts(block, self.watch.decide(window, block.summary.districts))
+        return block
 
     def revise(self, block: Block, reports: list[bytes]) -> Block:
         """Arithmetic on the block alone. A row changes, and its version rises, only if it gains readings."""
-        wiring, window = self._wiring, block.summary.window
-        heard = Heard.in_block(wiring, block)
-        self.skipped_reports += heard.add(window, reports)
-        silent = heard.count[self.layout.row_sensor] == 0
-        holes, curves = shrink_holes(wiring, block.holes, block.sensors, silent)
-        sensors = replace(block.sensors, curves=np.concatenate([block.sensors.curves, curves]))
-        sensors, fuller = with_heard(sensors, heard, version_step=1)
-        sensors, holes = without_spare_curves(sensors, holes)
-        districts, alerts = block.summary.districts, block.summary.alerts
-        if fuller.any():
-            districts = revised_rows(districts, district_rows(wiring, sensors, holes, heard.pair_variance))
+        window, before = block.summary.window, block.summary
+        received = Received.in_block(self._indices, block)
+        self.skipped_reports += received.add(window, reports)
+        block = revised_block(block, received, Suspicion.of_flags(window, received.suspect))
+        if block.summary.districts is not before.districts:
             with self._guard("alerts", window):
-                alerts = self.watch.correct(window, districts, alerts)
-        evidence = [each for each in block.evidence if not heard.count[each.targets].all()]
-        summary = self._summary(window, districts, heard, alerts)
-        return Block(
-            summary, sensors, holes, evidence, heard.pair_variance, heard.observations(wiring.outside)
-        )
+                block = _with_alerts(
+                    block, self.watch.correct(window, block.summary.districts, before.alerts)
+                )
+        return block
 
     def absorb_block(self, block: Block, halo: list[bytes]) -> None:
         window = block.summary.window
-        heard = Heard.in_block(self._wiring, block)
-        heard.add(window, halo, halo=True)
+        received = Received.in_block(self._indices, block)
+        received.add(window, halo, halo=True)
         with self._guard("estimator", window):
-            self.estimator.observe(window, heard.observations())
+            self.estimator.observe(window, received.observations())
         with self._guard("alerts", window):
             self.watch.note(block.summary)
 
@@ -140,18 +140,23 @@ class Publisher:
             self.errors["estimator"] += 1
             self.estimator = Estimator(self.layout)
 
-    def _estimate(self, window: int, heard: Heard) -> tuple[SensorRows, list[Hole], list[Evidence]]:
-        wiring = self._wiring
-        with self._guard("estimator", window):
-            estimates = self.estimator.estimate(window, heard.observations())
-            rows, _ = with_heard(estimated_rows(wiring, estimates), heard, version_step=0)
-            return rows, first_holes(wiring, rows, estimates.holes, Reason.FAILED), estimates.evidence
-        rows, _ = with_heard(silent_rows(wiring, Reason.FAILED), heard, version_step=0)
-        return rows, first_holes(wiring, rows, [], Reason.FAILED), []
-
-    def _summary(self, window: int, districts: DistrictRows, heard: Heard, alerts: bytes) -> Summary:
-        gateways = self._wiring.own_gateways
-        return Summary(window, districts, gateways[~heard.reported[gateways]], alerts)
+    def _estimate(
+        self, window: int, received: Received, overloaded: bool
+    ) -> tuple[SensorRows, list[Hole], list[Evidence]]:
+        """The screened view's rows and holes."""
+        indices = self._indices
+        if not overloaded:
+            with self._guard("estimator", window):
+                trusted = received.trusted()
+                estimates = self.estimator.estimate(window, trusted.observations())
+                received.suspect |= estimates.suspect
+                rows, _ = with_received(
+                    estimated_rows(indices, estimates), received.trusted(), version_step=0
+                )
+                return rows, first_holes(indices, rows, estimates.holes, Reason.FAILED), estimates.evidence
+        reason = Reason.OVERLOADED if overloaded else Reason.FAILED
+        rows, _ = with_received(silent_rows(indices, reason), received.trusted(), version_step=0)
+        return rows, first_holes(indices, rows, [], reason), []
 
     @contextmanager
     def _guard(self, part: str, window: int | None) -> Iterator[None]:
@@ -161,3 +166,7 @@ class Publisher:
             self.errors[part] += 1
             if self.errors[part].bit_count() == 1:
                 log.exception("error %d in the %s (window %s)", self.errors[part], part, window)
+
+
+def _with_alerts(block: Block, alerts: bytes) -> Block:
+    return replace(block, summary=replace(block.summary, alerts=alerts))

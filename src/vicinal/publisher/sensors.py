@@ -1,4 +1,4 @@
-"""Sensor rows: what was heard, with estimates in the gaps."""
+"""Sensor rows: what was received, with estimates in the gaps."""
 
 from dataclasses import replace
 
@@ -7,16 +7,18 @@ import numpy as np
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.estimates import Estimates, Hole, Reason
 from vicinal.core.spread import NORMAL_CURVE
-from vicinal.publisher.indices import Wiring
-from vicinal.publisher.observations import Heard
+from vicinal.publisher.indices import Indices
+from vicinal.publisher.observations import Received
 from vicinal.results.block import SensorRows
 from vicinal.results.columns import rounded_up
 from vicinal.results.imputed_tails import SENSOR_CURVES
 
+TAILS = SENSOR_CURVES.astype(np.float32)
 
-def silent_rows(wiring: Wiring, reason: Reason) -> SensorRows:
+
+def silent_rows(indices: Indices, reason: Reason) -> SensorRows:
     """Every row unknown."""
-    rows = len(wiring.layout.row_sensor)
+    rows = len(indices.layout.row_sensor)
     return SensorRows(
         mean=np.full(rows, np.nan, np.float32),
         count=np.zeros(rows, np.uint16),
@@ -26,59 +28,62 @@ def silent_rows(wiring: Wiring, reason: Reason) -> SensorRows:
         sd=np.zeros(rows, np.float32),
         shape=np.zeros(rows, np.uint16),
         curves=NORMAL_CURVE[None].astype(np.float32),
+        limits=indices.limits,
     )
 
 
-def estimated_rows(wiring: Wiring, estimates: Estimates) -> SensorRows:
+def estimated_rows(indices: Indices, estimates: Estimates) -> SensorRows:
     """The estimates in their places. One whose numbers are not usable becomes unknown."""
-    rows, at = silent_rows(wiring, Reason.FAILED), estimates.rows
+    rows, at = silent_rows(indices, Reason.FAILED), estimates.rows
     curves = estimates.curves.astype(np.float32) if len(estimates.curves) else rows.curves
     if not (np.isfinite(curves) & (curves >= 0)).all():
         raise ValueError("the estimator's curves must be finite and not negative")
     mean, sd = estimates.mean.astype(np.float32), rounded_up(estimates.sd)
     sound = np.isfinite(mean) & np.isfinite(sd) & (estimates.sd >= 0) & (estimates.shape < len(curves))
     rows.reason[at] = np.where(sound | (estimates.reason != Reason.KNOWN), estimates.reason, Reason.FAILED)
-    rows.mean[at] = np.where(np.isfinite(mean), mean, np.nan)
+    low, high = indices.limits[indices.layout.row_channel[at]].T
+    rows.mean[at] = np.where(np.isfinite(mean), mean.clip(low, high), np.nan)
     rows.sd[at[sound]], rows.shape[at[sound]] = sd[sound], estimates.shape[sound]
-    rows.suspect[:] = estimates.suspect[wiring.layout.row_sensor]
     return replace(rows, curves=curves)
 
 
-def with_heard(rows: SensorRows, heard: Heard, version_step: int) -> tuple[SensorRows, Bools]:
-    """The rows after those that `heard` has more readings of are replaced, and which those were."""
-    wiring = heard.wiring
-    layout = wiring.layout
+def with_received(rows: SensorRows, received: Received, version_step: int) -> tuple[SensorRows, Bools]:
+    """The rows after those that `received` has more readings of are replaced, and which those were."""
+    indices = received.indices
+    layout = indices.layout
 
     def by_row(plain: Floats, leq: Floats) -> Floats:
-        return np.concatenate([plain[: layout.owned], leq[wiring.leq_sensor]])
+        return np.concatenate([plain[: layout.owned], leq[indices.leq_sensor]])
 
-    count = heard.count[layout.row_sensor]
+    count = received.count[layout.row_sensor]
     fuller = count > rows.count
-    part = np.flatnonzero(fuller & (count < wiring.readings))
+    part = np.flatnonzero(fuller & (count < indices.readings))
     shape, curves = rows.shape * ~fuller, rows.curves
     if len(part):
-        shape[part] = len(curves) + layout.row_channel[part].astype(np.uint16)
-        curves = np.concatenate([curves, SENSOR_CURVES], dtype=np.float32)
-    merged = SensorRows(
-        mean=np.where(fuller, by_row(heard.mean, heard.leq), rows.mean),
-        count=count,
+        if not np.array_equal(curves[-len(TAILS) :], TAILS):
+            curves = np.concatenate([curves, TAILS])
+        shape[part] = len(curves) - len(TAILS) + indices.tails[layout.row_channel[part]]
+    merged = replace(
+        rows,
+        mean=np.where(fuller, by_row(received.mean, received.leq), rows.mean),
+        count=np.maximum(count, rows.count),
         reason=rows.reason * ~fuller,
-        suspect=rows.suspect | (fuller & heard.suspect[layout.row_sensor]),
+        suspect=rows.suspect | (fuller & received.suspect[layout.row_sensor]),
         version=rows.version + fuller * np.uint32(version_step),
-        sd=np.where(fuller, by_row(heard.sd, heard.leq_sd), rows.sd),
+        sd=np.where(fuller, by_row(received.sd, received.leq_sd), rows.sd),
         shape=shape,
         curves=curves,
     )
     return merged, fuller
 
 
-def without_idle_guesses(wiring: Wiring, rows: SensorRows, holes: list[Hole]) -> SensorRows:
+def without_idle_guesses(indices: Indices, rows: SensorRows, holes: list[Hole]) -> SensorRows:
     """Blanks each unknown row whose district is unknown too, since nothing will ever read its numbers."""
-    unknown = np.zeros(wiring.totals, bool)
+    unknown = np.zeros(indices.totals, bool)
     unknown[[hole.total for hole in holes if hole.reason != Reason.KNOWN]] = True
     if not unknown.any():
         return rows
-    idle = (rows.reason != Reason.KNOWN) & unknown[wiring.layout.row_total]
+    idle = (rows.reason != Reason.KNOWN) & unknown[indices.layout.row_total]
     return replace(rows, mean=np.where(idle, np.nan, rows.mean), sd=rows.sd * ~idle, shape=rows.shape * ~idle)
 
 

@@ -1,9 +1,42 @@
 """One cell's results for one window. `Layout` gives the order of the rows."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field, fields, replace
+from enum import IntEnum, StrEnum
+
+import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.estimates import Evidence, Hole, Observations
+
+
+class View(StrEnum):
+    """Which value of a result is wanted. Every view has the same rows."""
+
+    READ = "read"
+    """What the sensors read, suspects included. The promises are about this one."""
+    SCREENED = "screened"
+    """Suspect and muted sensors are estimated instead. Alerts and the NowCast go by it."""
+    FIRST = "first"
+    """`READ` as it was first published. Of a row that 0.1.0 revised, the oldest version that is left."""
+
+
+class Cause(IntEnum):
+    """Why a sensor is suspect. The numbers are stored, so they never change."""
+
+    NONE = 0
+    UNRECORDED = 1
+    """In a block of format 1."""
+    MUTED = 2
+    ERRATIC = 3
+    """Its gateway flagged its readings."""
+    APART = 4
+    """It stands far from all its neighbours."""
+    GATEWAY = 5
+    """Its gateway's sensors all stand far from those of the gateways around."""
+    PATCH = 6
+    """It is one of a patch that reads alike, and ends in a cliff."""
+    STUCK = 7
+    """It repeats one value while its neighbours move."""
 
 
 @dataclass(frozen=True)
@@ -13,10 +46,12 @@ class Rows:
     mean: Floats
     """The average. A sum is this times the readings that the row covers. Meaningless if unknown."""
     count: Ints
-    """Readings received."""
+    """Readings received. In the screened view, only those of sensors that are not suspect."""
     reason: Ints
     suspect: Bools
     version: Ints
+    limits: Floats | None = field(default=None, kw_only=True)
+    """(CHANNELS, 2): the possible readings, which bounds are clipped to. Format 1 has none."""
 
 
 @dataclass(frozen=True)
@@ -27,6 +62,13 @@ class SensorRows(Rows):
     shape: Ints
     curves: Floats
 
+    def take(self, rows: Ints) -> "SensorRows":
+        return replace(self, **{name: getattr(self, name)[rows] for name in SENSOR_COLUMNS})
+
+
+SENSOR_COLUMNS = tuple(each.name for each in fields(SensorRows) if each.name not in ("curves", "limits"))
+"""The fields that have an entry for each row."""
+
 
 @dataclass(frozen=True)
 class DistrictRows(Rows):
@@ -34,9 +76,25 @@ class DistrictRows(Rows):
     """(rows, 2, KNOTS)"""
     fleeting_sd: Floats
     """The part of the error that comes from part-filled sensors, and so does not outlast the window."""
-    clean_mean: Floats
-    """The mean without the suspect sensors, for alerts. NaN if none is left."""
-    clean_offsets: Floats
+    clean_mean: Floats = field(default_factory=lambda: np.zeros(0))
+    clean_offsets: Floats = field(default_factory=lambda: np.zeros(0))
+
+
+@dataclass(frozen=True)
+class Suspects:
+    """The sensor rows that are suspect or muted, rising. A sensor with an Leq has two."""
+
+    row: Ints
+    cause: Ints
+    since: Ints
+    """The first window of this spell of suspicion."""
+    read: Floats
+    """The row's mean as read. NaN if the sensor is silent, when it stays listed."""
+    estimate: Floats
+    """What stands for it in its district's screened mean. NaN if that is unknown."""
+
+
+NO_SUSPECTS = Suspects(*(np.zeros(0, kind) for kind in ("i4", "u1", "i8", "f4", "f4")))
 
 
 @dataclass(frozen=True)
@@ -51,6 +109,34 @@ class Summary:
     """The alert state, as `alerts.state` encodes it."""
     configuration: tuple[int, bytes] | None = None
     """The number and digest of the configuration that it was built under. None means its plan's own."""
+    suspects: Suspects = NO_SUSPECTS
+    screened: DistrictRows | None = None
+    """None if no reading is suspect. Use `view`."""
+    first: DistrictRows | None = None
+    """None if no row has been revised. Use `view`."""
+
+    def view(self, view: View) -> DistrictRows:
+        return {View.SCREENED: self.screened, View.FIRST: self.first}.get(view) or self.districts
+
+
+@dataclass(frozen=True)
+class Overlay:
+    """The sensor rows in which a view differs from what was read. Their shapes index the block's curves."""
+
+    rows: Ints
+    """Rising."""
+    values: SensorRows
+
+    def over(self, sensors: SensorRows, rows: Ints | None = None) -> SensorRows:
+        """`sensors` with these rows put in. It holds the block's `rows`, by default all."""
+        to, source = self.rows, np.arange(len(self.rows))
+        if rows is not None:
+            to = np.flatnonzero(np.isin(rows, self.rows))
+            source = np.searchsorted(self.rows, rows[to])
+        columns = {name: getattr(sensors, name).copy() for name in SENSOR_COLUMNS}
+        for name, column in columns.items():
+            column[to] = getattr(self.values, name)[source]
+        return replace(sensors, **columns)
 
 
 @dataclass(frozen=True)
@@ -63,3 +149,9 @@ class Block:
     """For each pair of district row and gateway: what its part-filled sensors add to the sum's variance."""
     outside: Observations
     """Those sensors of the cell's own gateways that other cells own. Evidence that outlives the reports."""
+    overlays: dict[View, Overlay] = field(default_factory=dict)
+    screened_holes: list[Hole] = field(default_factory=list)
+    """The screened view's holes, of the district rows that have a suspect reading."""
+
+    def view(self, view: View) -> SensorRows:
+        return self.overlays[view].over(self.sensors) if view in self.overlays else self.sensors

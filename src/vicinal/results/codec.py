@@ -4,7 +4,8 @@ Each of the two parts is a format byte and a checksummed Zstandard frame of Mess
 by field name and keep their type and every bit, so a decoded block reads exactly as its source did.
 """
 
-from dataclasses import fields
+from collections.abc import Iterable
+from dataclasses import replace
 from typing import Any, TypeVar
 
 import msgspec
@@ -14,11 +15,21 @@ import zstandard
 from vicinal.core.arrays import Ints
 from vicinal.core.errors import Damaged, VicinalError
 from vicinal.core.estimates import Evidence, Hole, Observations, Reason
-from vicinal.results.block import Block, DistrictRows, SensorRows, Summary
+from vicinal.results.block import (
+    NO_SUSPECTS,
+    SENSOR_COLUMNS,
+    Block,
+    DistrictRows,
+    Overlay,
+    SensorRows,
+    Summary,
+    Suspects,
+    View,
+)
 from vicinal.results.columns import Column, pack, unpack, unpack_at
 
 FORMAT = 2
-"""Format 1 lacks the fields that have defaults here."""
+"""Format 1 lacks the fields that have defaults here. `_lift` does the rest."""
 
 T = TypeVar("T")
 Columns = dict[str, Column]
@@ -30,6 +41,10 @@ class _Summary(msgspec.Struct, array_like=True):
     silent_gateways: Column
     alerts: bytes
     configuration: tuple[int, bytes] | None = None
+    suspects: Columns | None = None
+    screened: Columns | None = None
+    """Only the columns that differ from those of `districts`, as in `first`."""
+    first: Columns | None = None
 
 
 class _Lists(msgspec.Struct, array_like=True):
@@ -51,22 +66,35 @@ class _Detail(msgspec.Struct, array_like=True):
     sensors: Columns
     holes: list[_Hole]
     covariances: Column
-    """The lower triangle of each hole's, end to end."""
+    """The lower triangle of each hole's, end to end, and then of each screened hole's."""
     evidence: tuple[_Lists, _Lists, _Lists]
     imputed_variance: Column
     outside: Columns
+    overlays: dict[View, tuple[_Lists, Columns]] = {}
+    screened_holes: list[_Hole] = []
 
 
 def encode(block: Block) -> tuple[bytes, bytes]:
     """The summary and the detail."""
-    head = block.summary
+    head, districts = block.summary, _pack_fields(block.summary.districts)
     summary = _Summary(
-        head.window, _pack_fields(head.districts), pack(head.silent_gateways), head.alerts, head.configuration
+        head.window,
+        districts,
+        pack(head.silent_gateways),
+        head.alerts,
+        head.configuration,
+        _pack_fields(head.suspects) if len(head.suspects.row) else None,
+        *(
+            None if rows is None else {n: c for n, c in _pack_fields(rows).items() if c != districts[n]}
+            for rows in (head.screened, head.first)
+        ),
     )
-    triangles = [hole.covariance[np.tri(len(hole.gateways), dtype=bool)] for hole in block.holes]
+    holes = block.holes + block.screened_holes
+    triangles = [hole.covariance[np.tri(len(hole.gateways), dtype=bool)] for hole in holes]
+    stored_holes = [_Hole(h.total, h.gateways.tolist(), h.shape, h.reason, h.leq) for h in holes]
     detail = _Detail(
         _pack_fields(block.sensors),
-        [_Hole(h.total, h.gateways.tolist(), h.shape, h.reason, h.leq) for h in block.holes],
+        stored_holes[: len(block.holes)],
         pack(np.concatenate([np.zeros(0, np.float32), *triangles])),
         (
             _pack_lists([each.targets for each in block.evidence]),
@@ -75,43 +103,70 @@ def encode(block: Block) -> tuple[bytes, bytes]:
         ),
         pack(block.imputed_variance),
         _pack_fields(block.outside),
+        {
+            view: (_pack_lists([overlay.rows]), _pack_fields(overlay.values, SENSOR_COLUMNS))
+            for view, overlay in sorted(block.overlays.items())
+        },
+        stored_holes[len(block.holes) :],
     )
-    return _seal(summary), _seal(detail)
+    return _wrap(summary), _wrap(detail)
 
 
 def decode_summary(summary: bytes) -> Summary:
-    stored = _open(summary, _Summary)
-    districts = _unpack_fields(stored.districts, DistrictRows)
+    stored = _unwrap(summary, _Summary)
+    districts = DistrictRows(**_unpack_fields(stored.districts))
     return Summary(
-        stored.window, districts, unpack(stored.silent_gateways), stored.alerts, stored.configuration
+        stored.window,
+        districts,
+        unpack(stored.silent_gateways),
+        stored.alerts,
+        stored.configuration,
+        Suspects(**_unpack_fields(stored.suspects)) if stored.suspects else NO_SUSPECTS,
+        *(
+            None if columns is None else replace(districts, **_unpack_fields(columns))
+            for columns in (stored.screened, stored.first)
+        ),
     )
 
 
 def decode(summary: bytes, detail: bytes) -> Block:
-    stored = _open(detail, _Detail)
+    stored = _unwrap(detail, _Detail)
+    sensors, holes = SensorRows(**_unpack_fields(stored.sensors)), _unpack_holes(stored)
     return Block(
         decode_summary(summary),
-        _unpack_fields(stored.sensors, SensorRows),
-        _unpack_holes(stored),
+        sensors,
+        holes[: len(stored.holes)],
         list(map(Evidence, *map(_unpack_lists, stored.evidence))),
         unpack(stored.imputed_variance),
-        _unpack_fields(stored.outside, Observations),
+        Observations(**_unpack_fields(stored.outside)),
+        {view: _unpack_overlay(stored, view, sensors) for view in stored.overlays},
+        holes[len(stored.holes) :],
     )
 
 
-def decode_sensors(detail: bytes, rows: Ints) -> SensorRows:
+def decode_sensors(detail: bytes, rows: Ints, view: View = View.READ) -> SensorRows:
     """Only these sensor rows, in this order."""
-    columns = _open(detail, _Detail).sensors
-    curves = unpack(columns.pop("curves"))
-    return SensorRows(curves=curves, **{name: unpack_at(column, rows) for name, column in columns.items()})
+    stored = _unwrap(detail, _Detail)
+    columns: dict[str, Any] = {
+        name: unpack_at(column, rows) if name in SENSOR_COLUMNS else unpack(column)
+        for name, column in stored.sensors.items()
+    }
+    sensors = SensorRows(**columns)
+    return _unpack_overlay(stored, view, sensors).over(sensors, rows) if view in stored.overlays else sensors
 
 
-def _pack_fields(arrays: Any) -> Columns:
-    return {field.name: pack(getattr(arrays, field.name)) for field in fields(arrays)}
+def _pack_fields(arrays: Any, names: Iterable[str] | None = None) -> Columns:
+    held = vars(arrays)
+    return {name: pack(held[name]) for name in names or sorted(held) if held[name] is not None}
 
 
-def _unpack_fields(columns: Columns, kind: type[T]) -> T:
-    return kind(**{name: unpack(column) for name, column in columns.items()})
+def _unpack_fields(columns: Columns) -> dict[str, Any]:
+    return {name: unpack(column) for name, column in columns.items()}
+
+
+def _unpack_overlay(stored: _Detail, view: View, sensors: SensorRows) -> Overlay:
+    rows, columns = stored.overlays[view]
+    return Overlay(_unpack_lists(rows)[0], replace(sensors, **_unpack_fields(columns)))
 
 
 def _pack_lists(lists: list[Ints]) -> _Lists:
@@ -130,7 +185,7 @@ def _unpack_lists(stored: _Lists) -> list[Ints]:
 
 def _unpack_holes(stored: _Detail) -> list[Hole]:
     triangles, at, holes = unpack(stored.covariances), 0, []
-    for hole in stored.holes:
+    for hole in stored.holes + stored.screened_holes:
         size = len(hole.gateways)
         triangle = triangles[at : at + size * (size + 1) // 2]
         at += len(triangle)
@@ -141,15 +196,32 @@ def _unpack_holes(stored: _Detail) -> list[Hole]:
     return holes
 
 
-def _seal(part: msgspec.Struct) -> bytes:
+def _wrap(part: msgspec.Struct) -> bytes:
     compressor = zstandard.ZstdCompressor(level=1, write_checksum=True)
     return bytes([FORMAT]) + compressor.compress(msgspec.msgpack.encode(part))
 
 
-def _open(data: bytes, kind: type[T]) -> T:
+def _unwrap(data: bytes, kind: type[T]) -> T:
     if data and not 1 <= data[0] <= FORMAT:
         raise VicinalError(f"a block has format {data[0]}, and this release reads up to {FORMAT}")
     try:
-        return msgspec.msgpack.decode(zstandard.decompress(data[1:]), type=kind)
+        stored = msgspec.msgpack.decode(zstandard.decompress(data[1:]), type=kind)
     except (zstandard.ZstdError, msgspec.DecodeError) as error:
         raise Damaged(f"a block cannot be read: {error}") from error
+    if data[0] == 1:
+        _lift(stored)
+    return stored
+
+
+def _lift(stored: object) -> None:
+    """Gives format 1 a screened view: its districts' means without the suspects, whose rows are unknown."""
+    if isinstance(stored, _Summary):
+        mean, offsets = stored.districts["clean_mean"], stored.districts["clean_offsets"]
+        if unpack(stored.districts["suspect"]).any():
+            reason = unpack(stored.districts["reason"])
+            reason[np.isnan(unpack(mean)) & (reason == Reason.KNOWN)] = Reason.NO_NEIGHBOURS
+            stored.screened = {"mean": mean, "offsets": offsets, "reason": pack(reason)}
+    elif isinstance(stored, _Detail) and len(rows := np.flatnonzero(unpack(stored.sensors["suspect"]))):
+        columns = {name: unpack_at(stored.sensors[name], rows) for name in SENSOR_COLUMNS}
+        columns["count"][:], columns["reason"][:] = 0, Reason.NO_NEIGHBOURS
+        stored.overlays = {View.SCREENED: (_pack_lists([rows]), {n: pack(c) for n, c in columns.items()})}

@@ -1,12 +1,18 @@
 """The tails of the error that a gateway makes when it imputes missed readings.
 
-Both tables have shape (CHANNELS, 2, KNOTS): a curve (see `core.spread`) for each kind's average, then Leq.
+Both tables have shape (4, 2, KNOTS): a curve (see `core.spread`) for a linear kind, a concentration, the
+plain average of decibels, and their Leq.
 A gateway scales its deviations so that its own rehearsals fall within `gateway.calibration.HALF_WIDTHS`,
 so the curves add only some slack and the far tails. A missed puff of smoke or loud event can only raise
 an average, so those reach further up than down.
 """
 
 import numpy as np
+
+from vicinal.core.arrays import Ints
+from vicinal.core.kinds import CHANNELS, Kinds
+
+LINEAR, CONCENTRATION, DECIBELS, ENERGY = range(4)
 
 _BELL = [0.70, 1.32, 1.74, 2.18, 3.2, 5.5]
 _HEAVY = [0.70, 1.35, 1.80, 2.30, 4.0, 9.0]
@@ -23,3 +29,11 @@ DISTRICT_CURVES = np.array([[_SUM, _SUM], [_SKEWED_SUM, _SKEWED_SUM], [_SUM, _SU
 
 A run holds far fewer district results than sensor results, so these leave more room for chance.
 """
+
+
+def tails_of(kinds: Kinds) -> Ints:
+    """(CHANNELS,): each channel's place in the tables."""
+    tails = np.full(CHANNELS, ENERGY, np.uint16)
+    for spec in kinds:
+        tails[spec.code] = DECIBELS if spec.has_leq else CONCENTRATION if spec.transform == "root" else LINEAR
+    return tails

@@ -101,6 +101,10 @@ def _values(
     status = (count < readings).astype(np.int8) + unknown
     mean = np.where(unknown, np.nan, rows.mean[pick].astype(np.float64))
     low, high = mean - offsets[:, 0], mean + offsets[:, 1]
+    if rows.limits is not None:
+        channel = about[3]
+        low = np.maximum(low, np.minimum(mean, rows.limits[:, 0].take(channel)))
+        high = np.minimum(high, np.maximum(mean, rows.limits[:, 1].take(channel)))
     version, suspect = rows.version[pick], rows.suspect[pick]
     return Values(*about, status, mean, low, high, count / readings, version, suspect, reason)
 

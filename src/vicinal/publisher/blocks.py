@@ -1,0 +1,136 @@
+"""Puts a block together, in all its views.
+
+The screened view comes first: it is what the estimator makes of the window with the suspects silent. The
+view as read is then that one, revised with the suspects' readings, just as late data would revise it.
+"""
+
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.core.estimates import Evidence, Hole, Observations
+from vicinal.publisher.district_errors import shrink_holes
+from vicinal.publisher.districts import district_rows, revised_rows
+from vicinal.publisher.indices import Indices
+from vicinal.publisher.observations import Received, subset_sd, sums
+from vicinal.publisher.sensors import with_received, without_idle_guesses, without_spare_curves
+from vicinal.results.block import Block, Cause, Overlay, SensorRows, Summary, Suspects, View
+
+
+@dataclass(frozen=True)
+class Suspicion:
+    """One entry for each sensor of the layout."""
+
+    cause: Ints
+    since: Ints
+
+    @classmethod
+    def of_flags(cls, window: int, suspect: Bools) -> "Suspicion":
+        return cls((suspect * Cause.ERRATIC).astype(np.uint8), np.full(len(suspect), window))
+
+
+def first_block(
+    window: int,
+    received: Received,
+    suspicion: Suspicion,
+    screened: SensorRows,
+    holes: list[Hole],
+    evidence: list[Evidence],
+    outside: Observations,
+) -> Block:
+    """`screened` and `holes` are those of the screened view. The alert state is left empty."""
+    indices = received.indices
+    screened, screened_holes = without_spare_curves(without_idle_guesses(indices, screened, holes), holes)
+    read, holes = screened, screened_holes
+    if received.suspect.any():
+        read, _ = with_received(screened, received, version_step=0)
+        holes = shrink_holes(indices, screened_holes, screened, read)
+    districts = district_rows(indices, read, holes, received.pair_variance)
+    summary = Summary(window, districts, received.silent_gateways(), b"")
+    block = Block(summary, read, holes, evidence, received.pair_variance, outside)
+    return _with_screened(indices, block, screened, screened_holes, suspicion)
+
+
+def revised_block(before: Block, received: Received, suspicion: Suspicion) -> Block:
+    """`received` holds all that `before` does, and more. The district rows are kept if no row changes."""
+    indices, summary = received.indices, before.summary
+    read, fuller = with_received(before.sensors, received, version_step=1)
+    block = replace(
+        before,
+        summary=replace(summary, silent_gateways=received.silent_gateways()),
+        outside=received.observations(indices.outside),
+    )
+    if not fuller.any():
+        return block
+    holes = shrink_holes(indices, before.holes, before.sensors, read)
+    fresh = district_rows(indices, read, holes, received.pair_variance)
+    changed = fresh.count > summary.districts.count
+    revised = np.flatnonzero(read.version > 1)
+    block = replace(
+        block,
+        summary=replace(
+            block.summary,
+            districts=revised_rows(summary.districts, fresh, changed),
+            first=summary.view(View.FIRST),
+        ),
+        sensors=read,
+        holes=holes,
+        evidence=[each for each in before.evidence if not received.count[each.targets].all()],
+        imputed_variance=received.pair_variance,
+        overlays={View.FIRST: Overlay(revised, before.view(View.FIRST).take(revised))},
+    )
+    screened, screened_holes = read, holes
+    if read.suspect.any():
+        earlier = replace(before.view(View.SCREENED), curves=read.curves)
+        screened, _ = with_received(earlier, received.trusted(), version_step=0)
+        plain = [hole for hole in before.holes if not summary.districts.suspect[hole.total]]
+        screened_holes = shrink_holes(indices, plain + before.screened_holes, earlier, screened)
+    block = _with_screened(indices, block, screened, screened_holes, suspicion)
+    if block.summary.screened is None:
+        return block
+    districts = revised_rows(summary.view(View.SCREENED), block.summary.screened, changed)
+    return replace(block, summary=replace(block.summary, screened=districts))
+
+
+def _with_screened(
+    indices: Indices, block: Block, screened: SensorRows, holes: list[Hole], suspicion: Suspicion
+) -> Block:
+    read, summary, stand_ins = block.sensors, block.summary, screened.mean
+    if len(rows := np.flatnonzero(read.suspect)):
+        screened = replace(screened, suspect=read.suspect, version=read.version, curves=read.curves)
+        holes = [hole for hole in holes if summary.districts.suspect[hole.total]]
+        variance = _without_suspects(indices, block.imputed_variance, read, screened)
+        stand_ins = screened.mean.copy()
+        districts = district_rows(indices, screened, holes, variance, stand_ins)
+        doubted = summary.districts.suspect
+        districts = replace(
+            revised_rows(summary.districts, districts, doubted), version=summary.districts.version
+        )
+        summary = replace(summary, screened=districts)
+        overlays = block.overlays | {View.SCREENED: Overlay(rows, screened.take(rows))}
+        block = replace(block, overlays=overlays, screened_holes=holes)
+    sensor = indices.layout.row_sensor
+    listed = np.flatnonzero(suspicion.cause[sensor])
+    suspects = Suspects(
+        listed.astype(np.int32),
+        suspicion.cause[sensor[listed]],
+        suspicion.since[sensor[listed]],
+        np.where(read.count[listed] > 0, read.mean[listed], np.nan),
+        stand_ins[listed],
+    )
+    clean = summary.view(View.SCREENED)
+    districts = replace(summary.districts, clean_mean=clean.mean, clean_offsets=clean.offsets)
+    return replace(block, summary=replace(summary, suspects=suspects, districts=districts))
+
+
+def _without_suspects(
+    indices: Indices, pair_variance: Floats, read: SensorRows, screened: SensorRows
+) -> Floats:
+    """What the part-filled sensors of the screened view add to each pair's sum."""
+    owned, pair = indices.layout.owned, indices.sensor_pair[: indices.layout.owned]
+    of_all, of_kept = (
+        sums(pair, (rows.sd * (rows.count > 0))[:owned], indices.pairs) for rows in (read, screened)
+    )
+    subset = subset_sd(np.sqrt(pair_variance), np.maximum(of_all, of_kept), of_kept)
+    return np.where(of_all == of_kept, pair_variance, np.where(of_kept > of_all, of_kept, subset) ** 2)
