@@ -11,7 +11,7 @@ import numpy as np
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.estimates import Evidence, Hole, Observations
 from vicinal.publisher.district_errors import shrink_holes
-from vicinal.publisher.districts import district_rows, revised_rows
+from vicinal.publisher.districts import district_rows, heard_rows, revised_rows
 from vicinal.publisher.indices import Indices
 from vicinal.publisher.observations import Received, subset_sd, sums
 from vicinal.publisher.sensors import with_received, without_idle_guesses, without_spare_curves
@@ -47,7 +47,13 @@ def first_block(
         read, _ = with_received(screened, received, version_step=0)
         holes = shrink_holes(indices, screened_holes, screened, read)
     districts = district_rows(indices, read, holes, received.pair_variance)
-    summary = Summary(window, districts, received.silent_gateways(), b"")
+    summary = Summary(
+        window,
+        districts,
+        received.silent_gateways(),
+        b"",
+        heard=heard_rows(indices, read, received.simulated),
+    )
     block = Block(summary, read, holes, evidence, received.pair_variance, outside)
     return _with_screened(indices, block, screened, screened_holes, suspicion)
 
@@ -73,6 +79,7 @@ def revised_block(before: Block, received: Received, suspicion: Suspicion) -> Bl
             block.summary,
             districts=revised_rows(summary.districts, fresh, changed),
             first=summary.view(View.FIRST),
+            heard=heard_rows(indices, read, received.simulated),
         ),
         sensors=read,
         holes=holes,

@@ -28,6 +28,8 @@ class Received:
     pair_variance: Floats
     reported: Bools
     """For each gateway of the layout."""
+    simulated: Bools
+    """For each district row: whether a report that was marked as made up has fed it."""
 
     @classmethod
     def nothing(cls, indices: Indices) -> "Received":
@@ -41,6 +43,7 @@ class Received:
             leq_sd=np.zeros(size, np.float32),
             suspect=np.zeros(size, bool),
             pair_variance=np.zeros(indices.pairs, np.float32),
+            simulated=np.zeros(indices.totals, bool),
             reported=np.zeros(len(indices.digests), bool),
         )
 
@@ -54,6 +57,8 @@ class Received:
         heard.leq[indices.leq_sensor], heard.leq_sd[indices.leq_sensor] = mean[owned:], sd[owned:]
         for name, values in vars(block.outside).items():
             getattr(heard, name)[indices.outside] = values
+        if block.summary.heard:
+            heard.simulated[:] = block.summary.heard.simulated
         heard.pair_variance[:] = block.imputed_variance
         heard.reported[indices.own_gateways] = True
         heard.reported[block.summary.silent_gateways] = False
@@ -116,6 +121,9 @@ class Received:
             fuller &= sensors >= indices.layout.owned
         else:
             self.reported[gateways] = True
+            made_up = [gateway for gateway, report in zip(gateways, reports, strict=True) if report.simulated]
+            if made_up:
+                self.simulated[indices.layout.row_total[np.isin(indices.row_gateway, made_up)]] = True
 
         noise, part = indices.has_leq[sensors], (count > 0) & (count < indices.readings)
         sd, leq, leq_sd = np.zeros((3, len(sensors)), np.float32)

@@ -98,6 +98,18 @@ NO_SUSPECTS = Suspects(*(np.zeros(0, kind) for kind in ("i4", "u1", "i8", "f4", 
 
 
 @dataclass(frozen=True)
+class Heard:
+    """What each district row's sensors said, suspects apart. It is there even when the row is unknown."""
+
+    sensors: Ints
+    """How many gave a reading."""
+    mean: Floats
+    """Theirs. NaN if there is none."""
+    simulated: Bools
+    """Whether a report that fed the row was marked as made up."""
+
+
+@dataclass(frozen=True)
 class Summary:
     """The small part of a block, which is stored so that it can be read alone."""
 
@@ -114,6 +126,8 @@ class Summary:
     """None if no reading is suspect. Use `view`."""
     first: DistrictRows | None = None
     """None if no row has been revised. Use `view`."""
+    heard: Heard | None = None
+    """None in a block of format 1."""
 
     def view(self, view: View) -> DistrictRows:
         return {View.SCREENED: self.screened, View.FIRST: self.first}.get(view) or self.districts

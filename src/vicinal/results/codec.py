@@ -20,6 +20,7 @@ from vicinal.results.block import (
     SENSOR_COLUMNS,
     Block,
     DistrictRows,
+    Heard,
     Overlay,
     SensorRows,
     Summary,
@@ -45,6 +46,7 @@ class _Summary(msgspec.Struct, array_like=True):
     screened: Columns | None = None
     """Only the columns that differ from those of `districts`, as in `first`."""
     first: Columns | None = None
+    heard: Columns | None = None
 
 
 class _Lists(msgspec.Struct, array_like=True):
@@ -84,10 +86,9 @@ def encode(block: Block) -> tuple[bytes, bytes]:
         head.alerts,
         head.configuration,
         _pack_fields(head.suspects) if len(head.suspects.row) else None,
-        *(
-            None if rows is None else {n: c for n, c in _pack_fields(rows).items() if c != districts[n]}
-            for rows in (head.screened, head.first)
-        ),
+        _pack_changes(head.screened, districts) if head.screened else None,
+        _pack_changes(head.first, districts) if head.first else None,
+        _pack_fields(head.heard) if head.heard else None,
     )
     holes = block.holes + block.screened_holes
     triangles = [hole.covariance[np.tri(len(hole.gateways), dtype=bool)] for hole in holes]
@@ -122,10 +123,9 @@ def decode_summary(summary: bytes) -> Summary:
         stored.alerts,
         stored.configuration,
         Suspects(**_unpack_fields(stored.suspects)) if stored.suspects else NO_SUSPECTS,
-        *(
-            None if columns is None else replace(districts, **_unpack_fields(columns))
-            for columns in (stored.screened, stored.first)
-        ),
+        None if stored.screened is None else replace(districts, **_unpack_fields(stored.screened)),
+        None if stored.first is None else replace(districts, **_unpack_fields(stored.first)),
+        Heard(**_unpack_fields(stored.heard)) if stored.heard else None,
     )
 
 
@@ -158,6 +158,10 @@ def decode_sensors(detail: bytes, rows: Ints, view: View = View.READ) -> SensorR
 def _pack_fields(arrays: Any, names: Iterable[str] | None = None) -> Columns:
     held = vars(arrays)
     return {name: pack(held[name]) for name in names or sorted(held) if held[name] is not None}
+
+
+def _pack_changes(rows: DistrictRows, base: Columns) -> Columns:
+    return {name: column for name, column in _pack_fields(rows).items() if column != base[name]}
 
 
 def _unpack_fields(columns: Columns) -> dict[str, Any]:
