@@ -27,11 +27,11 @@ def known_kernel(geometry: Geometry, wind: complex) -> Kernel:
     whole = still.copy()
     whole[term, 3] = 1.0
     if not wind:
-        return Kernel(0, whole, Flow(whole), 0 * whole)
+        return Kernel(0, 1, whole, Flow(whole), 0 * whole)
     along, across = (geometry.ranges[term - 1] ** 2 * stretch for stretch in ((1, 1), (1, 9)))
     blurred = [squared + 2 * geometry.blur for squared in (along, across)]
     power = np.outer(np.sqrt(along * across / np.prod(blurred, axis=0)), MOVING == 3)
-    return Kernel(0, whole, Flow(still, (Drift(wind, *blurred, power),)), 0 * whole)
+    return Kernel(0, 1, whole, Flow(still, (Drift(wind, *blurred, power),)), 0 * whole)
 
 
 def dense_covariance(geometry: Geometry, kernel: Kernel) -> np.ndarray:

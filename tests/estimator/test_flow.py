@@ -15,7 +15,6 @@ from vicinal.estimator.fit.whittle import Fitter
 from vicinal.estimator.history import History
 from vicinal.estimator.kriging import solver
 from vicinal.estimator.kriging.posterior import solve
-from vicinal.estimator.routes import KernelRoute
 
 
 def fitted(layout, values, last=1):
@@ -143,35 +142,6 @@ def test_a_trend_of_the_whole_city_changes_no_estimate(seed):
     assert errors[1] < 1.1 * errors[0]
 
 
-@pytest.mark.parametrize(("every", "count"), [(1, 6), (2, 6), (6, 2)])
-def test_refits_and_shadows_take_turns_unless_windows_are_skipped(every, count):
-    layout, random = town(6, 5), np.random.default_rng(0)
-    route, dark = KernelRoute(Geometry(layout.city.xy_m, layout.city.gateway)), hole(layout, 4)
-    refitted, shadowed = set(), set()
-    for window, row in enumerate(np.where(dark, np.nan, weather(layout, 48))):
-        route.history.add(window, row)
-        field = None if window % every else route.rehearse(window, row, 5.0 * dark, random)
-        if window >= 36 and route.kernel.window == window:
-            refitted.add(window)
-        if window >= 36 and field:
-            shadowed.add(window)
-    assert len(refitted) == len(shadowed) == count
-    assert refitted.isdisjoint(shadowed) == (every == 1)
-
-
-@pytest.mark.parametrize(("ages", "ahead"), [((1, 1), True), ((2, 9), True), ((1, 2), False)])
-def test_patches_are_factored_ahead_unless_sensors_keep_falling_silent(ages, ahead):
-    layout = town(6, 5)
-    age = np.choose(layout.city.gateway % 2, ages) * hole(layout, 8)
-    values = np.where(np.arange(30, 0, -1)[:, None] <= age, np.nan, weather(layout, 30))
-    geometry, history, (kernel,) = fitted(layout, values)
-    route = KernelRoute(geometry)
-    route.history, route.kernel = history, kernel
-    history.add(29, values[29])
-    route.prepare(30, values[29], age)
-    assert bool(kernel.solvers) == ahead
-
-
 def test_energies_of_very_different_sizes_are_all_matched():
     random = np.random.default_rng(0)
     for _ in range(30):
@@ -181,7 +151,7 @@ def test_energies_of_very_different_sizes_are_all_matched():
         assert np.abs(np.log(ratio)).max() < 0.7
 
 
-def test_a_patch_that_was_factored_ahead_gives_the_same_answer(monkeypatch):
+def test_a_patch_whose_solver_is_used_again_gives_the_same_answer(monkeypatch):
     layout = town()
     values, dark = weather(layout, 50, wind_m=40 + 0j), hole(layout, 12)
     values[30:, dark] = np.nan

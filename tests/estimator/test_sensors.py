@@ -10,7 +10,7 @@ from vicinal.estimator.covariance.local import Local
 from vicinal.estimator.fit.whittle import Fitter
 from vicinal.estimator.history import History
 from vicinal.estimator.kriging.districts import totals
-from vicinal.estimator.kriging.posterior import prepare, solve
+from vicinal.estimator.kriging.posterior import solve
 from vicinal.estimator.members import Members
 
 
@@ -103,17 +103,6 @@ def test_a_swing_of_the_whole_town_that_the_kernel_never_saw_is_followed():
     geometry, history, kernel, window, now, targets = outage(layout, values, dark, 30)
     calm, swung = (solve(geometry, history, kernel, window, now + rise, targets) for rise in (0, 20))
     assert rms(swung.mean - 20 - calm.mean) < 0.3 * rms(values[-1, dark] - calm.mean)
-
-
-def test_preparing_changes_no_estimate():
-    layout = town()
-    values, dark = weather(layout, 50), hole(layout, 12)
-    plain = solve(*outage(layout, values, dark, 30))
-    arguments = outage(layout, values, dark, 30)
-    prepare(*arguments[:4], np.where(dark, np.nan, values[-2]), arguments[-1])
-    prepared = solve(*arguments)
-    np.testing.assert_allclose(prepared.mean, plain.mean)
-    np.testing.assert_allclose(prepared.variance, plain.variance)
 
 
 def test_local_covariances_equal_the_definition():

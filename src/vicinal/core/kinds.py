@@ -58,6 +58,10 @@ class KindSpec(msgspec.Struct, frozen=True):
     """With `energy` the readings are decibels, and the kind also has `stat=leq`."""
     margin: float = 0.0
     """The least difference from its neighbours that makes a sensor suspect. Zero leaves it to be learned."""
+    source: float = 0.0
+    """The usual peak of a source, such as a fire, that upper bounds allow for among silent sensors."""
+    source_width_m: float = 160.0
+    """The standard deviation of its profile, where it starts."""
 
     def __post_init__(self) -> None:
         if not _NAME.fullmatch(self.name):
@@ -66,6 +70,8 @@ class KindSpec(msgspec.Struct, frozen=True):
             raise InputError(f"the range of {self.name} must rise, but goes from {self.low} to {self.high}")
         if not 0 <= self.margin < math.inf:
             raise InputError(f"the margin of {self.name} must be zero or more, not {self.margin}")
+        if not (0 <= self.source < math.inf and 10 <= self.source_width_m <= 10_000):
+            raise InputError(f"the source of {self.name} must be zero or more, and 10 to 10,000 m wide")
         if not 0 <= self.code < CODES or self.code == LEQ:
             raise InputError(f"there is no room for {self.name}: a site has at most {CODES - 1} kinds")
 
@@ -82,14 +88,16 @@ class KindSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit
     transform: Transform | None = None
     averaging: Averaging | None = None
     margin: float | None = None
+    source: float | None = None
+    source_width_m: float | None = None
 
 
 _SHIPPED = (
-    KindSpec(0, "temperature", "°C", -60.0, 70.0, margin=3.0),
-    KindSpec(1, "pm25", "µg/m³", -20.0, 10_000.0, "root", margin=90.0),
+    KindSpec(0, "temperature", "°C", -60.0, 70.0, margin=3.0, source=3.5, source_width_m=250.0),
+    KindSpec(1, "pm25", "µg/m³", -20.0, 10_000.0, "root", margin=90.0, source=150.0),
     KindSpec(2, "noise", "dB", 0.0, 150.0, averaging="energy", margin=35.0),
     KindSpec(4, "humidity", "%", 0.0, 105.0, margin=20.0),
-    KindSpec(5, "pm10", "µg/m³", -20.0, 20_000.0, "root", margin=150.0),
+    KindSpec(5, "pm10", "µg/m³", -20.0, 20_000.0, "root", margin=150.0, source=200.0),
     KindSpec(6, "no2", "µg/m³", -50.0, 5_000.0, "root", margin=100.0),
     KindSpec(7, "ozone", "µg/m³", -50.0, 2_000.0, margin=80.0),
 )

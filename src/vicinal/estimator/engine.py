@@ -1,15 +1,17 @@
 """The estimator of one cell: one model for each kind, behind one interface."""
 
+from contextlib import suppress
 from dataclasses import replace
 
 import numpy as np
 
 from vicinal.core.estimates import Estimates, Observations
-from vicinal.core.kinds import LEQ, Kind
+from vicinal.core.kinds import LEQ
 from vicinal.core.layout import Layout
 from vicinal.core.spread import CONFIDENCE_DEFAULT, NORMAL_CURVE
-from vicinal.estimator import snapshot
+from vicinal.estimator import parameters, snapshot
 from vicinal.estimator.fit.optical_flow import prevailing
+from vicinal.estimator.members import Members
 from vicinal.estimator.model import Model
 
 
@@ -54,9 +56,16 @@ class Estimator:
             model.observe(window, seen)
 
     def learn(self) -> None:
-        """Refits the kernels to the newest window, and tries them on shadow outages."""
-        for model in self._models:
-            model.learn()
+        """Does all the learning that is due."""
+        while self.learn_step():
+            pass
+
+    def learn_step(self) -> bool:
+        """Does one refit or one hold-out of one kind, the most overdue. Returns whether more is due."""
+        if jobs := [job for model in self._models if (job := model.next_job())]:
+            with suppress(np.linalg.LinAlgError):
+                max(jobs, key=lambda job: job[0])[1]()
+        return any(model.next_job() for model in self._models)
 
     def health(self) -> dict[str, object]:
         """Live coverage from shadow outages and from late data, and how often the arithmetic has failed."""
@@ -64,7 +73,7 @@ class Estimator:
             {
                 "source": source,
                 "scope": scope,
-                "kind": "leq" if channel.members.channel == LEQ else Kind(channel.members.channel).label,
+                "kind": _label(channel.members),
                 "confidence": CONFIDENCE_DEFAULT,
                 "coverage": tally.held / tally.samples,
                 "samples": round(tally.samples),
@@ -77,7 +86,16 @@ class Estimator:
         ]
         return {"coverage": coverage, "failed_solves": sum(model.failures for model in self._models)}
 
+    def parameters(self) -> bytes:
+        """All that `learn` has made, for the cell's other replicas to `adopt`."""
+        return parameters.dump(self._models)
+
+    def adopt(self, learned: bytes) -> None:
+        """Takes whatever is newer in another replica's `parameters`. Raises `Damaged` if unreadable."""
+        parameters.load(learned, self._models)
+
     def snapshot(self) -> bytes:
+        """The history and the parameters."""
         return snapshot.dump(self._layout, self._models)
 
     def restore(self, state: bytes) -> None:
@@ -88,4 +106,9 @@ class Estimator:
 
 
 def _fresh_models(layout: Layout) -> list[Model]:
-    return [Model(layout, Kind(kind)) for kind in np.unique(layout.city.kind[: layout.owned])]
+    return [Model(layout, layout.kinds[code]) for code in np.unique(layout.city.kind[: layout.owned])]
+
+
+def _label(members: Members) -> str:
+    """Noise's energy average has a released name of its own."""
+    return "leq" if members.channel == LEQ else members.spec.name + "_leq" * members.is_leq

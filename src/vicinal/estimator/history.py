@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from vicinal.core.arrays import Floats, Ints
+from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.estimator.covariance.geometry import Geometry
 
 BLOCKS = 56
@@ -14,6 +14,8 @@ SPAN_MAX = 1 << 14
 UNMERGED = 6
 OFFSET_MEMORY = 32
 CLUSTER_QUORUM = 0.6
+REFILL_PASSES = 2
+"""Of alternating least squares, between the sensors' offsets and their clusters' means."""
 
 
 @dataclass(frozen=True)
@@ -77,16 +79,7 @@ class History:
 
     def columns(self, values: Floats) -> Floats:
         """The sensors' values, then their clusters' means, which do not jump when a member comes or goes."""
-        cluster, clusters = self._geometry.cluster, len(self._geometry.clusters)
-        seen = ~np.isnan(values)
-        known = self.sightings > 0
-        members = np.bincount(cluster, known, clusters)
-        quorum = CLUSTER_QUORUM * (members if self.rows else self._geometry.cluster_size)
-        used = seen & (known | (members == 0)[cluster])
-        count = np.bincount(cluster, used, clusters)
-        total = np.bincount(cluster, np.where(used, values - self.offset, 0), clusters)
-        means = np.where(count >= np.maximum(quorum, 1), total / np.maximum(count, 1), np.nan)
-        return np.concatenate([values, means])
+        return np.concatenate([values, self._cluster_means(values[None])[0]])
 
     def add(self, window: int, values: Floats) -> None:
         """`values` is NaN where silent. A window may come again, fuller, or out of order."""
@@ -110,15 +103,19 @@ class History:
 
     def refill(self, edges: list[int], total: Floats, count: Floats) -> None:
         """Starts again from the sensors' totals and counts, each (blocks, sensors), oldest first."""
-        cluster = self._geometry.cluster
         self.edges, self.rows = list(edges), list(range(len(total)))
-        self.offset[:] = self.sightings[:] = 0
+        values, heard = total / np.where(count > 0, count, np.nan), count > 0
+        self.offset[:], self.sightings[:] = 0, np.minimum(count.sum(axis=0), OFFSET_MEMORY)
+        for _ in range(REFILL_PASSES):
+            apart = values - self._cluster_means(values).take(self._geometry.cluster, axis=1)
+            seen = ~np.isnan(apart)
+            self.offset[:] = np.where(seen, apart, 0).sum(axis=0) / seen.sum(axis=0).clip(1)
+        self.sightings *= seen.any(axis=0)
+        means = self._cluster_means(values)
+        typical = (self._by_cluster(count) / self._by_cluster(heard).clip(1)).round() * ~np.isnan(means)
+        self.count[: len(total)] = np.hstack([count, typical])
+        self.total[: len(total)] = np.hstack([total, np.nan_to_num(means) * typical])
         for row in self.rows:
-            columns = self.columns(total[row] / np.where(count[row] > 0, count[row], np.nan))
-            self._track_offsets(columns)
-            typical = np.bincount(cluster, count[row]) / np.maximum(np.bincount(cluster, count[row] > 0), 1)
-            self.count[row] = np.concatenate([count[row], typical.round()]) * ~np.isnan(columns)
-            self.total[row] = np.nan_to_num(columns) * self.count[row]
             self.recount(row)
 
     def recount(self, row: int) -> None:
@@ -136,6 +133,23 @@ class History:
         """Windows since the last data before this one, whatever has come after it. Infinite if none."""
         past = self.before(window, np.zeros(0, np.int64))
         return float(past.edges[:-1][past.fullest > 0].astype(float).min(initial=np.inf))
+
+    def _by_cluster(self, values: Floats | Bools) -> Floats:
+        """(rows, sensors) to (rows, clusters), by summing."""
+        cluster, clusters = self._geometry.cluster, len(self._geometry.clusters)
+        return np.array([np.bincount(cluster, row, clusters) for row in values], float).reshape(-1, clusters)
+
+    def _cluster_means(self, values: Floats) -> Floats:
+        """(rows, clusters). NaN where a cluster has heard far fewer of its sensors than the others have."""
+        known = self.sightings > 0
+        (members,) = self._by_cluster(known[None])
+        used = ~np.isnan(values) & (known | (members == 0)[self._geometry.cluster])
+        count, total = self._by_cluster(used), self._by_cluster(np.where(used, values - self.offset, 0))
+        if not self.rows:
+            members = self._geometry.cluster_size
+        usual = (count.sum(axis=1) / ((count > 0) @ members).clip(1)).clip(0, 1)
+        quorum = np.maximum(CLUSTER_QUORUM * usual[:, None] * members, 1)
+        return np.where(count >= quorum, total / np.maximum(count, 1), np.nan)
 
     def _track_offsets(self, columns: Floats) -> None:
         sensors = self._geometry.sensors

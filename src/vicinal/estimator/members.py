@@ -5,13 +5,12 @@ from dataclasses import dataclass
 import numpy as np
 
 from vicinal.core.arrays import Bools, Ints
-from vicinal.core.kinds import LEQ, Kind
+from vicinal.core.channels import is_leq
+from vicinal.core.kinds import KindSpec
 from vicinal.core.layout import Layout
 from vicinal.estimator.covariance.transforms import Scale, scale_of
 
-
-def kind_of(channel: int) -> Kind:
-    return Kind.NOISE if channel == LEQ else Kind(channel)
+LEQ_OFFSET_MAX_DB = 45.0
 
 
 @dataclass(frozen=True)
@@ -19,6 +18,7 @@ class Members:
     """Each array has an entry for each of the channel's sensors, halo included."""
 
     channel: int
+    spec: KindSpec
     scale: Scale
     sensors: Ints
     """Its number in the layout."""
@@ -26,21 +26,32 @@ class Members:
     gateway: Ints
     district: Ints
     row: Ints
-    """Its sensor row and"""
-    total: Ints
-    """its district row, if it is owned."""
+    """Its sensor row, if it is owned."""
+    district_row: Ints
+    """The district row that it adds to, if it is owned."""
     district_size: Ints
     """For each district."""
 
     @classmethod
     def of(cls, layout: Layout, channel: int) -> "Members":
-        city = layout.city
-        sensors = np.flatnonzero(city.kind == kind_of(channel))
+        city, spec = layout.city, layout.kinds[channel]
+        sensors = np.flatnonzero(city.kind == spec.code)
         owned = sensors < layout.owned
         row = np.zeros(len(sensors), np.int64)
         row[owned] = np.flatnonzero(layout.row_channel == channel)
-        total = layout.row_total[row]
         gateway, district = city.gateway[sensors], city.district[sensors].astype(np.int64)
-        return cls(
-            channel, scale_of(channel), sensors, owned, gateway, district, row, total, np.bincount(district)
+        scale, district_row, sizes = (
+            scale_of(spec, is_leq(channel)),
+            layout.row_total[row],
+            np.bincount(district),
         )
+        return cls(channel, spec, scale, sensors, owned, gateway, district, row, district_row, sizes)
+
+    @property
+    def is_leq(self) -> bool:
+        return is_leq(self.channel)
+
+    @property
+    def offset_max(self) -> float:
+        """The furthest that a sensor's bound need reach from its mean."""
+        return LEQ_OFFSET_MAX_DB if self.is_leq else self.spec.high - self.spec.low

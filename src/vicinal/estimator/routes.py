@@ -1,5 +1,8 @@
 """The two ways from a kind's data to a `Field`: a fitted kernel, and for a small network, learned pairs."""
 
+from dataclasses import replace
+from functools import cached_property
+
 import numpy as np
 from scipy.spatial.distance import cdist
 
@@ -10,17 +13,17 @@ from vicinal.estimator.covariance.kernel import Kernel
 from vicinal.estimator.fit.whittle import Fitter
 from vicinal.estimator.history import History
 from vicinal.estimator.intervals import abstain, holdout
-from vicinal.estimator.kriging.posterior import Field, Neighbours, prepare, solve
+from vicinal.estimator.kriging.posterior import Field, Neighbours, solve
 from vicinal.estimator.small_network.kalman import SENSORS_MAX, Tracker
 from vicinal.estimator.small_network.var import MEMORY
 
 WINDOWS_MIN = 3
-KERNEL_AGE_MAX = 4
-"""In windows. An older kernel is refitted before it is used."""
-IDLE_EVERY, BUSY_EVERY = 4, 2
-"""Windows from one refit and shadow outage to the next: with nothing silent, and otherwise."""
-YOUNG = 24
-NEWLY_SILENT_MAX = 0.03
+REFIT_S, HOLDOUT_S = 60, 40
+"""The time from one refit, or one hold-out, to the next. With nothing silent it is twice as long."""
+GROWTH = 8
+"""A young history is learned from sooner: whenever it has grown by one part in this many."""
+LIFE_S, LIFE_MIN = 600, 4
+"""A kernel is used for this long, or as long as the history that it saw, but for at least so many windows."""
 PAIRS_STEPS_MIN = 150
 PAIRS_SPAN_S = 7 * 86_400
 """Learned pairs hold only over the conditions that they have met, so they must remember a week."""
@@ -29,59 +32,61 @@ BLACKOUT_CHANCE = 0.15
 
 
 class KernelRoute:
-    def __init__(self, geometry: Geometry) -> None:
+    def __init__(self, geometry: Geometry, window_s: int) -> None:
         self.history = History(geometry)
         self.kernel: Kernel | None = None
-        self._geometry = geometry
-        self._fitter = Fitter(geometry)
-        self._rehearsed = -np.inf
-        self._untried = False
-        """A refit has left its shadow outage to a later call."""
+        self._geometry, self._window_s = geometry, window_s
+        self._refitted = self._held_out = -np.inf
+
+    @cached_property
+    def _fitter(self) -> Fitter:
+        """It is slow to make, and a standby never needs it."""
+        return Fitter(self._geometry)
 
     def estimate(self, window: int, values: Floats, targets: Ints, age: Floats) -> Field | None:
-        """None while there is too little to fit."""
+        """None while there is too little to fit. Refits only if the kernel has outlived its use."""
         if not self._geometry.clustered and len(self.history.rows) < WINDOWS_MIN:
             return None
-        if self.kernel is None or abs(window - self.kernel.window) > KERNEL_AGE_MAX:
-            self._refit(window, values)
-        if self.kernel is None:
+        if self.staleness(window) > 1:
+            self.refit(window, values)
+        if self.kernel is None or self.staleness(window) > 1:
             return None
         return solve(self._geometry, self.history, self.kernel, window, values, targets)
 
-    def rehearse(self, window: int, values: Floats, age: Floats, random: np.random.Generator) -> Field | None:
-        """Refits, or estimates a shadow outage in the window after that.
+    def staleness(self, window: int) -> float:
+        """The share of its life that the kernel has used."""
+        if self.kernel is None:
+            return np.inf
+        life = max(min(self.kernel.span, LIFE_S / self._window_s), LIFE_MIN)
+        return max(abs(window - self.kernel.window) - 1, 0) / life
 
-        It does both at once if it is not called in every window, or must refit in each.
-        """
-        in_step, self._rehearsed = window == self._rehearsed + 1, window
-        since = abs(window - self.kernel.window) if self.kernel else KERNEL_AGE_MAX
-        busy_every = 1 if len(self.history.rows) < YOUNG else BUSY_EVERY
-        every = busy_every if (age > 0).any() else IDLE_EVERY
-        if stale := since >= every:
-            self._refit(window, values)
-        due = since == 1 if in_step and every > 1 else stale or self._untried
-        self._untried = stale and not due
-        return self.shadow(window, values, age, random) if due else None
-
-    def shadow(self, window: int, values: Floats, age: Floats, random: np.random.Generator) -> Field | None:
-        shadow = holdout.choose(self._geometry, ~np.isnan(values), age, random)
-        if self.kernel is None or shadow is None:
-            return None
-        return solve(self._geometry, self.history, self.kernel, window, values, shadow.targets, shadow.age)
-
-    def prepare(self, window: int, values: Floats, age: Floats) -> None:
-        """Factors the coming window's systems, unless many sensors fell silent in each of the last two."""
-        newly = min(np.count_nonzero(age == windows) for windows in (1, 2))
-        if self.kernel and age.any() and newly <= NEWLY_SILENT_MAX * np.count_nonzero(age):
-            prepare(self._geometry, self.history, self.kernel, window, values, np.flatnonzero(age))
-
-    def vouch(self, field: Field, values: Floats) -> Ints:
-        return abstain.of_kernel(self._geometry, field, values)
-
-    def _refit(self, window: int, values: Floats) -> None:
-        self.kernel = (
-            self._fitter.fit(self.history, window, self.history.columns(values), self.kernel) or self.kernel
+    def overdue(self, window: int, busy: bool) -> tuple[float, float]:
+        """For a refit, then a hold-out: the time since the last, over the time that should lie between."""
+        young = (self.kernel.span if self.kernel else 0) / GROWTH
+        refit, holdout = (
+            max(int(min(each * (1 if busy else 2) / self._window_s, young)), 1)
+            for each in (REFIT_S, HOLDOUT_S)
         )
+        if self.kernel is None:
+            return abs(window - self._refitted), 0
+        since = min(abs(window - self._refitted), abs(window - self.kernel.window))
+        return since / refit, abs(window - self._held_out) / holdout
+
+    def refit(self, window: int, values: Floats) -> None:
+        self._refitted = window
+        fitted = self._fitter.fit(self.history, window, self.history.columns(values), self.kernel)
+        self.kernel = fitted or self.kernel
+
+    def hold_out(self, window: int, values: Floats, age: Floats, random: np.random.Generator) -> Field | None:
+        self._held_out = window
+        hidden = holdout.choose(self._geometry, ~np.isnan(values), age, random)
+        if self.kernel is None or hidden is None:
+            return None
+        kernel = replace(self.kernel)  # A copy, so that the real outage keeps its solvers.
+        return solve(self._geometry, self.history, kernel, window, values, hidden.targets, hidden.age)
+
+    def publishable(self, field: Field, values: Floats) -> Ints:
+        return abstain.of_kernel(self._geometry, field, values)
 
 
 class PairsRoute:
@@ -89,6 +94,7 @@ class PairsRoute:
         self.tracker: Tracker | None = None
         self._geometry, self._window_s = geometry, window_s
         self._steps_min = max(PAIRS_STEPS_MIN, PAIRS_SPAN_S / window_s)
+        self._held_out: int | None = None
         self._suited = geometry.sensors <= SENSORS_MAX and self._steps_min <= MEMORY
 
     def observe(self, window: int, values: Floats) -> None:
@@ -109,9 +115,12 @@ class PairsRoute:
             return None
         return self._field(values, targets, age, *self.tracker.estimate(window, values, targets))
 
-    def rehearse(self, window: int, values: Floats, age: Floats, random: np.random.Generator) -> Field | None:
+    def overdue(self, window: int) -> bool:
+        return self.tracker is not None and self._held_out != window
+
+    def hold_out(self, window: int, values: Floats, age: Floats, random: np.random.Generator) -> Field | None:
         """Carries the running shadow outage on, or begins one."""
-        tracker, live = self.tracker, ~np.isnan(values)
+        self._held_out, tracker, live = window, self.tracker, ~np.isnan(values)
         if tracker is None or tracker.belief.window != window:
             return None
         if not len(tracker.hidden):
@@ -128,7 +137,7 @@ class PairsRoute:
             values, targets[kept], np.full(len(kept), windows), mean[kept], covariance[np.ix_(kept, kept)]
         )
 
-    def vouch(self, field: Field, values: Floats) -> Ints:
+    def publishable(self, field: Field, values: Floats) -> Ints:
         if self.tracker is None:
             return np.full(len(field.targets), Reason.LEARNING)
         dynamics = self.tracker.dynamics

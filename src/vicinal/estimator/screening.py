@@ -3,12 +3,10 @@
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats
-from vicinal.core.kinds import Kind
+from vicinal.core.kinds import KindSpec
 from vicinal.estimator.covariance.geometry import Geometry
 from vicinal.estimator.covariance.transforms import scale_of
 
-WILD = {Kind.TEMPERATURE: 3.0, Kind.PM25: 90.0, Kind.NOISE: 35.0}
-"""The least leap that can be suspect, from a usual level of `USUAL`, in a window of 10 s."""
 USUAL = 10.0
 ODD = 7.0
 """A lone leap is cut to this many usual leaps before others' estimates see it."""
@@ -23,10 +21,12 @@ CHANCE_MAX = 1e-9
 
 
 class Screen:
-    def __init__(self, geometry: Geometry, kind: Kind, window_s: int) -> None:
+    def __init__(self, geometry: Geometry, spec: KindSpec, window_s: int) -> None:
         self._geometry = geometry
-        leapt = USUAL + WILD[kind] * max(window_s / 10, 1) ** 0.25 * np.arange(2)
-        self._wild = float(np.diff(scale_of(kind).forward(leapt))[0])
+        leapt = USUAL + (spec.margin or (spec.high - spec.low) / 5) * max(
+            window_s / 10, 1
+        ) ** 0.25 * np.arange(2)
+        self._wild = float(np.diff(scale_of(spec).forward(leapt))[0])
         self._usual = np.full(geometry.sensors, np.nan)
         """What each sensor has read lately."""
         self._last = np.full(geometry.sensors, np.nan)

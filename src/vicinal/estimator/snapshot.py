@@ -1,4 +1,4 @@
-"""Saves what the models have learned, keyed by sensor id, so that it loads into a changed layout."""
+"""Saves what the models have learned, keyed by kind and sensor id, so that it loads into a changed layout."""
 
 from dataclasses import fields
 
@@ -6,27 +6,19 @@ import msgspec
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
+from vicinal.core.city import EARTH_RADIUS_M
 from vicinal.core.errors import Damaged
+from vicinal.core.kinds import Transform
 from vicinal.core.layout import Layout
 from vicinal.estimator.channel import LeqChannel
 from vicinal.estimator.model import Model
+from vicinal.estimator.parameters import UNREADABLE, Array, Fitted, adopt, fitted
 from vicinal.estimator.small_network.kalman import Belief, Tracker
 from vicinal.estimator.small_network.var import Dynamics
 
-FORMAT = 1
-
-
-class Array(msgspec.Struct, array_like=True):
-    dtype: str
-    shape: list[int]
-    data: bytes
-
-    @classmethod
-    def of(cls, values: Floats, dtype: str = "<f8") -> "Array":
-        return cls(dtype, list(values.shape), values.astype(dtype).tobytes())
-
-    def read(self) -> Floats:
-        return np.frombuffer(self.data, self.dtype).reshape(self.shape).astype(np.float64)
+FORMAT = 2
+MOVED_M = 10
+"""A sensor that stands further than this from where it stood starts afresh."""
 
 
 class SavedTracker(msgspec.Struct):
@@ -40,8 +32,8 @@ class SavedTracker(msgspec.Struct):
     dynamics: list[Array]
 
 
-class Saved(msgspec.Struct):
-    """One kind. The last axis of each array up to `lifts` follows `ids`."""
+class Saved(Fitted, kw_only=True):
+    """One kind. The last axis of each array follows `ids`."""
 
     ids: list[str]
     edges: list[int]
@@ -49,8 +41,11 @@ class Saved(msgspec.Struct):
     count: Array
     last_heard: Array
     lifts: Array | None
-    calibrations: list[tuple[int, Array]]
     tracker: SavedTracker | None
+    # Format 1 lacks these, and the kernel.
+    places: Array | None = None
+    """(2, sensors): latitudes and longitudes."""
+    transform: Transform | None = None
 
 
 class Snapshot(msgspec.Struct):
@@ -63,29 +58,32 @@ def dump(layout: Layout, models: list[Model]) -> bytes:
     kinds = {}
     for model in models:
         history, sensors, last = model.by_kernel.history, model.geometry.sensors, model.channels[-1]
-        kinds[int(model.members.channel)] = Saved(
-            _ids(layout, model),
-            history.edges,
-            Array.of(history.total[history.rows, :sensors], "<f4"),
-            Array.of(history.count[history.rows, :sensors], "<u2"),
-            Array.of(model.last_heard),
-            Array.of(last.lifts, "<f4") if isinstance(last, LeqChannel) else None,
-            [(c.window, Array.of(c.errors)) for channel in model.channels for c in channel.calibrations],
-            _dump_tracker(model.by_pairs.tracker) if model.by_pairs.tracker else None,
+        kinds[model.members.channel] = Saved(
+            **msgspec.structs.asdict(fitted(model)),
+            ids=_ids(layout, model),
+            edges=history.edges,
+            total=Array.of(history.total[history.rows, :sensors], "<f4"),
+            count=Array.of(history.count[history.rows, :sensors], "<u2"),
+            last_heard=Array.of(model.last_heard),
+            lifts=Array.of(last.lifts, "<f4") if isinstance(last, LeqChannel) else None,
+            tracker=_dump_tracker(model.by_pairs.tracker) if model.by_pairs.tracker else None,
+            places=Array.of(_places(layout, model)),
+            transform=model.members.spec.transform,
         )
     return msgspec.msgpack.encode(Snapshot(FORMAT, layout.timing.window_s, kinds))
 
 
 def load(state: bytes, layout: Layout, models: list[Model]) -> None:
-    """Into models that have seen nothing."""
+    """Into models that have seen nothing. A kind that is now modelled in another way starts afresh."""
     try:
         snapshot = msgspec.msgpack.decode(state, type=Snapshot)
-        if snapshot.format != FORMAT or snapshot.window_s != layout.timing.window_s:
-            raise ValueError("it has another format or window length")
+        if snapshot.format > FORMAT or snapshot.window_s != layout.timing.window_s:
+            raise ValueError("it has a later format, or another window length")
         for model in models:
-            if saved := snapshot.kinds.get(model.members.channel):
+            saved, spec = snapshot.kinds.get(model.members.channel), model.members.spec
+            if saved and saved.transform in (None, spec.transform) and bool(saved.lifts) == spec.has_leq:
                 _load(saved, layout, model)
-    except (msgspec.DecodeError, ValueError, TypeError, IndexError) as error:
+    except UNREADABLE as error:
         raise Damaged(f"the estimator's snapshot cannot be read: {error}") from error
 
 
@@ -93,21 +91,35 @@ def _ids(layout: Layout, model: Model) -> list[str]:
     return [layout.city.sensor_ids[i] for i in model.members.sensors.tolist()]
 
 
-def _load(saved: Saved, layout: Layout, model: Model) -> None:
-    ids, place = _ids(layout, model), {name: i for i, name in enumerate(saved.ids)}
-    source: Ints = np.array([place.get(name, -1) for name in ids])
+def _places(layout: Layout, model: Model) -> Floats:
+    return np.array([layout.city.lat, layout.city.lon])[:, model.members.sensors]
 
-    def carried(array: Array, absent: float = 0) -> Floats:
-        return np.where(source >= 0, array.read()[..., source], absent)
+
+def _sources(saved: Saved, layout: Layout, model: Model) -> Ints:
+    """Each sensor's place in the snapshot, or -1 if it is new or has moved."""
+    place = {name: i for i, name in enumerate(saved.ids)}
+    source = np.array([place.get(name, -1) for name in _ids(layout, model)])
+    if saved.places:
+        now = _places(layout, model)
+        north, east = np.radians(now - saved.places.read()[:, source]) * EARTH_RADIUS_M
+        source[np.hypot(north, east * np.cos(np.radians(now[0]))) > MOVED_M] = -1
+    return source
+
+
+def _load(saved: Saved, layout: Layout, model: Model) -> None:
+    source = _sources(saved, layout, model)
+
+    def carried(array: Array, absent: float = 0, dtype: str = "<f4") -> Floats:
+        values = array.read(dtype).take(source, axis=-1)
+        values[..., source < 0] = absent
+        return values
 
     model.by_kernel.history.refill(saved.edges, carried(saved.total), carried(saved.count))
-    model.last_heard = carried(saved.last_heard, -np.inf)
+    model.last_heard = carried(saved.last_heard, -np.inf, "<f8")
     if saved.lifts and isinstance(last := model.channels[-1], LeqChannel):
         last.lifts[:] = carried(saved.lifts)
-    calibrations = [calibration for channel in model.channels for calibration in channel.calibrations]
-    for calibration, (window, errors) in zip(calibrations, saved.calibrations, strict=True):
-        calibration.window, calibration.errors[:] = window, errors.read()
-    if saved.tracker and ids == saved.ids:
+    adopt(saved, model)
+    if saved.tracker and np.array_equal(source, np.arange(len(saved.ids))):
         model.by_pairs.tracker = _load_tracker(saved.tracker, layout.timing.window_s)
 
 

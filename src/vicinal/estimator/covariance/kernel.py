@@ -85,17 +85,21 @@ class Kernel:
 
     window: int
     """The window that it was fitted at."""
+    span: int
+    """How many windows the history reached back then."""
     still: Floats
     """(spatial terms, TIME_TERMS): all that a sensor sees, as if nothing travelled."""
     flow: Flow
     confined: Floats
     """The part of `still` that is not shared between clusters, as a street's noise stays in the street."""
-    solvers: dict[tuple[bytes, ...], Any] = field(default_factory=dict, init=False, compare=False, repr=False)
-    """What `conditioning` last built from it. No result depends on these."""
+    solvers: dict[tuple[bytes, bytes, bytes], Any] = field(
+        default_factory=dict, init=False, compare=False, repr=False
+    )
+    """What `kriging.solver` last built from it."""
 
     def over(self, edges: Ints) -> "Spans":
         still, confined = np.tensordot([self.still, self.confined], time_correlation(edges), 1)
-        return Spans(self, edges, still, still.copy(), confined)
+        return Spans(self, edges, still, confined)
 
 
 @dataclass(frozen=True)
@@ -105,6 +109,5 @@ class Spans:
     kernel: Kernel
     edges: Ints
     still: Floats
-    in_place: Floats
     confined: Floats
     """(terms, n, n)"""

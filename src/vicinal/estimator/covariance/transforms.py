@@ -3,18 +3,16 @@
 import numpy as np
 
 from vicinal.core.arrays import Floats
-from vicinal.core.kinds import LEQ, Kind
+from vicinal.core.kinds import KindSpec
 
 ROOT = 0.4
 KNEE = 2.0
-"""µg/m³"""
+"""In the kind's unit."""
 NEPERS_PER_DB = float(np.log(10) / 10)
 
 
 class Scale:
     """Real units, as they are. A district's total is the sum of its sensors."""
-
-    offset_max = np.inf
 
     def forward(self, value: Floats) -> Floats:
         return value
@@ -41,8 +39,6 @@ class Scale:
 class RootScale(Scale):
     """A root, straight near zero. A concentration's errors grow with its level, and lean upward."""
 
-    offset_max = 2000.0
-
     def forward(self, value: Floats) -> Floats:
         rooted = KNEE / ROOT * ((1 + np.maximum(value, 0) / KNEE) ** ROOT - 1)
         return np.asarray(rooted + np.minimum(value, 0))
@@ -60,8 +56,6 @@ class RootScale(Scale):
 class EnergyScale(Scale):
     """Decibels, whose total is their energy average."""
 
-    offset_max = 45.0
-
     def weight(self, scaled: Floats) -> Floats:
         return np.asarray(np.exp(NEPERS_PER_DB * (scaled.clip(-300, 300) - 60)))
 
@@ -73,5 +67,5 @@ class EnergyScale(Scale):
         return float(1 / weight.sum())
 
 
-def scale_of(channel: int) -> Scale:
-    return RootScale() if channel == Kind.PM25 else EnergyScale() if channel == LEQ else Scale()
+def scale_of(spec: KindSpec, leq: bool = False) -> Scale:
+    return EnergyScale() if leq else RootScale() if spec.transform == "root" else Scale()

@@ -23,7 +23,7 @@ RESTRAINT = 0.5
 """A pull toward zero, without which a term that no energy constrains would run away."""
 STEPS = [1.7] * 100 + [0.5] * 10
 """Exponents. The large ones are quick but can swing, and the small ones are sure to settle."""
-RECENT = 12
+RECENT = 30
 """In windows. An older fit is not worth going on from."""
 
 
@@ -59,12 +59,12 @@ class Fitter:
         free[0, 0] += RESOLUTION**2
         still = free + confined
         free[0] += self._as_noise @ confined
-        clusters = past.first(count)
+        clusters, span = past.first(count), int(past.edges[-1])
         last = before.flow if before and 0 <= window - before.window <= RECENT else None
         try:
-            return Kernel(window, still, self._flow.fit(clusters, free, window, last), confined)
+            return Kernel(window, span, still, self._flow.fit(clusters, free, window, last), confined)
         except np.linalg.LinAlgError:
-            return Kernel(window, still, Flow(free), confined)
+            return Kernel(window, span, still, Flow(free), confined)
 
 
 def _match(energy: Floats, trust: Floats, design: Floats) -> Floats:

@@ -12,9 +12,10 @@ MEMORY = 100
 WINDOWS_MAX = 48
 
 
+@dataclass
 class Tally:
-    def __init__(self) -> None:
-        self.held = self.samples = 0.0
+    held: float = 0.0
+    samples: float = 0.0
 
     def add(self, held: Bools) -> None:
         if len(held):

@@ -18,18 +18,10 @@ from scipy.sparse import csr_array
 from scipy.spatial import KDTree
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.kinds import Kind
+from vicinal.core.kinds import KindSpec
 from vicinal.estimator.covariance.transforms import Scale
 from vicinal.estimator.history import History, Past
 
-
-class Source(NamedTuple):
-    peak: float
-    width_m: float
-    """The standard deviation of its profile, where it starts."""
-
-
-SOURCES = {Kind.TEMPERATURE: Source(3.5, 250), Kind.PM25: Source(150, 160)}
 SPACING_MAX_M, SPAN_MIN_M = 1000, 500
 """A source would touch hardly any sensor of a sparser network, and all those of a smaller one."""
 PLACES = 256
@@ -90,7 +82,7 @@ def _grown(full: Floats, arrives_s: Floats, age_s: float) -> Floats:
 
 @dataclass(frozen=True)
 class Watch:
-    source: Source
+    spec: KindSpec
     xy_m: Floats
     history: History
     scale: Scale
@@ -115,7 +107,7 @@ class Watch:
         ages_s = np.append(AGES_S[longest_s / 1.3 > AGES_S], longest_s)
         edges_s = np.r_[0, np.sqrt(ages_s[1:] * ages_s[:-1]), longest_s]
         spans_s = np.diff(np.minimum(edges_s[:, None], np.minimum(dark_s[start], LIFE_S)), axis=0)
-        prior, peaks = STRENGTH_ODDS * spans_s / LIFE_S / PLACES, self.source.peak * STRENGTHS
+        prior, peaks = STRENGTH_ODDS * spans_s / LIFE_S / PLACES, self.spec.source * STRENGTHS
 
         fit: Floats = np.zeros((len(ages_s), PLACES))
         size: Floats = np.zeros((len(ages_s), PLACES))
@@ -167,7 +159,7 @@ class Watch:
         return Plumes(
             (self.xy_m[start] @ (1, 1j)).astype(np.complex64),
             np.where(POOL < POOLS, 0.01, winds).astype(np.complex64),
-            (self.source.width_m * 3 ** (WIDE - 0.5)).astype(np.float32),
+            (self.spec.source_width_m * 3 ** (WIDE - 0.5)).astype(np.float32),
         )
 
 

@@ -52,8 +52,11 @@ def estimate_clusters(
     completed, doubt, surprise = means.copy(), np.zeros((len(dark) + 1,) * 2), np.ones(len(dark) + 1)
     changes = [weights[np.isin(home, patch.dark)].mean(axis=0) for patch in patches]
     solvers = solvers_for(geometry, spans, patches, ~np.isnan(means), changes)
-    for patch, solver in zip(patches, solvers, strict=True):
-        found, own = solver.condition(means, depth[patch.dark] + geometry.cluster_spacing), place[patch.dark]
+    for patch, change, solver in zip(patches, changes, solvers, strict=True):
+        found, own = (
+            solver.condition(means, change, depth[patch.dark] + geometry.cluster_spacing),
+            place[patch.dark],
+        )
         completed[patch.dark], doubt[np.ix_(own, own)], surprise[own] = (
             found.values,
             found.covariance,

@@ -1,6 +1,6 @@
 """Estimates a set of one channel's sensors before calibration: first their clusters, then each sensor."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -63,6 +63,16 @@ class Field:
     falling: Floats | float = 0.0
     """The part of its variance that is there because its baseline may be too high."""
 
+    def widened(self, factor: float) -> "Field":
+        """With every variance times `factor`."""
+        return replace(
+            self,
+            variance=factor * self.variance,
+            own=factor * self.own,
+            covariance=factor * self.covariance,
+            mutual=None if self.mutual is None else factor * self.mutual,
+        )
+
 
 @dataclass(frozen=True)
 class _Problem:
@@ -105,13 +115,6 @@ def solve(
     )
 
 
-def prepare(
-    geometry: Geometry, history: History, kernel: Kernel, window: int, values: Floats, targets: Ints
-) -> None:
-    """Leaves in the kernel what will speed up `solve`, if the same sensors are silent in `window`."""
-    _pose(geometry, history, kernel, window, values, targets, 0, ahead=True)
-
-
 def _pose(
     geometry: Geometry,
     history: History,
@@ -120,14 +123,13 @@ def _pose(
     values: Floats,
     targets: Ints,
     hidden_for: int,
-    ahead: bool = False,
 ) -> _Problem | None:
-    """All up to and including the first stage. Working `ahead` needs nothing for the second."""
+    """All up to and including the first stage."""
     values = values.copy()
     values[targets] = np.nan
     present = history.columns(values)
     live, count = ~np.isnan(present), len(geometry.clusters)
-    groups = gather(geometry, targets, live) if geometry.clustered and not ahead else None
+    groups = gather(geometry, targets, live) if geometry.clustered else None
     rim = np.union1d(groups.rim, _peers(live[: geometry.sensors])) if groups else targets[:0]
     columns = np.concatenate([geometry.sensors + np.arange(count), rim, targets])
     own = np.arange(count + len(rim), len(columns))
@@ -151,9 +153,8 @@ def _pose(
     passing = cold_start.find(geometry, past, cuts, means[:count], held[:count], dark)
     means -= passing.size[home]
     spans = kernel.over(past.edges[cuts])
-    for in_time in spans.still, spans.in_place:
-        in_time[-1] += 10 * (means[held] ** 2).max()  # The level is unknown, so only differences count.
-    weights = change_weights(held[own], np.tensordot(geometry.peculiar**PRIVATE, spans.in_place, 1))
+    spans.still[-1] += 10 * (means[held] ** 2).max()  # The level is unknown, so only differences count.
+    weights = change_weights(held[own], np.tensordot(geometry.peculiar**PRIVATE, spans.still, 1))
     known = np.where(held[:count], means[:count], np.nan)
     coarse = estimate_clusters(geometry, spans, known, dark, geometry.cluster[targets], weights)
     age = np.append(past.edges[:-1], np.inf)[last]
@@ -260,6 +261,6 @@ def _inputs(problem: _Problem, groups: Groups, clusters: Floats, typical: Floats
     doubt = coarse.doubt[place[:, :, None], place[:, None]] * (used[:, :, None] & used[:, None])
     power, confined = (
         ((typical @ in_time) * typical).sum(axis=2).T.clip(0)
-        for in_time in (problem.spans.in_place, problem.spans.confined)
+        for in_time in (problem.spans.still, problem.spans.confined)
     )
     return Inputs(change, power, confined, doubt, lively[rim])

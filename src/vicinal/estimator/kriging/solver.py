@@ -4,7 +4,7 @@ The variables are each cluster's mean over each interval. With K = LLᵀ the cov
 and C theirs with the rest, V = L⁻¹C gives the mean Vᵀ(L⁻¹y) and takes VᵀV from the prior covariance
 (Rasmussen and Williams, algorithm 2.1). L is inverted outright, since surprise needs the diagonal of K⁻¹.
 
-Nearly all the work depends only on which variables are known, so it can be done before the window closes.
+Nearly all the work depends only on what is known, so it is kept while an outage stays much the same.
 """
 
 from dataclasses import dataclass
@@ -14,12 +14,15 @@ from scipy.linalg import cholesky
 from scipy.linalg.blas import dtrmm
 from scipy.linalg.lapack import dtrtri
 
-from vicinal.core.arrays import Bools, Floats
+from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.estimator.covariance.geometry import Geometry
 from vicinal.estimator.covariance.kernel import Spans
 from vicinal.estimator.covariance.space_time import covariances
 from vicinal.estimator.kriging.neighbourhoods import Patch
-from vicinal.estimator.variance import innovations as surprise
+from vicinal.estimator.variance import innovations
+
+LAGS_ALIKE, LENGTHS_ALIKE = 0.15, 0.45
+"""Logarithms of ratios. The kernel itself is known less well than this."""
 
 
 @dataclass(frozen=True)
@@ -39,20 +42,24 @@ def solvers_for(
 ) -> list["Solver"]:
     """`held` is (clusters, intervals). Each patch's change weighs the intervals, as its targets do.
 
-    The kernel keeps these solvers in place of its last ones, of which any that fits is used again.
+    The kernel keeps these solvers in place of its last ones, of which any that nearly fits is used again.
     """
-    knowns = [_known(patch, held, change) for patch, change in zip(patches, changes, strict=True)]
-    keys = [
-        tuple(x.tobytes() for x in (spans.edges, patch.dark, patch.clusters, known, change))
-        for patch, known, change in zip(patches, knowns, changes, strict=True)
-    ]
-    kept = spans.kernel.solvers
-    for stale in kept.keys() - keys:
-        del kept[stale]
-    for key, patch, known, change in zip(keys, patches, knowns, changes, strict=True):
-        if key not in kept:
-            kept[key] = Solver(geometry, spans, patch, known, change)
-    return [kept[key] for key in keys]
+    kept, solvers = spans.kernel.solvers, {}
+    for patch, change in zip(patches, changes, strict=True):
+        key = patch.dark.tobytes(), patch.clusters.tobytes(), held[patch.clusters].tobytes()
+        if key in kept and _alike(kept[key].edges, spans.edges):
+            solvers[key] = kept[key]
+        else:
+            solvers[key] = Solver(geometry, spans, patch, _known(patch, held, change))
+    kept.clear()
+    kept.update(solvers)
+    return list(solvers.values())
+
+
+def _alike(edges: Ints, others: Ints) -> bool:
+    """Whether two sets of as many intervals have about the same lags and lengths."""
+    lags, lengths = edges[1:] / others[1:], np.diff(edges) / np.diff(others)
+    return bool(np.abs(np.log(lags)).max() <= LAGS_ALIKE and np.abs(np.log(lengths)).max() <= LENGTHS_ALIKE)
 
 
 def _known(patch: Patch, held: Bools, change: Floats) -> Bools:
@@ -63,7 +70,7 @@ def _known(patch: Patch, held: Bools, change: Floats) -> Bools:
 
 
 class Solver:
-    def __init__(self, geometry: Geometry, spans: Spans, patch: Patch, known: Bools, change: Floats) -> None:
+    def __init__(self, geometry: Geometry, spans: Spans, patch: Patch, known: Bools) -> None:
         if not known.any():
             raise np.linalg.LinAlgError("nothing to condition on")
         sites, dark = geometry.clusters.take(patch.clusters), len(patch.dark)
@@ -76,19 +83,20 @@ class Solver:
         self._covariance = (present - reach.T @ reach) * spans.kernel.flow.optimism
         if not (self._covariance.diagonal() > 0).all():
             raise np.linalg.LinAlgError("a variance is not positive")
-        self._root, self._known, self._wanted, self._change = root, known, wanted, change
+        self._root, self._known, self._wanted, self.edges = root, known, wanted, spans.edges
         self._clusters, self._xy = patch.clusters, sites.xy
         self._precision = np.einsum("ij,ij->i", root, root)
-        self._leaning = surprise.leaning(dtrmm(1.0, root, reach), self._precision)
-        self._of_changes = np.tensordot(spans.in_place[:-1] @ change @ change, in_space[:-1], 1)
+        self._leaning = innovations.leaning(dtrmm(1.0, root, reach), self._precision)
+        self._in_time, self._in_space = spans.still[:-1], in_space[:-1]
 
-    def condition(self, means: Floats, radius: Floats) -> Conditioned:
+    def condition(self, means: Floats, change: Floats, radius: Floats) -> Conditioned:
         """`means` is (all clusters, intervals), NaN where unknown. Surprise is judged within `radius`."""
-        values, change = means[self._clusters].T, self._change
+        values = means[self._clusters].T
         pull = self._root @ (values[self._known] @ self._root)
         values[self._wanted] = self._cross @ pull
-        of_predictors = surprise.of_predictors(pull**2 / self._precision, self._leaning)
+        of_predictors = innovations.of_predictors(pull**2 / self._precision, self._leaning)
         changes = change[change != 0] @ values[change != 0]
-        of_changes = surprise.of_changes(changes, self._of_changes, self._xy, radius)
-        factor = of_predictors**surprise.PREDICTORS_POWER * of_changes**surprise.CHANGES_POWER
+        expected = np.tensordot(self._in_time @ change @ change, self._in_space, 1)
+        of_changes = innovations.of_changes(changes, expected, self._xy, radius)
+        factor = of_predictors**innovations.PREDICTORS_POWER * of_changes**innovations.CHANGES_POWER
         return Conditioned(values.T[: len(radius)], self._covariance, factor)

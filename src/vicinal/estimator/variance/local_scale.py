@@ -72,7 +72,7 @@ def measure(geometry: Geometry, kernel: Kernel, past: Past, sensors: Ints) -> Li
         return Liveliness(np.ones(len(sensors)), np.ones(count), np.ones(count), np.ones(len(sensors)))
     means = past.total / np.where(past.count > 0, past.count, np.nan)
     steps = np.diff(means, axis=0)
-    power = kernel.over(STEP).in_place @ (1, -1) @ (1, -1)
+    power = kernel.over(STEP).still @ (1, -1) @ (1, -1)
     if geometry not in _RESPONSES:
         _RESPONSES[geometry] = _responses(geometry)
     of_sensors, of_clusters = (np.sqrt(power @ each).astype(np.float32) for each in _RESPONSES[geometry])
