@@ -5,6 +5,7 @@ from dataclasses import replace
 
 import numpy as np
 
+from vicinal.core.arrays import Ints
 from vicinal.core.estimates import Estimates, Observations
 from vicinal.core.kinds import LEQ
 from vicinal.core.layout import Layout
@@ -54,6 +55,11 @@ class Estimator:
         """Remembers a committed window. Windows may be skipped, repeated or out of order."""
         for model in self._models:
             model.observe(window, seen)
+
+    def forget(self, sensors: Ints, windows: int) -> None:
+        """Drops what these sensors gave in the newest `windows`, which may have been the start of a fault."""
+        for model in self._models:
+            model.forget(sensors, windows)
 
     def learn(self) -> None:
         """Does all the learning that is due."""

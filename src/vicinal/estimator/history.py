@@ -118,6 +118,13 @@ class History:
         for row in self.rows:
             self.recount(row)
 
+    def forget(self, sensors: Ints, windows: int) -> None:
+        """Takes these sensors out of every block that reaches into the newest `windows`."""
+        if self.edges:
+            first = max(bisect_right(self.edges, self.edges[-1] - windows) - 1, 0)
+            cells = np.ix_(np.array(self.rows[first:]), sensors)
+            self.total[cells] = self.count[cells] = 0
+
     def recount(self, row: int) -> None:
         self.fullest[row] = self.count[row].max()
         self.present[row] = self.count[row].sum() / max(self.fullest[row], 1)
