@@ -15,27 +15,31 @@ is taken to average away, and their upper bound leaves room for a burst that nob
 """
 
 from collections.abc import Sequence
-from dataclasses import dataclass
-from functools import reduce
+from dataclasses import dataclass, replace
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.core.channels import is_leq
 from vicinal.core.errors import Damaged
 from vicinal.core.estimates import Reason
-from vicinal.core.kinds import LEQ
+from vicinal.core.kinds import CHANNELS, CODES, LEQ
 from vicinal.core.layout import Layout
 from vicinal.core.spread import CONFIDENCES, KNOT_Z, KNOTS, offsets_at
 from vicinal.results.block import DistrictRows, Rows, SensorRows
 
-FORMAT = b"VT\x00\x00\x00\x00\x00\x01"
+FORMAT = b"VT\x00\x00\x00\x00\x00\x02"
 GAP_SHARE_MAX = 0.25
 """As in air-quality reporting, where a day needs 18 of its 24 hours."""
-GAP_REACH = np.array([[2.0, 2.0], [4.0, 8.0], [2.0, 2.0], [2.0, 3.0]])
+GAP_REACH = np.zeros((CHANNELS, 2))
 """(channel, side): a gap's least standard deviation, down and up, however steady the rest was."""
-GAP_REACH_SHARE = np.array([[0.0, 0.0], [0.1, 0.3], [0.0, 0.0], [0.0, 0.0]])
-"""The same, as a share of the mean. The two add."""
-GAP_SEEN_MAX = np.array([[np.inf, np.inf]] * LEQ + [[np.inf, 3.0]])
+GAP_REACH[: LEQ + 1], GAP_REACH[CODES:] = [[2.0, 2.0], [4.0, 8.0], [2.0, 2.0], [2.0, 3.0]], [2.0, 3.0]
+GAP_REACH_SHARE = np.zeros((CHANNELS, 2))
+"""The same, as a share of the mean. The two add. Other kinds have only this, which needs no setting."""
+GAP_REACH_SHARE[1], GAP_REACH_SHARE[LEQ + 1 : CODES] = [0.1, 0.3], [0.2, 0.4]
+GAP_SEEN_MAX = np.where(is_leq(np.arange(CHANNELS))[:, None], [np.inf, 3.0], np.inf)
 """(channel, side). A burst that was heard does not make a gap as loud: `BURST_ROOM` covers that side."""
 BURST_ROOM = 0.5 / np.sqrt((1 - np.array(CONFIDENCES)) / 2)
 """Times the energy of the missing readings, and the logarithm of the number of windows that they lie in."""
@@ -87,29 +91,36 @@ class Samples:
 
     def terms(self, channel: Ints, sensors: Ints, readings: int) -> Floats:
         """(..., rows, TERMS): what each window adds to a tally."""
-        known = np.isfinite(self.mean)
-        mean = np.where(known, self.mean, 0.0).astype(np.float64)
-        leq = channel == LEQ
-        fleeting = np.where(known & ~leq, self.fleeting_sd, 0.0).astype(np.float64)
-        offsets = np.where(known[..., None, None], self.offsets, 0.0).astype(np.float64)
-        lasting = np.sqrt(np.maximum(offsets**2 - (fleeting[..., None, None] * KNOT_Z) ** 2, 0.0))
-        if leq.any():
-            energy = _energy(mean[..., leq])
-            mean[..., leq] = energy
-            lasting[..., leq, :, :] = _energy_offsets(energy, lasting[..., leq, :, :])
-        terms = np.empty((*mean.shape, TERMS))
-        terms[..., WINDOWS] = 1
-        terms[..., SENSORS] = sensors
-        terms[..., KNOWN] = weight = known * sensors
-        terms[..., EXACT] = known & (self.count == sensors * readings)
-        terms[..., COUNT] = self.count
-        terms[..., VERSION] = self.version
-        terms[..., SUSPECT] = self.suspect
-        terms[..., TOTAL] = mean * weight
-        terms[..., FLEETING] = fleeting * weight
-        terms[..., FLEETING_SQUARED] = (fleeting * weight) ** 2
-        terms[..., LASTING] = lasting.reshape(*mean.shape, 2 * KNOTS) * weight[..., None]
+        terms = np.zeros((*self.mean.shape, TERMS))
+        for column, term in enumerate(self.value_terms(channel, sensors, readings)):
+            terms[..., column] = term
+        unsure = self.unsure()
+        terms[unsure, FLEETING:] = self.error_terms(channel, sensors, np.nonzero(unsure))
         return terms
+
+    def value_terms(self, channel: Ints, sensors: Ints, readings: int) -> list[NDArray[Any]]:
+        """The terms up to `TOTAL`, each shaped like `mean`. All but the last are whole numbers."""
+        known, leq = np.isfinite(self.mean), is_leq(channel)
+        mean = np.where(known, self.mean, 0.0).astype(np.float64)
+        mean[..., leq] = _energy(mean[..., leq])
+        weight, exact = known * sensors, known & (self.count == sensors * readings)
+        each = [np.broadcast_to(term, known.shape) for term in (1, sensors)]
+        return [*each, weight, exact, self.count, self.version, self.suspect, mean * weight]
+
+    def unsure(self) -> Bools:
+        """Which results have an error. Most are exact, so only these are worked on."""
+        widest = self.offsets[..., -1]
+        return np.isfinite(self.mean) & ((widest[..., 0] > 0) | (widest[..., 1] > 0) | (self.fleeting_sd > 0))
+
+    def error_terms(self, channel: Ints, sensors: Ints, at: tuple[Ints, ...]) -> Floats:
+        """The terms from `FLEETING` on, with a row for each of the results that `at` indexes."""
+        leq, weight = is_leq(channel[at[-1]]), sensors[at[-1]]
+        fleeting = np.where(leq, 0.0, self.fleeting_sd[at]).astype(np.float64)
+        offsets = self.offsets[at].astype(np.float64)
+        lasting = np.sqrt(np.maximum(offsets**2 - (fleeting[:, None, None] * KNOT_Z) ** 2, 0.0))
+        lasting[leq] = _energy_offsets(_energy(self.mean[at][leq].astype(np.float64)), lasting[leq])
+        fleeting *= weight
+        return np.column_stack([fleeting, fleeting**2, lasting.reshape(-1, 2 * KNOTS) * weight[:, None]])
 
     def extremes(self) -> Floats:
         """(..., rows, 2): minus the mean, and the mean, so a maximum finds both ends. -inf if unknown."""
@@ -129,6 +140,8 @@ class Rolled:
     suspect: Bools
     version: Ints
     """The sum of the windows' versions. Zero if the span holds no window at all."""
+    limits: Floats | None = None
+    """(rows, 2): the possible readings, which bounds are clipped to."""
 
     @property
     def status(self) -> list[str]:
@@ -139,7 +152,11 @@ class Rolled:
 
     def bound(self, confidence: float) -> tuple[Floats, Floats]:
         offsets = offsets_at(self.offsets, confidence)
-        return self.mean - offsets[:, 0], self.mean + offsets[:, 1]
+        low, high = self.mean - offsets[:, 0], self.mean + offsets[:, 1]
+        if self.limits is None:
+            return low, high
+        least, most = np.minimum(self.mean, self.limits[:, 0]), np.maximum(self.mean, self.limits[:, 1])
+        return np.maximum(low, least), np.minimum(high, most)
 
 
 @dataclass(frozen=True)
@@ -147,19 +164,29 @@ class Tally:
     limbs: Floats
     """(2, rows, TERMS): a coarse and a fine part of each sum. Both lie on grids, so addition is exact."""
     extremes: Floats
-    """(rows, 2)"""
+    """(rows, 4): `Samples.extremes`, and then the limits in the same form, so that the widest win."""
 
     @classmethod
     def empty(cls, rows: int) -> "Tally":
-        return cls(np.zeros((2, rows, TERMS)), np.full((rows, 2), -np.inf))
+        return cls(np.zeros((2, rows, TERMS)), np.full((rows, 4), -np.inf))
 
     @classmethod
-    def of(cls, samples: Samples, channel: Ints, sensors: Ints, readings: int) -> "Tally":
-        """`samples` is (windows, rows). `sensors` is each row's size, and `readings` is `Timing.readings`."""
-        terms = samples.terms(channel, sensors, readings)
-        coarse = np.rint(terms / 2**10) * 2**10
-        fine = np.rint((terms - coarse) * 2**26) / 2**26
-        return cls(np.stack([coarse.sum(0), fine.sum(0)]), samples.extremes().max(0))
+    def of(
+        cls, samples: Samples, channel: Ints, sensors: Ints, readings: int, limits: Floats | None = None
+    ) -> "Tally":
+        """`samples` is (windows, rows), and `sensors` each row's size. `limits` is that of their blocks."""
+        tally = cls.empty(len(channel))
+        *counts, total = samples.value_terms(channel, sensors, readings)
+        for column, count in enumerate(counts):
+            tally.limbs[0, :, column] = count.sum(0)
+        tally.limbs[:, :, TOTAL] = _limbs(total).sum(1)
+        row, window = np.nonzero(samples.unsure().T)
+        if len(row):
+            errors, starts = samples.error_terms(channel, sensors, (window, row)), _starts(row)
+            tally.limbs[:, row[starts], FLEETING:] = np.add.reduceat(_limbs(errors), starts, 1)
+        tally.extremes[:, :2] = samples.extremes().max(0)
+        tally.extremes[:, 2:] = np.inf if limits is None else limits[channel] * SIDES
+        return tally
 
     @classmethod
     def of_districts(
@@ -181,36 +208,62 @@ class Tally:
     @staticmethod
     def merge(tallies: Sequence["Tally"]) -> "Tally":
         """Of the same rows, over windows that do not overlap."""
-        return reduce(lambda a, b: Tally(a.limbs + b.limbs, np.maximum(a.extremes, b.extremes)), tallies)
+        limbs, extremes = tallies[0].limbs.copy(), tallies[0].extremes.copy()
+        for tally in tallies[1:]:
+            limbs += tally.limbs
+            np.maximum(extremes, tally.extremes, out=extremes)
+        return Tally(limbs, extremes)
+
+    @staticmethod
+    def concatenate(tallies: Sequence["Tally"]) -> "Tally":
+        """One tally with the rows of all."""
+        limbs = np.concatenate([tally.limbs for tally in tallies], axis=1)
+        return Tally(limbs, np.concatenate([tally.extremes for tally in tallies]))
+
+    def merged_by(self, key: Ints) -> tuple[Ints, "Tally"]:
+        """Merges the rows that have the same key. Returns the distinct keys, rising, and a row for each."""
+        if not len(key):
+            return key, self
+        order = np.argsort(key, kind="stable")
+        starts, rows = _starts(key[order]), self.take(order)
+        merged = Tally(np.add.reduceat(rows.limbs, starts, 1), np.maximum.reduceat(rows.extremes, starts))
+        return key[order[starts]], merged
 
     def take(self, rows: Ints) -> "Tally":
         return Tally(self.limbs[:, rows], self.extremes[rows])
 
     def roll(self, windows: int | Ints, channel: Ints, readings: int) -> Rolled:
         """The results for a span of `windows` windows. Those that the tally lacks are gaps."""
-        rolled = roll(self.limbs.sum(0), self.extremes, windows, channel, readings)
+        rolled = roll(self.limbs.sum(0), self.extremes[:, :2], windows, channel, readings)
         # Processors differ in the last bits of powers and logarithms.
         settled = {name: np.rint(vars(rolled)[name] * 2**24) / 2**24 for name in ("mean", "offsets")}
-        return Rolled(**vars(rolled) | settled)
+        return replace(rolled, **settled, limits=self.extremes[:, 2:] * SIDES)
 
     def to_bytes(self) -> bytes:
         return FORMAT + self.limbs.astype("<f8").tobytes() + self.extremes.astype("<f8").tobytes()
 
     @classmethod
     def from_bytes(cls, data: bytes) -> "Tally":
-        rows, extra = divmod(len(data) - len(FORMAT), 8 * (2 * TERMS + 2))
+        rows, extra = divmod(len(data) - len(FORMAT), 8 * (2 * TERMS + 4))
         if extra or not data.startswith(FORMAT):
             raise Damaged("these bytes are not a tally of this release")
         limbs, extremes = np.split(np.frombuffer(data, "<f8", offset=len(FORMAT)), [2 * rows * TERMS])
-        return cls(limbs.reshape(2, rows, TERMS), extremes.reshape(rows, 2))
+        return cls(limbs.reshape(2, rows, TERMS), extremes.reshape(rows, 4))
 
 
-def roll(sums: Floats, extremes: Floats, windows: int | Ints, channel: Ints, readings: int) -> Rolled:
+def roll(
+    sums: Floats,
+    extremes: Floats,
+    windows: int | Ints,
+    channel: Ints,
+    readings: int,
+    gap_share_max: float = GAP_SHARE_MAX,
+) -> Rolled:
     """From summed `Samples.terms`, (rows, TERMS), and the maximum of `Samples.extremes`."""
     sensors = np.maximum(sums[:, SENSORS], 1) * windows / np.maximum(sums[:, WINDOWS], 1)
     gap_share = 1 - sums[:, KNOWN] / sensors
-    mean = sums[:, TOTAL] / np.where(gap_share <= GAP_SHARE_MAX, sums[:, KNOWN], np.nan)
-    leq = channel == LEQ
+    mean = sums[:, TOTAL] / np.where(gap_share <= gap_share_max, sums[:, KNOWN], np.nan)
+    leq = is_leq(channel)
     level = mean.copy()
     level[leq] = _decibels(mean[leq])
 
@@ -246,6 +299,16 @@ def gap_offsets(level: Floats, extremes: Floats, channel: Ints) -> Floats:
     seen = np.clip(extremes - level[:, None] * SIDES, 0.0, GAP_SEEN_MAX[channel])
     sd = seen + GAP_REACH[channel] + GAP_REACH_SHARE[channel] * np.abs(level)[:, None]
     return np.asarray(sd[:, :, None] * KNOT_Z)
+
+
+def _limbs(terms: Floats) -> Floats:
+    coarse = np.rint(terms / 2**10) * 2**10
+    return np.stack([coarse, np.rint((terms - coarse) * 2**26) / 2**26])
+
+
+def _starts(rising: Ints) -> Ints:
+    """Where each run of equal entries begins."""
+    return np.flatnonzero(np.diff(rising, prepend=rising[0] - 1))
 
 
 def _energy(level_db: Floats) -> Floats:

@@ -6,9 +6,10 @@ from collections.abc import Sequence
 import numpy as np
 
 from vicinal.core.arrays import Floats
-from vicinal.core.kinds import Kind
+from vicinal.core.kinds import DEFAULT_KINDS
 from vicinal.results.rollup import SIDES, Rolled, gap_offsets
 
+PM25 = DEFAULT_KINDS.named("pm25")
 NOWCAST_HOURS = 12
 BANDS = (
     # Concentration in tenths of a µg/m³, then the index, at each end of the band.
@@ -44,7 +45,7 @@ def nowcast(hours: Sequence[Rolled]) -> Rolled:
     value = _weighted(mean, _weight(np.nanmin(mean, 0), np.nanmax(mean, 0)))
 
     extremes = np.nanmax(mean[..., None] * SIDES, 0)
-    offsets = np.stack([gap_offsets(value, extremes, np.full(len(value), Kind.PM25))] * NOWCAST_HOURS)
+    offsets = np.stack([gap_offsets(value, extremes, np.full(len(value), PM25.code))] * NOWCAST_HOURS)
     offsets[known] = np.array([hour.offsets for hour in hours])[known[: len(hours)]]
     ends = np.where(known, mean, value)[..., None, None] + SIDES[:, None] * offsets
     low, high = ends[:, :, 0], ends[:, :, 1]
@@ -55,6 +56,7 @@ def nowcast(hours: Sequence[Rolled]) -> Rolled:
 
     exact = np.all([hour.exact for hour in hours], 0) & (len(hours) == NOWCAST_HOURS)
     reach = np.maximum(np.stack([down, up], 1), 0.0) * ~exact[:, None, None]
+    limits = [hour.limits * SIDES for hour in hours if hour.limits is not None]
     return Rolled(
         mean=np.where(valid, value, np.nan),
         offsets=np.where(valid[:, None, None], reach, np.nan),
@@ -63,6 +65,7 @@ def nowcast(hours: Sequence[Rolled]) -> Rolled:
         observed=np.cumsum([hour.observed for hour in hours], 0)[-1] / NOWCAST_HOURS,
         suspect=np.any([hour.suspect for hour in hours], 0),
         version=np.sum([hour.version for hour in hours], 0),
+        limits=np.max(limits, 0) * SIDES if limits else None,
     )
 
 

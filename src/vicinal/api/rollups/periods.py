@@ -12,7 +12,6 @@ from vicinal.api.http.params import Selection
 from vicinal.api.node import ReadNode
 from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.requests import Piece, Tallies
-from vicinal.api.rollups.cache import side_by_side
 from vicinal.api.rollups.loader import pieces_of
 from vicinal.api.rows import GAPS, items, results_of
 from vicinal.core.errors import Unavailable
@@ -101,7 +100,7 @@ def rolled_of(
     merged = [Tally.merge([Tally.empty(len(channels)), *map(Tally.from_bytes, parts)]) for parts in tallies]
     lengths = [max(end - first, 1) for first, end in (windows_of(timing, period) for period in periods)]
     windows = np.repeat(lengths, len(channels))
-    return side_by_side(merged).roll(windows, np.tile(channels, len(periods)), timing.readings)
+    return Tally.concatenate(merged).roll(windows, np.tile(channels, len(periods)), timing.readings)
 
 
 def render(
