@@ -122,15 +122,10 @@ def test_an_open_connection_to_a_node_ends_with_its_certificate(site):
     asyncio.run(story())
 
 
-def test_unsigned_credentials_pass_only_between_peers_that_have_no_signed_ones(site):
+def test_only_credentials_that_the_authority_signed_are_taken(site):
     node = bundled(site, "n1")
     credentials.rotate(site, Role.GATEWAY, "g1", 0)
     newer = grants_of(site)
-    assert Access(node.path).accepts(altered(newer), from_stranger=True)
+    assert Access(node.path).accepts(altered(newer))
     assert not Access(node.path).accepts(unsigned(newer))
     assert not Access(node.path).accepts(altered(newer, grants=json.loads(grants_of(node))["grants"]))
-
-    (node.path / "credentials.json").write_bytes(unsigned(grants_of(node)))
-    assert Access(node.path).accepts(unsigned(newer))
-    assert not Access(node.path).accepts(unsigned(newer), from_stranger=True)
-    assert Access(node.path).accepts(newer, from_stranger=True)

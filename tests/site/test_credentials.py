@@ -1,13 +1,15 @@
 import asyncio
 import ssl
 import time
+from datetime import UTC, datetime
+from random import Random
 
 import pytest
 import uvloop
 
 from tests.site.cities import files_in, grid_city, vicinal
 from vicinal.core.errors import InputError
-from vicinal.site.auth import credentials, tls
+from vicinal.site.auth import ca, credentials, tls
 from vicinal.site.auth import tokens as access_module
 from vicinal.site.auth.tokens import Access, Role, node_token, reader_token
 from vicinal.site.bundle import bundle, bundle_gateways
@@ -140,7 +142,7 @@ def test_readers_verify_a_node_by_its_host_whatever_their_clock(site):
         served = handshake(
             tls.reader_server_context(site, node.name), tls.client_context(site.path), node.host
         )[1]
-        assert ssl.cert_time_to_seconds(served["notBefore"]) < -86_400
+        assert ssl.cert_time_to_seconds(served["notBefore"]) == 0
         assert ssl.cert_time_to_seconds(served["notAfter"]) > 2**33
 
 
@@ -196,3 +198,56 @@ def test_a_bundle_that_could_not_work_is_refused(site, tmp_path):
     bundle(moved, Role.NODE, "n1", tmp_path / "out")
     bundle(moved, Role.GATEWAY, "g2", tmp_path / "g2")
     assert "new.invalid" in [link.host for link in GatewayFile.load(tmp_path / "g2", "g2").links]
+
+
+def test_no_flipped_bit_changes_who_is_admitted(site, tmp_path):
+    bundle(site, Role.NODE, "n1", tmp_path / "node")
+    data, revoked = tmp_path / "data", header_of(site, "g1")
+    credentials.revoke(site, Role.GATEWAY, "g1")
+    good = (site.path / "credentials.json").read_bytes()
+    running = Access(tmp_path / "node", data)
+    running.adopt(good)
+    running.reload()
+    learned, random = data / "site/credentials.json", Random(1)
+    for at in [good.index(b'"revision":') + 11, *random.sample(range(len(good) - 1), 60)]:
+        learned.unlink()
+        learned.write_bytes(good[:at] + bytes([good[at] ^ 1 << random.randrange(8)]) + good[at + 1 :])
+        running.reload()
+        assert (running.data, running.gateway(revoked)) in [(good, None), (learned.read_bytes(), None)]
+        restarted = Access(tmp_path / "node", data)
+        restarted.adopt(good)
+        restarted.reload()
+        assert (restarted.gateway(revoked), restarted.damage) == (None, {})
+
+
+def test_a_node_mends_its_copy_from_the_credentials_in_force(site, tmp_path):
+    bundle(site, Role.NODE, "n1", tmp_path / "node")
+    access = Access(tmp_path / "node", tmp_path / "data")
+    (tmp_path / "node/credentials.json").write_bytes(access.data.replace(b'"g1"', b'"g3"'))
+    access.reload()
+    assert access.needs_mending()
+    access.mend()
+    access.reload()
+    assert not access.needs_mending()
+    assert Access(tmp_path / "node", tmp_path / "data").gateway(header_of(site, "g1")) == "g1"
+
+
+def test_the_operator_never_signs_a_damaged_list(site):
+    path = site.path / "credentials.json"
+    path.write_bytes(path.read_bytes().replace(b'"g1"', b'"g3"'))
+    with pytest.raises(InputError, match="signature does not match"):
+        credentials.add_reader(site, "desk")
+
+
+def test_rotating_a_node_redates_a_site_from_1969_and_old_copies_still_work(tmp_path, monkeypatch):
+    with monkeypatch.context() as earlier:
+        earlier.setattr(ca, "VALID_FROM", datetime(1969, 12, 1, tzinfo=UTC))
+        site = create_site(tmp_path / "site", grid_city(4), HOSTS)
+    old_gateway = GatewayFile.load(site.path, "g1").ssl_context()
+    assert ca.is_too_old(site.path / "nodes/n1.pem")
+    assert site.path / "ca.pem" in credentials.rotate(site, Role.NODE, "n1", 100)
+    assert not ca.is_too_old(site.path / "nodes/n1.pem")
+    assert not ca.is_too_old(site.path / "ca.pem")
+    for node in ("n1", "n2"):
+        for client in (old_gateway, tls.client_context(site.path)):
+            handshake(tls.link_server_context(site, node), client, node)

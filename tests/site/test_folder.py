@@ -210,3 +210,9 @@ def test_old_plans_are_searched_and_read_without_staying_in_memory(tmp_path):
         assert plan.district_of("nobody") is None
     assert [plan.number for plan in site.plans if "value" in vars(plan.parts["city"])] == [7, 8, 9, 10, 11]
     assert [plan.number for plan in site.plans if site.has_loaded(plan.cells[0].id)] == [7, 8, 9, 10, 11]
+
+
+def test_a_district_too_large_for_a_cell_is_refused(tmp_path, monkeypatch):
+    monkeypatch.setattr("vicinal.site.site.CELL_SENSORS", 3)
+    with pytest.raises(InputError, match=r"district '.+' has \d+ sensors.* one cell of 3; split it"):
+        create_site(tmp_path, grid_city(), HOSTS, sensors_max=2)

@@ -55,7 +55,7 @@ async def _apply(line: Line, wish: Wish, say: Say) -> None:
         say(f"Fetched plan {len(site.plans)} from the nodes, which this folder lacked.")
     old = site.plans[-1]
     city, sensors_max = wish.city or old.city, wish.sensors_max or old.sensors_max or CELL_SENSORS
-    check_city(city)
+    check_city(city, sensors_max)
     nodes = changes.chosen_nodes(site, wish.add_nodes, wish.retire_nodes)
     cells = cut_cells(city, [node.name for node in nodes], old.number + 1, sensors_max)
     differences = changes.describe(site, city, nodes, cells)

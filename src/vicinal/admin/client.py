@@ -5,7 +5,7 @@ A *stranger* shows a certificate that the folder's credentials lack. As between 
 
 import asyncio
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager
 from typing import Any
 
 import msgspec
@@ -80,17 +80,19 @@ class Line:
         """Brings the folder's up to the nodes', in case it is an old copy. Returns those that answered."""
         news: dict[str, News] = await self.call_all(AskNews(self.access.revision), names, anyone=True)
         for grants in filter(None, (each.grants for each in news.values())):
-            with lock_folder(self.site.path / paths.NODES), suppress(InputError):
+            with lock_folder(self.site.path / paths.NODES):
                 self.access.reload()
-                if self.access.accepts(grants, from_stranger=bool(self.strangers())):
+                if self.access.accepts(grants):
                     write_atomic(self.site.path / paths.GRANTS, grants, SECRET)
         self.access.reload()
         return list(news)
 
     async def send_credentials(self, names: list[str] | None = None) -> list[str]:
         """Returns the nodes that now have the folder's credentials, or newer ones."""
-        grants = Grants((self.site.path / paths.GRANTS).read_bytes())
-        return list(await self.call_all(grants, names, anyone=True))
+        self.access.reload()
+        if self.access.damage:
+            raise InputError(*self.access.damage.values())
+        return list(await self.call_all(Grants(self.access.data), names, anyone=True))
 
     def close(self) -> None:
         for channel in self._channels.values():

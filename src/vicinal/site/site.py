@@ -7,6 +7,7 @@ from itertools import takewhile
 from pathlib import Path
 
 import msgspec
+import numpy as np
 
 from vicinal.core.city import City
 from vicinal.core.configuration import CellConfiguration, Name, SharedSettings
@@ -274,7 +275,7 @@ def create_site(
     """Writes the whole site or nothing. `nodes` are HOST:PORT, by default three on this machine."""
     from vicinal.site.auth.ca import Authority
 
-    check_city(city)
+    check_city(city, sensors_max)
     named = port_allocation.name_nodes(
         port_allocation.loopback_addresses(REPLICAS) if nodes is None else nodes
     )
@@ -308,11 +309,17 @@ def create_site(
     return Site.open(path)
 
 
-def check_city(city: City) -> None:
+def check_city(city: City, sensors_max: int) -> None:
     if not len(city):
         raise InputError("a site needs at least one sensor")
     for gateway in range(len(city.gateway_ids)):
         check_gateway_size(city.gateway_ids[gateway], city.kind[city.members[gateway]].tolist())
+    sizes, limit = np.bincount(city.district), max(sensors_max, CELL_SENSORS)
+    if sizes.max() > limit:
+        raise InputError(
+            f"district {city.district_ids[sizes.argmax()]!r} has {sizes.max():,} sensors, but a district "
+            f"must fit in one cell of {limit:,}; split it"
+        )
 
 
 def _write_gateways(folder: Path, plan: Header, city: City, settings: Settings, ca_pem: str) -> list[Grant]:

@@ -126,10 +126,15 @@ class Registry:
         if plan > self.plan() and self._alone():
             self._succession.rumoured_plan = max(self._succession.rumoured_plan, plan)
 
-    async def adopt(self, grants: bytes, from_stranger: bool = False) -> None:
+    async def adopt(self, grants: bytes | None) -> None:
+        """Takes a peer's or the operator's credentials. None says that the peer has none newer."""
         async with self._adopting:
-            await self._on_disk(self._access.adopt, grants, from_stranger)
+            if grants:
+                await self._on_disk(self._access.adopt, grants)
             self._access.reload()
+            if self._access.needs_mending():
+                await self._on_disk(self._access.mend)
+                self._access.reload()
 
     def problems(self) -> list[str]:
         found = [
@@ -140,6 +145,7 @@ class Registry:
             f"{peer} does not accept this node's certificate; run `vicinal apply`, or renew this bundle"
             for peer in sorted(self._refused_by)
         ]
+        found += self._access.damage.values()
         found += [self._plan_refusal] if self._plan_refusal else []
         return found + self._plan_problems()
 
@@ -268,8 +274,7 @@ class Registry:
         elif news:
             if self._alone() or all(self._name not in replicas for replicas in self.quorums()):
                 self._clock.hear_peer(peer, news.wall_s, asked_s, monotonic_s())
-            if news.grants:
-                await self.adopt(news.grants)
+            await self.adopt(news.grants)
 
     async def _on_disk(self, work: Callable[..., T], *arguments: Any) -> T:
         try:

@@ -95,6 +95,6 @@ class Link:
         elif isinstance(routed.request, AskNews):
             return Stranger(self._access.revision)
         elif isinstance(routed.request, Grants):
-            await self._registry.adopt(routed.request.data, from_stranger=True)
+            await self._registry.adopt(routed.request.data)
             return Done()
         raise Unavailable(f"a peer does not accept the certificate of {tls.peer_name(certificate)}")

@@ -20,7 +20,8 @@ from vicinal.site.files import SECRET, write_atomic
 from vicinal.site.settings import Node, ip_address
 
 # No clock is wrong enough to fall outside these. Credentials end by revocation, never by a forgotten date.
-VALID_FROM = datetime(1969, 12, 1, tzinfo=UTC)
+# Firefox and rustls reject any date before 1970.
+VALID_FROM = datetime(1970, 1, 1, tzinfo=UTC)
 VALID_UNTIL = datetime(9999, 12, 31, 23, 59, 59, tzinfo=UTC)
 
 
@@ -32,14 +33,7 @@ class Authority:
     @classmethod
     def create(cls, site_path: Path, site_id: str) -> "Authority":
         key = ec.generate_private_key(ec.SECP256R1())
-        name = _name(f"Vicinal site {site_id}")
-        certificate = (
-            _draft(name, key, name, key)
-            .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
-            .add_extension(_usage(signs_certificates=True), critical=True)
-            .sign(key, hashes.SHA256())
-        )
-        authority = cls(key, certificate)
+        authority = cls(key, _self_signed(_name(f"Vicinal site {site_id}"), key))
         write_atomic(site_path / paths.AUTHORITY_KEY, _key_pem(key), SECRET)
         write_atomic(site_path / paths.AUTHORITY, authority.pem.encode())
         return authority
@@ -55,6 +49,14 @@ class Authority:
         if not isinstance(key, ec.EllipticCurvePrivateKey) or key.public_key() != certificate.public_key():
             raise InputError(f"{path} is not the key of this site's CA")
         return cls(key, certificate)
+
+    def redate(self, site_path: Path) -> bool:
+        """Replaces a certificate from before 1970. The name and key stay, so old copies of it still work."""
+        if self.certificate.not_valid_before_utc >= VALID_FROM:
+            return False
+        renewed = Authority(self.key, _self_signed(self.certificate.subject, self.key))
+        write_atomic(site_path / paths.AUTHORITY, renewed.pem.encode())
+        return True
 
     @property
     def pem(self) -> str:
@@ -106,6 +108,20 @@ def names_host(node_key: Path, host: str) -> bool:
     certificate = x509.load_pem_x509_certificate(node_key.read_bytes())
     return (
         _host_name(host) in certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+    )
+
+
+def is_too_old(node_key: Path) -> bool:
+    """Whether the certificate in a node's file is dated before 1970."""
+    return x509.load_pem_x509_certificate(node_key.read_bytes()).not_valid_before_utc < VALID_FROM
+
+
+def _self_signed(name: x509.Name, key: ec.EllipticCurvePrivateKey) -> x509.Certificate:
+    return (
+        _draft(name, key, name, key)
+        .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+        .add_extension(_usage(signs_certificates=True), critical=True)
+        .sign(key, hashes.SHA256())
     )
 
 

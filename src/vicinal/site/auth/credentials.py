@@ -72,20 +72,23 @@ def require_authority(site: Site) -> None:
 def _issue(site: Site, role: Role, name: str, kept: list[Grant]) -> list[Path]:
     token, grant = new_token(role, name)
     grants, token_line = [grant], f"{token}\n".encode()
+    redated: list[Path] = []
     if role is Role.GATEWAY:
         file = msgspec.structs.replace(GatewayFile.load(site.path, name, site.settings), token=token)
         secrets = {paths.gateway_file(site.path, name): file.encode()}
     elif role is Role.READER:
         secrets = {paths.reader_file(site.path, name): token_line}
     else:
-        pem, serial = Authority.load(site.path).issue(site.node(name))
+        authority = Authority.load(site.path)
+        pem, serial = authority.issue(site.node(name))
+        redated = [site.path / paths.AUTHORITY] if authority.redate(site.path) else []
         secrets = {paths.node_key(site.path, name): pem, paths.node_token(site.path, name): token_line}
         grants.append(Grant(role, name, serial))
     # Nodes must know a credential before its holder can pick it up.
     write_grants(site.path, kept + grants)
     for path, secret in secrets.items():
         write_atomic(path, secret, SECRET)
-    return list(secrets)
+    return [*secrets, *redated]
 
 
 def _is_of(grant: Grant, role: Role, name: str) -> bool:

@@ -15,6 +15,7 @@ from vicinal.core.errors import InputError
 from vicinal.site import paths
 from vicinal.site.files import SECRET, check_format, make_folder, version_of, write_atomic
 from vicinal.site.settings import read_settings
+from vicinal.site.shared import read_started
 
 FORMAT = 2
 RELOAD_S = 1.0
@@ -43,10 +44,10 @@ class Grant(msgspec.Struct, frozen=True, omit_defaults=True):
 class _GrantFile(msgspec.Struct):
     format: int
     grants: msgspec.Raw
-    revision: int = 0
+    revision: int
     """Of two files, the higher is in force."""
-    signature: bytes = b""
-    """The site's authority's, so that a node can take the file from anyone. Format 1 has none."""
+    signature: bytes
+    """The site's authority's, so that a node can take the file from anyone."""
 
     def message(self) -> bytes:
         return b"vicinal credentials %d %s" % (self.revision, bytes(self.grants))
@@ -58,7 +59,7 @@ def new_token(role: Role, name: str) -> tuple[str, Grant]:
 
 
 def read_grants(site_path: Path) -> list[Grant]:
-    return _decode((site_path / paths.GRANTS).read_bytes(), site_path / paths.GRANTS)[1]
+    return _decode((site_path / paths.GRANTS).read_bytes(), site_path / paths.GRANTS, site_path)[1]
 
 
 def write_grants(site_path: Path, grants: list[Grant]) -> None:
@@ -67,20 +68,29 @@ def write_grants(site_path: Path, grants: list[Grant]) -> None:
 
     path, earlier = site_path / paths.GRANTS, 0
     with suppress(FileNotFoundError, InputError):
-        earlier = _decode(path.read_bytes(), path)[0].revision
+        earlier = _decode(path.read_bytes(), path, site_path)[0].revision
     revision = max(earlier + 1, int(time.time() * 1000))
     stored = _GrantFile(FORMAT, msgspec.Raw(msgspec.json.encode(grants)), revision)
     stored.signature = Authority.load(site_path).sign(stored.message())
     write_atomic(path, msgspec.json.encode(stored) + b"\n", SECRET)
 
 
-def _decode(data: bytes, path: Path) -> tuple[_GrantFile, list[Grant]]:
+def _decode(data: bytes, source: Path, site_path: Path) -> tuple[_GrantFile, list[Grant]]:
+    """Raises `InputError` unless every bit that matters is as the site's authority signed it."""
+    from vicinal.site.auth.ca import is_signed
+
     try:
         stored = msgspec.json.decode(data, type=_GrantFile)
-        check_format(stored.format, FORMAT, path)
-        return stored, msgspec.json.decode(stored.grants, type=list[Grant])
+        check_format(stored.format, FORMAT, source)
+        if is_signed(site_path, stored.message(), stored.signature):
+            return stored, msgspec.json.decode(stored.grants, type=list[Grant])
+        reason = "its signature does not match"
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise InputError(f"{path} is damaged ({error}); copy it again with `vicinal bundle`") from None
+        reason = str(error)
+    raise InputError(
+        f"{source} is damaged ({reason}); `vicinal apply` mends the operator's copy and the nodes' own, "
+        "and `vicinal bundle` a bundle's"
+    )
 
 
 def reader_token(site_path: Path | str) -> str | None:
@@ -96,19 +106,25 @@ def node_token(site_path: Path | str, node: str) -> str:
 
 
 class Access:
-    """Follows the site's credentials: a new one holds at once, and a revoked one ends within `RELOAD_S`."""
+    """Follows the site's credentials: a new one holds at once, and a revoked one ends within `RELOAD_S`.
+
+    A damaged file is passed over. With no sound one, nobody is admitted until a peer has sent its own.
+    """
 
     def __init__(self, site_path: Path | str, data_dir: Path | None = None) -> None:
-        self._public_reads = read_settings(Path(site_path)).public_reads
-        self._paths = [Path(site_path) / paths.GRANTS]
-        self._paths += [data_dir / paths.LEARNED / paths.GRANTS] if data_dir else []
+        self._site_path = Path(site_path)
+        started = read_started(data_dir) if data_dir else None
+        self._public_reads = (started.settings if started else read_settings(self._site_path)).public_reads
+        self._given = self._site_path / paths.GRANTS
+        self._learned = data_dir / paths.LEARNED / paths.GRANTS if data_dir else None
         self.revision, self.data = 0, b""
         """Of the file in force."""
-        self._signed = False
+        self.damage: dict[Path, str] = {}
+        """What is wrong with each file that cannot be used."""
+        self._grants: dict[str, Grant] = {}
         self._checked_s = time.monotonic()
         self._versions: dict[Path, tuple[int, int, int]] = {}
-        self._complaint = ""
-        self._load(self._paths[0])
+        self._given.stat()
         self.reload()
 
     def gateway(self, authorization: str | None) -> str | None:
@@ -130,41 +146,52 @@ class Access:
     def reload(self) -> None:
         """A `stat` of each file, unless it changed. A half-copied one leaves the last good one in force."""
         self._checked_s = time.monotonic()
-        for path in self._paths:
+        for path in [self._given, *([self._learned] if self._learned and self._learned.exists() else [])]:
             try:
-                if path == self._paths[0] or path.exists():
-                    self._load(path)
+                self._load(path)
             except (OSError, InputError) as error:
-                if str(error) != self._complaint:
+                if str(error) != self.damage.get(path):
                     log.warning("keeping the credentials that were last read: %s", error)
-                self._complaint = str(error)
+                self.damage[path] = str(error)
 
-    def accepts(self, data: bytes, from_stranger: bool = False) -> bool:
-        """Whether the file is newer, and the authority's. Only an unsigned one gives way to another such."""
-        from vicinal.site.auth.ca import is_signed
-
-        stored = _decode(data, Path("a list of credentials that was sent"))[0]
-        if stored.revision <= self.revision:
+    def accepts(self, data: bytes) -> bool:
+        """Whether the file is the authority's, and newer than the one in force."""
+        try:
+            return (
+                _decode(data, Path("credentials that were sent"), self._site_path)[0].revision > self.revision
+            )
+        except InputError:
             return False
-        on_trust = not (from_stranger or self._signed)
-        return on_trust or is_signed(self._paths[0].parent, stored.message(), stored.signature)
 
-    def adopt(self, data: bytes, from_stranger: bool = False) -> None:
+    def adopt(self, data: bytes) -> None:
         """Keeps a file that it `accepts` in the data folder. `reload` puts it in force."""
-        if self.accepts(data, from_stranger):
-            make_folder(self._paths[1].parent)
-            write_atomic(self._paths[1], data, SECRET)
+        if self.accepts(data):
+            self._keep(data)
+
+    def needs_mending(self) -> bool:
+        """Whether a restart could lose the credentials in force."""
+        return self._learned in self.damage or (bool(self.damage) and self._learned not in self._versions)
+
+    def mend(self) -> None:
+        """Writes the credentials in force to the data folder. First make sure that they are the newest."""
+        if self.data:
+            self._keep(self.data)
+
+    def _keep(self, data: bytes) -> None:
+        assert self._learned, "only a node keeps credentials"
+        make_folder(self._learned.parent)
+        write_atomic(self._learned, data, SECRET)
 
     def _load(self, path: Path) -> None:
         version = version_of(path)
         if version != self._versions.get(path):
             data = path.read_bytes()
             self._versions[path] = version  # Unlike a failure to read it, damage will not pass by itself.
-            stored, grants = _decode(data, path)
+            stored, grants = _decode(data, path, self._site_path)
             if stored.revision >= self.revision:
-                self.revision, self.data, self._signed = stored.revision, data, bool(stored.signature)
+                self.revision, self.data = stored.revision, data
                 self._grants = {grant.proof: grant for grant in grants}
-            self._complaint = ""
+            self.damage.pop(path, None)
 
     def _holder(self, role: Role, proof: str) -> str | None:
         if proof not in self._grants or time.monotonic() - self._checked_s > RELOAD_S:
