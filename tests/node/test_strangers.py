@@ -93,9 +93,10 @@ def test_a_revoked_certificate_changes_nothing_and_learns_nothing(site, tmp_path
         old,
         altered(old, revision=later),
         unsigned(altered(old, revision=later)),
+        b"noise",
         grants_of(other_site),
     ]
-    requests = [AskNotes(True), AskPlan(1), Seal((1, 0), 5), Propose((1, 0), b""), Hello(), Grants(b"noise")]
+    requests = [AskNotes(True), AskPlan(1), Seal((1, 0), 5), Propose((1, 0), b""), Hello()]
 
     async def story():
         async with n2_calls_n1(bundled(site, "n1"), revoked) as (call, access, reached):

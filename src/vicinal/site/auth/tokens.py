@@ -70,7 +70,7 @@ def write_grants(site_path: Path, grants: list[Grant]) -> None:
     with suppress(FileNotFoundError, InputError):
         earlier = _decode(path.read_bytes(), path, site_path)[0].revision
     revision = max(earlier + 1, int(time.time() * 1000))
-    stored = _GrantFile(FORMAT, msgspec.Raw(msgspec.json.encode(grants)), revision)
+    stored = _GrantFile(FORMAT, msgspec.Raw(msgspec.json.encode(grants)), revision, b"")
     stored.signature = Authority.load(site_path).sign(stored.message())
     write_atomic(path, msgspec.json.encode(stored) + b"\n", SECRET)
 
