@@ -2,19 +2,18 @@
 
 import asyncio
 import logging
+import math
 from collections.abc import Callable, Sequence
 from contextlib import closing, suppress
 from pathlib import Path
 from random import SystemRandom
-
-import msgspec
 
 from vicinal.aio import Signal, monotonic_s, outcome, together
 from vicinal.alerts.rules import Rule
 from vicinal.core.errors import Damaged, Unavailable
 from vicinal.node.rpc.peers import AskLegacy, AskModel, CellRequest, Forward, Halo, Legacy, Mesh, Model
 from vicinal.node.workers.handover import IDLE_WINDOWS, Ask, LifelongBuilder
-from vicinal.node.workers.priority import Crew
+from vicinal.node.workers.pool import Pool
 from vicinal.node.workers.supervisor import WorkerBuilder
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.interfaces import Seat
@@ -52,7 +51,7 @@ class HeldCell:
         seat: Seat,
         data_dir: Path,
         mesh: Mesh,
-        crew: Crew,
+        pool: Pool,
         clock: AgreedClock,
         on_commit: Callable[[str, Value], None],
         ask: Ask,
@@ -67,16 +66,10 @@ class HeldCell:
         self._booted_s: float | None = booted_s
         self._wanted = Signal()
         self._wanted_s = self._woken_s = float("-inf")
-        self._arguments = [
-            msgspec.json.encode(rules).decode(),
-            str(site.path),
-            seat.node,
-            seat.cell,
-            str(data_dir),
-        ]
+        self._rules = list(rules)
         self._data_dir = data_dir
         self._mesh = mesh
-        self._crew = crew
+        self._pool = pool
         self._clock = clock
         self._on_commit = on_commit
         self._boot: tuple[SqliteStore, Replica, LifelongBuilder] | None = None
@@ -121,7 +114,6 @@ class HeldCell:
                     builder.worker.hear_halo(window, gateway, report)
                     replica.expect(window, gateway)
             case AskModel():
-                await replica.turns.give_way()
                 return Model(await builder.worker.snapshot())
             case AskLegacy():
                 return await self._legacy(request)
@@ -137,6 +129,10 @@ class HeldCell:
         """If the window is damaged, the cell boots again and repairs it."""
         store, replica, _ = self._booted()
         await replica.ledger.read(store.scrub(window, window + 1))
+
+    def calm_s(self) -> float:
+        """How long until a close needs the cores."""
+        return self._boot[1].turns.calm_s() if self._boot and not self.resting else math.inf
 
     def status(self) -> CellStatus:
         if self._boot is None:
@@ -171,7 +167,7 @@ class HeldCell:
     async def _run_once(self) -> None:
         store = await SqliteStore.open(self._data_dir, self.seat.cell)
         try:
-            worker = WorkerBuilder(self._arguments, self._mesh, self._crew, self._committed)
+            worker = WorkerBuilder(self._pool, self._rules, self._mesh, self._committed)
             builder = LifelongBuilder(worker, self._site, self._ask, self._ended)
             booted_s, self._booted_s = self._booted_s, None
             replica = Replica(self.seat, store, self._mesh, builder, self._clock, SystemRandom(), booted_s)

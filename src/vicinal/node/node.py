@@ -28,7 +28,7 @@ from vicinal.node.messages import reader as asks
 from vicinal.node.messages.cluster import SiteRequest
 from vicinal.node.rpc.listener import Link
 from vicinal.node.rpc.peers import SITE, CellRequest, Mesh, ToCell
-from vicinal.node.workers.priority import Crew
+from vicinal.node.workers.pool import Pool
 from vicinal.replication.clock import AGREEMENT_S, AgreedClock
 from vicinal.replication.messages import Check, Done
 from vicinal.replication.store import Claim, Value
@@ -62,7 +62,12 @@ class Node:
         access = Access(site.path, data_dir)
         self._mesh = mesh = Mesh(site, name, access, background)
         self._cells: dict[str, HeldCell] = {}
-        self._crew = Crew()
+        self._pool = Pool(
+            [str(site.path), name, str(data_dir)],
+            background,
+            cells=lambda: sum(name in cell.replicas for cell in site.plans[-1].cells),
+            calm_s=lambda: min(cell.calm_s() for cell in self._cells.values()),
+        )
         self._routes = Routes(site, background)
         self._mender = Mender(site, name, data_dir, mesh, background)
         self._registry = registry = Registry(
@@ -105,7 +110,7 @@ class Node:
                 seat,
                 self._data_dir,
                 self._mesh,
-                self._crew,
+                self._pool,
                 self._clock,
                 self._committed,
                 self._ask,

@@ -222,7 +222,7 @@ class Replica:
                 newest = max([standing.newest_window, self.ledger.newest_window, *self.ledger.votes])
                 self._clock.hear_peer(peer, standing.wall_s, asked_s, monotonic_s())
                 self.trust.hear_peer(standing, asked_s, newest, monotonic_s())
-            settled = self.trust.caught_up and peer in self.peers.heard()
+            settled = self.trust.caught_up and peer in self.peers.heard() and not self.turns.live
             calm_s = min(self.turns.calm_s(), CALM_HEARTBEAT_S) if settled else 0.0
             await asyncio.sleep(max(calm_s, asked_s + HEARTBEAT_S - monotonic_s()))
 

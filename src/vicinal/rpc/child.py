@@ -19,22 +19,16 @@ from vicinal.core.errors import VicinalError
 from vicinal.rpc.connection import Channel
 
 log = logging.getLogger(__name__)
-GENTLE_NICENESS = 7
-"""Added to the child's own. It puts a worker below the read process."""
 
 
 @asynccontextmanager
 async def child(
-    module: str, arguments: list[str], channel: Channel, niceness: int = 0, gently: bool = False
+    module: str, arguments: list[str], channel: Channel, niceness: int = 0
 ) -> AsyncIterator[None]:
-    """Runs `python -m module arguments`, connected to `channel`, and ends it on the way out.
-
-    `gently` has it import its code, which is most of its start, at a still lower priority.
-    """
+    """Runs `python -m module arguments`, connected to `channel`, and ends it on the way out."""
     ours, theirs = socket.socketpair()
     with theirs:
-        modules = [__name__, module] if gently else [module]
-        command = [sys.executable, "-m", *modules, str(theirs.fileno()), *arguments]
+        command = [sys.executable, "-m", module, str(theirs.fileno()), *arguments]
         process = subprocess.Popen(command, pass_fds=[theirs.fileno()], stdin=subprocess.DEVNULL)
     try:
         with suppress(OSError):  # From here, so that it covers the child's imports too.
@@ -63,17 +57,3 @@ async def join_parent(link: socket.socket, channel: Channel) -> None:
     await asyncio.get_running_loop().create_unix_connection(lambda: channel, sock=link)
     await channel.closed.wait()
     os._exit(0)
-
-
-def _import_gently(module: str) -> Any:
-    """Call it on a thread of its own. A priority cannot be raised again, but on Linux each thread has one."""
-    if sys.platform == "linux":
-        os.nice(GENTLE_NICENESS)
-    return importlib.import_module(module)
-
-
-if __name__ == "__main__":
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
-    with ThreadPoolExecutor(1) as pool:
-        loaded = pool.submit(_import_gently, sys.argv.pop(1)).result()
-    run_child(loaded.main)

@@ -1,19 +1,32 @@
-"""What a node asks of a cell's publishing worker, and the answers."""
+"""What a node asks of a publishing worker about one of its cells, and the answers."""
 
 from typing import Any
 
+import msgspec
+
+from vicinal.alerts.rules import Rule
 from vicinal.replication.messages import Done, Message
 
 
-class Warm(Message, frozen=True, tag="Warm"):
-    """Restore a peer's model, or else the checkpoint, and go over recent history. Answered by `Warmed`."""
+class Open(Message, frozen=True, tag="Open"):
+    """Load what the cell needs to publish without estimates. Answered by `Opened`."""
 
-    snapshot: bytes | None
+    rules: list[Rule]
 
 
-class Warmed(Message, frozen=True, tag="Warmed"):
+class Opened(Message, frozen=True, tag="Opened"):
     history_windows: int
     """How far back the alerts look."""
+
+
+class Close(Message, frozen=True, tag="Close"):
+    """Let go of the cell. Answered by `Done`."""
+
+
+class Restore(Message, frozen=True, tag="Restore"):
+    """Load a peer's model, or else the checkpoint. Answered by `Done`."""
+
+    snapshot: bytes | None
 
 
 class Build(Message, frozen=True, tag="Build"):
@@ -86,5 +99,10 @@ class Unreadable(Message, frozen=True, tag="Unreadable"):
     window: int
 
 
-Job = Warm | Build | Absorb | Recall | Inherit | AskOwed | Learn | Save | Snapshot
-Answer = Warmed | Built | Owed | Health | Snapped | Unreadable | Done
+Job = Open | Close | Restore | Build | Absorb | Recall | Inherit | AskOwed | Learn | Save | Snapshot
+Answer = Opened | Built | Owed | Health | Snapped | Unreadable | Done
+
+
+class ForCell(msgspec.Struct, array_like=True, frozen=True):
+    cell: str
+    job: Job

@@ -1,5 +1,6 @@
-"""The process that runs one cell's publisher, so that arithmetic never holds up the protocol."""
+"""A worker process. It runs the publishers of many cells, so that arithmetic never holds up the protocol."""
 
+import gc
 import logging
 import socket
 from pathlib import Path
@@ -21,12 +22,34 @@ from vicinal.storage import checkpoint
 from vicinal.storage.archive import Archive
 
 log = logging.getLogger(__name__)
-WARM_WINDOWS = 40
-"""More than lie between two checkpoints."""
 CHAIN_SPANS_MAX = 4
 
 
-class Worker:
+class Cells:
+    """The cells that this process has open."""
+
+    def __init__(self, site: Site, data_dir: Path) -> None:
+        self._site = site
+        self._data_dir = data_dir
+        self._open: dict[str, CellState] = {}
+
+    async def handle(self, routed: jobs.ForCell) -> jobs.Answer:
+        cell, job = routed.cell, routed.job
+        if isinstance(job, jobs.Open | jobs.Close) and cell in self._open:
+            self._open.pop(cell).close()
+        if isinstance(job, jobs.Close):
+            return Done()
+        if isinstance(job, jobs.Open):
+            self._site.extend(Site.open(self._site.path, self._data_dir).plans)
+            self._open[cell] = CellState(self._site, cell, self._data_dir, job.rules)
+        if cell not in self._open:
+            raise Unavailable(f"the publishing worker has not loaded cell {cell}")
+        return self._open[cell].handle(job)
+
+
+class CellState:
+    """One cell's publisher, and the history on disk that feeds it."""
+
     def __init__(self, site: Site, cell: str, data_dir: Path, rules: list[Rule]) -> None:
         self._site = site
         self._cell = cell
@@ -35,7 +58,10 @@ class Worker:
         self._reading = 0
         self._publisher = Publisher(site.layout(cell), rules, shared=True, since=inherited_since(site, cell))
 
-    async def handle(self, job: jobs.Job) -> jobs.Answer:
+    def close(self) -> None:
+        self._archive.close()
+
+    def handle(self, job: jobs.Job) -> jobs.Answer:
         try:
             return self._do(job)
         except Damaged:
@@ -44,9 +70,13 @@ class Worker:
     def _do(self, job: jobs.Job) -> jobs.Answer:
         publisher = self._publisher
         match job:
-            case jobs.Warm(snapshot):
-                self._warm(snapshot)
-                return jobs.Warmed(publisher.watch.history_windows)
+            case jobs.Open():
+                if extent := self._archive.extent():
+                    self._recall(list(range(extent[1] + 1 - publisher.watch.history_windows, extent[1] + 1)))
+                return jobs.Opened(publisher.watch.history_windows)
+            case jobs.Restore(snapshot):
+                if snapshot := snapshot or checkpoint.load(self._data_dir, self._cell):
+                    publisher.restore(snapshot)
             case jobs.Build(window, previous, reports, halo):
                 if previous is not None:
                     self._recall(sorted(publisher.watch.wanted(window)))
@@ -70,16 +100,6 @@ class Worker:
             case jobs.Save():
                 self._save()
         return Done()
-
-    def _warm(self, snapshot: bytes | None) -> None:
-        if snapshot := snapshot or checkpoint.load(self._data_dir, self._cell):
-            self._publisher.restore(snapshot)
-        if extent := self._archive.extent():
-            end = extent[1] + 1
-            self._recall(list(range(end - self._publisher.watch.history_windows, end - WARM_WINDOWS)))
-            for window in range(end - WARM_WINDOWS, end):
-                self._absorb(window, [])
-            self._publisher.learn()
 
     def _inherit(self, cell: str, summaries: list[bytes], snapshot: bytes | None) -> None:
         for summary in summaries:
@@ -122,11 +142,11 @@ class Worker:
             log.warning("carrying on without a checkpoint of the model: %s", error)
 
 
-async def main(link: socket.socket, rules: str, site_path: str, node: str, cell: str, data_dir: str) -> None:
-    start_logging(f"{node} {cell}")
-    data = Path(data_dir)
-    worker = Worker(Site.open(site_path, data), cell, data, msgspec.json.decode(rules, type=list[Rule]))
-    await join_parent(link, Channel(node, msgspec.msgpack.Decoder(jobs.Job), worker.handle))
+async def main(link: socket.socket, site_path: str, node: str, data_dir: str) -> None:
+    start_logging(f"{node} worker")
+    cells = Cells(Site.open(site_path, Path(data_dir)), Path(data_dir))
+    gc.freeze()
+    await join_parent(link, Channel(node, msgspec.msgpack.Decoder(jobs.ForCell), cells.handle))
 
 
 if __name__ == "__main__":

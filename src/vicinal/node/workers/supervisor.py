@@ -1,67 +1,61 @@
-"""Keeps one cell's publishing worker running, and up to date with what has been committed."""
+"""Keeps one cell loaded in a worker, and up to date with what has been committed."""
 
 import asyncio
 import logging
 from collections.abc import Callable, Coroutine
-from contextlib import AsyncExitStack, nullcontext, suppress
+from contextlib import suppress
+from functools import partial
 from typing import Any
 
-import msgspec
-
-from vicinal.aio import Signal, monotonic_s, together
+from vicinal.aio import Background, Signal, first_good, monotonic_s, together
+from vicinal.alerts.rules import Rule
 from vicinal.core.errors import Unavailable
-from vicinal.node.messages import worker
+from vicinal.node.messages import worker as jobs
 from vicinal.node.rpc.peers import AskModel, Mesh
-from vicinal.node.workers.priority import POLL_S, Crew
+from vicinal.node.workers import pool
+from vicinal.node.workers.pool import Pool, Urgency, Worker
 from vicinal.replication.replica import Replica
 from vicinal.replication.store import SPAN, Value
-from vicinal.rpc.child import child
 from vicinal.rpc.connection import Channel
 
 log = logging.getLogger(__name__)
-WORKER = "vicinal.node.workers.main"
-JOB_S = 60.0
-WARM_S = 300.0
 MODEL_S = 3.0
-RESTART_S = 1.0
-NICENESS = 3
-"""When the machine is short of CPU, taking reports in comes first: each one saves estimating it."""
-HEAD_START_S = 0.5
-"""Lets the workers that will publish start first."""
-START_WAIT_S = 60.0
-NEEDED_S = 2.0
-"""A worker that is needed gets this long to finish loading gently."""
-SETTLE_SHARE = 0.1
-"""Of a window: the pause after a commit, which leaves the cores to its readers."""
+MODEL_HEDGE_S = 1.0
+STANDBY_LATER_S = 5.0
+"""For each replica ahead of ours: how much later the deadlines of the cell's start are."""
+WARM_WINDOWS = 40
+"""More than lie between two checkpoints."""
+WARM_WAIT_S = 3.0
+"""How long a live window waits for the model to load."""
+HUNG_S = 3.0
+"""While one job lasts longer than this, the worker's cells give up their turns."""
+SETTLE_S = 1.0
+"""The pause after a commit, which leaves the cores to its readers. At most a tenth of a window."""
 STANDBY_LEARN_WINDOWS = 6
-"""No worker goes longer without learning, however short of cores."""
-LEARN_WAIT_SHARE = 0.4
-"""Of a window: how long learning gives way to the node's other workers."""
 CHECKPOINT_WINDOWS = 30
 HALO_WINDOWS = 3
-_ANSWERS: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(worker.Answer)
 
 
 class WorkerBuilder:
-    """The replica's `Builder`. The worker keeps only what can be recomputed, so it is simply restarted."""
+    """The replica's `Builder`. What the worker holds can be recomputed, so it is simply loaded again.
 
-    def __init__(
-        self, arguments: list[str], mesh: Mesh, crew: Crew, on_commit: Callable[[Value], None]
-    ) -> None:
-        self._on_commit = on_commit
-        self._arguments = arguments
+    Loading comes in small jobs: the cell is opened, its model restored, and recent blocks absorbed.
+    """
+
+    def __init__(self, workers: Pool, rules: list[Rule], mesh: Mesh, on_commit: Callable[[Value], None]) -> None:
+        self._pool = workers
+        self._rules = rules
         self._mesh = mesh
-        self._crew = crew
-        self._channel: Channel | None = None
+        self._on_commit = on_commit
         self._replica: Replica
+        self._worker: Worker
+        self._channel: Channel | None = None
+        self._warm = asyncio.Event()
         self._unseen: set[int] = set()
         self._fresh = Signal()
         self._halo: dict[int, dict[str, bytes]] = {}
         self._newest = self._learned = self._saved = -1
-        self._learning_s = 0.0
-        """How long the last learning took."""
         self.history_windows = SPAN
-        self._ready_s = float("inf")
         self.health: dict[str, Any] = {}
 
     @property
@@ -70,14 +64,25 @@ class WorkerBuilder:
 
     @property
     def ready(self) -> bool:
-        return self.running and monotonic_s() > self._ready_s
+        return self._warm.is_set() and self._worker.queue.running_s < HUNG_S
 
     async def build(self, window: int, previous: Value | None, reports: list[bytes]) -> tuple[bytes, bytes]:
-        earlier = (previous.summary, previous.detail) if previous else None
-        with self._crew.busy() if self.running and window in self._replica.turns.live else nullcontext():
-            if previous is None and window - 1 in self._unseen:
+        if not self.running:
+            raise Unavailable("the publishing worker is starting")
+        if previous:
+            job = jobs.Build(window, (previous.summary, previous.detail), reports, [])
+            built: jobs.Built = await self.do(job, Urgency.BACKLOG)
+            return built.summary, built.detail
+        live = window in self._replica.turns.live
+        with suppress(TimeoutError):
+            async with asyncio.timeout(WARM_WAIT_S):
+                await self._warm.wait()
+        async with self._worker.queue.turn(Urgency.LIVE if live else Urgency.MISSED, jobs.Built):
+            if await self._replica.ledger.serial(window):
+                raise Unavailable("a peer has published it meanwhile")
+            if window - 1 in self._unseen:
                 await self._absorb(window - 1)
-            built: worker.Built = await self.do(worker.Build(window, earlier, reports, self._halo_of(window)))
+            built = await self._call(jobs.Build(window, None, reports, self._halo_of(window)))
         return built.summary, built.detail
 
     def committed(self, value: Value) -> None:
@@ -93,7 +98,9 @@ class WorkerBuilder:
             del self._halo[min(self._halo)]
 
     async def snapshot(self) -> bytes:
-        snapped: worker.Snapped = await self.do(worker.Snapshot())
+        if not self._warm.is_set():
+            raise Unavailable("the publishing worker is starting")
+        snapped: jobs.Snapped = await self.do(jobs.Snapshot(), Urgency.UPKEEP)
         return snapped.snapshot
 
     async def last_snapshot(self) -> bytes:
@@ -104,79 +111,92 @@ class WorkerBuilder:
         return await self.snapshot()
 
     def forget_commits(self) -> None:
-        """The next worker reads them from the disk as it warms."""
+        """They are read from the disk when the cell is next loaded."""
         self._unseen.clear()
 
     async def run(self, replica: Replica, beside: Callable[[], Coroutine[Any, Any, None]]) -> None:
-        """`beside` is called as each worker has warmed, and what it returns runs for as long as that one."""
+        """`beside` is called each time the cell is opened, and what it returns runs until it is closed."""
         self._replica = replica
-        while True:
-            channel = Channel("the publishing worker", _ANSWERS)
-            try:
-                async with AsyncExitStack() as running:
-                    await self._start(channel, replica, running)
-                    await together(self._follow(channel, replica), beside())
-            except (Unavailable, OSError) as error:
-                log.error("restarting the worker of cell %s: %s", replica.seat.cell, error)
-            finally:
-                self._channel = None
-            await asyncio.sleep(RESTART_S)
+        with self._pool.place(replica.seat) as self._worker:
+            while True:
+                channel = await self._worker.connection()
+                try:
+                    await together(self._hold(channel, beside), channel.closed.wait())
+                except Unavailable as error:
+                    log.error("loading cell %s again: %s", replica.seat.cell, error)
+                finally:
+                    self._channel = None
+                    self._warm.clear()
+                    with suppress(Unavailable):
+                        channel.tell(jobs.ForCell(replica.seat.cell, jobs.Close()))
+                await asyncio.sleep(pool.RESTART_S)
 
-    async def _start(self, channel: Channel, replica: Replica, running: AsyncExitStack) -> None:
-        """A start costs more than many windows. It gives way, unless the next window is ours to publish."""
-        seat = replica.seat
-        place = seat.replicas.index(seat.node)
+    async def do(self, job: jobs.Job, urgency: Urgency = Urgency.MISSED) -> Any:
+        if not self.running:
+            raise Unavailable("the publishing worker is starting")
+        async with self._worker.queue.turn(urgency, type(job)):
+            return await self._call(job)
 
-        def can_wait() -> bool:
-            ahead = replica.peers.heard().keys() & seat.replicas[:place]
-            return bool(ahead) or not replica.turns.begun()
+    async def _hold(self, channel: Channel, beside: Callable[[], Coroutine[Any, Any, None]]) -> None:
+        snapshot = await self._peer_snapshot()
+        self._unseen.clear()
+        async with self._loading_turn(jobs.Open):
+            opened: jobs.Opened = await self._call(jobs.Open(self._rules), channel)
+        self.history_windows, self._channel = max(opened.history_windows, SPAN), channel
+        await together(self._follow(snapshot), beside())
 
-        async def until_needed() -> None:
-            while can_wait():
-                await asyncio.sleep(POLL_S)
-            await asyncio.sleep(NEEDED_S)
-            raise Unavailable("it is needed now, and was still loading at a low priority")
+    def _loading_turn(self, kind: type) -> Any:
+        """Loading gives way to live windows, unless the next one is ours to publish."""
+        replica = self._replica
+        ahead = replica.seat.replicas[: replica.seat.replicas.index(replica.seat.node)]
+        heard = replica.peers.heard()
+        can_wait = not replica.turns.begun() or any(standing.able for standing in heard.values())
+        later_s = STANDBY_LATER_S * len(heard.keys() & ahead)
+        return self._worker.queue.turn(Urgency.UPKEEP if can_wait else Urgency.MISSED, kind, later_s)
 
-        await asyncio.sleep(HEAD_START_S if place and can_wait() else 0)
-        await self._crew.give_way(START_WAIT_S, place, can_wait)
-        with self._crew.busy(place):
-            gently = can_wait()
-            await running.enter_async_context(child(WORKER, self._arguments, channel, NICENESS, gently))
-            if gently:
-                await together(self._call(channel, worker.Recall([]), WARM_S), until_needed())
-            await self._warm(channel, replica)
-
-    async def _warm(self, channel: Channel, replica: Replica) -> None:
+    async def _peer_snapshot(self) -> bytes | None:
         """A peer that kept running knows more than our checkpoint does."""
-        seat, snapshot = replica.seat, None
-        for peer in seat.peers:
-            with suppress(Unavailable):
-                snapshot = snapshot or (await self._mesh.call(peer, seat.cell, AskModel(), MODEL_S)).snapshot
-        warmed: worker.Warmed = await self._call(channel, worker.Warm(snapshot), WARM_S)
-        self.history_windows = max(warmed.history_windows, SPAN)
-        self._channel = channel
-        # Beside a peer that is publishing, sit out one window to learn which gateways to wait for.
-        self._ready_s = monotonic_s() + (1.5 * seat.timing.window_s if snapshot else 0.0)
+        seat = self._replica.seat
+        calls = [partial(self._mesh.call, peer, seat.cell, AskModel(), MODEL_S) for peer in seat.peers]
+        with suppress(Unavailable):
+            async with Background() as background:
+                return bytes((await first_good(background, calls, stagger_s=MODEL_HEDGE_S)).snapshot)
+        return None
 
-    async def _follow(self, channel: Channel, replica: Replica) -> None:
-        settle_s = replica.seat.timing.window_s * SETTLE_SHARE
-        while not channel.closed.is_set():
+    async def _load_model(self, snapshot: bytes | None) -> None:
+        async with self._loading_turn(jobs.Restore):
+            await self._call(jobs.Restore(snapshot))
+        ledger = self._replica.ledger
+        end = ledger.newest_window + 1
+        for window in sorted(await ledger.read(ledger.store.serials(max(end - WARM_WINDOWS, 0), end))):
+            async with self._loading_turn(jobs.Absorb):
+                await self._absorb(window)
+        if end:
+            async with self._loading_turn(jobs.Learn):
+                await self._call(jobs.Learn())
+        self._warm.set()
+
+    async def _follow(self, snapshot: bytes | None) -> None:
+        await self._load_model(snapshot)
+        replica = self._replica
+        settle_s = min(SETTLE_S, replica.seat.timing.window_s / 10)
+        while True:
             if not self._unseen:
-                await self._fresh.wait(RESTART_S)
-                await asyncio.sleep(settle_s if self._unseen else 0)
+                await self._fresh.wait(3600)
+                await asyncio.sleep(settle_s)
                 continue
-            await replica.turns.give_way()
-            if recent := [window for window in self._unseen if window > self._newest - CHECKPOINT_WINDOWS]:
-                await self._absorb(min(recent))
-            elif self._unseen:
-                await self._absorb_older()
+            async with self._worker.queue.turn(Urgency.UPKEEP, jobs.Absorb):
+                recent = [window for window in self._unseen if window > self._newest - CHECKPOINT_WINDOWS]
+                if recent:
+                    await self._absorb(min(recent))
+                elif self._unseen:
+                    await self._absorb_older()
             if len(recent) <= 1:
-                await self._learn(replica)
-        raise Unavailable("it has stopped")
+                await self._learn()
 
     async def _absorb(self, window: int) -> None:
         self._unseen.discard(window)
-        self.health = (await self.do(worker.Absorb(window, self._halo_of(window)))).health
+        self.health = (await self._call(jobs.Absorb(window, self._halo_of(window)))).health
 
     async def _absorb_older(self) -> None:
         """The estimator looks back one span at most. The alerts look further, but only at summaries."""
@@ -186,39 +206,27 @@ class WorkerBuilder:
             return
         windows = sorted(w for w in self._unseen if w < oldest + SPAN and w <= self._newest - SPAN)
         self._unseen.difference_update(windows)
-        await self.do(worker.Recall(windows))
+        await self._call(jobs.Recall(windows))
 
-    async def _learn(self, replica: Replica) -> None:
-        """A worker does one job at a time, so learning that would run into the next close is left out."""
+    async def _learn(self) -> None:
+        replica = self._replica
         behind, leading = self._newest - self._learned, not replica.peers.ahead(replica.able())
         if behind >= (1 if leading else STANDBY_LEARN_WINDOWS):
-            await self._crew.give_way(replica.seat.timing.window_s * LEARN_WAIT_SHARE)
-            if behind >= STANDBY_LEARN_WINDOWS or replica.turns.calm_s() > self._learning_s:
-                self._learned, began_s = self._newest, monotonic_s()
-                self.health = (await self.do(worker.Learn())).health
-                self._learning_s = monotonic_s() - began_s
+            self._learned = self._newest
+            self.health = (await self.do(jobs.Learn(), Urgency.LEARNING)).health
         if self._newest - self._saved >= CHECKPOINT_WINDOWS:
             self._saved = self._newest
-            await self.do(worker.Save())
+            await self.do(jobs.Save(), Urgency.LEARNING)
 
     def _halo_of(self, window: int) -> list[bytes]:
         return list(self._halo.get(window, {}).values())
 
-    async def do(self, job: worker.Job) -> Any:
-        if self._channel is None:
+    async def _call(self, job: jobs.Job, channel: Channel | None = None) -> Any:
+        """Call it during a turn. Damage that the worker meets is repaired."""
+        if (channel := channel or self._channel) is None:
             raise Unavailable("the publishing worker is starting")
-        return await self._call(self._channel, job, JOB_S)
-
-    async def _call(self, channel: Channel, job: worker.Job, timeout_s: float) -> Any:
-        """A worker that hangs is replaced, and damage that it meets is repaired."""
-        sent_s = monotonic_s()
-        try:
-            answer = await channel.call(job, timeout_s)
-        except Unavailable:
-            if channel.heard_s < sent_s:
-                channel.close()
-            raise
-        if isinstance(answer, worker.Unreadable):
+        answer = await pool.call(channel, self._replica.seat.cell, job)
+        if isinstance(answer, jobs.Unreadable):
             ledger = self._replica.ledger
             await ledger.read(ledger.store.scrub(answer.window, answer.window + SPAN))
             raise Unavailable(f"the publishing worker cannot read the history from window {answer.window}")

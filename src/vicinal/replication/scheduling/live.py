@@ -69,7 +69,9 @@ class Turns:
     def calm_s(self) -> float:
         """How long until the next rush."""
         now_s, timing = self._clock.now_s(monotonic_s()), self._seat.timing
-        if now_s is None or self.live:
+        if now_s is None:
+            return timing.window_s
+        if self.rush():
             return 0.0
         return timing.close_s(timing.window_at(now_s)) - RUSH_BEFORE_S - now_s
 
