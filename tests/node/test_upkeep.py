@@ -15,7 +15,7 @@ from tests.node.tier import Tier
 from vicinal.core.errors import Unavailable
 from vicinal.node import cell, node
 from vicinal.node.rpc.peers import AskLegacy
-from vicinal.node.workers import process, supervisor
+from vicinal.node.workers import pool
 from vicinal.replication.store import SPAN, Value
 from vicinal.site.settings import write_settings
 from vicinal.site.site import Site
@@ -37,14 +37,14 @@ class Lone:
         popen = subprocess.Popen
 
         def start(command, **given):
-            role = command[2].rpartition(".")[2]
+            role = "worker" if command[2] == pool.WORKER else "reader"
             if role == "reader" and self.forks_to_fail:
                 self.forks_to_fail -= 1
                 raise OSError(errno.ENOMEM, "Cannot allocate memory")
             self.children[role].append(popen(command, **given))
             return self.children[role][-1]
 
-        monkeypatch.setattr(process.subprocess, "Popen", start)
+        monkeypatch.setattr(subprocess, "Popen", start)
 
     @contextlib.asynccontextmanager
     async def running(self):
@@ -90,7 +90,7 @@ def test_a_worker_that_hangs_in_a_build_is_replaced(lone, monkeypatch):
         async with lone.running():
             await lone.publishes()
             await asyncio.sleep(1.8 - time.time() % 1)
-            monkeypatch.setattr(supervisor, "JOB_S", 3.0)
+            monkeypatch.setattr(pool, "JOB_S", 3.0)
             lone.children["worker"][0].send_signal(signal.SIGSTOP)
             await lone.publishes()
 

@@ -1,7 +1,6 @@
 """A node's child processes. Each holds one end of a socket pair, and exits when that closes."""
 
 import asyncio
-import importlib
 import logging
 import os
 import signal
@@ -9,7 +8,6 @@ import socket
 import subprocess
 import sys
 from collections.abc import AsyncIterator, Callable, Coroutine
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager, suppress
 from typing import Any
 

@@ -72,6 +72,10 @@ class Channel(asyncio.Protocol):
             raise answer
         return answer
 
+    def tell(self, message: object) -> None:
+        """A call whose answer nobody waits for."""
+        self._send(0, _Kind.CALL, message)
+
     def close(self) -> None:
         if self._transport is not None:
             self._transport.abort()

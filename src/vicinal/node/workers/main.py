@@ -74,9 +74,6 @@ class CellState:
                 if extent := self._archive.extent():
                     self._recall(list(range(extent[1] + 1 - publisher.watch.history_windows, extent[1] + 1)))
                 return jobs.Opened(publisher.watch.history_windows)
-            case jobs.Restore(snapshot):
-                if snapshot := snapshot or checkpoint.load(self._data_dir, self._cell):
-                    publisher.restore(snapshot)
             case jobs.Build(window, previous, reports, halo):
                 if previous is not None:
                     self._recall(sorted(publisher.watch.wanted(window)))
@@ -86,17 +83,27 @@ class CellState:
             case jobs.Absorb(window, halo):
                 self._absorb(window, halo)
                 return jobs.Health(publisher.health())
-            case jobs.Learn():
-                publisher.learn()
-                return jobs.Health(publisher.health())
-            case jobs.Snapshot():
-                return jobs.Snapped(publisher.snapshot())
             case jobs.Recall(windows):
                 self._recall(windows)
             case jobs.Inherit(cell, summaries, snapshot):
                 self._inherit(cell, summaries, snapshot)
             case jobs.AskOwed():
                 return jobs.Owed(publisher.watch.owed(self._site.span(self._cell)[0]))
+            case _:
+                return self._tend_model(job)
+        return Done()
+
+    def _tend_model(self, job: jobs.Job) -> jobs.Answer:
+        publisher = self._publisher
+        match job:
+            case jobs.Restore(snapshot):
+                if snapshot := snapshot or checkpoint.load(self._data_dir, self._cell):
+                    publisher.restore(snapshot)
+            case jobs.Learn():
+                publisher.learn()
+                return jobs.Health(publisher.health())
+            case jobs.Snapshot():
+                return jobs.Snapped(publisher.snapshot())
             case jobs.Save():
                 self._save()
         return Done()

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Callable, Coroutine
-from contextlib import suppress
+from contextlib import AbstractAsyncContextManager, suppress
 from functools import partial
 from typing import Any
 
@@ -42,7 +42,9 @@ class WorkerBuilder:
     Loading comes in small jobs: the cell is opened, its model restored, and recent blocks absorbed.
     """
 
-    def __init__(self, workers: Pool, rules: list[Rule], mesh: Mesh, on_commit: Callable[[Value], None]) -> None:
+    def __init__(
+        self, workers: Pool, rules: list[Rule], mesh: Mesh, on_commit: Callable[[Value], None]
+    ) -> None:
         self._pool = workers
         self._rules = rules
         self._mesh = mesh
@@ -53,6 +55,7 @@ class WorkerBuilder:
         self._warm = asyncio.Event()
         self._unseen: set[int] = set()
         self._fresh = Signal()
+        self._absorbed = asyncio.Event()
         self._halo: dict[int, dict[str, bytes]] = {}
         self._newest = self._learned = self._saved = -1
         self.history_windows = SPAN
@@ -77,6 +80,8 @@ class WorkerBuilder:
         with suppress(TimeoutError):
             async with asyncio.timeout(WARM_WAIT_S):
                 await self._warm.wait()
+        if not (live or self._warm.is_set()):
+            raise Unavailable("the publishing worker is loading its model")
         async with self._worker.queue.turn(Urgency.LIVE if live else Urgency.MISSED, jobs.Built):
             if await self._replica.ledger.serial(window):
                 raise Unavailable("a peer has published it meanwhile")
@@ -138,14 +143,13 @@ class WorkerBuilder:
             return await self._call(job)
 
     async def _hold(self, channel: Channel, beside: Callable[[], Coroutine[Any, Any, None]]) -> None:
-        snapshot = await self._peer_snapshot()
         self._unseen.clear()
         async with self._loading_turn(jobs.Open):
             opened: jobs.Opened = await self._call(jobs.Open(self._rules), channel)
         self.history_windows, self._channel = max(opened.history_windows, SPAN), channel
-        await together(self._follow(snapshot), beside())
+        await together(self._follow(), self._learn(), beside())
 
-    def _loading_turn(self, kind: type) -> Any:
+    def _loading_turn(self, kind: type) -> AbstractAsyncContextManager[None]:
         """Loading gives way to live windows, unless the next one is ours to publish."""
         replica = self._replica
         ahead = replica.seat.replicas[: replica.seat.replicas.index(replica.seat.node)]
@@ -163,7 +167,8 @@ class WorkerBuilder:
                 return bytes((await first_good(background, calls, stagger_s=MODEL_HEDGE_S)).snapshot)
         return None
 
-    async def _load_model(self, snapshot: bytes | None) -> None:
+    async def _load_model(self) -> None:
+        snapshot = await self._peer_snapshot()
         async with self._loading_turn(jobs.Restore):
             await self._call(jobs.Restore(snapshot))
         ledger = self._replica.ledger
@@ -176,8 +181,8 @@ class WorkerBuilder:
                 await self._call(jobs.Learn())
         self._warm.set()
 
-    async def _follow(self, snapshot: bytes | None) -> None:
-        await self._load_model(snapshot)
+    async def _follow(self) -> None:
+        await self._load_model()
         replica = self._replica
         settle_s = min(SETTLE_S, replica.seat.timing.window_s / 10)
         while True:
@@ -192,7 +197,7 @@ class WorkerBuilder:
                 elif self._unseen:
                     await self._absorb_older()
             if len(recent) <= 1:
-                await self._learn()
+                self._absorbed.set()
 
     async def _absorb(self, window: int) -> None:
         self._unseen.discard(window)
@@ -210,13 +215,15 @@ class WorkerBuilder:
 
     async def _learn(self) -> None:
         replica = self._replica
-        behind, leading = self._newest - self._learned, not replica.peers.ahead(replica.able())
-        if behind >= (1 if leading else STANDBY_LEARN_WINDOWS):
-            self._learned = self._newest
-            self.health = (await self.do(jobs.Learn(), Urgency.LEARNING)).health
-        if self._newest - self._saved >= CHECKPOINT_WINDOWS:
-            self._saved = self._newest
-            await self.do(jobs.Save(), Urgency.LEARNING)
+        while await self._absorbed.wait():
+            self._absorbed.clear()
+            behind, leading = self._newest - self._learned, not replica.peers.ahead(replica.able())
+            if behind >= (1 if leading else STANDBY_LEARN_WINDOWS):
+                self._learned = self._newest
+                self.health = (await self.do(jobs.Learn(), Urgency.LEARNING)).health
+            if self._newest - self._saved >= CHECKPOINT_WINDOWS:
+                self._saved = self._newest
+                await self.do(jobs.Save(), Urgency.LEARNING)
 
     def _halo_of(self, window: int) -> list[bytes]:
         return list(self._halo.get(window, {}).values())
