@@ -13,7 +13,7 @@ from vicinal.core.timing import Timing
 from vicinal.node.messages import worker as jobs
 from vicinal.node.rpc.peers import Legacy
 from vicinal.node.workers.handover import LifelongBuilder
-from vicinal.node.workers.main import Worker
+from vicinal.node.workers.main import CellState
 from vicinal.publisher.publisher import Publisher
 from vicinal.replication.store import SPAN, Value
 from vicinal.results.codec import decode_summary
@@ -38,10 +38,10 @@ def test_a_worker_that_started_on_an_empty_disk_keeps_the_alerts_of_before_a_lon
 
     async def catch_up_and_build():
         store = await SqliteStore.open(data, cell.id)
-        worker = Worker(site, cell.id, data, DEFAULT_RULES)
-        await worker.handle(jobs.Warm(None))
+        worker = CellState(site, cell.id, data, DEFAULT_RULES)
+        worker.handle(jobs.Open([]))
         await store.commit(values)
-        built = await worker.handle(jobs.Build(WINDOW + 50 * SPAN, None, [], []))
+        built = worker.handle(jobs.Build(WINDOW + 50 * SPAN, None, [], []))
         await store.close()
         return built.summary
 
@@ -59,15 +59,18 @@ def test_a_new_cells_worker_asks_again_for_a_window_that_its_forebear_decides_la
         summaries[window] = publisher.build(window, None, [], [])[0]
         if window != late:
             publisher.recall(summaries[window])
-    decided, worker = set(summaries) - {late}, Worker(site, new.id, tmp_path / "data", DEFAULT_RULES)
+    decided, worker = set(summaries) - {late}, CellState(site, new.id, tmp_path / "data", DEFAULT_RULES)
 
     async def ask(node, cell, asked, timeout_s):
         held = [summaries[window] for window in sorted(decided) if asked.first <= window < asked.end]
         return Legacy(held, None, begins - 1, True)
 
+    async def do(job):
+        return worker.handle(job)
+
     async def chained():
         await asyncio.sleep(0.05)
-        built = await worker.handle(jobs.Build(begins, None, [], []))
+        built = worker.handle(jobs.Build(begins, None, [], []))
         return decode(decode_summary(built.summary).alerts).chained
 
     async def story():
@@ -76,7 +79,7 @@ def test_a_new_cells_worker_asks_again_for_a_window_that_its_forebear_decides_la
             ledger=SimpleNamespace(newest_window=-1),
             peers=SimpleNamespace(heard=dict),
         )
-        link = SimpleNamespace(do=worker.handle, history_windows=SPAN, run=lambda _, beside: beside())
+        link = SimpleNamespace(do=do, history_windows=SPAN, run=lambda _, beside: beside())
         running = asyncio.create_task(LifelongBuilder(link, site, ask, lambda: False).run(replica))
         assert not await chained()
         decided.add(late)

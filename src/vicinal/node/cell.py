@@ -11,9 +11,10 @@ from random import SystemRandom
 from vicinal.aio import Signal, monotonic_s, outcome, together
 from vicinal.alerts.rules import Rule
 from vicinal.core.errors import Damaged, Unavailable
+from vicinal.node.messages.worker import Fit
 from vicinal.node.rpc.peers import AskLegacy, AskModel, CellRequest, Forward, Halo, Legacy, Mesh, Model
 from vicinal.node.workers.handover import IDLE_WINDOWS, Ask, LifelongBuilder
-from vicinal.node.workers.pool import Pool
+from vicinal.node.workers.pool import Pool, Urgency
 from vicinal.node.workers.supervisor import WorkerBuilder
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.interfaces import Seat
@@ -115,6 +116,8 @@ class HeldCell:
                     replica.expect(window, gateway)
             case AskModel():
                 return Model(await builder.worker.snapshot())
+            case Fit():
+                await builder.worker.do(request, Urgency.UPKEEP)
             case AskLegacy():
                 return await self._legacy(request)
             case _:
@@ -155,8 +158,8 @@ class HeldCell:
     def problems(self) -> list[str]:
         found = [self._trouble]
         if self._boot is not None:
-            store, replica, _ = self._boot
-            found = [replica.ledger.write_failure, *store.problems, self._trouble]
+            store, replica, builder = self._boot
+            found = [replica.ledger.write_failure, builder.worker.problem(), *store.problems, self._trouble]
         return [f"cell {self.seat.cell}: {problem}" for problem in dict.fromkeys(found) if problem]
 
     def _booted(self) -> tuple[SqliteStore, Replica, LifelongBuilder]:

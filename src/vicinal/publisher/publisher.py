@@ -121,6 +121,17 @@ class Publisher:
         with self._guard("estimator", None):
             self.estimator.learn()
 
+    def learn_step(self) -> bool:
+        """One short job of learning. Returns whether more is due."""
+        with self._guard("estimator", None):
+            return self.estimator.learn_step()
+        return False
+
+    def adopt(self, parameters: bytes) -> None:
+        """Takes up what another replica's estimator has learned."""
+        with self._guard("estimator", None):
+            self.estimator.adopt(parameters)
+
     def health(self) -> dict[str, object]:
         health: dict[str, object] = {}
         with self._guard("estimator", None):

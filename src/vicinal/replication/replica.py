@@ -134,7 +134,7 @@ class Replica:
         if any(not self._vouches_for(claim) for claim in claims):
             raise Unavailable(f"{self.seat.node} is still catching up")
         self.peers.check_reachable()
-        holds = await self._holds(claims)
+        holds = await self.holds(claims)
         if not self.seat.peers or not any(holds):
             return holds
         reply = await self.peers.ask_any(Check(claims), _all_hold, CHECK_HEDGE_S, CHECK_TIMEOUT_S)
@@ -192,14 +192,15 @@ class Replica:
     async def _check(self, claims: list[Claim]) -> Checked:
         if not any(map(self._vouches_for, claims)):
             raise Unavailable(f"{self.seat.node} is still catching up")
-        holds = await self._holds(claims)
+        holds = await self.holds(claims)
         if not all(holds):
             await self.ledger.changed.wait(CHECK_PATIENCE_S)
-            holds = [was or now for was, now in zip(holds, await self._holds(claims), strict=True)]
+            holds = [was or now for was, now in zip(holds, await self.holds(claims), strict=True)]
             self._repair_where_false(claims, holds)
         return Checked(holds)
 
-    async def _holds(self, claims: list[Claim]) -> list[bool]:
+    async def holds(self, claims: list[Claim]) -> list[bool]:
+        """Whether this replica alone is trusted with, and holds, exactly what each claim says."""
         ledger = self.ledger
         return [
             self._vouches_for(claim)

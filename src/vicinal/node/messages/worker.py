@@ -36,6 +36,8 @@ class Build(Message, frozen=True, tag="Build"):
     previous: tuple[bytes, bytes] | None
     reports: list[bytes]
     halo: list[bytes]
+    overloaded: bool = False
+    """Publish silent sensors as unknown, which costs little, instead of estimating them."""
 
 
 class Built(Message, frozen=True, tag="Built"):
@@ -74,7 +76,22 @@ class Owed(Message, frozen=True, tag="Owed"):
 
 
 class Learn(Message, frozen=True, tag="Learn"):
-    """Answered by `Health`."""
+    """Do one short job of learning. Answered by `Learned`."""
+
+
+class Learned(Message, frozen=True, tag="Learned"):
+    more: bool
+    """Whether more is due."""
+
+
+class AskFit(Message, frozen=True, tag="AskFit"):
+    """Answered by `Fit`."""
+
+
+class Fit(Message, frozen=True, tag="Fit"):
+    """The estimator's fitted parameters. As a job, or from a peer: adopt them. Answered by `Done`."""
+
+    parameters: bytes
 
 
 class Health(Message, frozen=True, tag="Health"):
@@ -99,8 +116,22 @@ class Unreadable(Message, frozen=True, tag="Unreadable"):
     window: int
 
 
-Job = Open | Close | Restore | Build | Absorb | Recall | Inherit | AskOwed | Learn | Save | Snapshot
-Answer = Opened | Built | Owed | Health | Snapped | Unreadable | Done
+Job = (
+    Open
+    | Close
+    | Restore
+    | Build
+    | Absorb
+    | Recall
+    | Inherit
+    | AskOwed
+    | Learn
+    | AskFit
+    | Fit
+    | Save
+    | Snapshot
+)
+Answer = Opened | Built | Owed | Learned | Fit | Health | Snapped | Unreadable | Done
 
 
 class ForCell(msgspec.Struct, array_like=True, frozen=True):

@@ -8,6 +8,7 @@ import msgspec
 from vicinal.aio import Background, monotonic_s, outcome
 from vicinal.core.errors import Unavailable
 from vicinal.node.messages.cluster import SiteReply, SiteRequest
+from vicinal.node.messages.worker import Fit
 from vicinal.replication.messages import Message, Reply, Request, Share
 from vicinal.rpc.connection import Channel
 from vicinal.site.auth import tls
@@ -56,7 +57,7 @@ class Legacy(Message, frozen=True, tag="Legacy"):
     caught_up: bool
 
 
-CellRequest = Request | Forward | Halo | AskModel | AskLegacy
+CellRequest = Request | Forward | Halo | AskModel | Fit | AskLegacy
 
 
 class ToCell(msgspec.Struct, array_like=True, frozen=True):

@@ -74,12 +74,12 @@ class CellState:
                 if extent := self._archive.extent():
                     self._recall(list(range(extent[1] + 1 - publisher.watch.history_windows, extent[1] + 1)))
                 return jobs.Opened(publisher.watch.history_windows)
-            case jobs.Build(window, previous, reports, halo):
+            case jobs.Build(window, previous, reports, halo, overloaded):
                 if previous is not None:
                     self._recall(sorted(publisher.watch.wanted(window)))
                 else:
                     self._recall_chain(window)
-                return jobs.Built(*publisher.build(window, previous, reports, halo))
+                return jobs.Built(*publisher.build(window, previous, reports, halo, overloaded=overloaded))
             case jobs.Absorb(window, halo):
                 self._absorb(window, halo)
                 return jobs.Health(publisher.health())
@@ -100,8 +100,11 @@ class CellState:
                 if snapshot := snapshot or checkpoint.load(self._data_dir, self._cell):
                     publisher.restore(snapshot)
             case jobs.Learn():
-                publisher.learn()
-                return jobs.Health(publisher.health())
+                return jobs.Learned(publisher.learn_step())
+            case jobs.AskFit():
+                return jobs.Fit(publisher.estimator.parameters())
+            case jobs.Fit(parameters):
+                publisher.adopt(parameters)
             case jobs.Snapshot():
                 return jobs.Snapped(publisher.snapshot())
             case jobs.Save():
@@ -113,7 +116,6 @@ class CellState:
             self._publisher.recall(summary, self._site.layout(cell))
         if snapshot:
             self._publisher.restore(snapshot)
-            self._publisher.learn()
 
     def _absorb(self, window: int, halo: list[bytes]) -> None:
         self._reading = window

@@ -31,7 +31,11 @@ HUNG_S = 3.0
 """While one job lasts longer than this, the worker's cells give up their turns."""
 SETTLE_S = 1.0
 """The pause after a commit, which leaves the cores to its readers. At most a tenth of a window."""
-STANDBY_LEARN_WINDOWS = 6
+ESTIMATES_BY_S = 9.0
+"""After its close. A live window whose estimates would be later than this goes without."""
+OVERLOAD_MEMORY_S = 60.0
+SHIP_WINDOWS = 6
+"""The learner sends its peers the fitted parameters this often, and each window while it is new."""
 CHECKPOINT_WINDOWS = 30
 HALO_WINDOWS = 3
 
@@ -57,7 +61,10 @@ class WorkerBuilder:
         self._fresh = Signal()
         self._absorbed = asyncio.Event()
         self._halo: dict[int, dict[str, bytes]] = {}
-        self._newest = self._learned = self._saved = -1
+        self._newest = self._saved = -1
+        self._build_s = 0.0
+        """How long the last build with estimates took."""
+        self._overloaded_s = float("-inf")
         self.history_windows = SPAN
         self.health: dict[str, Any] = {}
 
@@ -85,10 +92,19 @@ class WorkerBuilder:
         async with self._worker.queue.turn(Urgency.LIVE if live else Urgency.MISSED, jobs.Built):
             if await self._replica.ledger.serial(window):
                 raise Unavailable("a peer has published it meanwhile")
-            if window - 1 in self._unseen:
+            late = live and self._replica.turns.age_s(window) + self._build_s > ESTIMATES_BY_S
+            overloaded, began_s = late or not self._warm.is_set(), monotonic_s()
+            if window - 1 in self._unseen and self._warm.is_set():
                 await self._absorb(window - 1)
-            built = await self._call(jobs.Build(window, None, reports, self._halo_of(window)))
+            built = await self._call(jobs.Build(window, None, reports, self._halo_of(window), overloaded))
+        self._build_s = self._build_s / 2 if overloaded else monotonic_s() - began_s
+        self._overloaded_s = began_s if late else self._overloaded_s
         return built.summary, built.detail
+
+    def problem(self) -> str:
+        if monotonic_s() - self._overloaded_s < OVERLOAD_MEMORY_S:
+            return "this node is overloaded, and has published silent sensors as unknown; give it more cores"
+        return ""
 
     def committed(self, value: Value) -> None:
         self._on_commit(value)
@@ -176,10 +192,8 @@ class WorkerBuilder:
         for window in sorted(await ledger.read(ledger.store.serials(max(end - WARM_WINDOWS, 0), end))):
             async with self._loading_turn(jobs.Absorb):
                 await self._absorb(window)
-        if end:
-            async with self._loading_turn(jobs.Learn):
-                await self._call(jobs.Learn())
         self._warm.set()
+        self._absorbed.set()
 
     async def _follow(self) -> None:
         await self._load_model()
@@ -214,16 +228,24 @@ class WorkerBuilder:
         await self._call(jobs.Recall(windows))
 
     async def _learn(self) -> None:
-        replica = self._replica
+        """Only the replica with the first turn learns. The others adopt what it has fitted."""
+        replica, rounds = self._replica, 0
         while await self._absorbed.wait():
             self._absorbed.clear()
-            behind, leading = self._newest - self._learned, not replica.peers.ahead(replica.able())
-            if behind >= (1 if leading else STANDBY_LEARN_WINDOWS):
-                self._learned = self._newest
-                self.health = (await self.do(jobs.Learn(), Urgency.LEARNING)).health
+            if not replica.peers.ahead(replica.able()):
+                while (await self.do(jobs.Learn(), Urgency.LEARNING)).more and not self._absorbed.is_set():
+                    pass
+                rounds += 1
+                if replica.seat.peers and (rounds < SHIP_WINDOWS or rounds % SHIP_WINDOWS == 0):
+                    await self._ship(await self.do(jobs.AskFit(), Urgency.LEARNING))
             if self._newest - self._saved >= CHECKPOINT_WINDOWS:
                 self._saved = self._newest
                 await self.do(jobs.Save(), Urgency.LEARNING)
+
+    async def _ship(self, fit: jobs.Fit) -> None:
+        seat = self._replica.seat
+        calls = [self._mesh.call(peer, seat.cell, fit, MODEL_S) for peer in self._replica.peers.heard()]
+        await asyncio.gather(*calls, return_exceptions=True)
 
     def _halo_of(self, window: int) -> list[bytes]:
         return list(self._halo.get(window, {}).values())

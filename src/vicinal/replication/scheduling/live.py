@@ -61,6 +61,10 @@ class Turns:
             return True
         return current - 1 in self.live and into_s < min(RUSH_AFTER_S, timing.window_s / 2)
 
+    def age_s(self, window: int) -> float:
+        """How long ago the window closed."""
+        return (self._clock.now_s(monotonic_s()) or 0.0) - self._seat.timing.close_s(window)
+
     def begun(self) -> bool:
         """Whether the cell's first window may have begun."""
         now_s = self._clock.now_s(monotonic_s())
