@@ -49,6 +49,7 @@ class Lone:
     @contextlib.asynccontextmanager
     async def running(self):
         self.node = node.Node(self.site, "n1", self.data)
+        self.site.keep_settings(self.data)
         self._task = asyncio.create_task(self.node.run())
         try:
             yield

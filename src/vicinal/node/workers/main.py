@@ -40,7 +40,7 @@ class Cells:
         if isinstance(job, jobs.Close):
             return Done()
         if isinstance(job, jobs.Open):
-            self._site.extend(Site.open(self._site.path, self._data_dir).plans)
+            self._site.extend(self._site.unread())
             self._open[cell] = CellState(self._site, cell, self._data_dir, job.rules)
         if cell not in self._open:
             raise Unavailable(f"the publishing worker has not loaded cell {cell}")
