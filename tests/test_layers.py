@@ -12,6 +12,7 @@ LAYERS = [
     "gateway",
     "estimator",
     "results",
+    "screening",
     "alerts",
     "publisher",
     "replication",

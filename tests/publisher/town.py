@@ -72,6 +72,9 @@ class KnownErrors:
         sd, shape = np.ones(len(rows)), np.zeros(len(rows), int)
         return Estimates(rows, mean, sd, shape, reason, NORMAL_CURVE[None], holes, evidence, seen.suspect)
 
+    def forget(self, sensors, windows):
+        pass
+
     def observe(self, window, seen):
         self.observed.append(seen)
 

@@ -39,6 +39,9 @@ class Observations:
     leq: Floats
     """NaN unless a noise sensor that is not silent."""
     suspect: Bools
+    """The estimator is given such sensors as silent."""
+    rejected: Bools | None = None
+    """Whether its gateway refused a reading for its value. It is known only when a block is first built."""
 
 
 @dataclass(frozen=True)

@@ -57,7 +57,10 @@ class KindSpec(msgspec.Struct, frozen=True):
     averaging: Averaging = "plain"
     """With `energy` the readings are decibels, and the kind also has `stat=leq`."""
     margin: float = 0.0
-    """The least difference from its neighbours that makes a sensor suspect. Zero leaves it to be learned."""
+    """A sensor this far from its neighbours is suspect at once, and one a third as far within a minute.
+
+    With `root` that holds in clean air, and it grows with the level. Zero takes it from the readings' spread.
+    """
     source: float = 0.0
     """The usual peak of a source, such as a fire, that upper bounds allow for among silent sensors."""
     source_width_m: float = 160.0
@@ -93,13 +96,13 @@ class KindSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit
 
 
 _SHIPPED = (
-    KindSpec(0, "temperature", "°C", -60.0, 70.0, margin=3.0, source=3.5, source_width_m=250.0),
+    KindSpec(0, "temperature", "°C", -60.0, 70.0, margin=9.0, source=3.5, source_width_m=250.0),
     KindSpec(1, "pm25", "µg/m³", -20.0, 10_000.0, "root", margin=90.0, source=150.0),
     KindSpec(2, "noise", "dB", 0.0, 150.0, averaging="energy", margin=35.0),
-    KindSpec(4, "humidity", "%", 0.0, 105.0, margin=20.0),
+    KindSpec(4, "humidity", "%", 0.0, 105.0, margin=45.0),
     KindSpec(5, "pm10", "µg/m³", -20.0, 20_000.0, "root", margin=150.0, source=200.0),
-    KindSpec(6, "no2", "µg/m³", -50.0, 5_000.0, "root", margin=100.0),
-    KindSpec(7, "ozone", "µg/m³", -50.0, 2_000.0, margin=80.0),
+    KindSpec(6, "no2", "µg/m³", -50.0, 5_000.0, "root", margin=300.0),
+    KindSpec(7, "ozone", "µg/m³", -50.0, 2_000.0, margin=120.0),
 )
 
 

@@ -4,36 +4,24 @@ The screened view comes first: it is what the estimator makes of the window with
 view as read is then that one, revised with the suspects' readings, just as late data would revise it.
 """
 
-from dataclasses import dataclass, replace
+from dataclasses import replace
 
 import numpy as np
 
-from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.estimates import Evidence, Hole, Observations
+from vicinal.core.arrays import Floats
+from vicinal.core.estimates import Evidence, Hole, Observations, Reason
 from vicinal.publisher.district_errors import shrink_holes
 from vicinal.publisher.districts import district_rows, heard_rows, revised_rows
 from vicinal.publisher.indices import Indices
 from vicinal.publisher.observations import Received, subset_sd, sums
 from vicinal.publisher.sensors import with_received, without_idle_guesses, without_spare_curves
-from vicinal.results.block import Block, Cause, Overlay, SensorRows, Summary, Suspects, View
-
-
-@dataclass(frozen=True)
-class Suspicion:
-    """One entry for each sensor of the layout."""
-
-    cause: Ints
-    since: Ints
-
-    @classmethod
-    def of_flags(cls, window: int, suspect: Bools) -> "Suspicion":
-        return cls((suspect * Cause.ERRATIC).astype(np.uint8), np.full(len(suspect), window))
+from vicinal.results.block import Block, Cause, Overlay, SensorRows, Standing, Summary, Suspects, View
 
 
 def first_block(
     window: int,
     received: Received,
-    suspicion: Suspicion,
+    standing: Standing,
     screened: SensorRows,
     holes: list[Hole],
     evidence: list[Evidence],
@@ -42,6 +30,12 @@ def first_block(
     """`screened` and `holes` are those of the screened view. The alert state is left empty."""
     indices = received.indices
     screened, screened_holes = without_spare_curves(without_idle_guesses(indices, screened, holes), holes)
+    # Nothing says what a faulty sensor would have read, had it not been silent.
+    faulty = standing.sensor[standing.cause > Cause.MUTED]
+    faulty = faulty[received.count[faulty] == 0]
+    if len(faulty):
+        hidden = np.isin(indices.layout.row_sensor, faulty) & (screened.reason == Reason.KNOWN)
+        screened.reason[hidden] = Reason.UNVOUCHED
     read, holes = screened, screened_holes
     if received.suspect.any():
         read, _ = with_received(screened, received, version_step=0)
@@ -55,17 +49,17 @@ def first_block(
         heard=heard_rows(indices, read, received.simulated),
     )
     block = Block(summary, read, holes, evidence, received.pair_variance, outside)
-    return _with_screened(indices, block, screened, screened_holes, suspicion)
+    return _with_screened(indices, block, screened, screened_holes, standing)
 
 
-def revised_block(before: Block, received: Received, suspicion: Suspicion) -> Block:
+def revised_block(before: Block, received: Received, standing: Standing) -> Block:
     """`received` holds all that `before` does, and more. The district rows are kept if no row changes."""
     indices, summary = received.indices, before.summary
     read, fuller = with_received(before.sensors, received, version_step=1)
     block = replace(
         before,
         summary=replace(summary, silent_gateways=received.silent_gateways()),
-        outside=received.observations(indices.outside),
+        outside=received.outside(),
     )
     if not fuller.any():
         return block
@@ -93,7 +87,7 @@ def revised_block(before: Block, received: Received, suspicion: Suspicion) -> Bl
         screened, _ = with_received(earlier, received.trusted(), version_step=0)
         plain = [hole for hole in before.holes if not summary.districts.suspect[hole.total]]
         screened_holes = shrink_holes(indices, plain + before.screened_holes, earlier, screened)
-    block = _with_screened(indices, block, screened, screened_holes, suspicion)
+    block = _with_screened(indices, block, screened, screened_holes, standing)
     if block.summary.screened is None:
         return block
     districts = revised_rows(summary.view(View.SCREENED), block.summary.screened, changed)
@@ -101,7 +95,7 @@ def revised_block(before: Block, received: Received, suspicion: Suspicion) -> Bl
 
 
 def _with_screened(
-    indices: Indices, block: Block, screened: SensorRows, holes: list[Hole], suspicion: Suspicion
+    indices: Indices, block: Block, screened: SensorRows, holes: list[Hole], standing: Standing
 ) -> Block:
     read, summary, stand_ins = block.sensors, block.summary, screened.mean
     if len(rows := np.flatnonzero(read.suspect)):
@@ -118,17 +112,19 @@ def _with_screened(
         overlays = block.overlays | {View.SCREENED: Overlay(rows, screened.take(rows))}
         block = replace(block, overlays=overlays, screened_holes=holes)
     sensor = indices.layout.row_sensor
-    listed = np.flatnonzero(suspicion.cause[sensor])
+    _, cause, since = standing.spread(len(indices.layout.city))
+    cause[sensor[rows]] = np.maximum(cause[sensor[rows]], Cause.UNRECORDED)
+    listed = np.flatnonzero(cause[sensor] > 0)
     suspects = Suspects(
         listed.astype(np.int32),
-        suspicion.cause[sensor[listed]],
-        suspicion.since[sensor[listed]],
+        cause[sensor[listed]],
+        since[sensor[listed]],
         np.where(read.count[listed] > 0, read.mean[listed], np.nan),
         stand_ins[listed],
     )
     clean = summary.view(View.SCREENED)
     districts = replace(summary.districts, clean_mean=clean.mean, clean_offsets=clean.offsets)
-    return replace(block, summary=replace(summary, suspects=suspects, districts=districts))
+    return replace(block, standing=standing, summary=replace(summary, suspects=suspects, districts=districts))
 
 
 def _without_suspects(

@@ -13,10 +13,17 @@ from vicinal.publisher.indices import Indices
 from vicinal.results.block import Block
 from vicinal.results.columns import rounded_up
 
+LEQ_OVER_PLAIN = 2.0
+INDEPENDENT_SHARE_MIN = 0.25
+"""However a gateway's errors are said to cancel, their sum keeps this share of independent ones' variance."""
+
+Correction = tuple[Floats, Floats]
+"""Each sensor's gain and offset."""
+
 
 @dataclass
 class Received:
-    """The first six arrays have an entry for each sensor of the layout, as in `Observations`."""
+    """The first seven arrays have an entry for each sensor of the layout, as in `Observations`."""
 
     indices: Indices
     count: Ints
@@ -25,6 +32,7 @@ class Received:
     leq: Floats
     leq_sd: Floats
     suspect: Bools
+    rejected: Bools
     pair_variance: Floats
     reported: Bools
     """For each gateway of the layout."""
@@ -42,6 +50,7 @@ class Received:
             leq=np.full(size, np.nan, np.float32),
             leq_sd=np.zeros(size, np.float32),
             suspect=np.zeros(size, bool),
+            rejected=np.zeros(size, bool),
             pair_variance=np.zeros(indices.pairs, np.float32),
             simulated=np.zeros(indices.totals, bool),
             reported=np.zeros(len(indices.digests), bool),
@@ -55,8 +64,8 @@ class Received:
         heard.count[:owned], heard.suspect[:owned] = rows.count[:owned], rows.suspect[:owned]
         heard.mean[:owned], heard.sd[:owned] = mean[:owned], sd[:owned]
         heard.leq[indices.leq_sensor], heard.leq_sd[indices.leq_sensor] = mean[owned:], sd[owned:]
-        for name, values in vars(block.outside).items():
-            getattr(heard, name)[indices.outside] = values
+        for name in ("count", "mean", "sd", "leq", "suspect"):
+            getattr(heard, name)[indices.outside] = getattr(block.outside, name)
         if block.summary.heard:
             heard.simulated[:] = block.summary.heard.simulated
         heard.pair_variance[:] = block.imputed_variance
@@ -77,27 +86,48 @@ class Received:
         sd, leq_sd = self.sd * kept, self.leq_sd * kept
         return replace(self, count=self.count * kept, mean=mean, sd=sd, leq=leq, leq_sd=leq_sd)
 
-    def observations(self, sensors: Ints | None = None) -> Observations:
-        """A copy."""
-        at = np.arange(len(self.count)) if sensors is None else sensors
+    def observations(self) -> Observations:
+        count = self.count.astype(np.int32)
+        return Observations(count, self.mean, self.sd, self.leq, self.suspect, self.rejected)
+
+    def outside(self) -> Observations:
+        at = self.indices.outside
         count = self.count[at].astype(np.int32)
         return Observations(count, self.mean[at], self.sd[at], self.leq[at], self.suspect[at])
 
-    def add(self, window: int, bodies: Iterable[bytes], *, halo: bool = False) -> int:
-        """Takes each sensor from its fullest report, and returns how many reports were not for this layout.
+    def overrule(self, sensors: Ints, sd: Floats) -> None:
+        """Replaces these part-filled sensors' errors, and takes those of each one's pair to move together."""
+        indices = self.indices
+        self.sd[sensors] = rounded_up(sd)
+        self.leq_sd[sensors] = rounded_up(LEQ_OVER_PLAIN * sd) * indices.has_leq[sensors]
+        touched = sums(indices.sensor_pair[sensors], np.ones(len(sensors)), indices.pairs) > 0
+        self.pair_variance[touched] = rounded_up(
+            sums(indices.sensor_pair, self.sd, indices.pairs)[touched] ** 2
+        )
+
+    def add(
+        self,
+        window: int,
+        bodies: Iterable[bytes],
+        correction: Correction | None = None,
+        *,
+        halo: bool = False,
+    ) -> list[int]:
+        """Takes each sensor from its fullest report, and returns the places of those not for this layout.
 
         A tie goes to what was heard already, and then to the report whose bytes sort first. Halo reports
         never speak for owned sensors, since this cell has not acknowledged them.
         """
         by_gateway: dict[int, dict[bytes, Report]] = {}
-        skipped = 0
-        for body in bodies:
+        skipped = []
+        for place, body in enumerate(bodies):
             if found := self._recognise(window, body):
                 by_gateway.setdefault(found[0], {})[body] = found[1]
             else:
-                skipped += 1
+                skipped.append(place)
         while by_gateway:
-            self._merge(list(by_gateway), [each.pop(min(each)) for each in by_gateway.values()], halo)
+            reports = [each.pop(min(each)) for each in by_gateway.values()]
+            self._merge(list(by_gateway), reports, correction, halo)
             by_gateway = {gateway: rest for gateway, rest in by_gateway.items() if rest}
         return skipped
 
@@ -111,7 +141,9 @@ class Received:
             return None
         return (gateway, report) if report.window == window else None
 
-    def _merge(self, gateways: list[int], reports: list[Report], halo: bool) -> None:
+    def _merge(
+        self, gateways: list[int], reports: list[Report], correction: Correction | None, halo: bool
+    ) -> None:
         """Merges one report from each of these gateways, in one pass over all their sensors."""
         indices, city = self.indices, self.indices.layout.city
         sensors = np.concatenate([city.members[gateway] for gateway in gateways])
@@ -130,21 +162,28 @@ class Received:
         leq[:] = np.nan
         leq[noise] = _floats([report.leqs for report in reports])
         leq_sd[noise & part] = _floats([report.leq_sds for report in reports])
+        mean, gain = _floats([report.means for report in reports]), None
+        if correction:
+            gain, offset = correction[0][sensors], correction[1][sensors]
+            mean, leq = gain * mean + offset, leq + offset
         new_variance: Floats = np.zeros(indices.pairs)
         if part.any():
             place = np.repeat(np.arange(len(reports)), [len(report.counts) // 2 for report in reports])
             group = (place * 256 + city.kind[sensors])[part]
             pair = np.where(fuller, indices.sensor_pair[sensors], indices.pairs)[part]
             triangles = _floats([report.covariance for report in reports])
-            sd[part], new_variance = _read_triangles(triangles, group, pair, indices.pairs)
+            sd[part], new_variance = _read_triangles(
+                triangles, group, pair, indices.pairs, None if gain is None else gain[part]
+            )
 
         sd, leq_sd, taken = rounded_up(sd), rounded_up(leq_sd), sensors[fuller]
         if not halo:
             self._replace_variance(taken, new_variance)
         self.count[taken] = count[fuller]
-        self.mean[taken] = _floats([report.means for report in reports])[fuller]
+        self.mean[taken] = mean[fuller]
         self.sd[taken], self.leq[taken], self.leq_sd[taken] = sd[fuller], leq[fuller], leq_sd[fuller]
-        self.suspect[taken] |= _suspects(reports, len(sensors))[fuller]
+        flagged, rejected = _marks(reports, len(sensors))
+        self.suspect[sensors[flagged & fuller]] = self.rejected[sensors[rejected]] = True
 
     def _replace_variance(self, taken: Ints, new_variance: Floats) -> None:
         """No report gives the covariance between its sensors and another's, so standard deviations add."""
@@ -176,30 +215,37 @@ def _floats(parts: list[bytes]) -> Floats:
     return np.frombuffer(b"".join(parts), "<f4")
 
 
-def _suspects(reports: list[Report], sensors: int) -> Bools:
-    suspect, start = np.zeros(sensors, bool), 0
+def _marks(reports: list[Report], sensors: int) -> tuple[Bools, Bools]:
+    """The sensors that their gateways flagged, and those that had a reading rejected."""
+    (suspect, rejected), start = np.zeros((2, sensors), bool), 0
     for report in reports:
         if report.suspects:
             suspect[start:][np.frombuffer(report.suspects, "<u2")] = True
+        if report.rejected:
+            rejected[start:][: len(report.rejected) // 2] = np.frombuffer(report.rejected, "<u2")
         start += len(report.counts) // 2
-    return suspect
+    return suspect, rejected
 
 
-def _read_triangles(triangles: Floats, group: Ints, pair: Ints, pairs: int) -> tuple[Floats, Floats]:
+def _read_triangles(
+    triangles: Floats, group: Ints, pair: Ints, pairs: int, gain: Floats | None
+) -> tuple[Floats, Floats]:
     """Each part-filled sensor's sd, and the variance of each pair's sum.
 
-    `group` and `pair` have an entry a sensor. Each group has one lower triangle, in rising order of group.
+    `group`, `pair` and `gain` have an entry a sensor. Each group has one lower triangle, in rising order.
     """
     order = np.argsort(group, kind="stable")
     group, pair = group[order], pair[order]
     first = np.searchsorted(group, group)
     length = np.arange(len(group)) - first + 1
     start = np.cumsum(length) - length
-    variance = triangles[start + length - 1].astype(np.float64)
-    if (pair != pair[first]).any():
+    if gain is not None or (pair != pair[first]).any():
         column = np.arange(len(triangles)) - np.repeat(start - first, length)
         triangles = triangles * (pair[column] == np.repeat(pair, length))
+        if gain is not None:
+            triangles = triangles * gain[order][column] * np.repeat(gain[order], length)
+    variance = triangles[start + length - 1].astype(np.float64)
     share = 2 * np.add.reduceat(triangles, start, dtype=np.float64) - variance
     sd = np.empty(len(group))
     sd[order] = np.sqrt(variance)
-    return sd, sums(pair, share, pairs).clip(0)
+    return sd, np.maximum(sums(pair, share, pairs), INDEPENDENT_SHARE_MIN * sums(pair, variance, pairs))

@@ -7,12 +7,17 @@ from contextlib import contextmanager
 from dataclasses import replace
 from functools import cached_property
 
+import msgspec
+import numpy as np
+
 from vicinal.alerts.evaluator import Watch
 from vicinal.alerts.rules import Rule
+from vicinal.core.arrays import Bools
+from vicinal.core.configuration import CellConfiguration
 from vicinal.core.estimates import Evidence, Hole, Reason
 from vicinal.core.layout import Layout
 from vicinal.estimator.engine import Estimator
-from vicinal.publisher.blocks import Suspicion, first_block, revised_block
+from vicinal.publisher.blocks import first_block, revised_block
 from vicinal.publisher.district_errors import first_holes
 from vicinal.publisher.indices import Indices
 from vicinal.publisher.observations import Received
@@ -22,15 +27,23 @@ from vicinal.publisher.sensors import (
     with_received,
 )
 from vicinal.results import codec
-from vicinal.results.block import Block, SensorRows
+from vicinal.results.block import NO_STANDING, Block, SensorRows, Standing
+from vicinal.results.columns import Column
+from vicinal.screening.memory import Memory
+from vicinal.screening.screen import Screen
+from vicinal.screening.variances import absurd_errors
 
 log = logging.getLogger(__name__)
+
+FORGET_STRIKES = 3
+"""A fault is often older than the strikes that find it, so this many times as long is forgotten."""
+WARN_S = 600
 
 
 class Publisher:
     """`build` leaves no trace, since its block may lose the vote. Only `absorb` teaches the models.
 
-    An error in the estimator or in the alerts is logged and counted, and never holds back real readings.
+    An error in the screen, estimator or alerts is logged and counted, and never holds back real readings.
     """
 
     def __init__(
@@ -43,8 +56,15 @@ class Publisher:
         """`shared` says that other replicas publish this cell too. `since` is as for `Watch`."""
         self.layout = layout
         self.watch = Watch(layout, rules, shared, since)
-        self.errors = Counter(estimator=0, alerts=0)
+        self.errors = Counter(estimator=0, screen=0, alerts=0)
         self.skipped_reports = 0
+        self.skipped: list[int] = []
+        """The places of the reports that the last build could not use, and so did not absorb."""
+        self.configuration = CellConfiguration(layout)
+        """Set it to any that has this layout. A revision needs the one that its block names."""
+        self.screen = Screen(layout)
+        self._overruled: dict[str, int] = {}
+        """The newest window in which each gateway's errors were found absurd."""
         self._indices = Indices(layout)
 
     @cached_property
@@ -75,23 +95,26 @@ class Publisher:
     def first(
         self, window: int, reports: list[bytes], halo: list[bytes], *, overloaded: bool = False
     ) -> Block:
-        received = Received.nothing(self._indices)
-        self.skipped_reports += received.add(window, reports)
-        outside = received.observations(self._indices.outside)
-        received.add(window, halo, halo=True)
-        estimated, holes, evidence = self._estimate(window, received, overloaded)
-        suspicion = Suspicion.of_flags(window, received.suspect)
-        block = first_block(window, received, suspicion, estimated, holes, evidence, outside)
+        received, correction = Received.nothing(self._indices), self.configuration.correction(window)
+        self._note_skipped(received.add(window, reports, correction))
+        outside = received.outside()
+        received.add(window, halo, correction, halo=True)
+        standing = self._screened(window, received, received.count > 0, None)
+        estimated, holes, evidence = self._estimate(window, received, standing, overloaded)
+        block = first_block(window, received, standing, estimated, holes, evidence, outside)
+        block = replace(block, summary=replace(block.summary, configuration=self.configuration.name))
         with self._guard("alerts", window):
             return _with_alerts(block, self.watch.decide(window, block.summary.districts))
         return block
 
     def revise(self, block: Block, reports: list[bytes]) -> Block:
-        """Arithmetic on the block alone. A row changes, and its version rises, only if it gains readings."""
+        """The estimator is not asked. A row changes, and its version rises, only if it gains readings."""
         window, before = block.summary.window, block.summary
         received = Received.in_block(self._indices, block)
-        self.skipped_reports += received.add(window, reports)
-        block = revised_block(block, received, Suspicion.of_flags(window, received.suspect))
+        count = received.count.copy()
+        self._note_skipped(received.add(window, reports, self.configuration.correction(window)))
+        standing = self._screened(window, received, received.count > count, block.standing)
+        block = revised_block(block, received, standing)
         if block.summary.districts is not before.districts:
             with self._guard("alerts", window):
                 block = _with_alerts(
@@ -102,9 +125,13 @@ class Publisher:
     def absorb_block(self, block: Block, halo: list[bytes]) -> None:
         window = block.summary.window
         received = Received.in_block(self._indices, block)
-        received.add(window, halo, halo=True)
+        received.add(window, halo, self.configuration.correction(window), halo=True)
+        _mark(received, block.standing)
         with self._guard("estimator", window):
-            self.estimator.observe(window, received.observations())
+            self._forget(window, block.standing)
+            self.estimator.observe(window, received.trusted().observations())
+        with self._guard("screen", window):
+            self.screen.memory.observe(window, received.mean, block.standing)
         with self._guard("alerts", window):
             self.watch.note(block.summary)
 
@@ -139,34 +166,69 @@ class Publisher:
         health |= {f"{part}_errors": count for part, count in self.errors.items()}
         return health | {"skipped_reports": self.skipped_reports}
 
+    def warnings(self) -> list[str]:
+        since = int(self.screen.memory.window.max()) - WARN_S // self.layout.timing.window_s
+        return [
+            f"gateway {name} reports absurd errors for its imputed readings, so the centre's own are used"
+            for name, window in sorted(self._overruled.items())
+            if window >= since
+        ]
+
     def snapshot(self) -> bytes:
-        return self.estimator.snapshot()
+        return msgspec.msgpack.encode((self.estimator.snapshot(), self.screen.memory.dump(self.layout)))
 
     def restore(self, snapshot: bytes) -> None:
         """A snapshot that cannot be read costs only the time to learn again."""
         try:
+            saved = msgspec.msgpack.decode(
+                snapshot, type=tuple[bytes, dict[str, Column]] | dict[str, msgspec.Raw]
+            )
+            if isinstance(saved, tuple):  # That of 0.1.0 is the estimator's alone.
+                snapshot, self.screen.memory = saved[0], Memory.load(self.layout, saved[1])
             self.estimator.restore(snapshot)
         except Exception:
             log.exception("the estimator's snapshot cannot be read, so it starts from nothing")
             self.errors["estimator"] += 1
             self.estimator = Estimator(self.layout)
 
+    def _note_skipped(self, places: list[int]) -> None:
+        self.skipped = places
+        self.skipped_reports += len(places)
+
+    def _screened(self, window: int, received: Received, fresh: Bools, before: Standing | None) -> Standing:
+        """Marks the suspects among the `fresh` sensors, and replaces errors that cannot be right."""
+        standing = before or NO_STANDING
+        with self._guard("screen", window):
+            muted = self.configuration.muted(window)
+            standing = self.screen.judge(window, received.mean, received.suspect, muted, fresh, before)
+            _mark(received, standing)
+            part = np.flatnonzero(fresh & (received.count < self._indices.readings))
+            claimed = received.count[part], received.mean[part], received.sd[part], received.leq_sd[part]
+            absurd, sd = absurd_errors(self.layout, self.screen.memory, part, *claimed)
+            if absurd.any():
+                received.overrule(part[absurd], sd[absurd])
+                city = self.layout.city
+                self._overruled |= {city.gateway_ids[each]: window for each in city.gateway[part[absurd]]}
+        return standing
+
+    def _forget(self, window: int, standing: Standing) -> None:
+        """Or the estimator would carry a fault on as its sensor's offset, under a tight bound."""
+        if len(sensors := self.screen.memory.newly_suspect(window, standing)):
+            self.estimator.forget(sensors, FORGET_STRIKES * self.screen.strikes_max)
+
     def _estimate(
-        self, window: int, received: Received, overloaded: bool
+        self, window: int, received: Received, standing: Standing, overloaded: bool
     ) -> tuple[SensorRows, list[Hole], list[Evidence]]:
         """The screened view's rows and holes."""
-        indices = self._indices
+        indices, trusted = self._indices, received.trusted()
         if not overloaded:
             with self._guard("estimator", window):
-                trusted = received.trusted()
+                self._forget(window, standing)
                 estimates = self.estimator.estimate(window, trusted.observations())
-                received.suspect |= estimates.suspect
-                rows, _ = with_received(
-                    estimated_rows(indices, estimates), received.trusted(), version_step=0
-                )
+                rows, _ = with_received(estimated_rows(indices, estimates), trusted, version_step=0)
                 return rows, first_holes(indices, rows, estimates.holes, Reason.FAILED), estimates.evidence
         reason = Reason.OVERLOADED if overloaded else Reason.FAILED
-        rows, _ = with_received(silent_rows(indices, reason), received.trusted(), version_step=0)
+        rows, _ = with_received(silent_rows(indices, reason), trusted, version_step=0)
         return rows, first_holes(indices, rows, [], reason), []
 
     @contextmanager
@@ -177,6 +239,11 @@ class Publisher:
             self.errors[part] += 1
             if self.errors[part].bit_count() == 1:
                 log.exception("error %d in the %s (window %s)", self.errors[part], part, window)
+
+
+def _mark(received: Received, standing: Standing) -> None:
+    sensors = standing.sensor[standing.cause > 0]
+    received.suspect[sensors[received.count[sensors] > 0]] = True
 
 
 def _with_alerts(block: Block, alerts: bytes) -> Block:

@@ -98,6 +98,26 @@ NO_SUSPECTS = Suspects(*(np.zeros(0, kind) for kind in ("i4", "u1", "i8", "f4", 
 
 
 @dataclass(frozen=True)
+class Standing:
+    """The screen's state: the sensors of the layout, halo included, that are suspect or have been odd."""
+
+    sensor: Ints
+    strikes: Ints
+    cause: Ints
+    since: Ints
+
+    def spread(self, sensors: int) -> tuple[Ints, Ints, Ints]:
+        """The strikes, cause and since of every sensor."""
+        columns = (self.strikes, self.cause, self.since)
+        strikes, cause, since = (np.zeros(sensors, column.dtype) for column in columns)
+        strikes[self.sensor], cause[self.sensor], since[self.sensor] = columns
+        return strikes, cause, since
+
+
+NO_STANDING = Standing(*(np.zeros(0, kind) for kind in ("i4", "u1", "u1", "i8")))
+
+
+@dataclass(frozen=True)
 class Heard:
     """What each district row's sensors said, suspects apart. It is there even when the row is unknown."""
 
@@ -166,6 +186,7 @@ class Block:
     overlays: dict[View, Overlay] = field(default_factory=dict)
     screened_holes: list[Hole] = field(default_factory=list)
     """The screened view's holes, of the district rows that have a suspect reading."""
+    standing: Standing = NO_STANDING
 
     def view(self, view: View) -> SensorRows:
         return self.overlays[view].over(self.sensors) if view in self.overlays else self.sensors

@@ -16,6 +16,7 @@ from vicinal.core.arrays import Ints
 from vicinal.core.errors import Damaged, VicinalError
 from vicinal.core.estimates import Evidence, Hole, Observations, Reason
 from vicinal.results.block import (
+    NO_STANDING,
     NO_SUSPECTS,
     SENSOR_COLUMNS,
     Block,
@@ -23,6 +24,7 @@ from vicinal.results.block import (
     Heard,
     Overlay,
     SensorRows,
+    Standing,
     Summary,
     Suspects,
     View,
@@ -74,6 +76,7 @@ class _Detail(msgspec.Struct, array_like=True):
     outside: Columns
     overlays: dict[View, tuple[_Lists, Columns]] = {}
     screened_holes: list[_Hole] = []
+    standing: Columns | None = None
 
 
 def encode(block: Block) -> tuple[bytes, bytes]:
@@ -109,6 +112,7 @@ def encode(block: Block) -> tuple[bytes, bytes]:
             for view, overlay in sorted(block.overlays.items())
         },
         stored_holes[len(block.holes) :],
+        _pack_fields(block.standing) if len(block.standing.sensor) else None,
     )
     return _wrap(summary), _wrap(detail)
 
@@ -141,6 +145,7 @@ def decode(summary: bytes, detail: bytes) -> Block:
         Observations(**_unpack_fields(stored.outside)),
         {view: _unpack_overlay(stored, view, sensors) for view in stored.overlays},
         holes[len(stored.holes) :],
+        Standing(**_unpack_fields(stored.standing)) if stored.standing else NO_STANDING,
     )
 
 

@@ -1,0 +1,191 @@
+"""The buddy check: compares each reading of one kind with those around it, in one window.
+
+Real air has a skirt and a fault has a cliff. So a reading is *odd* if it stands far from the median of its
+witnesses, and no two of them exceed that median by a third of that gap. The test is put to each of these:
+
+    a sensor    witnesses are its 12 nearest
+    a gateway   witnesses are the sensors of other gateways along its border
+    a patch     neighbours that read alike, and unlike the network; witnesses are its border
+
+Suspects stay witnesses, and nothing is learned. So a fault is found from its first reading and is never
+forgiven, and the first sensors that a fire reaches vouch for the next.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+from scipy.sparse import coo_array
+from scipy.sparse.csgraph import connected_components
+
+from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.core.kinds import KindSpec
+from vicinal.results.block import Cause
+from vicinal.screening.neighbours import SAMPLE, Neighbours
+
+RELEASE, GROSS = 0.7, 3.0
+"""A score over 1 is odd. A suspect is freed under `RELEASE`. `GROSS` is the score of a kind's `margin`."""
+LOG_MARGIN, KNEES = 0.7, 18.0
+"""Concentrations are compared as log(value + knee), where the kind's `margin` is this many knees."""
+DENSE_M, SPARSE_POWER = 200.0, 0.3
+"""Witnesses further off than this say less, so the margin grows as this power of their distance."""
+ROUGH = 4.0
+"""The margin is at least this many of the window's usual spreads, though that at most doubles it."""
+ECHO = 3.0
+"""A gap under this many of the witnesses' own spreads is echoed, and so not odd."""
+ALIKE = 0.6
+"""Neighbours within this many margins belong to one patch."""
+LINKS, QUORUM = 6, 4
+WIDE_GATEWAYS, WIDE_SHARE = 8, 0.15
+"""A raised patch is believed if it has this many gateways, or three and this share of the sensors."""
+
+
+@dataclass(frozen=True)
+class Scores:
+    """One entry a sensor."""
+
+    score: Floats
+    """NaN is no verdict. One under `RELEASE` may be given as zero."""
+    cause: Ints
+    raised: Bools
+    """Over the whole network by more than the margin."""
+
+
+class BuddyCheck:
+    """Needs three sensors or more."""
+
+    def __init__(self, xy_m: Floats, gateway: Ints, kind: KindSpec) -> None:
+        self.neighbours, self._gateway = Neighbours(xy_m), gateway
+        span = kind.high - kind.low
+        self._knee = (kind.margin / KNEES or span / 2000) if kind.transform == "root" else None
+        self._learned = not kind.margin
+        least = LOG_MARGIN if self._knee else kind.margin / GROSS or span / 200
+        self._margin = least * max(self.neighbours.distance_m / DENSE_M, 1) ** SPARSE_POWER
+
+    def scores(self, values: Floats, wanted: Bools) -> Scores:
+        """`values` is in real units, and NaN where silent. Only the `wanted` scores are sure to be right."""
+        x = np.log(np.maximum(values, 0) + np.float32(self._knee)) if self._knee else values
+        heard = np.flatnonzero(x == x)
+        score, cause = np.zeros(len(x), np.float32), np.full(len(x), Cause.APART, np.uint8)
+        if len(heard) < 3:
+            return Scores(score + np.nan, cause, score > 0)
+        usual = float(np.median(x[heard[:: len(heard) // (3 * SAMPLE) + 1]]))
+        margin = self._window_margin(x, heard[:: len(heard) // SAMPLE + 1])
+        # Only a sensor that is far from the network, or beside one that is raised, can score `RELEASE`.
+        excess = (x - usual) / margin
+        far = np.abs(excess) > RELEASE
+        near_raised = far.copy()
+        near_raised[self.neighbours.of(np.flatnonzero(excess > RELEASE))] = True
+        singles = np.flatnonzero(near_raised & wanted)
+        score[singles] = self._single_scores(x, singles, usual, margin)
+        if len(heard) > QUORUM and (far & wanted).any():
+            for why, (members, label) in (
+                (Cause.PATCH, self._patches(x, np.flatnonzero(far), len(heard), usual, margin)),
+                (Cause.GATEWAY, self._gateways(heard, far, wanted)),
+            ):
+                found = self._group_scores(x, members, label, usual, margin)
+                cause[members[found > 1]] = why
+                score[members] = np.fmax(score[members], found)
+        return Scores(score, cause, excess > 1)
+
+    def _window_margin(self, x: Floats, sample: Ints) -> float:
+        spread = _testimony(*_ranked_rows(x[self.neighbours.of(sample)]))[1]
+        spread = spread[spread == spread]
+        rough = ROUGH * float(np.median(spread)) if len(spread) else 0.0
+        if self._learned:
+            return max(2 * rough, self._margin)
+        return min(max(rough, self._margin), 2 * self._margin)
+
+    def _single_scores(self, x: Floats, sensors: Ints, usual: float, margin: float) -> Floats:
+        own, around = x[sensors], x[self.neighbours.of(sensors)]
+        ranked, start, count = _ranked_rows(around)
+        middle, spread = _testimony(ranked, start, count)
+        if (close := max(3, len(x) // 4)) < around.shape[1]:
+            # In a small network everyone is a witness, but only those close by can echo.
+            echo = -np.sort(-around[:, :close], axis=1)[:, 1] - middle
+            spread = np.where(echo == echo, np.minimum(spread, echo), spread)
+        # Too high means over the whole network too, so a good sensor amid blocked ones is left alone.
+        above = own - np.maximum(middle, usual)
+        # One that reads as the network does may be just upwind of a plume, as a few of its witnesses are.
+        below = np.where(own > usual - margin, ranked[start + count // 4], middle) - own
+        score = np.maximum(above, below) / np.maximum(margin, ECHO * spread)
+        if len(x) <= 2 * QUORUM:
+            # With too few witnesses for a median, it must stand twice as far from every one of them.
+            beyond = np.maximum(own - ranked[start + count - 1], ranked[start] - own) / (2 * margin)
+            score = np.where((count >= 2) & (count < QUORUM), beyond, score)
+        return np.asarray(score)
+
+    def _gateways(self, heard: Ints, far: Bools, wanted: Bools) -> tuple[Ints, Ints]:
+        """The sensors of the gateways that could be odd, and their gateways."""
+        gateway, gateways = self._gateway[heard], int(self._gateway.max()) + 1
+        mostly = 2 * np.bincount(self._gateway[far], minlength=gateways) > np.bincount(
+            gateway, minlength=gateways
+        )
+        mostly &= np.bincount(self._gateway[far & wanted], minlength=gateways) > 0
+        return heard[mostly[gateway]], gateway[mostly[gateway]]
+
+    def _patches(self, x: Floats, far: Ints, heard: int, usual: float, margin: float) -> tuple[Ints, Ints]:
+        """The sensors of the patches that could be odd, and their patches."""
+        place = np.full(len(x), -1, np.int32)
+        place[far] = np.arange(len(far))
+        links = self.neighbours.of(far)[:, :LINKS]
+        joined = (place[links] >= 0) & (np.abs(x[links] - x[far, None]) < ALIKE * margin)
+        ends = np.nonzero(joined)[0], place[links[joined]]
+        graph = coo_array((np.ones(len(ends[0])), ends), (len(far), len(far)))
+        patches, label = connected_components(graph, directed=False)
+        size = np.bincount(label)
+        gateways = np.bincount(np.unique(self._gateway[far].astype(np.int64) * patches + label) % patches)
+        wide = (gateways >= WIDE_GATEWAYS) | (
+            (gateways >= 3) & (size >= WIDE_SHARE * heard) & (size > 2 * LINKS)
+        )
+        # Many gateways do not fail at once, unless by a code for "no value", which all of them then send.
+        one = np.empty(patches, x.dtype)
+        one[label] = x[far]
+        believed = wide & (one > usual) & (np.bincount(label, x[far] != one[label]) > size / 2)
+        judged = ((size > 1) & (2 * size < heard) & ~believed)[label]
+        return far[judged], label[judged]
+
+    def _group_scores(self, x: Floats, members: Ints, label: Ints, usual: float, margin: float) -> Floats:
+        """Nine tenths of a group must stand apart. One that is uneven inside gets up to twice the margin."""
+        if not len(members):
+            return np.zeros(0)
+        groups, value = int(label.max()) + 1, x[members]
+        group_of = np.full(len(x), -1, np.int32)
+        group_of[members] = label
+        links = self.neighbours.of(members)[:, :LINKS]
+        outside = (group_of[links] != label[:, None]) & (x[links] == x[links])
+        group, border = np.divmod(np.unique((label[:, None] * np.int64(len(x)) + links)[outside]), len(x))
+        middle, spread = _testimony(*_ranked_groups(group, x[border], groups))
+        inside, start, count = _ranked_groups(label, value, groups)
+        tenth = (count - 1) // 10
+        low, high = inside[start + tenth], inside[start + count - 1 - tenth]
+        tolerance = np.maximum(np.clip(ECHO * (high - low), margin, 2 * margin), ECHO * spread)
+        tolerance[count < 2] = np.nan
+        above = np.minimum(low[label], value) - np.maximum(middle, usual)[label]
+        below = np.minimum(middle, usual)[label] - np.maximum(high[label], value)
+        return np.asarray(np.maximum(above, below) / tolerance[label])
+
+
+def _testimony(ranked: Floats, start: Ints, count: Ints) -> tuple[Floats, Floats]:
+    """Each run's median, and how far above it the second highest is (in a long run, the top tenth).
+
+    Only the upper side is used, since sensors that read too low must not vouch for each other.
+    """
+    middle = (ranked[start + (count - 1) // 2] + ranked[start + count // 2]) / 2
+    middle[count < QUORUM] = np.nan
+    return middle, ranked[start + np.maximum(count - np.maximum(2, (count + 5) // 10), 0)] - middle
+
+
+def _ranked_rows(values: Floats) -> tuple[Floats, Ints, Ints]:
+    """The rows sorted and end to end, with each one's start and its count of numbers. NaN sorts last."""
+    rows, width = values.shape
+    return (
+        np.sort(values, axis=1).ravel(),
+        np.arange(rows) * width,
+        np.count_nonzero(values == values, axis=1),
+    )
+
+
+def _ranked_groups(group: Ints, values: Floats, groups: int) -> tuple[Floats, Ints, Ints]:
+    """The values by group and then by size, with one NaN after them, and each group's start and count."""
+    count = np.bincount(group, minlength=groups)
+    return np.append(values[np.lexsort((values, group))], [np.nan]), np.cumsum(count) - count, count

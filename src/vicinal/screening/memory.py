@@ -1,0 +1,102 @@
+"""What the screen remembers of each sensor. All of it follows from committed blocks."""
+
+import zlib
+from dataclasses import dataclass
+from functools import lru_cache
+
+import numpy as np
+
+from vicinal.core.arrays import Floats, Ints
+from vicinal.core.kinds import CODES, Kinds
+from vicinal.core.layout import Layout
+from vicinal.results.block import Cause, Standing
+from vicinal.results.columns import Column, pack, unpack
+from vicinal.screening.persistence import HABIT_AT_FIRST, next_habit
+
+NEVER = -(1 << 48)
+STEP_RATE = np.float32(0.1)
+
+
+@dataclass
+class Memory:
+    """One entry for each sensor of the layout, as of the newest window in which it was heard."""
+
+    window: Ints
+    cadence: Ints
+    """The windows between that one and the one before."""
+    value: Floats
+    step: Floats
+    """How far its mean usually moves from one window to the next."""
+    repeats: Ints
+    habit: Floats
+    """How often it gave the same mean twice running, before its present run."""
+    strikes: Ints
+    cause: Ints
+    since: Ints
+
+    @classmethod
+    def blank(cls, layout: Layout) -> "Memory":
+        size = len(layout.city)
+        return cls(
+            window=np.full(size, NEVER),
+            cadence=np.zeros(size, np.int64),
+            value=np.full(size, np.nan, np.float32),
+            step=first_steps(layout.kinds)[layout.city.kind],
+            repeats=np.zeros(size, np.int32),
+            habit=np.full(size, HABIT_AT_FIRST, np.float32),
+            strikes=np.zeros(size, np.uint8),
+            cause=np.zeros(size, np.uint8),
+            since=np.zeros(size, np.int64),
+        )
+
+    def observe(self, window: int, values: Floats, standing: Standing) -> None:
+        """Takes any block, in any order. `values` is NaN where silent."""
+        later = self.window < window
+        new = later & (values == values)
+        strikes, cause, since = standing.spread(len(values))
+        # A silent sensor's standing is taken too, so that a replica that has just started learns of it.
+        taken = new | later & ((cause > 0) | (self.cause == Cause.MUTED))
+        for kept, now in ((self.strikes, strikes), (self.cause, cause), (self.since, since)):
+            np.copyto(kept, now, where=taken)
+        move = np.abs(values - self.value)
+        np.copyto(self.step, self.step + STEP_RATE * (move - self.step), where=new & (move == move))
+        np.copyto(self.habit, next_habit(self.habit, self.repeats), where=new & (move > 0))
+        np.copyto(self.repeats, (self.repeats + 1) * (move == 0), where=new)
+        np.copyto(self.cadence, window - self.window, where=new)
+        np.copyto(self.value, values, where=new)
+        np.copyto(self.window, window, where=new)
+
+    def newly_suspect(self, window: int, standing: Standing) -> Ints:
+        """The sensors that this standing is the first to call suspect."""
+        at = standing.sensor
+        return at.compress((standing.cause > 0) & (self.cause[at] == 0) & (self.window[at] < window))
+
+    def dump(self, layout: Layout) -> dict[str, Column]:
+        return {name: pack(column) for name, column in (vars(self) | {"key": _keys(layout)}).items()}
+
+    @classmethod
+    def load(cls, layout: Layout, saved: dict[str, Column]) -> "Memory":
+        """`saved` may be of another layout. A sensor that is new or has moved starts afresh."""
+        memory = cls.blank(layout)
+        _, to, source = np.intersect1d(_keys(layout), unpack(saved["key"]), return_indices=True)
+        for name, column in vars(memory).items():
+            column[to] = unpack(saved[name])[source]
+        return memory
+
+
+@lru_cache(maxsize=16)
+def first_steps(kinds: Kinds) -> Floats:
+    """(CODES,): the step that a sensor is taken to have until it has been heard."""
+    steps = np.zeros(CODES, np.float32)
+    for kind in kinds:
+        steps[kind.code] = (kind.margin or (kind.high - kind.low) / 50) / 100
+    return steps
+
+
+def _keys(layout: Layout) -> Ints:
+    """A hash of each sensor's id, kind and position."""
+    city = layout.city
+    keys = np.fromiter((zlib.crc32(name.encode()) for name in city.sensor_ids), np.uint64, len(city))
+    for part in (city.kind, city.lat, city.lon):
+        keys = keys * np.uint64(0x9E3779B97F4A7C15) + part.astype(np.float64).view(np.uint64)
+    return keys

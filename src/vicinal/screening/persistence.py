@@ -1,0 +1,31 @@
+"""The persistence check: finds sensors of one kind that repeat a value for too long."""
+
+import numpy as np
+
+from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.screening.neighbours import Neighbours
+
+REPEATS_MIN = 6
+CHANCE_MAX = 1e-9
+HABIT_AT_FIRST, HABIT_RATE = 0.5, 0.03
+
+
+def improbable(repeats: Ints, habit: Floats, peers: float) -> Bools:
+    """Whether neither a sensor's own habit nor its peers' would give such a run.
+
+    `habit` is how often it gave the same mean twice running before, and `peers` the share that do so now.
+    """
+    return (repeats >= REPEATS_MIN) & (np.maximum(habit, min(5 * peers, 1)) ** repeats < CHANCE_MAX)
+
+
+def next_habit(habit: Floats, ended_run: Ints) -> Floats:
+    run = np.minimum(ended_run, REPEATS_MIN).astype(np.float32)
+    return habit + np.float32(HABIT_RATE) * (run - (run + 1) * habit)
+
+
+def saturated(values: Floats, sensors: Ints, neighbours: Neighbours) -> Bools:
+    """Whether each shares a ceiling or a floor: a witness reads just the same, and none goes past it."""
+    own, around = values[sensors, None], values[neighbours.of(sensors)]
+    return np.asarray(
+        (around == own).any(axis=1) & ~((around > own).any(axis=1) & (around < own).any(axis=1))
+    )
