@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from tests.node.tier import Tier
 from vicinal.core.errors import Unavailable
-from vicinal.node import cell, node
+from vicinal.node import cell, node, reads
 from vicinal.node.rpc.peers import AskLegacy
 from vicinal.node.workers import pool
 from vicinal.replication.store import SPAN, Value
@@ -99,12 +99,12 @@ def test_a_worker_that_hangs_in_a_build_is_replaced(lone, monkeypatch):
 
 
 def test_a_read_process_that_hangs_is_replaced(lone, monkeypatch):
-    monkeypatch.setattr(node, "HINT_S", 0.5)
+    monkeypatch.setattr(reads, "HINT_S", 0.5)
 
     async def run():
         async with lone.running():
             await lone.publishes()
-            monkeypatch.setattr(node, "READER_SILENCE_S", 2.0)
+            monkeypatch.setattr(reads, "SILENCE_S", 2.0)
             lone.children["reader"][0].send_signal(signal.SIGSTOP)
             await lone.until(lambda: len(lone.children["reader"]) > 1)
 

@@ -11,10 +11,9 @@ from contextlib import suppress
 from pathlib import Path
 from typing import cast
 
-import msgspec
 import uvloop
 
-from vicinal.aio import Background, Batcher, monotonic_s, together
+from vicinal.aio import Background, monotonic_s, together
 from vicinal.alerts import rules
 from vicinal.core.errors import Unavailable
 from vicinal.core.logs import start_logging
@@ -24,16 +23,14 @@ from vicinal.node.cluster.config_state import Registry
 from vicinal.node.ingest.forwarder import Courier
 from vicinal.node.ingest.handler import Ingest
 from vicinal.node.ingest.routing_table import Routes
-from vicinal.node.messages import reader as asks
+from vicinal.node.messages import reader
 from vicinal.node.messages.cluster import SiteRequest
+from vicinal.node.reads import ReadProcess
 from vicinal.node.rpc.listener import Link
 from vicinal.node.rpc.peers import SITE, CellRequest, Mesh, ToCell
 from vicinal.node.workers.pool import Pool
 from vicinal.replication.clock import AGREEMENT_S, AgreedClock
-from vicinal.replication.messages import Check, Done
-from vicinal.replication.store import Claim, Value
-from vicinal.rpc.child import child
-from vicinal.rpc.connection import Channel
+from vicinal.replication.messages import Check
 from vicinal.schema.upstream import NodeStatus
 from vicinal.site.auth.tokens import Access
 from vicinal.site.plan import Plan
@@ -41,10 +38,6 @@ from vicinal.site.site import Site
 from vicinal.storage import datadir
 
 log = logging.getLogger(__name__)
-RESTART_S = 1.0
-HINT_S = 5.0
-READER_SILENCE_S = 120.0
-"""A read process that has answered no hint for this long has hung."""
 SWITCH_INTERVAL_S = 0.0005
 """The store's thread waits this long for the interpreter while the event loop is busy."""
 
@@ -76,8 +69,14 @@ class Node:
         courier = Courier(site, self._cells, mesh, background)
         self._ingest = Ingest(site, access, self._clock, courier, self._routes, registry)
         self._link = Link(access, self._ingest, registry, self._from_peer)
-        self._reader: Channel | None = None
-        self._hints: Batcher[tuple[str, int, int]] = Batcher(background, self._hint, 0.0)
+        self._reads = ReadProcess(
+            [str(site.path), name, str(data_dir)],
+            self._cells,
+            background,
+            self._status,
+            self._ingest.submit,
+            registry.check_read,
+        )
         self._failed: asyncio.Queue[asyncio.Task[None]] = asyncio.Queue()
 
     async def run(self) -> None:
@@ -87,7 +86,7 @@ class Node:
             self._hold_cells()
             log.info("holding cells %s in %s", ", ".join(self._cells) or "(none)", self._data_dir)
             await together(
-                self._keep_reader(), self._registry.run(), self._mender.run(), self._until_a_cell_fails()
+                self._reads.run(), self._registry.run(), self._mender.run(), self._until_a_cell_fails()
             )
         finally:
             server.close()
@@ -112,7 +111,7 @@ class Node:
                 self._mesh,
                 self._pool,
                 self._clock,
-                self._committed,
+                self._reads.committed,
                 self._ask,
                 registry.booted_s,
                 self._rules,
@@ -135,58 +134,13 @@ class Node:
     async def _from_peer(self, routed: ToCell) -> object:
         request = routed.request
         self._registry.hear_peer(routed.plan)
+        if isinstance(request, reader.PeerRequest):
+            return await self._reads.answer_peer(request, routed.plan)
         if routed.cell == SITE:
             return await self._registry.handle(cast(SiteRequest, request))
         if isinstance(request, Check):
             self._registry.check_read(routed.plan)
         return await self._cell(routed.cell).handle(cast(CellRequest, request))
-
-    async def _keep_reader(self) -> None:
-        arguments = [str(self._site.path), self._name, str(self._data_dir)]
-        while True:
-            self._reader = Channel(
-                "the read process", msgspec.msgpack.Decoder(asks.ToNode), self._from_reader
-            )
-            try:
-                async with child("vicinal.node.reader", arguments, self._reader):
-                    await self._reader.closed.wait()
-                log.error("the read process stopped; starting it again")
-            except OSError as error:
-                log.error("cannot start the read process: %s", error)
-            await asyncio.sleep(RESTART_S)
-
-    async def _from_reader(self, ask: asks.Ask) -> asks.Told:
-        match ask:
-            case asks.Confirm(claims, plan):
-                holds = await self._confirm(claims)
-                self._registry.check_read(plan)
-                return asks.Confirmed(holds)
-            case asks.AskStatus():
-                return asks.Status(self._status())
-            case asks.Submit(authorization, body):
-                return asks.Submitted(*await self._ingest.submit(authorization, body))
-            case asks.Verify(cell, window):
-                with suppress(Unavailable):
-                    await self._cell(cell).verify(window)
-                return Done()
-
-    async def _confirm(self, claims: list[Claim]) -> list[bool]:
-        holds: dict[Claim, bool] = {}
-        for cell in dict.fromkeys(claim.cell for claim in claims):
-            own = [claim for claim in claims if claim.cell == cell]
-            holds |= zip(own, await self._cell(cell).confirm(own), strict=True)
-        return [holds[claim] for claim in claims]
-
-    def _committed(self, cell: str, value: Value) -> None:
-        self._hints.add([(cell, value.window, value.serial)])
-
-    async def _hint(self, hints: list[tuple[str, int, int]]) -> None:
-        if (reader := self._reader) is not None:
-            try:
-                await reader.call(asks.Committed(hints), HINT_S)
-            except Unavailable:
-                if monotonic_s() - reader.heard_s > READER_SILENCE_S:
-                    reader.close()
 
     def _status(self) -> NodeStatus:
         wall_s, agreed_s = time.time(), self._clock.now_s(monotonic_s())

@@ -4,22 +4,24 @@ import asyncio
 import logging
 import os
 import socket
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 
-from vicinal.aio import together
+from vicinal.aio import Background, together
 from vicinal.api.http.server import serve
 from vicinal.core.errors import Unavailable
 from vicinal.core.logs import start_logging
 from vicinal.node.messages import reader
+from vicinal.node.rpc.peers import SITE, Mesh
 from vicinal.replication.messages import Done
 from vicinal.replication.store import Claim
 from vicinal.rpc.child import join_parent, run_child
 from vicinal.rpc.connection import Channel
 from vicinal.schema.upstream import NodeStatus
+from vicinal.site.auth.tokens import Access
 from vicinal.site.site import Site
 
 log = logging.getLogger(__name__)
@@ -33,17 +35,41 @@ CELLS_START_S = 2.0
 
 
 class ParentUpstream:
-    """The `Upstream` of a real node."""
+    """The `Upstream` of a real node. It has connections of its own to the link ports of the other nodes."""
 
-    def __init__(self, site: Site, node: str) -> None:
+    def __init__(self, site: Site, node: str, data_dir: Path) -> None:
         self._site = site
-        self.channel = Channel(f"node {node}", msgspec.msgpack.Decoder(reader.ToReader), self._hint)
+        self._node = node
+        self.channel = Channel(f"node {node}", msgspec.msgpack.Decoder(reader.ToReader), self._from_parent)
+        access, background = Access(site.path, data_dir), Background()
+        self._quick, self._bulk = (Mesh(site, node, access, background) for _ in range(2))
         self._listeners: list[asyncio.Queue[tuple[str, int, int]]] = []
+        self._handler: Callable[[str, bytes], Awaitable[bytes]] | None = None
 
     async def confirm(self, claims: Sequence[Claim]) -> list[bool]:
         ask = reader.Confirm(list(claims), len(self._site.plans))
         confirmed: reader.Confirmed = await self.channel.call(ask, CONFIRM_S)
         return confirmed.holds
+
+    async def check(self, node: str, claims: list[Claim], timeout_s: float) -> list[bool]:
+        confirmed: reader.Confirmed = await (
+            self.channel.call(reader.Confirm(claims, len(self._site.plans), alone=True), timeout_s)
+            if node == self._node
+            else self._quick.call(node, SITE, reader.Holds(claims), timeout_s)
+        )
+        return confirmed.holds
+
+    async def trusted_from(self) -> dict[str, list[int]]:
+        told: reader.Trust = await self.channel.call(reader.AskTrust(), CONFIRM_S)
+        return told.trusted_from
+
+    async def ask(self, node: str, cell: str, request: bytes, timeout_s: float, bulk: bool) -> bytes:
+        mesh, relay = self._bulk if bulk else self._quick, reader.Relay(cell, request, timeout_s)
+        relayed: reader.Relayed = await mesh.call(node, SITE, relay, timeout_s, cancellable=True)
+        return relayed.answer
+
+    def answer_with(self, handler: Callable[[str, bytes], Awaitable[bytes]]) -> None:
+        self._handler = handler
 
     async def commits(self) -> AsyncIterator[tuple[str, int, int]]:
         queue: asyncio.Queue[tuple[str, int, int]] = asyncio.Queue(HINTS_MAX)
@@ -65,9 +91,13 @@ class ParentUpstream:
     async def damaged(self, cell: str, window: int) -> None:
         await self.channel.call(reader.Verify(cell, window), SUBMIT_S)
 
-    async def _hint(self, committed: reader.Committed) -> Done:
+    async def _from_parent(self, message: reader.Committed | reader.Relay) -> Done | reader.Relayed:
+        if isinstance(message, reader.Relay):
+            if self._handler is None:
+                raise Unavailable(f"the read process of {self._node} is starting")
+            return reader.Relayed(await self._handler(message.cell, message.request))
         for queue in self._listeners:
-            for hint in committed.hints:
+            for hint in message.hints:
                 if not queue.full():
                     queue.put_nowait(hint)
         return Done()
@@ -98,7 +128,7 @@ async def main(link: socket.socket, site_path: str, node: str, data_dir: str) ->
     start_logging(f"{node} reads")
     data = Path(data_dir)
     site = Site.open(site_path, data)
-    upstream = ParentUpstream(site, node)
+    upstream = ParentUpstream(site, node, data)
     await together(
         join_parent(link, upstream.channel),
         serve(site, node, data, upstream),

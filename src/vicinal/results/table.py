@@ -73,24 +73,28 @@ class Values:
     reason: Ints
 
 
-def sensor_values(layout: Layout, sensors: SensorRows, confidence: float, rows: Ints | None = None) -> Values:
-    """`rows` are the layout's sensor rows, by default all."""
+def sensor_values(
+    layout: Layout, sensors: SensorRows, confidence: float, rows: Ints | None = None, taken: bool = False
+) -> Values:
+    """`rows` are the layout's sensor rows, by default all. With `taken`, `sensors` holds just those."""
     pick = slice(None) if rows is None else rows
-    widths = offsets_at(sensors.curves, confidence).take(sensors.shape[pick], axis=0)
+    held = slice(None) if taken else pick
+    widths = offsets_at(sensors.curves, confidence).take(sensors.shape[held], axis=0)
     owner = layout.row_sensor[pick]
     readings = np.full(len(owner), layout.timing.readings)
     about = ("sensor", confidence, owner, layout.row_channel[pick], readings)
-    return _values(about, sensors, pick, widths * sensors.sd[pick, None])
+    return _values(about, sensors, held, widths * sensors.sd[held, None])
 
 
 def district_values(
-    layout: Layout, districts: DistrictRows, confidence: float, rows: Ints | None = None
+    layout: Layout, districts: DistrictRows, confidence: float, rows: Ints | None = None, taken: bool = False
 ) -> Values:
-    """`rows` are the layout's district rows, by default all."""
+    """`rows` are the layout's district rows, by default all. With `taken`, `districts` holds just those."""
     pick = slice(None) if rows is None else rows
+    held = slice(None) if taken else pick
     readings = layout.total_size[pick] * layout.timing.readings
     about = ("district", confidence, layout.total_district[pick], layout.total_channel[pick], readings)
-    return _values(about, districts, pick, offsets_at(districts.offsets[pick], confidence))
+    return _values(about, districts, held, offsets_at(districts.offsets[held], confidence))
 
 
 def _values(

@@ -30,6 +30,8 @@ class _Kind(IntEnum):
     CALL = 0
     REPLY = 1
     REFUSAL = 2
+    CANCELLABLE_CALL = 3
+    CANCEL = 4
 
 
 class Channel(asyncio.Protocol):
@@ -48,24 +50,30 @@ class Channel(asyncio.Protocol):
         self._frame_bytes_max = frame_bytes_max
         self._buffer = bytearray()
         self._calls: dict[int, asyncio.Future[Any]] = {}
+        self._cancellable: dict[int, asyncio.Task[None]] = {}
         self._number = 0
         self._background = Background()
         self._transport: asyncio.Transport | None = None
         self.heard_s = monotonic_s()
         self.closed = asyncio.Event()
 
-    async def call(self, message: object, timeout_s: float) -> Any:
+    async def call(self, message: object, timeout_s: float, cancellable: bool = False) -> Any:
+        """If a `cancellable` call ends with no answer, or its connection does, its handler is cancelled."""
         self._number += 1
         number = self._number
-        self._send(number, _Kind.CALL, message)
+        self._send(number, _Kind.CANCELLABLE_CALL if cancellable else _Kind.CALL, message)
         loop = asyncio.get_running_loop()
         reply = self._calls[number] = loop.create_future()
         timer = loop.call_later(timeout_s, self._resolve, number, None)
+        answer = None
         try:
             answer = await reply
         finally:
             timer.cancel()
             del self._calls[number]
+            if cancellable and answer is None:
+                with suppress(Unavailable):
+                    self._send(number, _Kind.CANCEL, None)
         if answer is None:
             raise Unavailable(f"{self._name} did not answer within {timeout_s:g} s")
         if isinstance(answer, Unavailable):
@@ -86,6 +94,8 @@ class Channel(asyncio.Protocol):
     def connection_lost(self, exc: Exception | None) -> None:
         self._transport = None
         self.closed.set()
+        for task in self._cancellable.values():
+            task.cancel()
         for number in self._calls:
             self._resolve(number, Unavailable(f"the connection to {self._name} was lost"))
 
@@ -115,6 +125,12 @@ class Channel(asyncio.Protocol):
             self._background.spawn(self._answer(number, self._decode(payload)))
         elif kind == _Kind.REPLY:
             self._resolve(number, self._decode(payload))
+        elif kind == _Kind.CANCELLABLE_CALL:
+            self._cancellable[number] = self._background.spawn(self._answer(number, self._decode(payload)))
+            self._cancellable[number].add_done_callback(lambda _: self._cancellable.pop(number, None))
+        elif kind == _Kind.CANCEL:
+            if number in self._cancellable:
+                self._cancellable[number].cancel()
         else:
             self._resolve(number, Unavailable(msgspec.msgpack.decode(payload, type=str)))
 

@@ -1,6 +1,6 @@
 """What the read service needs from the replica process of its node."""
 
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from typing import Any, Protocol
 
 import msgspec
@@ -56,10 +56,28 @@ class Upstream(Protocol):
     async def confirm(self, claims: Sequence[Claim]) -> list[bool]:
         """For each claim, whether this node and a peer both hold exactly that, after this call began.
 
-        Only what a true claim covers may be served. After a false one, read the store again and claim
-        again: the replicas are already repairing the difference. To claim that a window is the newest,
-        end the range at `FOREVER`. Raises `Unavailable`, with the reason, if there is no majority.
+        The claims are of one cell. Only what a true one covers may be served. After a false one, read the
+        store and claim again: the replicas are already repairing the difference. To claim that a window is
+        the newest, end the range at `FOREVER`. Raises `Unavailable` if there is no majority.
         """
+
+    async def check(self, node: str, claims: list[Claim], timeout_s: float) -> list[bool]:
+        """For each claim, whether one node's replica is trusted with that range and holds exactly that.
+
+        The node may be this one. It answers from memory, and refuses while its cells may have ended.
+        """
+
+    async def trusted_from(self) -> dict[str, list[int]]:
+        """By cell: the first window that this replica is trusted with, and then each reachable peer's."""
+
+    async def ask(self, node: str, cell: str, request: bytes, timeout_s: float, bulk: bool) -> bytes:
+        """Calls another node's read service, which stops work if this is cancelled.
+
+        A `bulk` call has a large answer, and takes a connection on which it holds up no other kind.
+        """
+
+    def answer_with(self, handler: Callable[[str, bytes], Awaitable[bytes]]) -> None:
+        """Names what answers other nodes' `ask`, given the cell and the request."""
 
     def commits(self) -> AsyncIterator[tuple[str, int, int]]:
         """(cell, window, serial) as values reach this node's disk. A hint: some may be skipped."""

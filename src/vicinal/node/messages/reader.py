@@ -1,4 +1,4 @@
-"""What passes between a node and its read process. `api.upstream` says what each call means."""
+"""What passes between a node and a read process. `schema.upstream` says what each call means."""
 
 from vicinal.replication.messages import Done, Message
 from vicinal.replication.store import Claim
@@ -9,6 +9,34 @@ class Confirm(Message, frozen=True, tag="Confirm"):
     claims: list[Claim]
     plan: int
     """The newest that the read process knows."""
+    alone: bool = False
+    """As `Holds`. Otherwise the claims are of one cell, and the node asks a peer too."""
+
+
+class Holds(Message, frozen=True, tag="Holds"):
+    """From a peer's read process. Answered by `Confirmed`, from this node's replicas alone."""
+
+    claims: list[Claim]
+
+
+class Relay(Message, frozen=True, tag="Relay"):
+    """From a peer's read process to this node's. Answered by `Relayed`."""
+
+    cell: str
+    request: bytes
+    timeout_s: float
+
+
+class Relayed(Message, frozen=True, tag="Relayed"):
+    answer: bytes
+
+
+class AskTrust(Message, frozen=True, tag="AskTrust"):
+    """Answered by `Trust`."""
+
+
+class Trust(Message, frozen=True, tag="Trust"):
+    trusted_from: dict[str, list[int]]
 
 
 class Confirmed(Message, frozen=True, tag="Confirmed"):
@@ -42,7 +70,9 @@ class Committed(Message, frozen=True, tag="Committed"):
     hints: list[tuple[str, int, int]]
 
 
-Ask = Confirm | AskStatus | Submit | Verify
-Told = Confirmed | Status | Submitted | Done
-ToNode = Ask | Done
-ToReader = Told | Committed
+Ask = Confirm | AskStatus | AskTrust | Submit | Verify
+Told = Confirmed | Status | Trust | Submitted | Done
+ToNode = Ask | Relayed | Done
+ToReader = Told | Committed | Relay
+PeerRequest = Holds | Relay
+PeerReply = Confirmed | Relayed

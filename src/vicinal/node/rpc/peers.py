@@ -8,6 +8,7 @@ import msgspec
 from vicinal.aio import Background, monotonic_s, outcome
 from vicinal.core.errors import Unavailable
 from vicinal.node.messages.cluster import SiteReply, SiteRequest
+from vicinal.node.messages.reader import PeerReply, PeerRequest
 from vicinal.node.messages.worker import Fit
 from vicinal.replication.messages import Message, Reply, Request, Share
 from vicinal.rpc.connection import Channel
@@ -62,13 +63,15 @@ CellRequest = Request | Forward | Halo | AskModel | Fit | AskLegacy
 
 class ToCell(msgspec.Struct, array_like=True, frozen=True):
     cell: str
-    request: CellRequest | SiteRequest
+    request: CellRequest | SiteRequest | PeerRequest
     plan: int
     """The newest that the sender knows."""
 
 
 REQUESTS = msgspec.msgpack.Decoder(ToCell)
-_REPLIES: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(Reply | Model | Legacy | SiteReply)
+_REPLIES: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(
+    Reply | Model | Legacy | SiteReply | PeerReply
+)
 
 
 class Mesh:
@@ -87,7 +90,14 @@ class Mesh:
         self.strangers: set[str] = set()
         """Those whose certificate, when last dialled, was not among the credentials."""
 
-    async def call(self, peer: str, cell: str, request: CellRequest | SiteRequest, timeout_s: float) -> Any:
+    async def call(
+        self,
+        peer: str,
+        cell: str,
+        request: CellRequest | SiteRequest | PeerRequest,
+        timeout_s: float,
+        cancellable: bool = False,
+    ) -> Any:
         sent_s = monotonic_s()
         channel = self._channels.get(peer)
         if channel and not channel.closed.is_set() and self._access.peer(self._certificates[peer]) is None:
@@ -102,7 +112,7 @@ class Mesh:
             except TimeoutError:
                 raise Unavailable(f"cannot reach {peer}") from None
         try:
-            return await channel.call(ToCell(cell, request, len(self._site.plans)), timeout_s)
+            return await channel.call(ToCell(cell, request, len(self._site.plans)), timeout_s, cancellable)
         except Unavailable:
             # After a partition, TCP's backoff would keep the old connection idle for minutes.
             if channel.heard_s < sent_s and monotonic_s() - channel.heard_s > CONNECT_S:
