@@ -28,9 +28,14 @@ def prepare(
     minutes: float = 8,
     seed: int = 0,
     history: roles.History = 60,
+    cell_sensors: int | None = None,
+    receiver: Annotated[
+        str | None, typer.Option(help="HOST:PORT on the readers' machine, for alerts.")
+    ] = None,
 ) -> None:
     """Write the site and its story."""
-    story = city.prepare(site, gateways, minutes, seed, Timing(), roles.addresses_of(nodes), history)
+    addresses = roles.addresses_of(nodes)
+    story = city.prepare(site, gateways, minutes, seed, Timing(), addresses, history, cell_sensors, receiver)
     print(f"Nodes start {BOOT_S - story.live_s} s before the run, and warm up until then.")
 
 

@@ -19,6 +19,8 @@ from vicinal.live.feeder import Feeder
 from vicinal.live.scenario import Scene, Story
 from vicinal.recording.periods import Outage
 from vicinal.site import paths
+from vicinal.site.port_allocation import loopback_addresses, parse_address
+from vicinal.site.settings import write_settings
 from vicinal.site.site import Site
 
 HISTORY_REPORTS_MAX = 40_000
@@ -27,6 +29,10 @@ LATE_SHARE = 0.05
 LATE_SENSORS = 8
 LATE_WINDOWS_MAX = 6
 ALERT_RULES = 4
+HELD_RULES, HOLD_WINDOWS = 2, 3
+RETENTION_DAYS = 36
+"""Less than the greatest error of a clock."""
+SPARE_GATEWAYS = 4
 
 
 def prepare(
@@ -38,8 +44,12 @@ def prepare(
     nodes: list[str] | int = 3,
     history: int | None = None,
     cell_sensors: int | None = None,
+    receiver: str | None = None,
 ) -> Story:
-    """Writes a site, by default of one cell. Its dark gateways die at the start and stay dead."""
+    """Writes a site, by default of one cell. Its dark gateways die at the start and stay dead.
+
+    `receiver` is the HOST:PORT at which the readers' machine takes alerts. By default it is on this one.
+    """
     hour = 3600 // timing.window_s
     if history is None:
         history = hour if gateways * hour <= HISTORY_REPORTS_MAX else harness.HISTORY
@@ -55,29 +65,49 @@ def prepare(
         lead_in_s=lead_in_s,
         cell_sensors=cell_sensors or 1 << 30,
     )
-    city = Site.open(path).plans[0].city
+    site = Site.open(path)
+    write_settings(path, msgspec.structs.replace(site.settings, retention_days=RETENTION_DAYS))
+    city = site.plans[0].city
     living = sorted(set(city.gateway_ids) - set(story.dark))
     late = np.random.default_rng(seed).choice(living, math.ceil(LATE_SHARE * gateways), replace=False)
     story = msgspec.structs.replace(
         story, dark_span=(0, story.windows + 1), late=tuple(sorted(late.tolist())), late_span=(0, 0)
     )
     story.save(path)
-    _write_rules(path, story, city)
+    taken = {port for node in site.settings.nodes for port in (node.port, node.link_port)}
+    free = (each for each in loopback_addresses(len(taken) + 1) if parse_address(each)[1] not in taken)
+    _write_rules(path, story, city, receiver or next(free))
     return story
 
 
-def _write_rules(path: Path, story: Story, city: City) -> None:
+def _write_rules(path: Path, story: Story, city: City, receiver: str) -> None:
     """Thresholds amid the districts' own noise levels, so that alerts keep opening and clearing."""
     noise = city.take(np.flatnonzero(city.kind == Kind.NOISE))
     energy = (10 ** (Scene(story, noise, 0, 0).truth(story.windows // 2) / 10)).mean(axis=1)
     levels = 10 * np.log10(np.bincount(noise.district, energy) / np.bincount(noise.district))
     window_s = story.timing.window_s
-    rules = [
-        f'[[rules]]\nname = "loud-{number}"\nkind = "noise"\nthreshold = {level:.2f}\n'
-        f"average_s = {window_s}\nduration_s = 0\nclear_s = {window_s}\n"
-        for number, level in enumerate(np.quantile(levels, np.linspace(0, 1, ALERT_RULES)))
+    sorts = [
+        ("loud", 0, np.linspace(0, 1, ALERT_RULES)),
+        ("held", HOLD_WINDOWS * window_s, np.linspace(0.3, 0.7, HELD_RULES)),
     ]
-    (path / paths.ALERTS).write_text("\n".join(rules))
+    rules = [
+        f'[[rules]]\nname = "{name}-{number}"\nkind = "noise"\nthreshold = {level:.2f}\n'
+        f"average_s = {window_s}\nduration_s = {duration_s}\nclear_s = {window_s}\n"
+        for name, duration_s, shares in sorts
+        for number, level in enumerate(np.quantile(levels, shares))
+    ]
+    (path / paths.ALERTS).write_text("\n".join([f'webhooks = ["http://{receiver}/"]\n', *rules]))
+
+
+def spare_sensors(story: Story, city: City) -> list[str]:
+    """The thermometers that edits retire and bring back. Each shifts the rows of the sensors after it."""
+    living = [name for name in city.gateway_ids if name not in story.dark]
+    gateways = dict.fromkeys([*story.late[:1], *living[:: max(1, len(living) // SPARE_GATEWAYS)]])
+    late, spares = late_sensors(story, city), []
+    for members in (city.members[city.gateway_index[gateway]] for gateway in gateways):
+        thermometers = (city.sensor_ids[i] for i in members[city.kind[members] == Kind.TEMPERATURE].tolist())
+        spares += [sensor for sensor in thermometers if sensor not in late][:1]
+    return spares
 
 
 def late_outages(story: Story, city: City) -> list[Outage]:

@@ -8,18 +8,18 @@ import asyncio
 import contextlib
 import random
 import time
-from collections.abc import Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
 
 import aiohttp
 import msgspec
 import uvloop
 
+from vicinal.aio import Background, together
 from vicinal.chaos import health
 from vicinal.chaos.checkers.pages import Page
 from vicinal.chaos.history import WATCH, Ask, Read, ReadLog, Watch, load_joined
+from vicinal.chaos.receiver import receiving
 from vicinal.chaos.workload import Question, Questions
 from vicinal.live.http import FAILURES, node_urls, open_session
 from vicinal.live.scenario import Story
@@ -52,13 +52,18 @@ class _Recorder:
         self._random = random.Random(story.seed)
         self._questions = Questions(site.plans[0].city, story, self._random)
         self._writer = ThreadPoolExecutor(1)
-        self._tasks: set[asyncio.Task[Any]] = set()
-        self._failure: BaseException | None = None
+        self._background = Background()
+        self._start = self._background.spawn
         self._cursor = ""
         self._beats = 0
         self.stall_s_max = 0.0
 
     async def run(self, reads_per_s: float) -> None:
+        with self._writer:
+            async with self._background:
+                await together(self._follow_story(reads_per_s), self._background.crash())
+
+    async def _follow_story(self, reads_per_s: float) -> None:
         story = self._story
         await asyncio.sleep(story.start_s - time.time())
         for work in (self._feel_stalls(), self._follow_feed(), self._hop(reads_per_s)):
@@ -74,27 +79,11 @@ class _Recorder:
         beats, until_s = self._beats, time.time() + FINAL_S
         while self._beats < beats + FINAL_BEATS and time.time() < until_s:
             await asyncio.sleep(0.1)
-        for task in self._tasks:
-            task.cancel()
-        await asyncio.gather(*self._tasks, return_exceptions=True)
-        self._writer.shutdown()
-        if self._failure:
-            raise self._failure
 
     def _meet_new_nodes(self) -> None:
         if new := load_joined(self._folder).keys() - self._urls.keys():
             urls = node_urls(Site.open(self._site.path))
             self._urls = self._urls | {node: urls[node] for node in sorted(new)}
-
-    def _start(self, work: Coroutine[Any, Any, Any]) -> asyncio.Task[Any]:
-        task = asyncio.create_task(work)
-        self._tasks.add(task)
-        task.add_done_callback(self._ended)
-        return task
-
-    def _ended(self, task: asyncio.Task[Any]) -> None:
-        self._tasks.discard(task)
-        self._failure = self._failure or (None if task.cancelled() else task.exception())
 
     async def _ask(self, question: Question, node: str, timeout_s: float = ANSWER_S) -> int:
         return (await self._get(question, node, timeout_s))[0]
@@ -224,7 +213,7 @@ def record(site_path: str, story: Story, folder: str, reads_per_s: float) -> Non
 
     async def run() -> Watch:
         with contextlib.closing(ReadLog(Path(folder))) as log:
-            async with open_session(site, 0) as session:
+            async with open_session(site, 0) as session, receiving(site.path, Path(folder)):
                 recorder = _Recorder(site, story, session, Path(folder), log)
                 probe = Path(folder) / "probe"
                 syncing = asyncio.create_task(_feel_disk(probe, story.end_s))

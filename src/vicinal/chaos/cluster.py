@@ -78,9 +78,9 @@ class Field(LiveCity):
         sleep_until(self.story.start_s + 0.7 * self.story.timing.window_s)
         self.kill_gateways(set(self.story.dark) & set(self._own))
 
-    def check_jobs(self) -> None:
-        """Raises if the sensors or the readers have failed."""
-        self._unfinished(self._tasks)
+    def check_jobs(self, others: Sequence[str] = ()) -> None:
+        """Raises if the sensors, the readers or these other jobs have failed."""
+        self._unfinished([*self._tasks, *others])
 
     def finish(self, name: str = "gateways", linger_s: float = 0.0) -> None:
         """Waits for the sensors and the readers, and records what the gateways sent."""

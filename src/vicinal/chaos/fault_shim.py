@@ -7,6 +7,8 @@ import mmap
 import os
 import sqlite3
 import time
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Any, NoReturn
 
@@ -50,7 +52,7 @@ def shift_clock(dial: "memoryview[float]") -> None:
 
 
 def _slow_commits(dial: "memoryview[float]") -> None:
-    connect, fsync = sqlite3.connect, os.fsync
+    connect = sqlite3.connect
 
     def linger() -> None:
         if dial[SYNC_S]:
@@ -78,8 +80,10 @@ def _slow_commits(dial: "memoryview[float]") -> None:
         options.setdefault("factory", Slow)
         return connect(*arguments, **options)
 
-    def slow_fsync(fd: Any) -> None:
+    def slow_sync(sync: Callable[[Any], None], fd: Any) -> None:
         linger()
-        fsync(fd)
+        sync(fd)
 
-    sqlite3.connect, os.fsync = slow_connect, slow_fsync
+    sqlite3.connect = slow_connect
+    for name in {"fsync", "fdatasync"} & vars(os).keys():
+        setattr(os, name, partial(slow_sync, getattr(os, name)))

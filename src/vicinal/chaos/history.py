@@ -1,6 +1,7 @@
 """The files that a run leaves: what gateways sent, what readers got, and when faults struck."""
 
 import hashlib
+import tomllib
 from collections.abc import Iterable, Mapping
 from enum import StrEnum
 from pathlib import Path
@@ -11,6 +12,7 @@ import zstandard
 from vicinal.core.errors import InputError
 from vicinal.core.report import Outcome
 from vicinal.gateway.spool.spool import read_spool
+from vicinal.site import paths
 
 READS = "reads.jsonl"
 BODIES = "bodies.bin"
@@ -18,6 +20,10 @@ FAULTS = "faults.jsonl"
 WATCH = "watch.json"
 SENT = "sent"
 JOINED = "joined.json"
+RECEIVED = "received.jsonl"
+POSTED = "posted.txt"
+"""In a gateway's folder: a window and a time on each line."""
+RESUME_S = 30.0
 
 
 class Fault(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -34,6 +40,10 @@ class Fault(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
     """False if no two nodes could work together."""
     may_acknowledge: bool = False
     """Without a majority: whether acknowledgements may go on all the same."""
+    resume_s: float = RESUME_S
+    """Without a majority: windows that close this long after its end surely have a deadline."""
+    strands: bool = False
+    """Whether some gateways could not get their reports to a majority."""
     began_s: float | None = None
     """When its first step was taken, if that was before `start_s`."""
     recovered_s: float | None = None
@@ -99,6 +109,28 @@ class Sent(msgspec.Struct, frozen=True, array_like=True):
     settled_s: float
     vouched: bool
     """Whether the clock that it was filed under was ever accepted."""
+    posted_s: float | None = None
+    """When a report of this window was first posted."""
+
+
+class Received(msgspec.Struct, frozen=True, array_like=True):
+    """A message to the webhook."""
+
+    time_s: float
+    body: str
+
+
+class Rule(msgspec.Struct, frozen=True):
+    """On the districts' noise level, averaged over one window."""
+
+    name: str
+    threshold: float
+    duration_s: int
+
+
+class AlertFile(msgspec.Struct, frozen=True):
+    webhooks: list[str] = []
+    rules: list[Rule] = []
 
 
 class ReadLog:
@@ -148,11 +180,24 @@ def load_joined(folder: Path) -> dict[str, float]:
     return msgspec.json.decode(path.read_bytes(), type=dict[str, float]) if path.exists() else {}
 
 
+def load_received(folder: Path) -> list[Received]:
+    return msgspec.json.Decoder(Received).decode_lines((folder / RECEIVED).read_bytes())
+
+
+def load_alert_file(site_path: Path) -> AlertFile:
+    return msgspec.convert(tomllib.loads((site_path / paths.ALERTS).read_text()), AlertFile)
+
+
 def sent_by(gateway: str, data_dir: Path) -> list[Sent]:
     entries = read_spool(data_dir)
     accepted = {entry.origin for entry in entries if entry.outcome is Outcome.STORED}
     vouched = {origin + rounding for origin in accepted for rounding in (-1, 0, 1)}
-    return [Sent(gateway, e.window, e.report, e.outcome, e.settled_s, e.origin in vouched) for e in entries]
+    lines = (data_dir / POSTED).read_text().splitlines() if (data_dir / POSTED).exists() else []
+    posted_s = {int(window): float(time_s) for window, time_s in map(str.split, reversed(lines))}
+    return [
+        Sent(gateway, e.window, e.report, e.outcome, e.settled_s, e.origin in vouched, posted_s.get(e.window))
+        for e in entries
+    ]
 
 
 def save_sent(folder: Path, name: str, data_dirs: Mapping[str, Path]) -> None:

@@ -20,6 +20,7 @@ from vicinal.chaos.history import FAULTS, Fault, add_fault
 from vicinal.chaos.nemesis import Striker
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.timing import Timing
+from vicinal.synth.city import SENSORS_PER_GATEWAY
 
 RECOVERY_S = 90.0
 LATE_START_S = 15.0
@@ -35,9 +36,22 @@ SLOW_KINDS = {
     "kill-donor": 2,
     "fast-clock-one-down": 6,
     "restore-all": 3,
+    "slow-node": 3,
+    "storm": 2,
+    **dict.fromkeys(("stall", "boot-two-wrong-clocks", "clocks-leap", "blackout-in-edit"), 4),
+    **dict.fromkeys(("edit", "edit-one-down"), 4),
     **dict.fromkeys(("add-nodes", "retire-node", "recut", "kill-in-change"), 8),
 }
-"""How many more windows these need, for their end to be judged."""
+"""How many more windows these need, for their end to be judged,"""
+FIXED_S = {
+    "slow-disks": catalog.SLOW_DISKS_S,
+    "clocks-leap": 50,
+    "blackout-in-edit": 35,
+    **dict.fromkeys(("stall", "boot-two-wrong-clocks", "edit", "edit-one-down"), 20),
+}
+"""and how many more seconds."""
+RECUTS = ("add-nodes", "retire-node", "kill-in-change", "recut", "retire-node", "kill-in-change")
+FAULTS_BETWEEN_RECUTS = 3
 
 
 @dataclass(frozen=True)
@@ -52,8 +66,10 @@ class Trial:
     history: int | None = None
     node_command: Sequence[str] = NODE_COMMAND
     nodes: int = 3
-    cell_sensors: int | None = None
-    """By default the city is one cell."""
+    cells: int = 1
+    """At the start, rounded as by `vicinal init`."""
+    recuts: bool = False
+    """Whether every fourth step adds or retires nodes, or cuts the city anew."""
 
     def __post_init__(self) -> None:
         if unknown := set(self.kinds) - set(catalog.STRIKES):
@@ -71,7 +87,7 @@ def run(trial: Trial, folder: Path, say: Callable[[str], None] = lambda _: None)
         timing,
         trial.nodes,
         trial.history,
-        trial.cell_sensors,
+        trial.gateways * SENSORS_PER_GATEWAY // trial.cells + 1 if trial.cells > 1 else None,
     )
     with Rig(folder, trial.node_command) as rig:
         say(f"Warming up. Faults begin in {rig.story.start_s + trial.window_s - time.time():.0f} s.")
@@ -98,10 +114,12 @@ def run(trial: Trial, folder: Path, say: Callable[[str], None] = lambda _: None)
 
 
 def _kinds(trial: Trial) -> Iterator[str]:
-    yield from itertools.cycle(trial.kinds)
-    chance = random.Random(trial.seed)
-    while True:
-        yield from chance.sample(catalog.DECK, len(catalog.DECK))
+    chance, recuts = random.Random(trial.seed), itertools.cycle(RECUTS)
+    decks = (trial.kinds or chance.sample(catalog.DECK, len(catalog.DECK)) for _ in itertools.count())
+    for number, kind in enumerate(itertools.chain.from_iterable(decks)):
+        if trial.recuts and number % FAULTS_BETWEEN_RECUTS == 0:
+            yield next(recuts)
+        yield kind
 
 
 def _strike(rig: Rig, striker: Striker, kinds: Iterator[str]) -> Iterator[Fault]:
@@ -112,7 +130,7 @@ def _strike(rig: Rig, striker: Striker, kinds: Iterator[str]) -> Iterator[Fault]
             return
         striker.prepare(kind)
         striker.await_moment()
-        if left < SLOW_KINDS.get(kind, 0) + (kind == "slow-disks") * catalog.SLOW_DISKS_S / striker.window_s:
+        if left < SLOW_KINDS.get(kind, 0) + FIXED_S.get(kind, 0) / striker.window_s:
             continue
         rig.check_jobs()
         began_s = time.time()

@@ -6,7 +6,7 @@ from datetime import datetime
 from typing import NamedTuple
 from urllib.parse import quote
 
-from vicinal.chaos.city import late_sensors
+from vicinal.chaos.city import late_sensors, spare_sensors
 from vicinal.chaos.history import Ask
 from vicinal.core.city import City
 from vicinal.live.scenario import Story
@@ -31,6 +31,8 @@ class Questions:
         for gateways in filter(None, (story.dark, story.late, city.gateway_ids)):
             for gateway in chance.choices(gateways, k=SENSORS_OF_EACH_SORT):
                 sensors.append(int(chance.choice(city.members[city.gateway_index[gateway]].tolist())))
+        spares = spare_sensors(story, city)
+        sensors = [sensor for sensor in sensors if city.sensor_ids[sensor] not in spares]
         districts = sorted({city.district_ids[city.district[sensor]] for sensor in sensors})
         self._sensors = [f"/v1/sensors/{quote(city.sensor_ids[sensor], safe='')}" for sensor in sensors]
         self._districts = [f"/v1/districts/{quote(district, safe='')}" for district in districts]

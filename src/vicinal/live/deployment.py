@@ -101,7 +101,7 @@ class Deployment:
         self._start([self._jobs[node]])
 
     def kill_node(self, node: str) -> None:
-        self._kill([node])
+        self.kill_jobs([node])
 
     def pause_node(self, node: str) -> None:
         self.keeper.signal([node], signal.SIGSTOP)
@@ -127,11 +127,11 @@ class Deployment:
 
     def kill_gateways(self, gateways: Iterable[str]) -> None:
         """Any gateway that shares a process with them dies too. So it is for the next three methods."""
-        self._kill(self._hosts_of(gateways))
+        self.kill_jobs(self._hosts_of(gateways))
 
     def restart_gateways(self, gateways: Iterable[str]) -> None:
         hosts = self._hosts_of(gateways)
-        self._kill(hosts)
+        self.kill_jobs(hosts)
         self._start([self._jobs[host] for host in hosts])
 
     def hold_uplinks(self, gateways: Iterable[str]) -> None:
@@ -191,7 +191,7 @@ class Deployment:
     def _hosts_of(self, gateways: Iterable[str]) -> list[str]:
         return list({self._hosts[gateway] for gateway in gateways})
 
-    def _kill(self, jobs: Sequence[str]) -> None:
+    def kill_jobs(self, jobs: Sequence[str]) -> None:
         self._killed.update(jobs)
         self.keeper.signal(jobs, signal.SIGKILL)
 

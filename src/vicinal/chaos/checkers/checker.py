@@ -13,14 +13,17 @@ import numpy as np
 from vicinal.chaos import history as record
 from vicinal.chaos.checkers import reads as check_reads
 from vicinal.chaos.checkers.alerts import alerts_tell_one_story
-from vicinal.chaos.checkers.observations import ROW, Rows, Things
+from vicinal.chaos.checkers.deliveries import Bound, alerts_reach_the_receiver
+from vicinal.chaos.checkers.estimates import live_sensors_are_heard, prompt_gateways
+from vicinal.chaos.checkers.observations import LEQ, ROW, UNKNOWN, Rows, Things
 from vicinal.chaos.checkers.pages import no_alert_vanishes
 from vicinal.chaos.checkers.parts import Held, parts_of
 from vicinal.chaos.checkers.results import RowChecks
 from vicinal.chaos.checkers.times import Times
 from vicinal.chaos.checkers.truth import Expected, expect
 from vicinal.chaos.checkers.verdict import Broken, Findings, Promise, Verdict
-from vicinal.chaos.history import Ask, Fault, Read, Sent, Watch
+from vicinal.chaos.city import spare_sensors
+from vicinal.chaos.history import Ask, Fault, Read, Received, Rule, Sent, Watch
 from vicinal.core.arrays import Floats
 from vicinal.core.city import City
 from vicinal.core.errors import InputError
@@ -31,6 +34,8 @@ from vicinal.site.site import Site
 
 ABSORB_S = 5.0
 """A report that was acknowledged less than this before the last reads began need not show in them."""
+EARLY_S = 4.0
+"""The clocks' allowance: a window may be served this long before its close."""
 NEEDED = ("acknowledged reports", "exact rows", "revisions", "reads of the newest", "deadlines")
 ALERT_ASKS = (Ask.ALERTS, Ask.OLDER_ALERTS)
 
@@ -55,6 +60,10 @@ class History:
     parts: Mapping[str, int] | None = None
     """`parts_of` the site. By default it is all one."""
     joined_s: Mapping[str, float] = field(default_factory=dict)
+    rules: Sequence[Rule] = ()
+    received: Sequence[Received] = ()
+    spares: Sequence[str] = ()
+    """The sensors that edits may have retired."""
 
     @property
     def final_s(self) -> float:
@@ -86,6 +95,9 @@ def load(site_path: Path, folders: Sequence[Path], faults: Path, ended: Sequence
         ended,
         parts=parts_of(site),
         joined_s=record.load_joined(folder),
+        rules=record.load_alert_file(site_path).rules,
+        received=record.load_received(folder),
+        spares=spare_sensors(story, city),
     )
     if silent := set(city.gateway_ids) - set(story.dark) - {each.gateway for each in history.sent}:
         raise InputError(f"the record lacks what {len(silent)} gateways sent, such as {min(silent)}")
@@ -96,7 +108,8 @@ def check(history: History) -> Verdict:
     findings, story, reads, faults = Findings(), history.story, history.reads, history.faults
     findings.evidence["reads"] = sum(read.status == 200 for read in reads)
     parts = history.parts or dict.fromkeys(history.city.district_ids, 0)
-    held = _Results(history, parts, findings).check()
+    results = _Results(history, parts, findings)
+    held = results.check()
     check_reads.statuses_are_documented(reads, findings)
     check_reads.newest_never_goes_back(reads, held, parts, findings)
     check_reads.lone_nodes_refuse(reads, faults, findings)
@@ -106,6 +119,8 @@ def check(history: History) -> Verdict:
     times = Times(story, nodes, reads, held, len(set(parts.values())), faults)
     times.check(findings)
     times.check_deliveries(history.sent, findings)
+    live_sensors_are_heard(results.missed, times, findings)
+    alerts_reach_the_receiver(history.rules, results.levels, history.received, times, story.timing, findings)
     for ending in history.ended:
         findings.broke(Promise.RECOVERS, ending)
     findings.doubts += (f"the record has no {name}" for name in NEEDED if not findings.evidence[name])
@@ -123,6 +138,7 @@ def check(history: History) -> Verdict:
         seed=story.seed,
         stall_s_max=round(history.watch.stall_s_max, 3),
         sync_s_max=round(history.watch.sync_s_max, 3),
+        alert_delay_max_s=round(max(findings.alert_delays_s), 3) if findings.alert_delays_s else None,
         broken=[Broken(name, count, findings.examples[name]) for name, count in findings.counts.items()],
         doubts=findings.doubts,
         kinds=dict(times.kinds),
@@ -145,13 +161,19 @@ class _Results:
 
     def __init__(self, history: History, parts: Mapping[str, int], findings: Findings) -> None:
         self._history, self._findings, self._timing = history, findings, history.story.timing
-        self._things = Things(history.city)
+        self._things = Things(history.city, history.spares)
         self._checks = RowChecks(self._things, history.reads, findings)
         of_districts = np.array([parts[district] for district in history.city.district_ids])
         self._part = np.concatenate([of_districts[history.city.district], of_districts.repeat(len(Kind))])
         self._held: dict[int, dict[int, set[int]]] = {}
         self._parsed: dict[tuple[int, int], Rows] = {}
         self._settled_s = history.final_s - ABSORB_S
+        self._edited = np.zeros(self._things.count, bool)
+        """The things that change with the list."""
+        self._edited[self._things.district_of[self._things.spare]] = True
+        self._edited[: len(history.city)] = self._things.spare
+        self.levels: dict[str, dict[int, Bound]] = defaultdict(dict)
+        self.missed: dict[int, tuple[int, int]] = {}
 
     def check(self) -> Held:
         story, timing = self._history.story, self._timing
@@ -169,19 +191,48 @@ class _Results:
         sums = np.zeros((end - first + 1, len(Expected._fields), len(watched)))
         self._checks.among_themselves(small[small["start_s"] < timing.start_s(first)])
         for window in range(first, end):
+            self._parsed.clear()
+            wholes = [self._rows(place) for place in large[window]]
             expected = expect(
                 self._things,
                 self._history.truth(window),
                 sent[window] if window >= live else None,
                 self._counts,
+                ~(self._things.spare & self._lacks_spares(wholes)),
             )
             sums[window - first + 1] = sums[window - first] + np.array(expected)[:, watched]
             at = np.searchsorted(small["start_s"], [timing.start_s(window), timing.close_s(window)])
-            self._parsed.clear()
-            self._check_window(window, [small[at[0] : at[1]], *map(self._rows, large[window])], expected)
+            self._check_window(window, [small[at[0] : at[1]], *wholes], expected)
+            self._count_missed(window, wholes, sent[window])
         self._check_spans(spans, columns, sums, first)
         self._check_deliveries()
         return self._held
+
+    def _lacks_spares(self, wholes: list[Rows]) -> bool:
+        """Whether the window was published under the shorter list. Every answer is then held to that one."""
+        spares = np.flatnonzero(self._things.spare)
+        lacks = bool(len(spares) and wholes) and not np.isin(spares, wholes[0]["thing"]).any()
+        self._findings.evidence["windows under an edited list"] += lacks
+        return lacks
+
+    def _count_missed(self, window: int, wholes: list[Rows], sent: Sequence[Sent]) -> None:
+        """A prompt gateway's sensor has a second version only if its first lacked the report."""
+        city, names = self._history.city, prompt_gateways(sent, self._timing.close_s(window))
+        if wholes and names:
+            prompt = np.flatnonzero(np.isin(city.gateway, [city.gateway_index[name] for name in names]))
+            revised = wholes[-1]["thing"][wholes[-1]["version"] > 1]
+            self.missed[window] = int(np.isin(prompt, revised).sum()), len(prompt)
+
+    def _note_levels(self, window: int, rows: Rows) -> None:
+        """Alerts go by the screened value, which differs from that served where a sensor is suspect."""
+        city = self._history.city
+        first = (rows["thing"] >= len(city)) & (rows["stat"] == LEQ) & (rows["version"] == 1)
+        rows = rows[
+            first & (rows["confidence"].round(3) == 0.95) & (rows["status"] != UNKNOWN) & ~rows["suspect"]
+        ]
+        for row in rows[np.unique(rows["thing"], return_index=True)[1]]:
+            district = city.district_ids[(row["thing"] - len(city)) // len(Kind)]
+            self.levels[district][window] = Bound(*(float(row[name]) for name in Bound._fields))
 
     def _gather(self) -> tuple[Rows, dict[int, list[int]]]:
         """The rows of the small answers, and the places of each window's large ones."""
@@ -204,6 +255,9 @@ class _Results:
         rows = self._parsed[read.body].copy()
         rows["read"] = place
         if read.ask not in (Ask.SPAN, Ask.FINAL_SPAN):
+            if (early := rows["end_s"] > read.done_s + EARLY_S).any():
+                self._findings.broke(Promise.CLOSED, f"{self._things.describe(rows[early][0])} from {read}")
+                rows = rows[~early]
             parts, windows = self._part[rows["thing"]], rows["start_s"] // self._timing.window_s
             self._held[place] = {
                 part: set(np.unique(windows[parts == part]).tolist()) for part in np.unique(parts).tolist()
@@ -216,9 +270,11 @@ class _Results:
     def _check_window(self, window: int, answers: list[Rows], expected: Expected) -> None:
         rows, reads = np.concatenate(answers), self._history.reads
         self._checks.among_themselves(rows)
-        self._checks.against(rows, Expected(*(column[rows["thing"]] for column in expected)))
+        known = rows if len(answers) > 1 else rows[~self._edited[rows["thing"]]]
+        self._checks.against(known, Expected(*(column[known["thing"]] for column in expected)))
         if window not in self._history.story.measured:
             return
+        self._note_levels(window, rows)
         self._checks.feed_is_complete(rows)
         everything, lacking = np.flatnonzero(expected.readings), set(self._history.nodes)
         for answer in filter(len, answers[1:]):
@@ -241,6 +297,7 @@ class _Results:
         readings = sums[1, 0, columns] * ((spans["end_s"] - spans["start_s"]) // window_s)
         self._checks.among_themselves(spans)
         known = (spans["start_s"] >= self._timing.start_s(first)) | (not self._history.older)
+        known &= ~self._edited[spans["thing"]]
         self._checks.against(spans[known], Expected(*(column[known] for column in (readings, *expected[1:]))))
         self._findings.evidence["hours and days"] = len(spans)
 

@@ -1,5 +1,6 @@
 """Turns answers into one array of rows, whatever their format."""
 
+from collections.abc import Collection
 from datetime import datetime
 from typing import Any
 
@@ -60,8 +61,10 @@ _CODES = {name: {label: code for code, label in enumerate(labels)} for name, lab
 class Things:
     """The city's sensors in order, and then each kind of each district."""
 
-    def __init__(self, city: City) -> None:
+    def __init__(self, city: City, spares: Collection[str] = ()) -> None:
         self.city = city
+        self.spare = np.isin(city.sensor_ids, list(spares))
+        """The sensors that edits retire and bring back, all together."""
         self.count = len(city) + len(Kind) * len(city.district_ids)
         self.district_of = len(city) + len(Kind) * city.district.astype(np.int64) + city.kind
         """The district's thing that each sensor is part of."""

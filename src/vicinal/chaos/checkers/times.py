@@ -6,12 +6,11 @@ from collections.abc import Mapping, Sequence
 
 from vicinal.chaos.checkers.parts import Held, first_seen_s, wholly_seen_s
 from vicinal.chaos.checkers.verdict import Findings, KindResult, Promise
-from vicinal.chaos.history import Fault, Read, Sent
+from vicinal.chaos.history import RESUME_S, Fault, Read, Sent
 from vicinal.core.report import Outcome
 from vicinal.live.scenario import Story
 
 DEADLINE_S = 15.0
-RESUME_S = 30.0
 DELIVERY_S = 60.0
 """Of fault-free time, for a gateway that nothing holds back to have a report acknowledged."""
 NO_FAULT = "no fault"
@@ -34,6 +33,41 @@ class Times:
             for window, time_s in wholly_seen_s(first_seen_s(reads, held, parts, node)).items():
                 self._served_s[window][node] = time_s
         self.kinds: dict[str, KindResult] = defaultdict(KindResult)
+        self.measured, self.close_s = story.measured, story.timing.close_s
+
+    def alert_due_s(self, window: int) -> float | None:
+        """When its alerts must have been received. None for a window that had no deadline itself.
+
+        If the majority is lost before then, they are due once it has been back for a while.
+        """
+        if window not in self.measured or not self._had_majority(window):
+            return None
+        close_s = self.close_s(window)
+        due_s = close_s + DEADLINE_S
+        for fault in self._faults:
+            if not fault.majority and _began_s(fault) < due_s and close_s < fault.end_s + RESUME_S:
+                due_s = max(due_s, fault.end_s + RESUME_S)
+        return due_s
+
+    def could_hear_all(self, window: int) -> bool:
+        """Whether every gateway could reach a majority while the window was being published."""
+        return not any(fault.strands or not fault.majority for fault in self._during(window))
+
+    def kinds_in_force(self, window: int) -> list[str]:
+        return [fault.kind for fault in self._during(window)] or [NO_FAULT]
+
+    def _first_served_s(self, window: int) -> float:
+        """Or its deadline, if that came first."""
+        return min(*self._served_s[window].values(), self.close_s(window) + DEADLINE_S)
+
+    def _during(self, window: int) -> list[Fault]:
+        return [f for f in self._faults if _in_force(f, self.close_s(window), self._first_served_s(window))]
+
+    def _had_majority(self, window: int) -> bool:
+        close_s, first_s = self.close_s(window), self._first_served_s(window)
+        return not any(
+            not f.majority and _began_s(f) < first_s and close_s < self._resumed_s(f) for f in self._faults
+        )
 
     def check(self, findings: Findings) -> None:
         for window in self._story.measured:
@@ -72,19 +106,16 @@ class Times:
     def _check_window(self, window: int, findings: Findings) -> None:
         close_s, served_s = self._story.timing.close_s(window), self._served_s[window]
         wait_s = min(served_s.values()) - close_s
-        first_s = close_s + min(wait_s, DEADLINE_S)
-        if any(
-            not f.majority and _began_s(f) < first_s and close_s < self._resumed_s(f) for f in self._faults
-        ):
+        if not self._had_majority(window):
             findings.evidence["windows without a majority"] += 1
             return
         findings.evidence["deadlines"] += 1
-        during = [fault for fault in self._faults if _in_force(fault, close_s, first_s)]
-        for kind in [fault.kind for fault in during] or [NO_FAULT]:
+        for kind in self.kinds_in_force(window):
             self.kinds[kind].wait_max_s = _worse(self.kinds[kind].wait_max_s, wait_s)
         if wait_s > DEADLINE_S:
             findings.broke(
-                Promise.DEADLINE, f"the window that closed at {close_s} took {wait_s:.1f} s: {during}"
+                Promise.DEADLINE,
+                f"the window that closed at {close_s} took {wait_s:.1f} s: {self._during(window)}",
             )
             return
         nearby = [fault for fault in self._faults if _in_force(fault, close_s, close_s + DEADLINE_S)]
@@ -102,7 +133,7 @@ class Times:
 
     def _resumed_s(self, fault: Fault) -> float:
         """Windows that close from then on have their deadline again."""
-        return min(self._first_new(fault)[0], fault.end_s + RESUME_S)
+        return min(self._first_new(fault)[0], fault.end_s + fault.resume_s)
 
     def _check_resumption(self, fault: Fault, findings: Findings) -> None:
         took_s = self._first_new(fault)[0] - fault.end_s

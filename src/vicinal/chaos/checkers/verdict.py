@@ -26,6 +26,10 @@ class Promise(StrEnum):
     RECOVERS = "a node recovers by itself"
     FEED = "the change feed delivers every version's window, in order"
     ALERTS = "an alert keeps its identity and never goes back"
+    TOLD = "every due alert and warning reaches the receiver within 15 s"
+    TOLD_TRULY = "no message contradicts the results, and no all-clear is out of date"
+    HEARD = "at most 0.1% of sensors that reported on time are estimated"
+    CLOSED = "no window is published before it closes"
 
 
 class Findings:
@@ -35,6 +39,7 @@ class Findings:
         self.evidence: Counter[str] = Counter()
         """How often each check had something to bite on."""
         self.doubts: list[str] = []
+        self.alert_delays_s: list[float] = []
 
     def broke(self, promise: Promise, example: str, times: int = 1) -> None:
         self.counts[promise] += times
@@ -56,6 +61,8 @@ class KindResult(msgspec.Struct):
     resume_max_s: float | None = None
     """From a majority's return until a newly closed window was read."""
     recovery_max_s: float | None = None
+    unheard_share_max: float = 0.0
+    """In any window: of the sensors that reported on time, those first published without their readings."""
 
 
 class Verdict(msgspec.Struct, frozen=True):
@@ -77,16 +84,22 @@ class Verdict(msgspec.Struct, frozen=True):
     evidence: dict[str, int]
     sync_s_max: float = 0.0
     """The longest that the recorder waited for its disk, which on one machine the nodes share."""
+    alert_delay_max_s: float | None = None
+    """From a window's close until the receiver had its alert or warning."""
 
     @property
     def exit_code(self) -> int:
         return {"pass": 0, "fail": 1, "inconclusive": 3}[self.verdict]
 
     def describe(self) -> str:
-        lines = [f"{'Fault':24}{'Times':>6}{'Worst wait':>12}{'Resumed in':>12}{'Recovered in':>14}"]
+        lines = [
+            f"{'Fault':24}{'Times':>6}{'Worst wait':>12}{'Resumed in':>12}{'Recovered in':>14}{'Unheard':>9}"
+        ]
         for kind, each in sorted(self.kinds.items()):
             wait, resume, recovery = map(_seconds, (each.wait_max_s, each.resume_max_s, each.recovery_max_s))
-            lines.append(f"{kind:24}{each.faults:>6}{wait:>12}{resume:>12}{recovery:>14}")
+            lines.append(
+                f"{kind:24}{each.faults:>6}{wait:>12}{resume:>12}{recovery:>14}{each.unheard_share_max:>9.1%}"
+            )
         lines += ["", "Checked: " + ", ".join(f"{n:,} {name}" for name, n in self.evidence.items()) + ".", ""]
         for broken in self.broken:
             lines.append(f"BROKEN {broken.times:,} times: {broken.promise}")
@@ -99,7 +112,7 @@ class Verdict(msgspec.Struct, frozen=True):
         lines += (f"In doubt: {doubt}." for doubt in self.doubts)
         lines.append(
             f"{self.verdict.upper()}: {self.faults} faults, {self.violations:,} violations, "
-            f"worst wait {_seconds(self.wait_max_s)}."
+            f"worst wait {_seconds(self.wait_max_s)}, slowest alert {_seconds(self.alert_delay_max_s)}."
         )
         return "\n".join(lines)
 

@@ -11,7 +11,7 @@ import psutil
 
 from vicinal.chaos import fault_shim
 from vicinal.chaos.cluster import SIDES, between
-from vicinal.chaos.faults import helpers, operations
+from vicinal.chaos.faults import clocks, helpers, load, operations
 from vicinal.chaos.faults.clocks import boot_with_wrong_clock, fast_clock_one_down, gateway_clocks, node_clock
 from vicinal.chaos.faults.links import (
     cut_gateways,
@@ -225,7 +225,7 @@ def kill_gateways(s: Striker) -> Fault:
     time.sleep(s.random.uniform(0.25, 0.5))
     s.rig.restart_gateways(s.rig.few)
     s.rig.network.heal()
-    return Fault(s.kind, start_s, time.time())
+    return Fault(s.kind, start_s, time.time(), strands=True)
 
 
 _COMMON = (kill, pause)
@@ -236,6 +236,8 @@ _OTHERS = (
     *(kill_in_catch_up, kill_donor, kill_in_backlog, kill_gateways, slow_disks),
     *((full_disk, two_full_disks) if hasattr(psutil.Process, "rlimit") else ()),
     *(fast_clock_one_down, operations.restore, operations.restore_all),
+    *(load.slow_node, load.stall, load.storm, clocks.boot_two_wrong_clocks, clocks.clocks_leap),
+    *(operations.edit, operations.edit_one_down, operations.blackout_in_edit),
 )
 _CHANGES = (operations.add_nodes, operations.retire_node, operations.recut, operations.kill_in_change)
 STRIKES: dict[str, Strike] = {

@@ -4,7 +4,7 @@ import asyncio
 import time
 
 from vicinal.chaos import fault_shim
-from vicinal.chaos.cluster import FEW, MOST
+from vicinal.chaos.cluster import FEW, MOST, SIDES, between
 from vicinal.chaos.faults import helpers
 from vicinal.chaos.history import Fault
 from vicinal.chaos.nemesis import CLOCK_ERRORS_S, Striker
@@ -12,6 +12,8 @@ from vicinal.live.schedule import sleep_until
 
 QUIET_PHASE_S = 0.75
 """Within each second, when no datagram is in flight. One that was would be stamped by the other clock."""
+LEAPS_S = (3600, 40 * 86_400, 365 * 86_400)
+UNHEARD_S = 35.0
 
 
 def node_clock(s: Striker) -> Fault:
@@ -33,13 +35,50 @@ def boot_with_wrong_clock(s: Striker) -> Fault:
     return fault
 
 
+def boot_two_wrong_clocks(s: Striker) -> Fault:
+    """All nodes but one restart with the same wrong clock, which is later set. Every gateway's is right."""
+    rig, began_s = s.rig, time.time()
+    wrong, error_s = rig.others(s.node), s.random.choice((*LEAPS_S, -3600, -int(began_s) + 86_400))
+    for node in wrong:
+        rig.kill_node(node)
+    for node in wrong:
+        rig.dials[node][fault_shim.CLOCK_S] = error_s
+        rig.start_node(node)
+    facts = {"majority": False, "may_acknowledge": True, "began_s": began_s}
+    fault = s.last(rig.nodes, at_least_s=s.window_s + 12, note=f"all but {s.node} by {error_s:+} s", **facts)
+    for node in wrong:
+        rig.dials[node][fault_shim.CLOCK_S] = 0
+    return fault
+
+
+def clocks_leap(s: Striker) -> Fault:
+    """No gateway has been heard for a while, when every node's clock leaps past the retention.
+
+    The nodes may restart meanwhile. Their clocks are set before the gateways are back.
+    """
+    rig, began_s = s.rig, time.time()
+    error_s, restarted = s.random.choice(LEAPS_S[1:]), s.random.random() < 0.5
+    rig.network.impair(between(rig.nodes, SIDES))
+    time.sleep(UNHEARD_S)
+    for node in rig.nodes:
+        rig.dials[node][fault_shim.CLOCK_S] = error_s
+    for node in rig.nodes if restarted else ():
+        rig.restart_node(node)
+    note = f"by {error_s:+} s, {'restarted' if restarted else 'running'}"
+    fault = s.last(rig.nodes, at_least_s=s.window_s + 12, majority=False, began_s=began_s, note=note)
+    for node in rig.nodes:
+        rig.dials[node][fault_shim.CLOCK_S] = 0
+    rig.network.heal(reset=True)
+    return fault
+
+
 def gateway_clocks(s: Striker) -> Fault:
     """Those of a tenth of the gateways, or of nearly all, and of their sensors with them."""
     group, error_s = s.random.choice((FEW, FEW, MOST)), s.clock_error_s()
     sleep_until(int(time.time()) + 1 + QUIET_PHASE_S)
     s.rig.dials[group][fault_shim.CLOCK_S] = error_s
     s.length_s = max(round(s.length_s), s.window_s)
-    fault = s.last([], note=f"{group} by {error_s:+} s")
+    fault = s.last([], note=f"{group} by {error_s:+} s", strands=True)
     s.rig.dials[group][fault_shim.CLOCK_S] = 0
     return fault
 

@@ -24,7 +24,7 @@ def _impair(s: Striker, ways: list[Way], condition: Condition, nodes: Sequence[s
 def partition(s: Striker) -> Fault:
     """One node, with half of the gateways, is cut off from the rest."""
     ways = between([s.node, SIDES[0]], [*s.rig.others(s.node), SIDES[1]])
-    return _impair(s, ways, Condition(cut=True), [s.node], alone=(s.node,))
+    return _impair(s, ways, Condition(cut=True), [s.node], alone=(s.node,), strands=True)
 
 
 def isolate(s: Striker) -> Fault:

@@ -3,7 +3,9 @@
 A command that fails with no other fault in force counts as a node that did not recover.
 """
 
+import asyncio
 import contextlib
+import csv
 import shutil
 import signal
 import subprocess
@@ -13,16 +15,20 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from vicinal.chaos.city import spare_sensors
 from vicinal.chaos.cluster import VICINAL
+from vicinal.chaos.faults import helpers
 from vicinal.chaos.history import Fault
 from vicinal.chaos.nemesis import Striker
 from vicinal.live.schedule import sleep_until
+from vicinal.recording.sensors import write_sensors
 from vicinal.site import paths
 from vicinal.site.cells import REPLICAS
 from vicinal.site.port_allocation import loopback_addresses
 
 AHEAD_S = 15
 """A change returns at once, so the next fault or two strike around its first window."""
+METRE_DEGREES = 1e-5
 
 
 def _run(*arguments: object) -> str:
@@ -122,6 +128,66 @@ def kill_in_change(s: Striker) -> Fault:
     return replace(fault, nodes=(node,), note=note)
 
 
+def edit(s: Striker) -> Fault:
+    """The spare sensors are retired or brought back, and another sensor is moved by a metre."""
+    start_s = _await_plan(s)
+    return _changed(s, start_s, _apply(s, *_edited_list(s)))
+
+
+def edit_one_down(s: Striker) -> Fault:
+    _await_plan(s)
+    s.rig.kill_node(s.node)
+    fault = edit(s)
+    time.sleep(s.length_s)
+    s.rig.start_node(s.node)
+    return replace(fault, end_s=time.time(), nodes=(s.node,))
+
+
+def blackout_in_edit(s: Striker) -> Fault:
+    """Every node dies just as an edit reaches the disk of one. All but one return, and must publish."""
+    rig, options = s.rig, _edited_list(s)
+    _await_plan(s)
+    folders = [rig.node_data(node) / paths.LEARNED for node in rig.nodes]
+    before = _stamps(folders)
+    with ThreadPoolExecutor() as pool:
+        applying = pool.submit(_apply, s, *options)
+        while not applying.done() and _stamps(folders) == before:
+            time.sleep(0.0005)
+        time.sleep(s.random.choice((0, 0.002, 0.005, 0.015)))
+        began_s = time.time()
+        rig.kill_jobs(rig.nodes)
+        # They stay down for long enough that the edit's first window is one of those that they owe.
+        fault = s.last(rig.nodes, at_least_s=AHEAD_S + s.window_s, majority=False, began_s=began_s)
+        for node in rig.others(s.node):
+            rig.start_node(node)
+        asyncio.run(helpers.await_publishing(rig, rig.others(s.node), fault.end_s))
+        rig.start_node(s.node)
+    rig.wait_ready(rig.nodes)
+    failure = _apply(s)
+    rig.follow_site()
+    return replace(fault, stuck=failure, note=f"{s.node} returned last; {applying.result() or 'applied'}")
+
+
+def _edited_list(s: Striker) -> list[str]:
+    site, path = s.rig.site, s.rig.data / "sensors.csv"
+    whole = site.plans[0].city
+    retired = spare_sensors(s.rig.story, whole) if len(site.newest.city) == len(whole) else []
+    write_sensors(whole, path)
+    with path.open(newline="") as file:
+        rows = [row for row in csv.DictReader(file) if row["sensor_id"] not in retired]
+    moved = s.random.choice(rows)
+    moved["lat"] = float(moved["lat"]) + METRE_DEGREES
+    with path.open("w", newline="") as file:
+        csv.writer(file).writerows([moved.keys(), *(row.values() for row in rows)])
+    return ["--sensors", str(path)]
+
+
+def _stamps(folders: list[Path]) -> list[tuple[Path, int]] | None:
+    with contextlib.suppress(FileNotFoundError):
+        return [(path, path.stat().st_mtime_ns) for folder in folders for path in sorted(folder.rglob("*"))]
+    return None
+
+
 def _content(path: Path) -> bytes:
     with contextlib.suppress(FileNotFoundError):
         return path.read_bytes()
@@ -142,7 +208,7 @@ def _other_cut(s: Striker) -> list[str]:
 
 def _await_plan(s: Striker) -> float:
     """One change must have begun before the next."""
-    sleep_until(s.rig.story.timing.close_s(s.rig.site.plans[-1].first_window) + 2)
+    sleep_until(s.rig.story.timing.close_s(s.rig.site.newest.first_window) + 2)
     return time.time()
 
 
@@ -152,7 +218,7 @@ def _apply(s: Striker, *options: str) -> str:
 
 def _changed(s: Striker, start_s: float, failure: str) -> Fault:
     s.rig.follow_site()
-    plan = s.rig.site.plans[-1]
+    plan = s.rig.site.newest
     at_s = s.rig.story.timing.start_s(plan.first_window) - s.rig.story.start_s
     note = f"plan {plan.number} from {at_s} s: {len(plan.cells)} cells on {' '.join(_placed(s))}"
     return Fault(s.kind, start_s, time.time(), stuck=failure, note=note)

@@ -16,6 +16,11 @@ def command(
         list[str] | None, typer.Option(metavar="KIND", help="Only this kind. Repeat it for more.")
     ] = None,
     window: Annotated[int, typer.Option(min=2, max=10, help="Seconds. Shorter ones fit more faults.")] = 10,
+    nodes: Annotated[int, typer.Option(min=3, max=16, help="Central nodes, at the start.")] = 3,
+    cells: Annotated[int, typer.Option(min=1, help="About how many cells to cut the city into.")] = 1,
+    recuts: Annotated[
+        bool, typer.Option("--recuts", help="Every fourth step adds or retires nodes, or recuts the city.")
+    ] = False,
     history: Annotated[
         int | None, typer.Option(min=0, help="Windows to write on the nodes' disks beforehand.")
     ] = None,
@@ -40,7 +45,7 @@ def command(
 
     interrupt_on_termination()
     starter = shlex.split(node_command) if node_command else NODE_COMMAND
-    trial = Trial(gateways, minutes, seed, reads, fault or (), window, history, starter)
+    trial = Trial(gateways, minutes, seed, reads, fault or (), window, history, starter, nodes, cells, recuts)
     with tempfile.TemporaryDirectory(prefix="vicinal-chaos-") as scratch:
         verdict = run(trial, (keep or Path(scratch)).absolute(), lambda line: print(line, file=sys.stderr))
     print(msgspec.json.encode(verdict).decode() if as_json else verdict.describe())

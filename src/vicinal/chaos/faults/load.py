@@ -1,0 +1,87 @@
+"""Faults of overload: a slow node, a stall of every node, and a storm of connections."""
+
+import asyncio
+import contextlib
+import ssl
+import time
+
+import uvloop
+
+from vicinal.chaos import fault_shim
+from vicinal.chaos.cluster import SIDES, between
+from vicinal.chaos.history import Fault
+from vicinal.chaos.nemesis import Striker
+from vicinal.chaos.network import Condition
+from vicinal.live.scenario import STALL_S
+
+SLOW_WINDOWS = 3
+SLOW_COMMIT_S = 0.45
+"""What a synced write takes on a disk that manages 20 operations a second."""
+RUN_S, STOP_S = 0.01, 0.19
+STORM_PER_S = 3000
+STORM_PATIENCE_S = 1.0
+
+
+def slow_node(s: Striker) -> Fault:
+    """For a few windows its disk is slow, or it gets a twentieth of the time to run, or its links crawl."""
+    rig, part, start_s = s.rig, s.random.choice(("disk", "processor", "network")), time.time()
+    if part == "disk":
+        rig.dials[s.node][fault_shim.SYNC_S] = SLOW_COMMIT_S
+    if part == "network":
+        rig.network.impair(between([s.node], [*rig.nodes, *SIDES]), Condition(delay_s=0.3, bytes_per_s=1e5))
+    while time.time() < start_s + SLOW_WINDOWS * s.window_s:
+        if part == "processor":
+            rig.pause_node(s.node)
+        time.sleep(STOP_S)
+        rig.resume_node(s.node)
+        time.sleep(RUN_S)
+    rig.dials[s.node][fault_shim.SYNC_S] = 0
+    rig.network.heal()
+    return Fault(s.kind, start_s, time.time(), (s.node,), note=part)
+
+
+def stall(s: Striker) -> Fault:
+    """Every node is paused. Each window that closes afterwards has its usual deadline."""
+    for node in s.rig.nodes:
+        s.rig.pause_node(node)
+    fault = s.last(s.rig.nodes, at_least_s=STALL_S, majority=False, resume_s=0.0)
+    for node in s.rig.nodes:
+        s.rig.resume_node(node)
+    return fault
+
+
+def storm(s: Striker) -> Fault:
+    """Far more callers than a node can greet come to its port for readers, or to that for gateways."""
+    node, readers = s.rig.site.node(s.node), s.random.random() < 0.7
+    s.rig.start("storm", f"{__name__}:call_in_crowds", node.host, node.port if readers else node.link_port)
+    fault = s.last([s.node], at_least_s=2 * s.window_s, note="readers" if readers else "gateways")
+    s.rig.check_jobs(["storm"])
+    s.rig.kill_jobs(["storm"])
+    return fault
+
+
+def call_in_crowds(host: str, port: int) -> None:
+    """Until it is killed. Each caller begins a TLS handshake, and hangs up after a second."""
+    outgoing = ssl.MemoryBIO()
+    with contextlib.suppress(ssl.SSLWantReadError):
+        ssl.create_default_context().wrap_bio(ssl.MemoryBIO(), outgoing, server_hostname=host).do_handshake()
+    hello = outgoing.read()
+
+    async def call() -> None:
+        with contextlib.suppress(OSError):
+            async with asyncio.timeout(STORM_PATIENCE_S):
+                _, writer = await asyncio.open_connection(host, port)
+                try:
+                    writer.write(hello)
+                    await asyncio.Event().wait()
+                finally:
+                    writer.transport.abort()
+
+    async def run() -> None:
+        async with asyncio.TaskGroup() as callers:
+            while True:
+                for _ in range(STORM_PER_S // 100):
+                    callers.create_task(call())
+                await asyncio.sleep(0.01)
+
+    uvloop.run(run())

@@ -1,0 +1,32 @@
+"""The webhook that a run's alerts are sent to. It writes down each message, with the time that it came."""
+
+import contextlib
+import time
+from collections.abc import AsyncIterator
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import msgspec
+from aiohttp import web
+
+from vicinal.chaos.history import RECEIVED, Received, load_alert_file
+
+
+@contextlib.asynccontextmanager
+async def receiving(site_path: Path, folder: Path) -> AsyncIterator[None]:
+    """Listens at the address that the site's `alerts.toml` gives."""
+    address = urlsplit(load_alert_file(site_path).webhooks[0])
+    with (folder / RECEIVED).open("wb") as file:
+
+        async def take(request: web.BaseRequest) -> web.Response:
+            body = await request.text()
+            file.write(msgspec.json.encode(Received(time.time(), body)) + b"\n")
+            return web.Response(status=204)
+
+        runner = web.ServerRunner(web.Server(take, access_log=None), shutdown_timeout=1)
+        await runner.setup()
+        try:
+            await web.TCPSite(runner, address.hostname, address.port).start()
+            yield
+        finally:
+            await runner.cleanup()
