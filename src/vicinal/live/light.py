@@ -32,7 +32,7 @@ from vicinal.site.settings import read_settings
 GATEWAYS_MIN, GATEWAYS_MAX = 100, 2000
 """For one process. Each holds up to seven files open."""
 GROUP = 50
-"""The readings of this many gateways are worked out at once, while no report can be sent."""
+"""This many gateways make their reports in one turn, so that a storm of retries cannot starve the rest."""
 QUIET_SHARE = 0.2
 """Of a window. Reports are made only after it, when those of the window before have been acknowledged."""
 
@@ -99,7 +99,7 @@ class _Fleet:
                     gateway = self._running[name][0]
                     due_s, entries = gateway.make_reports(window, heard[members])
                     sends[due_s].append((gateway, entries))
-                    await asyncio.sleep(0)
+            await asyncio.sleep(0)
         gc.collect()
         self._tally(story.timing, window, sum(map(len, sends.values())), measured=number >= 0)
         for due_s in sorted(sends):
