@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 
 from vicinal.chaos.checkers.checker import History, check
-from vicinal.chaos.history import Ask, Fault, Read, Sent
+from vicinal.chaos.history import Ask, Fault, Read, Received, Rule, Sent
 from vicinal.core.kinds import Kind, Kinds
 from vicinal.core.report import Outcome
 from vicinal.core.timing import Timing
@@ -100,6 +100,19 @@ class Record:
     answers: list[Answer] = field(default_factory=list)
     sent: list[Sent] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
+    received: list[Received] = field(default_factory=list)
+
+    def measure_noise(self, levels):
+        """The first district's level in each window from the first. The rule `loud` is at 60 dB for 20 s."""
+        for window, level in enumerate(levels, FIRST):
+            span = TIMING.start_s(window), TIMING.close_s(window)
+            result = row("district", CITY.district_ids[0], Kind.NOISE, *span, level, 0.5, 1) | {"stat": "leq"}
+            self.find(Ask.WATCH, window)[0].body["results"].append(result)
+
+    def tell(self, event, close_s, after_s=1.0, name="a"):
+        alert = {"id": name, "rule": "loud", "district": CITY.district_ids[0]}
+        message = {"key": f"{name}.{event}", "event": event, "time": stamp(close_s), "alert": alert}
+        self.received.append(Received(close_s + after_s, msgspec.json.encode(message).decode()))
 
     def add(self, ask, node, asked_s, results, window=None, **more):
         self.answers.append(Answer(ask, node, asked_s, {"results": results}, window, **more))
@@ -137,6 +150,7 @@ class Record:
             return msgspec.json.encode(answers[read.body[0]].body)
 
         story = Story(0, TIMING, WINDOWS, history=0, lead_in=0, start_s=START_S)
+        facts |= {"rules": [Rule("loud", 60, 20)], "received": self.received}
         return check(History(CITY, story, NODES, truth, self.sent, reads, body, self.faults, **facts))
 
 

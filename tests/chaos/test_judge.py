@@ -11,6 +11,7 @@ from tests.chaos.histories import (
     FIRST,
     NODES,
     START_S,
+    TIMING,
     Answer,
     alerts,
     faultless,
@@ -243,7 +244,78 @@ def never_lists_the_oldest_alerts(record):
     record.answers[-1].body["next"] = stamp(START_S + 30)
 
 
+def loud_spell(record, **delays_s):
+    """Over from the third window to the sixth. Each event comes after its delay, or never if that is None."""
+    record.measure_noise([50, 50, 70, 70, 70, 70, 50, 50])
+    for event, at_s in (("warned", 30), ("opened", 40), ("cleared", 70)):
+        if (after_s := delays_s.get(event, 1.0)) is not None:
+            record.tell(event, START_S + at_s, after_s)
+
+
+def never_warns(record):
+    loud_spell(record, warned=None)
+
+
+def never_alerts(record):
+    loud_spell(record, opened=None)
+
+
+def alerts_late(record):
+    loud_spell(record, opened=15.1)
+
+
+def is_late_with_an_alert_too_near_to_call(record):
+    record.tell("opened", CLOSE_S, 16)
+
+
+def leaves_a_second_spell_untold(record):
+    record.measure_noise([70, 70, 50, 70, 70])
+    for event, at_s in (("warned", 10), ("opened", 20), ("cleared", 30)):
+        record.tell(event, START_S + at_s)
+
+
+def alerts_in_quiet(record):
+    record.measure_noise([50] * 8)
+    record.tell("opened", CLOSE_S)
+
+
+def sends_an_old_all_clear(record):
+    record.measure_noise([50] + [70] * 11)
+    record.tell("warned", START_S + 20)
+    record.tell("opened", START_S + 30)
+    record.tell("cleared", START_S + 10, 77, name="earlier")
+
+
+def estimates_a_prompt_gateway(record):
+    """The gateway whose reports are acknowledged late did post them on time."""
+    record.sent = [replace(each, posted_s=TIMING.close_s(each.window) + 0.1) for each in record.sent]
+
+
+def publishes_the_future(record):
+    record.add(Ask.NEWEST, "n1", CLOSE_S + 7, rows(WINDOW, True) + rows(WINDOW + 360 * 24 * 365, True))
+
+
+def is_slow_after_a_stall(record):
+    record.faults.append(
+        Fault("stall", CLOSE_S - 25, CLOSE_S - 5, NODES, majority=False, may_acknowledge=True)
+    )
+    record.faults[-1] = replace(record.faults[-1], resume_s=0)
+    record.answers = [a for a in record.answers if a.ask is Ask.FEED or not 0 < a.asked_s - CLOSE_S < 10]
+    for answer in record.find(Ask.FEED, WINDOW):
+        answer.asked_s += 16
+
+
 SPOILERS = {
+    Promise.TOLD: [
+        never_warns,
+        never_alerts,
+        alerts_late,
+        is_late_with_an_alert_too_near_to_call,
+        leaves_a_second_spell_untold,
+    ],
+    Promise.TOLD_TRULY: [alerts_in_quiet, sends_an_old_all_clear],
+    Promise.HEARD: [estimates_a_prompt_gateway],
+    Promise.CLOSED: [publishes_the_future],
     Promise.KEPT: [loses_an_acknowledged_report, leaves_a_window_out_of_an_hour],
     Promise.DELIVERED: [never_takes_a_report, keeps_a_gateway_waiting, refuses_a_good_report],
     Promise.VERSION: [serves_an_old_version, serves_an_old_hour],
@@ -253,7 +325,7 @@ SPOILERS = {
     Promise.WELL_FORMED: [drops_a_sensor, fails_inside],
     Promise.NEWEST: [serves_an_older_newest, denies_a_published_window],
     Promise.ONCE: [counts_what_was_never_sent, counts_a_window_twice_in_an_hour],
-    Promise.DEADLINE: [misses_a_deadline, misses_it_on_a_healthy_node],
+    Promise.DEADLINE: [misses_a_deadline, misses_it_on_a_healthy_node, is_slow_after_a_stall],
     Promise.REFUSES: [answers_alone, hangs_alone, acknowledges_alone],
     Promise.FILLED: [leaves_a_gap, never_lists_the_oldest_alerts],
     Promise.RESUMES: [resumes_late],
@@ -292,6 +364,41 @@ def test_a_good_history_passes_with_its_waits_by_fault():
     assert (verdict.verdict, verdict.exit_code, verdict.faults, verdict.violations) == ("pass", 0, 2, 0)
     assert verdict.kinds["pause"].wait_max_s == verdict.wait_max_s == 3.01 + 2
     assert verdict.kinds["no fault"].wait_max_s == 0.51
+
+
+def test_alerts_that_come_in_time_pass_even_twice():
+    record = faultless()
+    loud_spell(record, opened=14.9)
+    record.tell("opened", START_S + 40, 25)
+    verdict = record.verdict()
+    assert (verdict.verdict, verdict.alert_delay_max_s) == ("pass", 14.9)
+    assert (verdict.evidence["due warnings"], verdict.evidence["due alerts"]) == (1, 1)
+
+
+@pytest.mark.parametrize(("after_s", "promises"), [(37.9, set()), (38.1, {Promise.TOLD})])
+def test_an_alert_that_loses_its_majority_is_due_30_s_after_that_returns(after_s, promises):
+    record = faultless()
+    loud_spell(record, opened=after_s)
+    record.faults.append(Fault("split", START_S + 47, START_S + 48, NODES, majority=False))
+    assert broken(record) == promises
+
+
+def test_sensors_may_be_estimated_while_their_gateways_are_stranded():
+    record = faultless()
+    estimates_a_prompt_gateway(record)
+    record.faults.append(Fault("partition", START_S, FINAL_S, strands=True))
+    assert broken(record) == set()
+
+
+def test_an_edited_list_must_hold_in_every_row_of_its_window():
+    spare = int(CITY.members[0][0])
+    record, facts = faultless(), {"spares": [CITY.sensor_ids[spare]]}
+    assert record.verdict(**facts).verdict == "pass"
+    for answer in record.find(Ask.FINAL, WINDOW):
+        del answer.body["results"][spare]
+    verdict = record.verdict(**facts)
+    assert verdict.evidence["windows under an edited list"] == 1
+    assert [each.promise for each in verdict.broken] == [Promise.TRUE]
 
 
 def test_a_page_owes_only_the_alerts_of_its_own_time_and_confirmed_districts():

@@ -9,7 +9,7 @@ from vicinal.core.timing import Timing
 from vicinal.live import judge, observer
 from vicinal.live.answers import ANSWERS, Answer, AnswerLog
 from vicinal.live.harness import prepare
-from vicinal.live.outcome import Spread, gather, merge_scores
+from vicinal.live.outcome import Spread, count_overdue, gather, merge_scores, recovery_s
 from vicinal.live.scenario import Scene
 from vicinal.replay.run import Replay
 from vicinal.replay.trial import score_replay
@@ -103,3 +103,23 @@ def test_merged_scores_weigh_each_cell_by_its_estimates():
     (merged,) = merge_scores(parts)
     assert (merged.estimates, merged.unknown) == (400, 100)
     assert (merged.coverage, merged.interval_score) == pytest.approx((0.925, 5.0))
+
+
+def test_recovery_ends_when_the_last_slow_window_has_been_read():
+    waits = [(100, 21.0), (110, 25.0), (120, 4.0), (130, 0.5)]
+    assert recovery_s(waits, 120.1) == 14.9
+    assert recovery_s([*waits, (140, 3.0)], 120.1) is None
+
+
+def test_only_the_windows_of_a_stall_are_given_longer():
+    stall = (100.1, 120.1)
+    assert count_overdue([(100, 50.0), (120, 30.0), (130, 15.0)], stall) == 0
+    assert count_overdue([(80, 16.0), (100, 50.2), (130, 15.1)], stall) == 3
+
+
+def test_the_radio_loses_its_share_in_bursts(played):
+    path, story, _ = played
+    scene = Scene(msgspec.structs.replace(story, loss=0.02), Site.open(path).plans[0].city, 0, 0)
+    lost = np.hstack([scene.dropped(window) for window in range(200)])
+    assert lost.mean() == pytest.approx(0.02, rel=0.1)
+    assert lost[:, 1:][lost[:, :-1]].mean() > 0.6

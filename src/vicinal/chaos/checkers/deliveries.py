@@ -4,6 +4,7 @@ Each rule of a run averages one window, so a verdict can be read from one row. A
 threshold to call, or whose first version no reader saw, makes nothing due.
 """
 
+import itertools
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
@@ -88,11 +89,12 @@ def alerts_reach_the_receiver(
     findings: Findings,
 ) -> None:
     episodes = _episodes(received, findings)
-    for rule in rules:
-        for district, bounds in levels.items():
-            series = _Series(rule, district, bounds, episodes[rule.name, district], timing, findings)
-            series.check_due(times)
-            series.check_told(times)
+    by_name = {rule.name: rule for rule in rules}
+    for name, district in sorted({*itertools.product(by_name, levels), *episodes}):
+        rule = by_name.get(name, Rule(name, math.nan, 0))  # of a built-in rule, only the times are checked
+        series = _Series(rule, district, levels.get(district, {}), episodes[name, district], timing, findings)
+        series.check_due(times)
+        series.check_told(times)
 
 
 def _episodes(received: Iterable[Received], findings: Findings) -> dict[tuple[str, str], list[_Episode]]:
