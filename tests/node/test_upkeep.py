@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from tests.node.tier import Tier
 from vicinal.core.errors import Unavailable
-from vicinal.node import cell, node, reads
+from vicinal.node import node, reads, upkeep
 from vicinal.node.rpc.peers import AskLegacy
 from vicinal.node.workers import pool
 from vicinal.replication.store import SPAN, Value
@@ -82,7 +82,7 @@ class Lone:
 
 @pytest.fixture
 def lone(tmp_path, monkeypatch):
-    monkeypatch.setattr(cell, "SCRUB_PAUSE_S", 3600)
+    monkeypatch.setattr(upkeep, "SCRUB_PAUSE_S", 3600)
     return Lone(tmp_path / "site", monkeypatch)
 
 
@@ -148,9 +148,10 @@ def test_damage_that_a_later_cell_meets_is_not_taken_for_its_own(lone):
 
 def test_retention_deletes_nothing_that_is_recent_by_the_gateways_clocks(lone, monkeypatch):
     wall_s = time.time
-    expired, kept = (int(wall_s()) - days * DAY_S for days in (3, 1))
-    monkeypatch.setattr(cell, "SCRUB_PAUSE_S", 1.0)
+    expired, kept = (int(wall_s()) - days * DAY_S for days in (4, 1))
+    monkeypatch.setattr(upkeep, "SCRUB_PAUSE_S", 0.2)
     monkeypatch.setattr(time, "time", lambda: wall_s() + 365 * DAY_S)
+    scrubbed = CellFiles(lone.data, lone.cell).scrubbed
 
     async def run():
         store = await SqliteStore.open(lone.data, lone.cell)
@@ -158,6 +159,9 @@ def test_retention_deletes_nothing_that_is_recent_by_the_gateways_clocks(lone, m
         await store.close()
         async with lone.running():
             lone.node._clock.hear_gateway("g", wall_s(), asyncio.get_running_loop().time())
+            await lone.until(lambda: scrubbed.exists() and scrubbed.read_text() == str(expired // SPAN))
+            assert lone.extent() == (expired, kept)
+            monkeypatch.setattr(time, "time", wall_s)
             await lone.until(lambda: lone.extent()[0] != expired)
             assert lone.extent()[0] == kept
 

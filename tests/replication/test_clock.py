@@ -3,17 +3,38 @@ from random import Random
 import pytest
 
 from vicinal.replication.clock import AgreedClock
+from vicinal.replication.timeline import STEP_S, Timeline
 
 TRUE_S = 1_800_000_000.0
+HOUR_S, DAY_S = 3600, 86_400
 
 
-def clock_hearing(own_error_s, *peer_errors_s, gateways_error_s=None):
-    clock = AgreedClock(lambda: TRUE_S + own_error_s)
-    if gateways_error_s is not None:
-        clock.hear_gateway("g", TRUE_S + gateways_error_s, 0.0)
-    for peer, error_s in enumerate(peer_errors_s):
-        clock.hear_peer(f"n{peer}", TRUE_S + error_s, 0.0, 0.0)
-    return clock
+class Node:
+    """One node's clock, with what it hears. Errors are in seconds from the true time."""
+
+    def __init__(self, *stretches, made_s=TRUE_S - 100 * DAY_S):
+        self.at_s = self.error_s = 0.0
+        timeline = Timeline(tuple((int(TRUE_S + a), int(TRUE_S + b)) for a, b in stretches))
+        self.clock = AgreedClock(lambda: TRUE_S + self.at_s + self.error_s, timeline=timeline, made_s=made_s)
+
+    def hear(self, own, *peers, gateways=(), kept=None, seconds=1):
+        """Returns the error of the time that it would publish by, if any."""
+        for _ in range(seconds):
+            self.at_s, self.error_s = self.at_s + 1, own
+            true_s = TRUE_S + self.at_s
+            for number, error_s in enumerate(gateways):
+                self.clock.hear_gateway(f"g{number}", true_s + error_s, self.at_s)
+            for number, error_s in enumerate(peers):
+                witnessed_s = None if kept is None or number else true_s + kept
+                self.clock.hear_peer(f"n{number}", true_s + error_s, self.at_s, self.at_s, witnessed_s)
+        now_s = self.clock.witnessed_s(self.at_s)
+        return now_s if now_s is None else round(now_s - true_s, 2)
+
+
+def running():
+    node = Node((-DAY_S, 0))
+    assert node.hear(0, 0, 0, gateways=[0.3]) == 0
+    return node
 
 
 @pytest.mark.parametrize("seed", range(50))
@@ -21,44 +42,89 @@ def test_one_wrong_clock_of_three_changes_nothing(seed):
     random = Random(seed)
     errors = [0.0, 0.0, random.choice([-1, 1]) * 10 ** random.uniform(0, 9)]
     random.shuffle(errors)
-    assert clock_hearing(*errors).now_s(0.0) == pytest.approx(TRUE_S, abs=1e-3)
+    assert Node().hear(*errors, gateways=[0.3], seconds=2) == 0
+    assert Node((-DAY_S, -20)).hear(*errors, seconds=15) == 0
+    assert running().hear(*errors, seconds=40) == 0
 
 
 def test_a_lone_clock_is_not_believed():
-    assert clock_hearing(0.0).now_s(0.0) is None
+    node = Node((-DAY_S, 0))
+    assert node.hear(0, gateways=[0], seconds=20) is None
+    assert node.clock.now_s(node.at_s) is None
 
 
 def test_two_clocks_that_disagree_wait_for_the_gateways():
-    assert clock_hearing(3600.0, 0.0).now_s(0.0) is None
-    assert clock_hearing(3600.0, 0.0, gateways_error_s=0.3).now_s(0.0) == TRUE_S
-    assert clock_hearing(0.0, -3600.0, gateways_error_s=0.3).now_s(0.0) == TRUE_S
+    assert Node((-DAY_S, 0)).hear(HOUR_S, 0, seconds=20) is None
+    assert Node().hear(HOUR_S, 0, gateways=[0.3]) == 0
+    assert Node().hear(0, -HOUR_S, gateways=[0.3]) == 0
 
 
 def test_time_runs_on_when_the_only_peer_jumps():
-    wall_s = TRUE_S
-    clock = AgreedClock(lambda: wall_s)
-    clock.hear_peer("n1", TRUE_S, 0.0, 0.0)
-    wall_s += 10
-    clock.hear_peer("n1", TRUE_S - 86_400, 10.0, 10.0)
-    assert clock.now_s(10.0) == TRUE_S + 10
+    assert running().hear(0, -DAY_S, seconds=40) == 0
 
 
-def after_all_nodes_leap(leap_s, gateways_error_s):
-    wall_s = TRUE_S
-    clock = AgreedClock(lambda: wall_s)
-    for monotonic_s, error_s in ((0.0, 0.0), (10.0, leap_s)):
-        wall_s = TRUE_S + monotonic_s + error_s
-        clock.hear_gateway("g", TRUE_S + monotonic_s + gateways_error_s, monotonic_s)
-        for peer in ("n1", "n2"):
-            clock.hear_peer(peer, wall_s, monotonic_s, monotonic_s)
-    return clock.now_s(10.0) - (TRUE_S + 10)
+@pytest.mark.parametrize("gateways", [[], [0.3], [-TRUE_S], [0.3, 0.3, 30, 365 * DAY_S]])
+@pytest.mark.parametrize("leap_s", [-DAY_S, 30, 365 * DAY_S])
+def test_time_runs_on_when_every_node_leaps_and_the_gateways_do_not(leap_s, gateways):
+    assert running().hear(leap_s, leap_s, leap_s, gateways=gateways, seconds=100) == 0
 
 
-@pytest.mark.parametrize("leap_s", [-86_400, 30, 365 * 86_400])
-def test_time_runs_on_when_every_node_leaps_and_the_gateways_do_not(leap_s):
-    assert after_all_nodes_leap(leap_s, gateways_error_s=0.3) == 0
+def test_a_leap_that_the_gateways_share_is_followed_and_so_is_its_correction():
+    node = running()
+    assert node.hear(HOUR_S, HOUR_S, HOUR_S, gateways=[HOUR_S], seconds=100) == HOUR_S
+    assert node.hear(0, 0, 0, gateways=[0], seconds=2) == 0
+    assert node.clock.may_retract_to(TRUE_S + node.at_s)
 
 
-@pytest.mark.parametrize("gateways_error_s", [3600, -TRUE_S])
-def test_a_leap_of_every_node_is_followed_unless_the_gateways_bear_out_the_old_time(gateways_error_s):
-    assert after_all_nodes_leap(3600, gateways_error_s) == 3600
+@pytest.mark.parametrize("step_s", [-HOUR_S, -200 * DAY_S, -TRUE_S])
+def test_a_step_back_into_the_sites_past_is_not_followed_and_retracts_nothing(step_s):
+    node = running()
+    assert node.hear(step_s, step_s, step_s, gateways=[step_s], seconds=300) == 0
+    assert not node.clock.may_retract_to(TRUE_S + step_s)
+    assert Node((-DAY_S, 0)).hear(step_s, step_s, step_s, gateways=[step_s], seconds=300) is None
+
+
+@pytest.mark.parametrize("gateways", [[], [0.3]])
+def test_nodes_that_start_ahead_publish_nothing_until_they_are_right(gateways):
+    node = Node((-DAY_S, -20))
+    assert node.hear(HOUR_S, HOUR_S, HOUR_S, gateways=gateways, seconds=60) is None
+    assert node.hear(0, 0, 0, gateways=gateways, seconds=2) == 0
+
+
+def test_two_nodes_that_start_ahead_take_the_time_of_the_third():
+    assert Node().hear(HOUR_S, 0, HOUR_S, kept=0) == 0
+    assert Node().hear(HOUR_S, 0, HOUR_S, gateways=[0.3]) == 0
+
+
+@pytest.mark.parametrize("error_s", [-TRUE_S, -DAY_S])
+def test_nodes_whose_clocks_were_not_set_take_the_gateways_time(error_s):
+    node = Node((-9 * DAY_S, -HOUR_S))
+    assert node.hear(error_s, error_s, error_s, seconds=60) is None
+    assert node.hear(error_s, error_s, error_s, gateways=[0.3], seconds=5) == 0.3
+
+
+def test_after_a_long_shutdown_one_gateway_that_knows_the_time_is_enough():
+    node = Node((-9 * DAY_S, -DAY_S))
+    assert node.hear(0, 0, 0, gateways=[-TRUE_S] * 5, seconds=60) is None
+    assert node.hear(0, 0, 0, gateways=[0.3, *[-TRUE_S] * 5]) == 0
+
+
+def test_a_machine_that_was_suspended_takes_the_time_that_a_peer_has_kept():
+    assert running().hear(HOUR_S, HOUR_S, HOUR_S, kept=HOUR_S, seconds=2) == HOUR_S
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_no_leap_of_any_clocks_makes_more_time_pass_for_the_retention(seed):
+    random, node = Random(seed), running()
+    for _ in range(6):
+        error_s = random.choice([0, 10 ** random.uniform(2, 8)])
+        node.hear(error_s, error_s, error_s, gateways=random.choice([[], [0], [error_s]]), seconds=50)
+        since_s = node.clock.timeline.run_back_s(node.clock.witnessed_s(node.at_s), HOUR_S)
+        assert since_s <= TRUE_S + node.at_s - HOUR_S + STEP_S
+
+
+def test_a_timeline_that_missed_a_retraction_does_not_bring_the_future_back():
+    ahead = Timeline(((0, 1000), (9000, 9100)))
+    corrected = ahead.retracting(1100, 110, 910, 3)
+    assert corrected.merged(ahead) == ahead.merged(corrected) == Timeline(((0, 1000),), corrected.retractions)
+    assert [corrected.void_serials(window) for window in (109, 110, 909, 910)] == [0, 1000, 1000, 0]

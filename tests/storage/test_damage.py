@@ -10,7 +10,7 @@ import pytest
 
 from tests.storage.contract import BASE, by_id, report_of, value_of
 from vicinal.core.errors import Damaged, InputError
-from vicinal.replication.store import FOREVER, SPAN, Vote
+from vicinal.replication.store import FOREVER, SPAN, Mended, Vote
 from vicinal.storage import database
 from vicinal.storage.archive import Archive
 from vicinal.storage.files import CellFiles
@@ -42,11 +42,21 @@ async def check(store, whole):
     return len(values)
 
 
+async def mended(store):
+    """It goes on, and names every window whose serial has fallen."""
+    with suppress(Mended):
+        await store.scrub(0, FOREVER)
+    serials = await store.serials(0, FOREVER)
+    assert all(serials.get(window, 0) < serial for window, serial in store.lost.items())
+
+
 async def recover(folder):
     """Reopens as a replica would, and refills. Returns how many values had been kept, and the problems."""
     store = await SqliteStore.open(folder, CELL)
     try:
         await check(store, whole=False)
+    except Mended:
+        await mended(store)
     except Damaged:
         with pytest.raises(Damaged):
             await store.digest(0, FOREVER)

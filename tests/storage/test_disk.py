@@ -4,6 +4,7 @@ import asyncio
 import random
 import resource
 import shutil
+import sqlite3
 import subprocess
 import sys
 import threading
@@ -19,7 +20,8 @@ from tests.site.cities import files_in, grid_city, vicinal
 from tests.storage.contract import BASE, report_of, value_of
 from tests.storage.writer import CELL
 from vicinal.core.errors import Damaged, InputError, Unavailable
-from vicinal.replication.store import FOREVER, SPAN, Vote, digest_of
+from vicinal.replication.store import FOREVER, SPAN, Filed, Mended, Vote, digest_of
+from vicinal.replication.timeline import Retraction
 from vicinal.site import locks, paths
 from vicinal.site.auth import credentials
 from vicinal.site.auth.tokens import Access, Role
@@ -30,6 +32,7 @@ from vicinal.storage.archive import Archive
 from vicinal.storage.backup import back_up, restore
 from vicinal.storage.datadir import claim
 from vicinal.storage.files import CellFiles
+from vicinal.storage.retraction import retract
 from vicinal.storage.store import SqliteStore
 
 
@@ -268,7 +271,7 @@ def test_a_restored_node_keeps_the_credentials_that_came_after_its_bundle(tmp_pa
     assert access.gateway(f"Bearer {revoked}") is None
 
 
-def test_damage_stops_a_backup_or_a_restore_and_leaves_nothing(tmp_path):
+def test_damage_stops_a_backup_and_leaves_nothing(tmp_path):
     site, other = (create_site(tmp_path / name, grid_city(4)) for name in ("site", "other"))
     data, backup = site.data_dir("n1"), tmp_path / "backup"
     with pytest.raises(InputError, match="no node's data"):
@@ -283,6 +286,82 @@ def test_damage_stops_a_backup_or_a_restore_and_leaves_nothing(tmp_path):
         path.write_bytes(path.read_bytes().replace(value_of(BASE).detail[:8], bytes(8)))
     with pytest.raises(Damaged, match="another node"):
         back_up(site, "n1", data, tmp_path / "out/new", link_to=backup)
-    with pytest.raises(Damaged, match="another backup"):
-        restore(site, "n1", backup, tmp_path / "out/new")
     assert files_in(tmp_path / "out") == set()
+
+
+@pytest.mark.parametrize("harm", ["a row", "a file", "the manifest"])
+def test_a_restore_keeps_all_that_is_sound_and_names_the_rest(tmp_path, harm):
+    site = create_site(tmp_path / "site", grid_city(4))
+    data, backup = site.data_dir("n1"), tmp_path / "backup"
+    values = [value_of(window) for window in (BASE, BASE + 1, BASE + SPAN)]
+    with claim(data, site.id, "n1"):
+        use(data, lambda store: store.commit(values))
+    back_up(site, "n1", data, backup)
+    path = (
+        backup / "manifest" if harm == "the manifest" else CellFiles(backup, CELL).history(BASE // SPAN).path
+    )
+    if harm == "a file":
+        path.unlink()
+    else:
+        path.write_bytes(
+            path.read_bytes().replace(values[0].detail[:8], bytes(8)).replace(b"cells", b"calls")
+        )
+    assert f"Not restored: {path}" in vicinal("restore", site.path, backup, "--node", "n2")
+    with closing(Archive(site.data_dir("n2"), CELL)) as archive:
+        restored = [archive.value(value.window) for value in values]
+    gone = {"a row": 1, "a file": 2, "the manifest": 0}[harm]
+    assert restored == [None] * gone + values[gone:]
+
+
+def test_the_files_of_another_site_are_set_aside_whole(tmp_path):
+    for name in ("real", "trial"):
+        with claim(tmp_path / name, name, "n1"):
+            use(tmp_path / name, lambda store: store.commit([value_of(BASE)]))
+            use(tmp_path / name, lambda store: store.add_reports([Filed.of(BASE + 1, b"made up")]))
+    checkpoint.save(tmp_path / "trial", CELL, b"state")
+    shutil.rmtree(tmp_path / "real/cells")
+    shutil.copytree(tmp_path / "trial/cells", tmp_path / "real/cells")
+
+    async def look(store):
+        assert (await store.extent(), await store.pending()) == (None, {})
+        assert all("belongs to another site" in problem for problem in store.problems)
+        assert len(store.problems) == 3
+
+    use(tmp_path / "real", look)
+    assert checkpoint.load(tmp_path / "real", CELL) is None
+
+
+def test_damage_to_one_hour_lowers_only_its_windows_until_they_are_committed_again(tmp_path):
+    values = [value_of(window, 2) for window in (BASE, BASE + 1, BASE + SPAN)]
+    use(tmp_path, lambda store: store.commit(values))
+
+    async def scenario(store):
+        with closing(sqlite3.connect(CellFiles(tmp_path, CELL).history(BASE // SPAN).path)) as file, file:
+            file.execute("UPDATE details SET crc = crc + 1 WHERE window = ?", (BASE,))
+        for outcome in await asyncio.gather(store.value(BASE), store.value(BASE), return_exceptions=True):
+            assert isinstance(outcome, Mended)
+        assert (store.lost, len(store.problems)) == ({BASE: 2}, 1)
+        assert await store.serials(0, FOREVER) == {BASE + 1: 2, BASE + SPAN: 2}
+        await store.commit([value_of(BASE, 1)])
+        assert store.lost == {BASE: 2}
+        await store.commit(values)
+        assert (store.lost, await store.value(BASE)) == ({}, values[0])
+
+    use(tmp_path, scenario)
+
+
+def test_a_retraction_takes_out_only_its_windows_and_keeps_their_files(tmp_path):
+    kept = [value_of(BASE), value_of(BASE + 3, 1001), value_of(BASE + 2 * SPAN)]
+    void = [value_of(BASE + 1), value_of(BASE + SPAN, 7)]
+    use(tmp_path, lambda store: store.commit(kept + void))
+    use(tmp_path, lambda store: store.add_reports([Filed.of(BASE, b"late"), Filed.of(BASE + 2, b"early")]))
+    for _ in range(2):
+        retract(tmp_path, CELL, [Retraction(BASE + 1, BASE + SPAN + 1, 1000)])
+
+    async def look(store):
+        assert [await store.value(window) for window in await store.serials(0, FOREVER)] == kept
+        assert (await store.pending(), store.problems) == ({BASE: 1}, [])
+
+    use(tmp_path, look)
+    copies = CellFiles(tmp_path, CELL).folder.glob("retracted/*/*.db")
+    assert any(void[0].detail[:100] in path.read_bytes() for path in copies)

@@ -1,6 +1,7 @@
 """A disk that takes time to sync, can be full or damaged, and loses what it has not synced."""
 
 import asyncio
+import zlib
 from dataclasses import dataclass, field
 
 from vicinal.core.errors import Damaged, Unavailable
@@ -31,6 +32,7 @@ class FakeStore:
 
     def __init__(self, platter, sync_s, on_commit=lambda value: None):
         self.platter = platter
+        self.lost = {}
         self.full = self.damaged = self.crashed = False
         self._sync_s = sync_s
         self._on_commit = on_commit
@@ -68,6 +70,8 @@ class FakeStore:
                 held = self.platter.values.get(value.window)
                 if held is None or held.serial < value.serial:
                     self.platter.values[value.window] = value
+                if value.serial >= self.lost.get(value.window, 0):
+                    self.lost.pop(value.window, None)
 
         await self._write(change)
 
@@ -98,6 +102,18 @@ class FakeStore:
         for window, value in self._read().values.items():
             pairs.setdefault(window // SPAN, []).append((window, value.serial))
         return {span: (len(held), digest_of(held)) for span, held in pairs.items()}
+
+    async def checksums(self, span):
+        values = self._read().values.items()
+        return {w: (value.serial, zlib.crc32(value.detail)) for w, value in values if w // SPAN == span}
+
+    async def discard(self, span, windows):
+        self.lose(windows)
+
+    def lose(self, windows):
+        """Damage to committed values alone, which the store mends while it runs."""
+        for window in windows:
+            self.lost[window] = max(self.lost.get(window, 0), self.platter.values.pop(window).serial)
 
     async def extent(self):
         values = self._read().values

@@ -19,7 +19,7 @@ class Faults:
         self.world, self.random = world, world.random
         self.count = 0
         self.single = [self.kill, self.wipe, self.pause, self.isolate, self.cut_one_way, self.cut_one_link]
-        self.single += [self.fill_disk, self.slow_disk, self.damage, self.shift_clock]
+        self.single += [self.fill_disk, self.slow_disk, self.damage, self.rot, self.shift_clock]
 
     async def kill(self, host, seconds):
         if host.tasks:
@@ -40,6 +40,12 @@ class Faults:
             for table in (host.platter.values, host.platter.votes, host.platter.reports):
                 for key in [key for key in table if self.random.random() < 0.5]:
                     del table[key]
+
+    async def rot(self, host, seconds):
+        """Committed values alone are damaged, and the replica runs on."""
+        if host.replica and self.world.none_lost():
+            host.lost = True
+            host.store.lose([window for window in host.platter.values if self.random.random() < 0.5])
 
     async def power_cut(self, host, seconds):
         await asyncio.gather(

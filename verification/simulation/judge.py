@@ -58,6 +58,7 @@ class Judge:
                 held, vote = host.platter.values.get(window), host.platter.votes.get((window, serial))
                 knows = (held and held.serial >= serial) or (vote and vote.value == value)
                 voting = host.replica and not host.store.damaged and host.replica.trust.first <= window
+                voting = voting and window not in host.store.lost
                 safe += bool(knows or (host.lost and not voting))
             if safe < 2:
                 self.fail(f"a majority could vote again on {(window, serial)} without finding its value")

@@ -91,7 +91,7 @@ async def _drop_first(original, self, values):
 
 @mutant("8: a read asks no peer", Replica, "confirm")
 async def _read_alone(original, self, claims):
-    return await self._holds(claims)
+    return await self.holds(claims)
 
 
 @mutant("9: a restart does not wait to catch up", Repair, "_catch_up")

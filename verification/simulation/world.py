@@ -17,7 +17,7 @@ from vicinal.replication.store import SPAN
 
 NAMES = ("a", "b", "c")
 TIMING = Timing(2, 1)
-EPOCH_S = (1000 * SPAN - 6) * TIMING.window_s
+EPOCH_S = (2_500_000 * SPAN - 6) * TIMING.window_s
 """The run crosses from one span into the next."""
 
 
@@ -47,7 +47,12 @@ class Host:
             lambda: self.thaw_s() + world.random.expovariate(1 / self.sync_s),
             world.on_commit,
         )
-        self.clock = AgreedClock(lambda: true_s() + self.skew_s)
+        self.clock = AgreedClock(
+            lambda: true_s() + self.skew_s,
+            timeline=self.clock and self.clock.timeline,
+            made_s=EPOCH_S,
+            silence_s=TIMING.window_s + 2,
+        )
         seat = Seat("cell", self.name, NAMES, TIMING, lateness_windows=1000)
         replica = Replica(seat, self.store, self, self, self.clock, Random(world.random.random()))
         self.tasks.spawn(self._run(replica))
@@ -153,6 +158,11 @@ class World:
 
     def none_lost(self):
         for host in self.hosts.values():
-            if host.lost and host.replica and not host.store.damaged and host.replica.trust.caught_up:
+            if (
+                host.lost
+                and host.replica
+                and not (host.store.damaged or host.store.lost)
+                and host.replica.trust.caught_up
+            ):
                 host.lost = False
         return not any(host.lost for host in self.hosts.values())

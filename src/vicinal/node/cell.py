@@ -3,8 +3,9 @@
 import asyncio
 import logging
 import math
+import secrets
 from collections.abc import Callable, Sequence
-from contextlib import closing, suppress
+from contextlib import closing
 from pathlib import Path
 from random import SystemRandom
 
@@ -13,14 +14,17 @@ from vicinal.alerts.rules import Rule
 from vicinal.core.errors import Damaged, Unavailable
 from vicinal.node.messages.worker import Fit
 from vicinal.node.rpc.peers import AskLegacy, AskModel, CellRequest, Forward, Halo, Legacy, Mesh, Model
+from vicinal.node.upkeep import keep_history
 from vicinal.node.workers.handover import IDLE_WINDOWS, Ask, LifelongBuilder
 from vicinal.node.workers.pool import Pool, Urgency
 from vicinal.node.workers.supervisor import WorkerBuilder
 from vicinal.replication.clock import AgreedClock
+from vicinal.replication.durable_state import Ledger
 from vicinal.replication.interfaces import Seat
 from vicinal.replication.messages import Accept, Checked, Done, Prepare, Reply, Share
 from vicinal.replication.replica import Replica
-from vicinal.replication.store import SPAN, Claim, Value
+from vicinal.replication.store import Claim, Value
+from vicinal.results.versions import raised
 from vicinal.schema.upstream import CellStatus
 from vicinal.site.site import Site
 from vicinal.storage import checkpoint
@@ -33,8 +37,7 @@ REBOOT_S = 0.5
 REST_S = 3600.0
 """An ended cell that nobody needs compares itself with its peers this often."""
 WAKE_S = 1.0
-SCRUB_PAUSE_S = 60.0
-"""Between spans, so that a month of history is checked every twelve hours."""
+_PROCESS = secrets.token_hex(8)
 
 
 def seat_of(site: Site, cell: str, node: str) -> Seat:
@@ -42,7 +45,17 @@ def seat_of(site: Site, cell: str, node: str) -> Seat:
     day = DAY_S / settings.timing.window_s
     retention = None if settings.retention_days is None else int(settings.retention_days * day)
     lateness = int(settings.lateness_days * day)
-    return Seat(cell, node, site.cell(cell).replicas, settings.timing, lateness, retention, *site.span(cell))
+    return Seat(
+        cell,
+        node,
+        site.cell(cell).replicas,
+        settings.timing,
+        lateness,
+        retention,
+        *site.span(cell),
+        process=_PROCESS,
+        raise_versions=raised,
+    )
 
 
 class HeldCell:
@@ -80,6 +93,11 @@ class HeldCell:
     @property
     def replica(self) -> Replica:
         return self._booted()[1]
+
+    @property
+    def ledgers(self) -> list[Ledger]:
+        """Its own, unless it is starting."""
+        return [self._boot[1].ledger] if self._boot else []
 
     def awake(self) -> Replica:
         if self.resting:
@@ -129,7 +147,7 @@ class HeldCell:
         return Done()
 
     async def verify(self, window: int) -> None:
-        """If the window is damaged, the cell boots again and repairs it."""
+        """If the window is damaged, it is set aside and fetched again."""
         store, replica, _ = self._booted()
         await replica.ledger.read(store.scrub(window, window + 1))
 
@@ -159,7 +177,8 @@ class HeldCell:
         found = [self._trouble]
         if self._boot is not None:
             store, replica, builder = self._boot
-            found = [replica.ledger.write_failure, builder.worker.problem(), *store.problems, self._trouble]
+            trouble = "" if replica.trust.caught_up else self._trouble
+            found = [*replica.problems(), builder.worker.problem(), *store.problems, trouble]
         return [f"cell {self.seat.cell}: {problem}" for problem in dict.fromkeys(found) if problem]
 
     def _booted(self) -> tuple[SqliteStore, Replica, LifelongBuilder]:
@@ -176,7 +195,9 @@ class HeldCell:
             replica = Replica(self.seat, store, self._mesh, builder, self._clock, SystemRandom(), booted_s)
             await replica.load()
             self._boot = (store, replica, builder)
-            await together(replica.run(self._work(replica)), builder.run(replica), self._tend(store, replica))
+            await together(
+                replica.run(self._work(replica)), builder.run(replica), keep_history(store, replica)
+            )
         finally:
             self._boot, self.resting = None, False
             await store.close()
@@ -224,27 +245,3 @@ class HeldCell:
         if value.window > self._delay[0] and now_s is not None:
             self._delay = (value.window, now_s - self.seat.timing.close_s(value.window))
         self._on_commit(self.seat.cell, value)
-
-    def _expired_before(self, replica: Replica, retention_windows: int) -> int:
-        """Deleting cannot be undone, so the gateways' clocks must allow it too."""
-        at_s = monotonic_s()
-        floor, offset_s = replica.trust.floor(at_s), self._clock.gateways_offset_s(at_s)
-        if offset_s is None:
-            return floor
-        return max(0, min(floor, self.seat.timing.window_at(at_s + offset_s) - retention_windows))
-
-    async def _tend(self, store: SqliteStore, replica: Replica) -> None:
-        """Applies the retention, and checks the history for damage, a span at a time, newest first."""
-        ledger, span = replica.ledger, -1
-        while True:
-            await asyncio.sleep(SCRUB_PAUSE_S)
-            await replica.turns.give_way()
-            if replica.trust.caught_up:
-                self._trouble = ""
-            with suppress(Unavailable):
-                if self.seat.retention_windows is not None:
-                    await ledger.read(store.prune(self._expired_before(replica, self.seat.retention_windows)))
-                extent = await ledger.read(store.extent())
-                oldest, newest = extent or (0, 0)
-                span = span - 1 if span > oldest // SPAN else newest // SPAN
-                await ledger.read(store.scrub(span * SPAN, (span + 1) * SPAN))

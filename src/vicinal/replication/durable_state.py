@@ -14,7 +14,7 @@ from vicinal.aio import Signal, monotonic_s
 from vicinal.core.errors import Damaged, Unavailable
 from vicinal.replication import acceptor
 from vicinal.replication.messages import Accept, Commit, Decided, Done, Outbid, Prepare, Promise
-from vicinal.replication.store import Filed, Store, Value, Vote
+from vicinal.replication.store import Filed, Mended, Store, Value, Vote
 
 T = TypeVar("T")
 WRITE_FAILURE_MEMORY_S = 15.0
@@ -29,8 +29,15 @@ class Waiting:
 
 
 class Ledger:
-    def __init__(self, store: Store, on_commit: Callable[[Value], None]) -> None:
+    def __init__(
+        self,
+        store: Store,
+        on_commit: Callable[[Value], None],
+        void_serials: Callable[[int], int] = lambda _: 0,
+    ) -> None:
         self.store = store
+        self.void_serials = void_serials
+        """For a window, the serials up to this one were retracted."""
         self.votes: dict[int, dict[int, Vote]] = {}
         """By window, then serial."""
         self.waiting: dict[int, Waiting] = {}
@@ -58,13 +65,18 @@ class Ledger:
         return why if monotonic_s() - at_s < WRITE_FAILURE_MEMORY_S else ""
 
     async def read(self, reading: Awaitable[T]) -> T:
-        """Awaits a call to the store. Damage ends this replica's boot."""
+        """Awaits a call to the store. Damage that is not mended ends this replica's boot."""
         try:
             return await reading
+        except Mended as damage:
+            raise Unavailable(str(damage)) from damage
         except Damaged as damage:
             if not self._damage.done():
                 self._damage.set_result(damage)
             raise Unavailable(f"the disk is damaged: {damage}") from damage
+
+    def has_lost(self, first: int, end: int) -> bool:
+        return any(first <= window < end for window in self.store.lost)
 
     async def until_damaged(self) -> None:
         raise await self._damage
@@ -84,6 +96,10 @@ class Ledger:
                 if value is None:
                     raise Unavailable("the window has passed out of retention")
                 return Decided(value)
+            if slot.window in self.store.lost:
+                raise Unavailable("this copy of the window was damaged, and is being fetched again")
+            if slot.serial <= self.void_serials(slot.window):
+                raise Unavailable("the window was published before its time, and has been retracted")
             vote = self._vote(slot.window, slot.serial)
             reply: Promise | Done | Outbid
             if isinstance(request, Prepare):
@@ -106,6 +122,7 @@ class Ledger:
         return vote.value if vote.accepted == commit.ballot else None
 
     async def commit(self, values: Sequence[Value]) -> None:
+        values = [value for value in values if value.serial > self.void_serials(value.window)]
         await self._write(self.store.commit(values))
         for value in values:
             self.newest_window = max(self.newest_window, value.window)

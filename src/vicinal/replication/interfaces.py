@@ -26,6 +26,10 @@ class Seat:
     """Lowered once, when a later plan is decided."""
     admit: Callable[[int], None] = lambda _: None
     """Called before each report or vote. Raises `Unavailable` if a change of plan has sealed its window."""
+    process: str = ""
+    """Tells two processes of one node apart."""
+    raise_versions: Callable[[bytes, bytes, int], tuple[bytes, bytes]] = lambda *parts: parts[:2]
+    """Adds to every version in a first block's summary and detail."""
 
     @cached_property
     def peers(self) -> tuple[str, ...]:

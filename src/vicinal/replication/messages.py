@@ -3,6 +3,7 @@
 import msgspec
 
 from vicinal.replication.store import Ballot, Claim, Filed, Value, Vote
+from vicinal.replication.timeline import Timeline
 
 
 class Message(msgspec.Struct, array_like=True, frozen=True):
@@ -15,6 +16,9 @@ class Done(Message, frozen=True, tag="Done"):
 
 class Hello(Message, frozen=True, tag="Hello"):
     """A heartbeat. Answered by `Standing`."""
+
+    node: str = ""
+    process: str = ""
 
 
 class Standing(Message, frozen=True, tag="Standing"):
@@ -31,6 +35,12 @@ class Standing(Message, frozen=True, tag="Standing"):
     """The newest window whose block it is building, or -1."""
     kept_s: float | None = None
     """`AgreedClock.kept_s`"""
+    witnessed_s: float | None = None
+    timeline: Timeline = Timeline()
+    process: str = ""
+    """Tells two processes of one node apart."""
+    yours: str = ""
+    """The process that answers it at the asker's address, if one does."""
 
 
 class Share(Message, frozen=True, tag="Share"):
@@ -116,6 +126,12 @@ class AskSpans(Message, frozen=True, tag="AskSpans"):
     digest: int
 
 
+class AskChecksums(Message, frozen=True, tag="AskChecksums"):
+    """Answered by `Spans`, with the serial and checksum of each window in the span."""
+
+    span: int
+
+
 class Spans(Message, frozen=True, tag="Spans"):
     spans: dict[int, tuple[int, int]]
 
@@ -154,5 +170,6 @@ Request = (
     | AskSpans
     | AskSerials
     | AskValues
+    | AskChecksums
 )
 Reply = Done | Standing | Promise | Outbid | Decided | Checked | OpenWindow | Spans | Numbers | Values

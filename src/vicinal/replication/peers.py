@@ -1,6 +1,6 @@
 """A replica's peers: asking them, and what they last said of themselves."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import TypeVar
 
@@ -9,6 +9,7 @@ from vicinal.core.errors import Unavailable
 from vicinal.replication.interfaces import Network, Seat
 from vicinal.replication.messages import Hello, Reply, Request, Standing
 from vicinal.replication.store import FOREVER
+from vicinal.replication.timeline import Retraction
 
 R = TypeVar("R")
 TIMEOUT_S = 5.0
@@ -19,7 +20,12 @@ REACHABLE_S = 4.0
 
 
 class Peers:
-    def __init__(self, seat: Seat, network: Network, background: Background) -> None:
+    def __init__(
+        self, seat: Seat, network: Network, background: Background, retractions: Sequence[Retraction] = ()
+    ) -> None:
+        """`retractions` are those that this replica has applied."""
+        self._retractions = retractions
+        self._doubles: dict[str, tuple[float, float]] = {}
         self._seat = seat
         self._network = network
         self._background = background
@@ -52,7 +58,8 @@ class Peers:
         """One heartbeat."""
         self._greeted_s[peer] = monotonic_s()
         try:
-            standing = await self.ask(peer, Hello(), Standing, REACHABLE_S)
+            standing = await self.ask(peer, Hello(self._seat.node, self._seat.process), Standing, REACHABLE_S)
+            self._check_fit(peer, standing)
         except Unavailable:
             self._heard.pop(peer, None)
             raise
@@ -60,6 +67,34 @@ class Peers:
             del self._greeted_s[peer]
         self._heard[peer] = (monotonic_s(), standing)
         return standing
+
+    def greeted_by(self, hello: Hello) -> str:
+        """The process that answers at the greeter's address. A greeter that is another one is noted."""
+        listed = self.heard().get(hello.node)
+        if listed and listed.process != hello.process:
+            self._note_double(hello.node)
+        return listed.process if listed else ""
+
+    def problems(self) -> list[str]:
+        now_s = monotonic_s()
+        return [
+            f"two processes run as node {node}; stop the one that is not at its address in site.toml"
+            for node, (since_s, last_s) in self._doubles.items()
+            if last_s - since_s > REACHABLE_S > now_s - last_s
+        ]
+
+    def _check_fit(self, peer: str, standing: Standing) -> None:
+        """A second process of one node would make a false majority, so it counts no peer as heard."""
+        if standing.yours not in ("", self._seat.process):
+            self._note_double(self._seat.node)
+            raise Unavailable(f"{peer} knows another process as {self._seat.node}")
+        if not set(standing.timeline.retractions) >= set(self._retractions):
+            raise Unavailable(f"{peer} has yet to retract windows")
+
+    def _note_double(self, node: str) -> None:
+        now_s = monotonic_s()
+        since_s, last_s = self._doubles.get(node, (now_s, now_s))
+        self._doubles[node] = (since_s if now_s - last_s < REACHABLE_S else now_s, now_s)
 
     def heard(self) -> dict[str, Standing]:
         since_s = monotonic_s() - REACHABLE_S

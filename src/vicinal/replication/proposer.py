@@ -59,7 +59,10 @@ class Proposer:
         finally:
             self.building.remove(window)
         ids = (previous.used if previous else b"") + b"".join(report.id for report in reports)
-        value = Value(window, previous.serial + 1 if previous else 1, ids, summary, detail)
+        last = previous.serial if previous else ledger.void_serials(window)
+        if last and not previous:
+            summary, detail = self._seat.raise_versions(summary, detail, last)
+        value = Value(window, last + 1, ids, summary, detail)
         for attempt in range(TRIES):
             self._round += 1
             outbid = await self._try(value, (self._round, self._boot))

@@ -64,8 +64,9 @@ class Replica:
         self._clock = clock
         self._builder = builder
         self._background = background = Background()
-        self.ledger = ledger = Ledger(store, builder.committed)
-        self.peers = peers = Peers(seat, network, background)
+        self.ledger = ledger = Ledger(store, builder.committed, lambda w: clock.timeline.void_serials(w))
+        self._retractions = clock.timeline.retractions
+        self.peers = peers = Peers(seat, network, background, self._retractions)
         self.trust = trust = Trust(seat, clock, monotonic_s() if booted_s is None else booted_s)
         self.proposer = proposer = Proposer(seat, ledger, peers, trust, builder, background, random)
         self.turns = turns = Turns(seat, clock, ledger, peers, proposer, background, self.able)
@@ -144,12 +145,11 @@ class Replica:
 
     async def handle(self, request: Request) -> Reply:
         """Answers a peer."""
+        if not isinstance(request, Hello):
+            self._check_retractions()
         match request:
             case Hello():
-                newest = max([self.ledger.newest_window, *self.ledger.votes])
-                work = self._late.busy, max(self.proposer.building, default=-1)
-                kept_s = self._clock.kept_s(monotonic_s())
-                return Standing(self._clock.wall_s(), newest, self.trust.first, self.able(), *work, kept_s)
+                return self._standing(request)
             case AskLate():
                 return Numbers(self._late.agenda())
             case Share():
@@ -167,6 +167,33 @@ class Replica:
             case _:
                 return await anti_entropy.answer(self.ledger, request)
 
+    def problems(self) -> list[str]:
+        disputes = [
+            f"window {window} has other contents on a peer; replace the node that was given foreign files"
+            for window in self.repair.disputed.values()
+        ]
+        return [self.ledger.write_failure, *self.peers.problems(), *disputes]
+
+    def _standing(self, hello: Hello) -> Standing:
+        clock, at_s = self._clock, monotonic_s()
+        return Standing(
+            wall_s=clock.wall_s(),
+            newest_window=max([self.ledger.newest_window, *self.ledger.votes]),
+            trusted_from=self.trust.first,
+            able=self.able(),
+            busy=self._late.busy,
+            building=max(self.proposer.building, default=-1),
+            kept_s=clock.kept_s(at_s),
+            witnessed_s=clock.witnessed_s(at_s),
+            timeline=clock.timeline,
+            process=self.seat.process,
+            yours=self.peers.greeted_by(hello),
+        )
+
+    def _check_retractions(self) -> None:
+        if self._clock.timeline.retractions != self._retractions:
+            raise Unavailable(f"{self.seat.node} is about to start again, to retract windows")
+
     async def _replicate(self, reports: list[tuple[Filed, str]]) -> None:
         """Our copy first. A peer that confirms, loses its disk and catches up then finds it again here."""
         share = Share.of(reports)
@@ -178,6 +205,7 @@ class Replica:
         newest = max((report.window for report in share.reports), default=0)
         if newest >= self.seat.end_window:
             raise Unavailable(f"cell {self.seat.cell} has ended; a later plan has that window")
+        self._check_retractions()
         self.seat.admit(newest)
         await self.ledger.add_reports(share.reports)
         for report, gateway in zip(share.reports, share.gateways, strict=True):
@@ -205,6 +233,7 @@ class Replica:
         return [
             self._vouches_for(claim)
             and claim.digest == await ledger.read(ledger.store.digest(claim.first, claim.end))
+            and not ledger.has_lost(claim.first, claim.end)
             for claim in claims
         ]
 
@@ -221,7 +250,8 @@ class Replica:
             with suppress(Unavailable):
                 standing = await self.peers.greet(peer)
                 newest = max([standing.newest_window, self.ledger.newest_window, *self.ledger.votes])
-                self._clock.hear_peer(peer, standing.wall_s, asked_s, monotonic_s())
+                self._clock.hear_timeline(peer, standing.timeline)
+                self._clock.hear_peer(peer, standing.wall_s, asked_s, monotonic_s(), standing.witnessed_s)
                 self.trust.hear_peer(standing, asked_s, newest, monotonic_s())
             settled = self.trust.caught_up and peer in self.peers.heard() and not self.turns.live
             calm_s = min(self.turns.calm_s(), CALM_HEARTBEAT_S) if settled else 0.0

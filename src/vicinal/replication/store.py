@@ -1,11 +1,12 @@
 """What the protocol keeps on disk, and the narrow interface that it keeps it through."""
 
 import hashlib
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from typing import Protocol
 
 import msgspec
 
+from vicinal.core.errors import Damaged
 from vicinal.core.timing import FOREVER as FOREVER
 from vicinal.core.timing import SPAN as SPAN
 
@@ -70,14 +71,22 @@ def digest_of(serials: Iterable[tuple[int, int]]) -> int:
     return digest
 
 
+class Mended(Damaged):
+    """A call met damage in the history. The store has set that part aside, and goes on."""
+
+
 class Store(Protocol):
     """One cell's disk on one node.
 
     Writes take effect in the order of their calls, and are on disk when they return, even if the caller
     is cancelled meanwhile. Reads see every write that has returned and nothing that is not yet on disk.
-    A write that fails raises `Unavailable`. A call that meets damage sets the damaged part aside and
-    raises `Damaged`, as does every later call: the replica must then reopen the store and catch up.
+    A write that fails raises `Unavailable`. A call that meets damage sets the damaged part aside.
+    It raises `Mended` if only committed values were lost. Otherwise it raises `Damaged`, as does every
+    later call: the replica must then reopen the store and catch up.
     """
+
+    lost: dict[int, int]
+    """The serial that each window had before damage lowered it. It leaves once it has that serial again."""
 
     async def add_reports(self, reports: Sequence[Filed]) -> None:
         """Repeats are ignored."""
@@ -114,6 +123,12 @@ class Store(Protocol):
 
     async def scrub(self, first: int, end: int) -> None:
         """Looks for damage among these windows."""
+
+    async def checksums(self, span: int) -> dict[int, tuple[int, int]]:
+        """For each committed window of a span: its serial, and a checksum of its value."""
+
+    async def discard(self, span: int, windows: Collection[int]) -> None:
+        """Treats these windows' values as damaged."""
 
     async def extent(self) -> tuple[int, int] | None:
         """The oldest and the newest committed window."""

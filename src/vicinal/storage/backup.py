@@ -1,4 +1,4 @@
-"""Copies a running node's data, and puts a copy back. Both check every byte, and leave all or nothing."""
+"""Copies a running node's data, and puts a copy back. Both check every byte."""
 
 import hashlib
 import os
@@ -6,6 +6,7 @@ import shutil
 import time
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import closing, suppress
+from datetime import UTC, datetime
 from pathlib import Path
 
 import msgspec
@@ -16,10 +17,10 @@ from vicinal.site.auth.tokens import Access
 from vicinal.site.files import SECRET, new_folder, seal, unseal, write_new
 from vicinal.site.plan import keep_plans
 from vicinal.site.site import Site
-from vicinal.storage import checkpoint, history
+from vicinal.storage import checkpoint, damage, history
 from vicinal.storage.archive import Archive
 from vicinal.storage.database import Database, File, connect, explained
-from vicinal.storage.datadir import Stamp, check_stamp, read_stamp, write_stamp
+from vicinal.storage.datadir import TIMELINE, Stamp, check_stamp, read_stamp, write_stamp
 from vicinal.storage.disk import Disk
 from vicinal.storage.files import CellFiles
 from vicinal.storage.serials import Span
@@ -83,30 +84,72 @@ def back_up(
                 linkable = _Linkable(CellFiles(link_to or draft, cell.id), saved)
                 manifest.cells[cell.id] = _back_up_cell(source, target, linkable, progress)
         keep_plans(site.configurations, draft)
+        _copy_timeline(data_dir, draft)
         write_new(draft / MANIFEST, seal(_MAGIC, FORMAT, msgspec.json.encode(manifest)), SECRET)
     return manifest
 
 
-def restore(site: Site, node: str, backup: Path, data_dir: Path, progress: Progress = _quietly) -> Manifest:
-    """Into a new or empty folder, from any node's backup. Returns what it restored: the cells they share."""
-    manifest = _read_manifest(backup, site)
-    held = [cell.id for cell in site.cells_of(site.node(node).name)]
-    cells = {cell: manifest.cells[cell] for cell in held if cell in manifest.cells}
+class Restored(msgspec.Struct, frozen=True):
+    taken_s: float | None
+    windows: dict[str, int]
+    """By cell."""
+    losses: list[str]
+    """What was damaged or missing in the backup, and so has been left out."""
+
+
+def restore(site: Site, node: str, backup: Path, data_dir: Path, progress: Progress = _quietly) -> Restored:
+    """Into a new or empty folder, from any node's backup: all that is sound of the cells that they share."""
+    losses: list[str] = []
+    try:
+        manifest = _read_manifest(backup, site)
+    except Damaged as error:
+        manifest = _listing(backup, site)
+        losses.append(f"{error}, so files that are missing go unnamed, and the bundle's credentials apply")
+    cells = [cell.id for cell in site.cells_of(site.node(node).name) if cell.id in manifest.cells]
     if not cells:
         raise InputError(f"{backup} is of node {manifest.stamp.node}, and has none of the cells of {node}")
+    windows = {}
     with new_folder(data_dir) as draft:
-        for cell, saved in cells.items():
-            source, target = CellFiles(backup, cell), CellFiles(draft, cell)
-            _put_back(source.hot, target.hot, saved.hot_sha256)
-            for number in progress(sorted(saved.spans), cell):
-                _put_back(source.history(number), target.history(number), saved.spans[number].sha256)
+        write_stamp(draft, Stamp(site.id, node))
+        for cell in cells:
+            source, target, saved = CellFiles(backup, cell), CellFiles(draft, cell), manifest.cells[cell]
+            if not _put_back(source.hot, target, target.hot, saved.hot_sha256):
+                losses.append(f"{source.hot.path} is damaged: reports that were waiting may be missing")
+            unsound = [
+                number
+                for number in progress(sorted(saved.spans), cell)
+                if not _put_back(
+                    source.history(number), target, target.history(number), saved.spans[number].sha256
+                )
+            ]
             _copy_checkpoint(source, target)
-            Disk(target).close()  # Builds the index, so that the node starts quickly.
+            with closing(Disk(target)) as disk:  # Builds the index, so that the node starts quickly.
+                windows[cell] = sum(span.count for span in disk.spans.values())
+                losses += [_loss(site, source, disk.spans[number], saved.spans[number]) for number in unsound]
+            shutil.rmtree(target.folder / damage.FOLDER, ignore_errors=True)  # The backup keeps them.
         keep_plans(site.configurations, draft)
+        _copy_timeline(backup, draft)
         if manifest.credentials:
             Access(site.path, draft).adopt(manifest.credentials)
-        write_stamp(draft, Stamp(site.id, node))
-    return msgspec.structs.replace(manifest, cells=cells)
+    return Restored(manifest.taken_s or None, windows, losses)
+
+
+def _loss(site: Site, source: CellFiles, found: Span, saved: SavedSpan) -> str:
+    start = datetime.fromtimestamp(site.settings.timing.start_s(found.number * SPAN), UTC)
+    return (
+        f"{source.history(found.number).path} is damaged or missing: {found.count} of its "
+        f"{saved.windows} windows from {start:%Y-%m-%dT%H:%M:%SZ} were restored"
+    )
+
+
+def _listing(backup: Path, site: Site) -> Manifest:
+    """Stands in for a damaged manifest. Each file's rows still have their own checksums."""
+    cells = {}
+    for cell in (cell for plan in site.plans for cell in plan.cells):
+        if (files := CellFiles(backup, cell.id)).folder.exists():
+            spans = {number: SavedSpan(0, 0, "") for number in files.history_spans()}
+            cells[cell.id] = SavedCell("", spans)
+    return Manifest(Stamp(site.id, "unknown"), 0.0, cells)
 
 
 class _Linkable(msgspec.Struct, frozen=True):
@@ -171,11 +214,26 @@ def _finish(copy: File) -> str:
     return _sha256(copy.path)
 
 
-def _put_back(source: File, target: File, sha256: str) -> None:
+def _put_back(source: File, cell: CellFiles, target: File, sha256: str) -> bool:
+    """Whether it was sound. If not, the rows that pass their own checksums are kept."""
     target.path.parent.mkdir(parents=True, exist_ok=True)
-    shutil.copyfile(source.path, target.path)
-    if _sha256(target.path) != sha256:
-        raise Damaged(f"{source.path} fails its checksum; use another backup")
+    try:
+        with suppress(FileNotFoundError):
+            shutil.copyfile(source.path, target.path)
+        with closing(Database(target)) as copy:
+            if not sha256:
+                copy.verify()
+        if sha256 in ("", _finish(target)):
+            return True
+    except Damaged:
+        pass
+    damage.remake(target, cell.folder, "it fails its checksum")
+    return False
+
+
+def _copy_timeline(source: Path, target: Path) -> None:
+    with suppress(FileNotFoundError):
+        shutil.copyfile(source / TIMELINE, target / TIMELINE)
 
 
 def _copy_checkpoint(source: CellFiles, target: CellFiles) -> None:

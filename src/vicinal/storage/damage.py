@@ -4,13 +4,16 @@ import logging
 import secrets
 import sqlite3
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import closing, suppress
 from pathlib import Path
 
 from vicinal.site.files import make_folder, sync
 from vicinal.storage.database import (
+    Database,
     File,
+    FileDamaged,
+    ForeignFile,
     Row,
     checksum,
     connect,
@@ -26,6 +29,9 @@ _NOTE = "reason.txt"
 _ROWID_MAX = 1 << 62
 _UNREADABLE = (sqlite3.DatabaseError, UnicodeDecodeError, MemoryError)
 
+Keep = Callable[[str, Row], bool]
+"""Whether to keep a row of a table."""
+
 log = logging.getLogger(__name__)
 
 
@@ -40,7 +46,9 @@ def create(file: File, cell_folder: Path) -> None:
             _install(draft, file)
 
 
-def remake(file: File, cell_folder: Path, reason: str) -> None:
+def remake(
+    file: File, cell_folder: Path, reason: str, keep: Keep = lambda _table, _row: True, into: str = FOLDER
+) -> None:
     """No writable connection to the file may be open.
 
     Rows that pass their checksums were all once written, so the result is like an old copy of the disk.
@@ -50,17 +58,18 @@ def remake(file: File, cell_folder: Path, reason: str) -> None:
         with drafting(file) as (connection, draft):
             for table in file.schema.tables:
                 for row in _readable_rows(file, table):
-                    insert(connection, table, [row], "IGNORE")
+                    if keep(table, row):
+                        insert(connection, table, [row], "IGNORE")
             for statement in file.schema.tidy:
                 connection.execute(statement)
             finish_draft(connection, draft)
-            set_aside(cell_folder, [file.wal, file.path], f"{file.path.name} was damaged: {reason}")
+            set_aside(cell_folder, [file.wal, file.path], f"{file.path.name} was damaged: {reason}", into)
             _install(draft, file)
 
 
-def set_aside(folder: Path, parts: list[Path], reason: str) -> None:
+def set_aside(folder: Path, parts: list[Path], reason: str, into: str = FOLDER) -> None:
     when = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime(time.time()))
-    kept = folder / FOLDER / f"{when}-{secrets.token_hex(3)}"
+    kept = folder / into / f"{when}-{secrets.token_hex(3)}"
     make_folder(kept)
     for part in parts:
         with suppress(FileNotFoundError):
@@ -90,6 +99,12 @@ def _install(draft: Path, file: File) -> None:
 
 
 def _readable_rows(file: File, table: str) -> Iterator[Row]:
+    try:
+        Database(file).close()
+    except ForeignFile:
+        return
+    except FileDamaged:
+        pass
     with suppress(*_UNREADABLE), closing(connect(file.path, "ro")) as connection:
         connection.execute("PRAGMA writable_schema = ON")  # Lets SQLite open a file that was cut short.
         reached = 0

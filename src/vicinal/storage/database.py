@@ -16,7 +16,8 @@ from typing import Any
 from vicinal.core.errors import Damaged, Unavailable
 from vicinal.site.files import check_format, sync
 
-FORMAT = 1
+FORMAT = 2
+"""A file of format 1 is the same, but its label does not name the site."""
 BUSY_S_MAX = 5.0
 WAL_BYTES_KEPT = 8 << 20
 ROWS_PER_STATEMENT = 240
@@ -43,6 +44,10 @@ class FileDamaged(Damaged):
         self.reason = reason
 
 
+class ForeignFile(FileDamaged):
+    """It is whole, but belongs elsewhere, so none of its rows may be kept."""
+
+
 @dataclass(frozen=True)
 class Schema:
     tables: dict[str, str]
@@ -62,11 +67,13 @@ class File:
     path: Path
     cell: str
     schema: Schema
+    site: str = ""
+    """Empty where the folder does not say, as in a backup."""
 
     @property
     def label(self) -> bytes:
         """Stored inside, so that a file that was put in another's place is noticed."""
-        return f"{self.cell}/{self.path.name}".encode()
+        return f"{self.site} {self.cell}/{self.path.name}".encode()
 
     @property
     def wal(self) -> Path:
@@ -250,8 +257,11 @@ class Database:
         if len(labels) != 1:
             raise FileDamaged(self.file.path, "it has no label")
         check_format(labels[0][0], FORMAT, self.file.path)
-        if labels[0][1] != self.file.label:
-            raise FileDamaged(self.file.path, f"it is really {labels[0][1].decode()}")
+        site, _, name = labels[0][1].decode().rpartition(" ")
+        if name != self.file.label.decode().rpartition(" ")[2]:
+            raise ForeignFile(self.file.path, f"it is really {name}")
+        if site and self.file.site and site != self.file.site:
+            raise ForeignFile(self.file.path, "it belongs to another site")
         # A flipped bit can rename a column, which `PRAGMA integrity_check` has no way to notice.
         stored = self.connection.execute("SELECT group_concat(sql, ';') FROM sqlite_master").fetchall()
         if stored != [(";".join(self.file.schema.statements()).encode(),)]:

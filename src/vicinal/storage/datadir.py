@@ -1,5 +1,6 @@
 """A node's data folder belongs to one node of one site, and to one process at a time."""
 
+from contextlib import suppress
 from pathlib import Path
 from typing import BinaryIO
 
@@ -12,6 +13,7 @@ from vicinal.storage.damage import set_aside
 
 FORMAT = 1
 STAMP = "stamp"
+TIMELINE = "timeline"
 _MAGIC = b"VICIDATA"
 
 
@@ -55,6 +57,14 @@ def read_stamp(data_dir: Path) -> Stamp | None:
         return msgspec.json.decode(unseal(_MAGIC, FORMAT, path.read_bytes(), path), type=Stamp)
     except FileNotFoundError:
         return None
+
+
+def site_of(data_dir: Path) -> str:
+    """Empty if the folder does not say."""
+    with suppress(Damaged, OSError):
+        if stamp := read_stamp(data_dir):
+            return stamp.site
+    return ""
 
 
 def write_stamp(data_dir: Path, stamp: Stamp) -> None:

@@ -6,7 +6,7 @@ before its file is written, so a crash at any point leaves at worst a file to be
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from contextlib import closing, suppress
 
 from vicinal.core.errors import Unavailable, VicinalError
@@ -14,7 +14,7 @@ from vicinal.replication.store import SPAN, Value
 from vicinal.site.files import make_folder
 from vicinal.site.locks import lock_folder
 from vicinal.storage import damage, history, hot, space
-from vicinal.storage.database import Database, File, FileDamaged, explained, insert
+from vicinal.storage.database import Database, File, FileDamaged, ForeignFile, explained, insert
 from vicinal.storage.files import CellFiles
 from vicinal.storage.serials import Span
 
@@ -82,7 +82,7 @@ class Disk:
         return [self.spans.get(number) or Span.empty(number) for number in changed]
 
     def repair(self, found: FileDamaged) -> None:
-        """Leaves every file closed, with the lock still held."""
+        """Leaves every file closed, with the lock still held. `mend` is enough for a history file."""
         self._close_files()
         known = [self.files.hot, self.files.index, *map(self.files.history, self.spans)]
         for file in known:
@@ -91,6 +91,28 @@ class Disk:
         if found.path.stem.isdecimal():
             with closing(Database(self.files.index, writable=True)) as index, index.writing() as connection:
                 connection.execute("DELETE FROM spans WHERE span = ?", (int(found.path.stem),))
+
+    def mend(self, number: int, reason: str, wrong: Collection[int] = ()) -> dict[int, int]:
+        """Remakes one history file, less the `wrong` windows. Returns the serial of each that it lost."""
+        file, known = self.files.history(number), self.spans.get(number)
+        if known is None:
+            return {}
+        if not wrong and number not in self._open:
+            with suppress(FileDamaged):  # Several reads may have met the same damage.
+                history.verify(file, known)
+                return {}
+        self._seals[number] = UNSEALED
+        self._unindexed.add(number)
+        self._write_index(synced=True)
+        if number in self._open:
+            self._open.pop(number).close()
+        damage.remake(file, self.files.folder, reason, lambda _, row: row[0] not in wrong)
+        self.spans[number] = Span.empty(number)
+        self._attach(number)
+        self._seal(number)
+        self._write_index()
+        kept = self.spans[number]
+        return {window: serial for window, serial in known.serials().items() if kept.serial(window) < serial}
 
     def close(self) -> None:
         try:
@@ -120,6 +142,8 @@ class Disk:
                 trial.verify()
             database = Database(file, writable=True)
         except FileDamaged as found:
+            if isinstance(found, ForeignFile):
+                self.files.checkpoint.unlink(missing_ok=True)
             damage.remake(file, self.files.folder, found.reason)
             database = Database(file, writable=True)
         self._fixtures.append(database)

@@ -1,9 +1,11 @@
 """The files of one cell on one node, and their tables."""
 
 from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
 
 from vicinal.storage.database import File, Schema
+from vicinal.storage.datadir import site_of
 
 CELLS = "cells"
 
@@ -32,6 +34,10 @@ class CellFiles:
     data_dir: Path
     cell: str
 
+    @cached_property
+    def site(self) -> str:
+        return site_of(self.data_dir)
+
     @property
     def folder(self) -> Path:
         return self.data_dir / CELLS / self.cell
@@ -39,20 +45,29 @@ class CellFiles:
     @property
     def hot(self) -> File:
         """Reports and votes, which go once a block has absorbed them."""
-        return File(self.folder / "hot.db", self.cell, _HOT)
+        return File(self.folder / "hot.db", self.cell, _HOT, self.site)
 
     @property
     def index(self) -> File:
         """What each history file holds. It can be rebuilt from them."""
-        return File(self.folder / "index.db", self.cell, _INDEX)
+        return File(self.folder / "index.db", self.cell, _INDEX, self.site)
 
     @property
     def checkpoint(self) -> Path:
         return self.folder / "estimator.bin"
 
+    @property
+    def scrubbed(self) -> Path:
+        """The span that the background check for damage has reached."""
+        return self.folder / "scrubbed"
+
+    def span_of(self, path: Path) -> int | None:
+        """None unless it is a history file."""
+        return int(path.stem) if path.parent == self.folder / "history" else None
+
     def history(self, span: int) -> File:
         """The committed blocks of one span."""
-        return File(self.folder / "history" / f"{span}.db", self.cell, _HISTORY)
+        return File(self.folder / "history" / f"{span}.db", self.cell, _HISTORY, self.site)
 
     def history_spans(self) -> list[int]:
         names = (path.stem for path in (self.folder / "history").glob("*.db"))

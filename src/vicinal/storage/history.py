@@ -31,6 +31,13 @@ def lists_exactly(history: Database, span: Span) -> bool:
     return listed == b",".join(b"%d:%d" % pair for pair in span.serials().items())
 
 
+def checksums(file: File) -> dict[int, tuple[int, int]]:
+    """Each window's serial, and the stored checksums of its two rows as one number. It reads no blob."""
+    with closing(Database(file)) as history, explained(file.path):
+        query = "SELECT window, s.serial, s.crc, d.crc FROM summaries s JOIN details d USING (window, serial)"
+        return {row[0]: (row[1], row[2] << 32 | row[3]) for row in history.connection.execute(query)}
+
+
 def require(file: File, found: Mapping[int, int], expected: Mapping[int, int]) -> None:
     lost = [window for window, serial in expected.items() if found.get(window, 0) < serial]
     if lost:

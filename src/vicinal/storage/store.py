@@ -8,7 +8,7 @@ so a digest never waits for the disk and always describes one instant.
 import asyncio
 import logging
 from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from dataclasses import dataclass
@@ -18,7 +18,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from vicinal.core.errors import Damaged, Unavailable, VicinalError
-from vicinal.replication.store import SPAN, Filed, Value, Vote
+from vicinal.replication.store import SPAN, Filed, Mended, Value, Vote
 from vicinal.storage import damage, history, hot, space
 from vicinal.storage.database import Database, FileDamaged
 from vicinal.storage.disk import Disk
@@ -39,7 +39,14 @@ class _Prune:
     before_window: int
 
 
-_Write = hot.Change | _Commit | _Prune
+@dataclass(frozen=True)
+class _Mend:
+    span: int
+    reason: str
+    wrong: Collection[int] = ()
+
+
+_Write = hot.Change | _Commit | _Prune | _Mend
 _Waiting = tuple[_Write, "asyncio.Future[None]"]
 
 
@@ -47,7 +54,8 @@ class SqliteStore:
     def __init__(self, disk: Disk, writer: ThreadPoolExecutor) -> None:
         """Use `open`."""
         self._disk = disk
-        self._files = disk.files
+        self.files = disk.files
+        self.lost: dict[int, int] = {}
         self._serials = Serials()
         for span in disk.take_changed():
             self._serials.put(span)
@@ -85,8 +93,8 @@ class SqliteStore:
     @property
     def problems(self) -> list[str]:
         """For the operator: what was set aside, why the last write failed, and a disk that is filling."""
-        troubles = (self._refusal, space.warning(self._files.folder))
-        return [*damage.problems(self._files.folder), *filter(None, troubles)]
+        troubles = (self._refusal, space.warning(self.files.folder))
+        return [*damage.problems(self.files.folder), *filter(None, troubles)]
 
     async def add_reports(self, reports: Sequence[Filed]) -> None:
         await self._write(hot.AddReports(list(reports)))
@@ -141,9 +149,17 @@ class SqliteStore:
 
     async def scrub(self, first: int, end: int) -> None:
         """Checks every row of the spans that touch [first, end), the index, and the hot file's structure."""
-        await self._read(None, partial(_verify_fixtures, self._files))
+        await self._read(None, partial(_verify_fixtures, self.files))
         for span in self._serials.over(first, end):
             await self._read(None, partial(self._verify_span, span))
+
+    async def checksums(self, span: int) -> dict[int, tuple[int, int]]:
+        if not self._serials.get(span):
+            return {}
+        return await self._read(None, partial(history.checksums, self.files.history(span)))
+
+    async def discard(self, span: int, windows: Collection[int]) -> None:
+        await self._write(_Mend(span, f"{len(windows)} windows differ from both peers' copies", windows))
 
     async def prune(self, before_window: int) -> None:
         """Deletes the spans that end at or before this window."""
@@ -176,10 +192,12 @@ class SqliteStore:
     async def _write_group(self, group: list[_Waiting]) -> None:
         error: Exception | None = self._damage
         if not error:
-            writes = [write for write, _ in group]
-            gained, spans, error = await asyncio.wrap_future(self._writer.submit(self._perform, writes))
+            writes, lost = [write for write, _ in group], dict[int, int]()
+            performing = self._writer.submit(self._perform, writes, lost)
+            gained, spans, error = await asyncio.wrap_future(performing)
             for span in spans:
                 self._serials.put(span)
+            self._note_lost(lost)
             for window, change in gained.items():
                 self._pending[window] = self._pending.get(window, 0) + change
                 if self._pending[window] <= 0:
@@ -195,7 +213,21 @@ class SqliteStore:
             else:
                 done.set_result(None)
 
-    def _perform(self, writes: list[_Write]) -> tuple[Counter[int], list[Span], Exception | None]:
+    def _note_lost(self, lost: dict[int, int]) -> None:
+        """In the same step as the serials fall, so that nobody sees the one without the other."""
+        if lost or self.lost:
+            known = {
+                window: max(lost.get(window, 0), self.lost.get(window, 0)) for window in lost | self.lost
+            }
+            self.lost = {
+                window: serial
+                for window, serial in known.items()
+                if window >= self._pruned_before and self._serials.serial(window) < serial
+            }
+
+    def _perform(
+        self, writes: list[_Write], lost: dict[int, int]
+    ) -> tuple[Counter[int], list[Span], Exception | None]:
         """On the writer's thread. A commit that fails may still have changed some spans."""
         gained: Counter[int] = Counter()
         try:
@@ -203,12 +235,30 @@ class SqliteStore:
                 gained = self._disk.change(changes)
             elif limits := [write.before_window for write in writes if isinstance(write, _Prune)]:
                 self._disk.prune(max(limits))
+            elif mends := [write for write in writes if isinstance(write, _Mend)]:
+                for mend in mends:
+                    self._mend(mend, lost)
             else:
-                commits = [write for write in writes if isinstance(write, _Commit)]
-                self._disk.commit([value for commit in commits for value in commit.values])
+                self._commit([write for write in writes if isinstance(write, _Commit)], lost)
         except Exception as error:
             return gained, self._disk.take_changed(), error
         return gained, self._disk.take_changed(), None
+
+    def _commit(self, commits: list[_Commit], lost: dict[int, int]) -> None:
+        try:
+            self._disk.commit([value for commit in commits for value in commit.values])
+        except FileDamaged as found:
+            if (span := self.files.span_of(found.path)) is None:
+                raise
+            self._mend(_Mend(span, found.reason), lost)
+            raise Mended(str(found)) from found
+
+    def _mend(self, mend: _Mend, lost: dict[int, int]) -> None:
+        """If it fails, what the file holds is not known, so the whole store must be opened again."""
+        try:
+            lost |= self._disk.mend(mend.span, mend.reason, mend.wrong)
+        except Unavailable as error:
+            raise FileDamaged(self.files.history(mend.span).path, mend.reason) from error
 
     def _note_refusal(self, error: Exception | None) -> None:
         refusal = str(error) if isinstance(error, Unavailable) else None
@@ -221,6 +271,9 @@ class SqliteStore:
         try:
             return await asyncio.get_running_loop().run_in_executor(thread, read)
         except FileDamaged as found:
+            if (span := self.files.span_of(found.path)) is not None:
+                await self._write(_Mend(span, found.reason))
+                raise Mended(str(found)) from found
             await self._set_aside(found)
             raise
 
@@ -238,7 +291,7 @@ class SqliteStore:
             log.error("%s, and setting it aside failed: %s", found, error)
 
     def _hot_reader(self) -> Database:
-        self._hot = self._hot or Database(self._files.hot)
+        self._hot = self._hot or Database(self.files.hot)
         return self._hot
 
     def _unless_pruned(self, window: int, serial: int) -> Value | None:
@@ -251,13 +304,13 @@ class SqliteStore:
 
     def _verify_span(self, span: Span) -> None:
         try:
-            history.verify(self._files.history(span.number), span)
+            history.verify(self.files.history(span.number), span)
         except VicinalError:
             if not self._is_pruned(span.number):
                 raise
 
     def _is_pruned(self, number: int) -> bool:
-        return number * SPAN < self._pruned_before and not self._files.history(number).path.exists()
+        return number * SPAN < self._pruned_before and not self.files.history(number).path.exists()
 
     async def _close(self) -> None:
         if self._draining:

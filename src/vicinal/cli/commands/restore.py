@@ -23,9 +23,11 @@ def command(
 
     opened = Site.open(site, backup)
     data = data or opened.data_dir(node)
-    manifest = restore(opened, node, backup, data, progress_bar)
+    restored = restore(opened, node, backup, data, progress_bar)
     for cell in opened.cells_of(node):
-        saved = manifest.cells.get(cell.id)
-        print(f"Cell {cell.id}: " + (f"{saved.windows:,} windows." if saved else "not in this backup."))
-    taken = datetime.fromtimestamp(manifest.taken_s, UTC)
-    print(f"Restored {data} as of {taken:%Y-%m-%dT%H:%M:%SZ}. Once started, the node fetches the rest.")
+        windows = restored.windows.get(cell.id)
+        print(f"Cell {cell.id}: " + ("not in this backup." if windows is None else f"{windows:,} windows."))
+    for loss in restored.losses:
+        print(f"Not restored: {loss}.")
+    taken = restored.taken_s and f" as of {datetime.fromtimestamp(restored.taken_s, UTC):%Y-%m-%dT%H:%M:%SZ}"
+    print(f"Restored {data}{taken or ''}. Once started, the node fetches the rest from its peers.")

@@ -10,6 +10,7 @@ from vicinal.core.errors import Unavailable
 from vicinal.replication.durable_state import Ledger
 from vicinal.replication.interfaces import Seat
 from vicinal.replication.messages import (
+    AskChecksums,
     AskOpen,
     AskSerials,
     AskSpans,
@@ -46,6 +47,9 @@ class Repair:
         self._sweep_wanted = Signal()
         self.fetched = 0
         self.to_fetch = 0
+        self.disputed: dict[int, int] = {}
+        """By span, a window whose contents differ from a peer's, with no majority to say which is right."""
+        self._booted_spans: list[int] = []
 
     def suspect(self, window: int) -> None:
         """A peer may hold something newer from this window on."""
@@ -55,14 +59,8 @@ class Repair:
             wanted.fire()
 
     async def keep_history(self) -> None:
-        owed = [] if self._trust.caught_up else list(self._seat.peers)
-        while owed:
-            for peer in list(owed):
-                with suppress(Unavailable):
-                    await self._catch_up(peer)
-                    owed.remove(peer)
-            await asyncio.sleep(RETRY_S if owed else 0)
         if not self._trust.caught_up:
+            await self._catch_up_from_all()
             self._trust.catch_up()
             log.info("cell %s has caught up, with %d windows fetched", self._seat.cell, self.fetched)
         while True:
@@ -70,7 +68,35 @@ class Repair:
             for peer in self._peers.heard():
                 with suppress(Unavailable):
                     await self._sweep(peer)
+            if self._ledger.store.lost and len(self._peers.heard()) == len(self._seat.peers):
+                with suppress(Unavailable):
+                    await self._give_up_lost()
             await asyncio.sleep(RETRY_S)
+
+    async def compare(self, span: int) -> bool:
+        """Compares a span's contents with the peers'. What both hold otherwise is fetched again.
+
+        Replicas that agree on a serial can differ only if one was given files from elsewhere.
+        Returns whether this replica's copy was the odd one.
+        """
+        ledger = self._ledger
+        ours = await ledger.read(ledger.store.checksums(span))
+        copies = [
+            (await self._peers.ask(peer, AskChecksums(span), Spans)).spans for peer in self._peers.heard()
+        ]
+        differing = [
+            {window for window, (serial, ours_) in ours.items() if _differs(copy.get(window), serial, ours_)}
+            for copy in copies
+        ]
+        outvoted = set.intersection(*differing) if len(copies) > 1 else set()
+        odd = [window for window in outvoted if copies[0][window] == copies[1][window]]
+        self.disputed.pop(span, None)
+        if odd:
+            await ledger.read(ledger.store.discard(span, odd))
+            self._sweep_wanted.fire()
+        elif any(differing) and (outvoted or len(copies) == 1):
+            self.disputed[span] = min(set.union(*differing))
+        return bool(odd)
 
     async def keep_recent(self, peer: str) -> None:
         """The newest windows have a loop of their own, so they never queue behind a long catch-up."""
@@ -79,6 +105,32 @@ class Repair:
                 with suppress(Unavailable):
                     await self._pull(peer, self._recent(), FOREVER, urgent=True)
             await self._wanted[peer].wait(SWEEP_S)
+
+    async def _catch_up_from_all(self) -> None:
+        self._booted_spans = list(await self._ledger.read(self._ledger.store.spans()))
+        owed = list(self._seat.peers)
+        while owed:
+            for peer in [peer for peer in owed if peer in self._peers.heard()]:
+                with suppress(Unavailable):
+                    await self._catch_up(peer)
+                    if owed == [peer]:
+                        await self._compare_newest()
+                    owed.remove(peer)
+            await asyncio.sleep(RETRY_S if owed else 0)
+
+    async def _give_up_lost(self) -> None:
+        """No peer has the lost serials, so it catches up as after a boot, and is then as good as they are."""
+        store = self._ledger.store
+        lost = dict(store.lost)
+        for peer in self._seat.peers:
+            await self._catch_up(peer)
+        store.lost = {window: serial for window, serial in store.lost.items() if lost.get(window) != serial}
+
+    async def _compare_newest(self) -> None:
+        """Goes back from the newest span on the disk at the boot, for as long as this copy is the odd one."""
+        for span in sorted(self._booted_spans, reverse=True):
+            if not await self.compare(span):
+                return
 
     async def _catch_up(self, peer: str) -> None:
         """Votes and reports first: whatever the peer drops meanwhile is in a value by the time we sweep."""
@@ -108,7 +160,10 @@ class Repair:
         ledger = self._ledger
         theirs = (await self._peers.ask(peer, AskSerials(first, end), Numbers)).by_window
         ours = await ledger.read(ledger.store.serials(first, end))
-        wanted = sorted((window for window in theirs if theirs[window] > ours.get(window, 0)), reverse=True)
+        wanted = sorted(
+            (window for window in theirs if theirs[window] > ours.get(window, ledger.void_serials(window))),
+            reverse=True,
+        )
         while wanted:
             if not urgent:
                 await self._give_way()
@@ -127,8 +182,12 @@ class Repair:
         return max(known - RECENT_WINDOWS, self._floor())
 
 
+def _differs(theirs: tuple[int, int] | None, serial: int, checksum: int) -> bool:
+    return theirs is not None and theirs[0] == serial and theirs[1] != checksum
+
+
 async def answer(
-    ledger: Ledger, request: AskOpen | AskWindow | AskSpans | AskSerials | AskValues
+    ledger: Ledger, request: AskOpen | AskWindow | AskSpans | AskSerials | AskValues | AskChecksums
 ) -> Numbers | OpenWindow | Spans | Values:
     """A replica answers these even while it catches up itself, or two restarts would wait for each other."""
     store = ledger.store
@@ -144,6 +203,8 @@ async def answer(
             return Spans({} if same else await ledger.read(store.spans()))
         case AskSerials(first, end):
             return Numbers(await ledger.read(store.serials(first, end)))
+        case AskChecksums(span):
+            return Spans(await ledger.read(store.checksums(span)))
         case AskValues(windows):
             return await _page(ledger, windows)
 

@@ -9,7 +9,7 @@ from vicinal.core.errors import Unavailable
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.interfaces import Seat
 from vicinal.replication.messages import Standing
-from vicinal.replication.store import FOREVER
+from vicinal.replication.store import FOREVER, SPAN
 
 EARLY_S = 1.0
 """Nobody votes on a window until this long before its close."""
@@ -53,19 +53,22 @@ class Trust:
         self.first = min(self.first, fresh)
 
     def check_vote(self, window: int, monotonic_s: float) -> None:
-        now_s = self._clock.now_s(monotonic_s)
+        now_s = self._clock.witnessed_s(monotonic_s)
         seat = self._seat
         if window < self.first:
             raise Unavailable(f"{seat.node} is still catching up")
-        if now_s is None or now_s < seat.timing.close_s(window) - EARLY_S:
+        if now_s is None:
+            raise Unavailable(f"nothing has confirmed the clock of {seat.node}")
+        if now_s < seat.timing.close_s(window) - EARLY_S:
             raise Unavailable(f"the window has not closed by the clock of {seat.node}")
         if not self.floor(monotonic_s) <= window < seat.end_window:
             raise Unavailable(f"{seat.node} does not keep that window in cell {seat.cell}")
         seat.admit(window)
 
     def floor(self, monotonic_s: float) -> int:
-        """The oldest window that the cell keeps."""
-        seat, now_s = self._seat, self._clock.now_s(monotonic_s)
+        """The oldest window that the cell keeps. Whole spans go, once the site has run for the retention."""
+        seat, now_s = self._seat, self._clock.witnessed_s(monotonic_s)
         if seat.retention_windows is None or now_s is None:
             return seat.first_window
-        return max(seat.first_window, seat.timing.window_at(now_s) - seat.retention_windows)
+        since_s = self._clock.timeline.run_back_s(now_s, seat.retention_windows * seat.timing.window_s)
+        return max(seat.first_window, seat.timing.window_at(since_s or 0) // SPAN * SPAN)

@@ -141,11 +141,12 @@ class LateWork:
             waiting.since_s = monotonic_s()
 
     async def _find_gaps(self, first: int, end: int) -> None:
-        """The first plan's history begins with its oldest value, and a later plan's where it applies."""
+        """The first plan's history begins when the site first ran, and a later plan's where it applies."""
         ledger = self._ledger
         self._scanned_s = monotonic_s()
         extent = await ledger.read(ledger.store.extent())
-        first = max(first, self._seat.first_window or (extent[0] if extent else end))
+        started = self._seat.timing.window_at(self._clock.timeline.start_s or 0)
+        first = max(first, self._seat.first_window or max(started, extent[0] if extent else end))
         spans = await ledger.read(ledger.store.spans())
         gaps: list[int] = []
         for span in range((end - 1) // SPAN, first // SPAN - 1, -1):
