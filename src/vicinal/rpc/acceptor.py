@@ -95,7 +95,7 @@ class Acceptor:
         room = HANDSHAKES_A_TURN + min(int((now_s - last_s) * HANDSHAKES_PER_S_MIN), ACCEPTS_A_TURN)
         while waiting and room:
             client = waiting.pop()[0]
-            if self._context and _has_left(client):
+            if self._context and has_left(client):
                 self._refuse(client)
                 continue
             room -= 1
@@ -119,7 +119,7 @@ class Acceptor:
             client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
 
 
-def _has_left(client: socket.socket) -> bool:
+def has_left(client: socket.socket) -> bool:
     """Only Linux can tell without reading. A client that has closed its side cannot finish a handshake."""
     return hasattr(socket, "TCP_INFO") and (
         client.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) != _ESTABLISHED

@@ -27,6 +27,9 @@ class Courier:
         self._forwards: dict[str, Batcher[tuple[Filed, str]]] = {}
         self._halos: dict[str, Batcher[tuple[int, str, bytes]]] = {}
 
+    def rank(self, gateway: str) -> int:
+        return 0
+
     def wants_backlog(self, cell: str) -> bool:
         return cell not in self._cells or self._cells[cell].awake().wants_backlog()
 

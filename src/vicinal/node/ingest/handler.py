@@ -3,12 +3,15 @@
 import asyncio
 import math
 from collections import Counter
+from collections.abc import Callable
 from contextlib import suppress
+from dataclasses import dataclass
+from functools import partial
 from http import HTTPStatus
 
 import msgspec
 
-from vicinal.aio import monotonic_s, outcome
+from vicinal.aio import monotonic_s
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.report import (
     BATCH_REPORTS_MAX,
@@ -43,6 +46,23 @@ _decode = msgspec.msgpack.Decoder(Batch).decode
 _encode = msgspec.msgpack.Encoder().encode
 
 
+Reply = Callable[[int, bytes], None]
+"""Takes the answer's status and body: a `Receipt`, or text if the batch as a whole fails."""
+UNKNOWN_TOKEN = HTTPStatus.UNAUTHORIZED, b"send the gateway's own token as `Authorization: Bearer TOKEN`"
+
+
+@dataclass(slots=True)
+class _Submission:
+    """A batch that waits for the writes of its reports. It has no task of its own, as that costs more."""
+
+    batch: Batch
+    reply: Reply
+    outcomes: list[Outcome]
+    writes: dict[asyncio.Task[None], list[int]]
+    """The places of the reports that each unfinished write holds."""
+    detail: str = ""
+
+
 class Ingest:
     def __init__(
         self,
@@ -60,64 +80,84 @@ class Ingest:
         self._routes = routes
         self._registry = registry
         self._statuses: dict[str, GatewayStatus] = {}
-        self.counters = Counter({f"reports_{each}": 0 for each in Outcome})
+        self._outcomes = Counter(dict.fromkeys(Outcome, 0))
+
+    @property
+    def counters(self) -> dict[str, int]:
+        return {f"reports_{each}": count for each, count in self._outcomes.items()}
 
     def gateway_statuses(self) -> list[GatewayStatus]:
         since_s = (self._clock.now_s(monotonic_s()) or 0.0) - STATUS_MEMORY_S
         return [status for status in self._statuses.values() if status.heard_s > since_s]
 
     async def submit(self, authorization: str | None, body: bytes) -> tuple[int, bytes]:
-        """The status and the body of the answer: a `Receipt`, or text if the batch as a whole fails."""
+        """`take`, for a caller that waits."""
+        if (gateway := self._access.gateway(authorization)) is None:
+            return UNKNOWN_TOKEN
+        answers: asyncio.Queue[tuple[int, bytes]] = asyncio.Queue()
+        self.take(gateway, body, lambda *answer: answers.put_nowait(answer))
+        return await answers.get()
+
+    def identify(self, authorization: str) -> tuple[str, int] | None:
+        """The gateway that the header proves, and its rank in the order of reading."""
         gateway = self._access.gateway(authorization)
-        if gateway is None:
-            return HTTPStatus.UNAUTHORIZED, b"send the gateway's own token as `Authorization: Bearer TOKEN`"
+        return None if gateway is None else (gateway, self._courier.rank(gateway))
+
+    def take(self, gateway: str, body: bytes, reply: Reply) -> None:
+        """Calls `reply` once: now, or when every report has been stored or has failed."""
         try:
             batch = _decode(body)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-            return HTTPStatus.BAD_REQUEST, f"not a batch of reports: {error}".encode()
+            return reply(HTTPStatus.BAD_REQUEST, f"not a batch of reports: {error}".encode())
         if batch.gateway != gateway:
-            return HTTPStatus.FORBIDDEN, f"this token belongs to gateway {gateway!r}".encode()
+            return reply(HTTPStatus.FORBIDDEN, f"this token belongs to gateway {gateway!r}".encode())
         if len(batch.reports) > BATCH_REPORTS_MAX:
-            return (
-                HTTPStatus.REQUEST_ENTITY_TOO_LARGE,
-                b"a batch holds %d reports at most" % BATCH_REPORTS_MAX,
-            )
+            text = b"a batch holds %d reports at most" % BATCH_REPORTS_MAX
+            return reply(HTTPStatus.REQUEST_ENTITY_TOO_LARGE, text)
         if not math.isfinite(batch.sent_s):
-            return HTTPStatus.BAD_REQUEST, b"sent_s must be a time"
-        self._clock.hear_gateway(gateway, batch.sent_s, monotonic_s())
+            return reply(HTTPStatus.BAD_REQUEST, b"sent_s must be a time")
+        at_s = monotonic_s()
+        self._clock.hear_gateway(gateway, batch.sent_s, at_s)
         self._registry.hear_gateway(gateway, batch.plan, batch.proof)
-        now_s = self._clock.now_s(monotonic_s())
-        if now_s is None:
-            return HTTPStatus.SERVICE_UNAVAILABLE, b"no majority: no peer has vouched for this node's clock"
-        outcomes, detail = await self._store(batch, now_s)
-        return self._receipt(batch, outcomes, detail)
+        if (now_s := self._clock.now_s(at_s)) is None:
+            text = b"no majority: no peer has vouched for this node's clock"
+            return reply(HTTPStatus.SERVICE_UNAVAILABLE, text)
+        submission = _Submission(batch, reply, [Outcome.RETRY] * len(batch.reports), {})
+        self._store(submission, now_s)
+        for write in submission.writes:
+            write.add_done_callback(partial(self._written, submission))
+        return None if submission.writes else self._answer(submission)
 
-    async def _store(self, batch: Batch, now_s: float) -> tuple[list[Outcome], str]:
-        outcomes, detail = [Outcome.RETRY] * len(batch.reports), ""
+    def _store(self, submission: _Submission, now_s: float) -> None:
+        batch, refusal = submission.batch, ""
         skew_s = batch.sent_s - now_s
         if not -BEHIND_S_MAX <= skew_s <= SKEW_S_MAX:
-            detail = f"the gateway's clock is off by {skew_s:+.1f} s"
-            self._note(batch, now_s, detail)
-            return outcomes, detail
-        storing: dict[int, list[asyncio.Task[None]]] = {}
-        refusal = ""
+            submission.detail = f"the gateway's clock is off by {skew_s:+.1f} s"
+            self._note(batch, now_s, submission.detail)
+            return
         for place, body in enumerate(batch.reports):
             try:
-                storing[place] = self._dispatch(batch, body, now_s)
+                for write in self._dispatch(batch, body, now_s):
+                    submission.writes.setdefault(write, []).append(place)
+                submission.outcomes[place] = Outcome.STORED
             except InputError as error:
-                outcomes[place] = Outcome.REFUSED
-                detail = refusal = str(error)
+                submission.outcomes[place] = Outcome.REFUSED
+                submission.detail = refusal = str(error)
             except Unavailable as error:
-                detail = detail or str(error)
+                submission.detail = submission.detail or str(error)
         self._note(batch, now_s, refusal and f"a report was refused: {refusal}")
-        for place, tasks in storing.items():
-            try:
-                for task in tasks:
-                    await outcome(task)
-                outcomes[place] = Outcome.STORED
-            except Unavailable as error:
-                detail = detail or str(error)
-        return outcomes, detail
+
+    def _written(self, submission: _Submission, write: asyncio.Task[None]) -> None:
+        places = submission.writes.pop(write)
+        if failure := Unavailable("this node is stopping") if write.cancelled() else write.exception():
+            submission.detail = submission.detail or str(failure)
+            for place in places:
+                submission.outcomes[place] = Outcome.RETRY
+        if not submission.writes:
+            self._answer(submission)
+
+    def _answer(self, submission: _Submission) -> None:
+        submission.reply(*self._receipt(submission.batch, submission.outcomes, submission.detail))
 
     def _dispatch(self, batch: Batch, body: bytes, now_s: float) -> list[asyncio.Task[None]]:
         """Raises `InputError` if the report can never be stored, and `Unavailable` if not now."""
@@ -187,7 +227,7 @@ class Ingest:
 
     def _receipt(self, batch: Batch, outcomes: list[Outcome], detail: str) -> tuple[int, bytes]:
         for each in outcomes:
-            self.counters[f"reports_{each}"] += 1
+            self._outcomes[each] += 1
         status, retry_s = HTTPStatus.OK, 0.0
         if Outcome.RETRY in outcomes:
             status, retry_s = HTTPStatus.SERVICE_UNAVAILABLE, BACKLOG_RETRY_S

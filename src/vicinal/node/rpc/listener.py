@@ -5,6 +5,9 @@ than they are. A stranger may only offer credentials, which count if the site's 
 """
 
 import asyncio
+import socket
+import ssl
+from contextlib import suppress
 from functools import partial
 from typing import Any
 
@@ -14,6 +17,7 @@ from vicinal.core.errors import InputError, Unavailable
 from vicinal.node.cluster.config_state import Registry
 from vicinal.node.ingest.handler import Ingest
 from vicinal.node.ingest.http import Inlet
+from vicinal.node.ingest.server import GatewayServer
 from vicinal.node.messages.cluster import AskNews, Grants, Propose, SiteRequest, Stranger
 from vicinal.node.rpc.peers import REQUESTS, ToCell
 from vicinal.replication.messages import Done
@@ -22,9 +26,11 @@ from vicinal.site.auth import tls
 from vicinal.site.auth.tokens import Access
 from vicinal.site.site import Site
 
-BACKLOG = 512
-"""Kept short, so that in a storm of handshakes none is spent on a client that has given up."""
 HANDSHAKE_S = 15.0
+HANDSHAKES_MAX = 256
+"""With clients that claim to be peers. Past this, the oldest is given up."""
+CONNECTIONS_MAX = 4
+"""From one node: its replicas' and its read process's, and one of each that it may have given up."""
 STRANGER_BYTES_MAX = 32 << 20
 """Room for the credentials of 200,000 gateways."""
 _ORDERS: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(SiteRequest)
@@ -35,9 +41,12 @@ class _Switch(asyncio.Protocol):
         self._link = link
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        protocol = self._link.protocol_for(transport.get_extra_info("peercert"))
-        transport.set_protocol(protocol)
-        protocol.connection_made(transport)
+        if certificate := transport.get_extra_info("peercert"):
+            protocol = self._link.protocol_for(certificate)
+            transport.set_protocol(protocol)
+            protocol.connection_made(transport)
+        else:
+            transport.close()
 
 
 class Link:
@@ -46,27 +55,34 @@ class Link:
         self._ingest = ingest
         self._registry = registry
         self._on_peer_request = on_peer_request
-        self._peers: dict[str, Channel] = {}
+        self._shaking: dict[asyncio.Task[None], None] = {}
+        self._peers: dict[str, list[Channel]] = {}
         self._strangers: dict[str, Channel] = {}
         """By serial number, so that a revoked certificate cannot hang up on its successor."""
 
-    async def listen(self, site: Site, name: str, host: str) -> asyncio.Server:
-        port = site.node(name).link_port
+    async def listen(self, site: Site, name: str, host: str) -> GatewayServer:
+        port, context = site.node(name).link_port, tls.link_server_context(site, name)
         try:
-            return await asyncio.get_running_loop().create_server(
-                lambda: _Switch(self),
-                host,
-                port,
-                ssl=tls.link_server_context(site, name),
-                backlog=BACKLOG,
-                ssl_handshake_timeout=HANDSHAKE_S,
+            return GatewayServer(
+                host, port, context, partial(Inlet, self._ingest), partial(self._meet, context)
             )
         except OSError as error:
             raise InputError(f"node {name} cannot listen on {host}:{port}: {error}") from None
 
-    def protocol_for(self, certificate: dict[str, Any] | None) -> asyncio.Protocol:
-        if not certificate:
-            return Inlet(self._ingest.submit)
+    def _meet(self, context: ssl.SSLContext, client: socket.socket) -> None:
+        async def shake_hands() -> None:
+            with suppress(OSError):
+                await asyncio.get_running_loop().connect_accepted_socket(
+                    lambda: _Switch(self), client, ssl=context, ssl_handshake_timeout=HANDSHAKE_S
+                )
+
+        if len(self._shaking) >= HANDSHAKES_MAX:
+            next(iter(self._shaking)).cancel()
+        task = asyncio.create_task(shake_hands())
+        self._shaking[task] = None
+        task.add_done_callback(self._shaking.pop)
+
+    def protocol_for(self, certificate: dict[str, Any]) -> asyncio.Protocol:
         if tls.peer_name(certificate) == tls.OPERATOR:
             return Channel(tls.OPERATOR, _ORDERS, self._registry.handle)
         peer = self._access.peer(certificate)
@@ -76,14 +92,16 @@ class Link:
                 self._strangers[serial].close()
             self._strangers[serial] = Channel("a stranger", REQUESTS, handler, STRANGER_BYTES_MAX)
             return self._strangers[serial]
-        if peer in self._peers:
-            self._peers[peer].close()
-        self._peers[peer] = Channel(peer, REQUESTS, partial(self._from_peer, peer, certificate))
-        return self._peers[peer]
+        others = [channel for channel in self._peers.get(peer, ()) if not channel.closed.is_set()]
+        if len(others) >= CONNECTIONS_MAX:
+            min(others, key=lambda channel: channel.heard_s).close()
+        self._peers[peer] = [*others, Channel(peer, REQUESTS, partial(self._from_peer, peer, certificate))]
+        return self._peers[peer][-1]
 
     async def _from_peer(self, peer: str, certificate: dict[str, Any] | None, routed: ToCell) -> object:
         if self._access.peer(certificate) is None:
-            self._peers[peer].close()
+            for channel in self._peers[peer]:
+                channel.close()
             raise Unavailable(f"the certificate of {peer} is revoked")
         if isinstance(routed.request, Propose):
             raise InputError(f"only the operator may propose a plan, and this certificate is node {peer}'s")

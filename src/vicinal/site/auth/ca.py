@@ -15,7 +15,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from vicinal.core.errors import InputError
 from vicinal.site import paths
-from vicinal.site.auth.tls import OPERATOR, trusting
+from vicinal.site.auth.tls import OPERATOR, PEER_MARK, trusting
 from vicinal.site.files import SECRET, write_atomic
 from vicinal.site.settings import Node, ip_address
 
@@ -72,6 +72,7 @@ class Authority:
     def operator_context(self) -> ssl.SSLContext:
         """Proves to a node that the caller has this authority's key. Its own key lasts for one command."""
         context = trusting(self.pem)
+        context.set_alpn_protocols([PEER_MARK])
         with tempfile.NamedTemporaryFile() as file:
             file.write(self._issue(OPERATOR, [x509.DNSName("operator.invalid")])[0])
             file.flush()

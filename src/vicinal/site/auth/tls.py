@@ -15,6 +15,8 @@ if TYPE_CHECKING:
 log = logging.getLogger(__name__)
 OPERATOR = "the operator"
 """The name in the operator's certificate. No node can have it, as it holds a space."""
+PEER_MARK = "vicinal-peer"
+"""Peers and the operator offer this protocol, so that a node can serve them before a crowd of gateways."""
 _Context = TypeVar("_Context", bound=ssl.SSLContext)
 
 
@@ -32,11 +34,18 @@ class _NodeContext(ssl.SSLContext):
             raise InputError(f"cannot load {key_path} ({error}); copy it with `vicinal bundle`") from None
 
     def wrap_bio(self, *args: Any, **kwargs: Any) -> ssl.SSLObject:
+        self._refresh()
+        return super().wrap_bio(*args, **kwargs)
+
+    def wrap_socket(self, *args: Any, **kwargs: Any) -> ssl.SSLSocket:
+        self._refresh()
+        return super().wrap_socket(*args, **kwargs)
+
+    def _refresh(self) -> None:
         try:
             self._reload()
         except OSError as error:
             log.warning("keeping the old certificate, as %s cannot be loaded: %s", self._key_path, error)
-        return super().wrap_bio(*args, **kwargs)
 
     def _reload(self) -> None:
         version = version_of(self._key_path)
@@ -57,7 +66,9 @@ def link_server_context(site: "Site", node: str) -> ssl.SSLContext:
 
 def peer_context(site: "Site", node: str) -> ssl.SSLContext:
     """For `node` to call its peers, with the peer's name as `server_hostname`."""
-    return _node_context(site, node, ssl.PROTOCOL_TLS_CLIENT)
+    context = _node_context(site, node, ssl.PROTOCOL_TLS_CLIENT)
+    context.set_alpn_protocols([PEER_MARK])
+    return context
 
 
 def reader_server_context(site: "Site", node: str) -> ssl.SSLContext:

@@ -1,5 +1,5 @@
-import asyncio
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 
@@ -8,41 +8,37 @@ from vicinal.node.ingest.http import Inlet
 POST = b"POST /v1/reports HTTP/1.1\r\nHost: n1\r\nAuthorization: Bearer x\r\n"
 
 
-class Wire(asyncio.Transport):
+class Wire:
     def __init__(self):
-        self.sent, self.closed = b"", False
+        self.sent, self.closing = b"", False
 
     def write(self, data):
-        self.sent += data
-
-    def is_closing(self):
-        return self.closed
+        self.sent += b"" if self.closing else data
 
     def close(self):
-        self.closed = True
+        self.closing = True
 
     abort = close
+
+    def prove(self, rank):
+        pass
 
 
 def exchange(*chunks):
     """What the server sent, whether it hung up, and the requests that it passed on."""
-    requests = []
+    requests, replies, wire = [], [], Wire()
 
-    async def submit(authorization, body):
-        requests.append((authorization, body))
-        return 200, b"\x81ok"
+    def take(gateway, body, reply):
+        requests.append((gateway, body))
+        replies.append(reply)
 
-    async def play():
-        wire, inlet = Wire(), Inlet(submit)
-        inlet.connection_made(wire)
-        for chunk in chunks:
-            if not wire.closed:
-                inlet.data_received(chunk)
-            await asyncio.sleep(0)
-        inlet.connection_lost(None)
-        return wire.sent, wire.closed, requests
-
-    return asyncio.run(play())
+    inlet = Inlet(SimpleNamespace(identify={"Bearer x": ("g1", 0)}.get, take=take), wire)
+    for chunk in chunks:
+        if not wire.closing:
+            inlet.data_received(chunk)
+        while replies:
+            replies.pop()(200, b"\x81ok")
+    return wire.sent, wire.closing, requests
 
 
 @pytest.mark.parametrize(
@@ -55,7 +51,7 @@ def exchange(*chunks):
 def test_requests_split_anywhere_share_a_connection(request_bytes):
     for cut in range(1, len(request_bytes)):
         sent, closed, requests = exchange(request_bytes[:cut], request_bytes[cut:], request_bytes)
-        assert requests == [("Bearer x", b"abc")] * 2
+        assert requests == [("g1", b"abc")] * 2
         assert (sent.count(b"HTTP/1.1 200"), closed) == (2, False)
 
 
@@ -63,6 +59,7 @@ def test_requests_split_anywhere_share_a_connection(request_bytes):
     ("chunks", "status"),
     [
         ([b"GET / HTTP/1.1\r\n\r\n"], b"404"),
+        ([POST.replace(b"Bearer x", b"Bearer y") + b"Content-Length: 3\r\n\r\n"], b"401"),
         ([b"\x00\x01 hello"], b"400"),
         ([POST + b"Content-Length: 99999999\r\n\r\n"], b"413"),
         ([POST + b"Transfer-Encoding: chunked\r\n\r\n200000\r\n", bytes(1 << 21)], b"413"),

@@ -1,0 +1,314 @@
+"""Serves thousands of gateways' TLS connections from a selector of its own, a few milliseconds at a time.
+
+Every gateway posts in the same instant, and after a power cut all shake hands at once. On the event loop's
+own selector, that would hold up the peers for seconds. Here the loop is given back after each slice, open
+connections go before handshakes, and a replica can ask whether reports still wait unread.
+"""
+
+import asyncio
+import logging
+import resource
+import selectors
+import socket
+import ssl
+from collections import deque
+from collections.abc import Callable
+from operator import attrgetter
+from time import monotonic
+from typing import Protocol
+
+from vicinal.aio import Signal
+from vicinal.rpc.acceptor import has_left
+from vicinal.site.auth.tls import PEER_MARK
+
+log = logging.getLogger(__name__)
+BACKLOG = 4096
+ACCEPTS_MAX = 128
+SLICE_S = 0.006
+HANDSHAKE_SLICE_S = 0.001
+"""The handshakes' share of a slice in which open connections also wait."""
+HELLO_S = 18.0
+"""A client whose handshake has waited this long is about to give up."""
+FIRST_REQUEST_S = 0.1
+"""Allowed for a gateway to send its report after a handshake."""
+UNPROVEN_S = 15.0
+UNPROVEN_MAX = 4096
+"""Connections that have shown no token yet. Past this, the oldest is closed."""
+IDLE_S = 600.0
+SWEEP_S = 2.0
+READ_BYTES = 1 << 14
+UNSENT_BYTES_MAX = 1 << 20
+FILES_SPARE = 1024
+"""Kept for the stores, the peers and the children."""
+IN_USE_S = 15.0
+SHORTAGE_MEMORY_S = 120.0
+_NOT_YET = (ssl.SSLWantReadError, ssl.SSLWantWriteError, BlockingIOError)
+_RANK = attrgetter("rank")
+
+
+class Receiver(Protocol):
+    def data_received(self, data: bytes) -> None: ...
+
+
+class Stream:
+    """One client's connection."""
+
+    __slots__ = ("closing", "rank", "receiver", "server", "socket", "unsent", "used_s")
+
+    def __init__(self, server: "GatewayServer", client: socket.socket) -> None:
+        self.server = server
+        self.socket = client
+        self.receiver: Receiver | None = None
+        """None until the handshake has ended."""
+        self.rank = 0
+        self.used_s = monotonic()
+        self.unsent = b""
+        self.closing = False
+
+    def prove(self, rank: int) -> None:
+        """The client has shown a token. When many wait to be read, lower ranks go first."""
+        self.rank, self.used_s = rank, monotonic()
+        self.server.keep(self)
+
+    def write(self, data: bytes) -> None:
+        if not self.closing:
+            was_waiting, self.unsent = bool(self.unsent), self.unsent + data
+            self.flush(was_waiting)
+
+    def flush(self, was_waiting: bool) -> None:
+        try:
+            while self.unsent:
+                self.unsent = self.unsent[self.socket.send(self.unsent) :]
+            if self.closing:
+                self.socket.shutdown(socket.SHUT_WR)
+        except _NOT_YET:
+            pass
+        except OSError:
+            self.abort()
+            return
+        if len(self.unsent) > UNSENT_BYTES_MAX:
+            self.abort()
+        elif was_waiting != bool(self.unsent):
+            self.server.watch(self)
+
+    def close(self) -> None:
+        """What the client still sends is read and dropped, so that a reset does not destroy the answer."""
+        if not self.closing:
+            self.closing = True
+            self.server.doubt(self)
+            self.flush(bool(self.unsent))
+
+    def abort(self) -> None:
+        self.closing, self.unsent = True, b""
+        self.server.drop(self)
+
+
+class GatewayServer:
+    """Listens from its creation until `close`. Raises `OSError` if it cannot.
+
+    A client whose hello has the peers' mark goes to `on_peer` at once, with the hello unread.
+    """
+
+    def __init__(
+        self,
+        host: str,
+        port: int,
+        context: ssl.SSLContext,
+        receiver: Callable[[Stream], Receiver],
+        on_peer: Callable[[socket.socket], None],
+    ) -> None:
+        self._context, self._receiver, self._on_peer = context, receiver, on_peer
+        self._loop = asyncio.get_running_loop()
+        self._listening = [
+            socket.create_server(address, family=family, backlog=BACKLOG)
+            for family, *_, address in set(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM))
+        ]
+        self._selector = selectors.DefaultSelector()
+        self._unproven: dict[Stream, None] = {}
+        self._proven: dict[Stream, None] = {}
+        """Both have the least recently used first."""
+        self._hellos: deque[Stream] = deque()
+        """Waiting for their handshakes, and so not in the selector. The newest goes first."""
+        self._readable: list[Stream] = []
+        """The next is last."""
+        self._polled_s = self._read_until_s = self._shook_s = float("-inf")
+        self._progress = Signal()
+        self._next_slice: asyncio.Handle | None = None
+        self._files_max = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+        self._streams_max = self._files_max - min(FILES_SPARE, self._files_max // 2)
+        self._short_s = float("-inf")
+        self._sweeper = self._loop.call_later(SWEEP_S, self._sweep)
+        for listening in self._listening:
+            listening.setblocking(False)
+            self._loop.add_reader(listening.fileno(), self._accept, listening)
+        self._loop.add_reader(self._selector.fileno(), self._wake)
+
+    async def drained(self) -> None:
+        """Returns once all that had reached this machine has been read, handshakes included."""
+        since_s = monotonic()
+        while self._hellos and self._hellos[0].used_s < since_s:
+            await self._progress.wait(FIRST_REQUEST_S)
+        if (left_s := self._shook_s + FIRST_REQUEST_S - monotonic()) > 0:
+            await asyncio.sleep(left_s)
+        since_s = monotonic()
+        while self._read_until_s < since_s:
+            self._schedule()
+            await self._progress.wait(FIRST_REQUEST_S)
+
+    def problems(self) -> list[str]:
+        if monotonic() - self._short_s > SHORTAGE_MEMORY_S:
+            return []
+        return [
+            f"gateways' connections are being closed, as this process may open only {self._files_max} files; "
+            "raise the hard limit (`ulimit -Hn`, or LimitNOFILE under systemd) to twice their number"
+        ]
+
+    def close(self) -> None:
+        for handle in (self._sweeper, self._next_slice):
+            if handle:
+                handle.cancel()
+        for listening in self._listening:
+            self._loop.remove_reader(listening.fileno())
+            listening.close()
+        for stream in [*self._hellos, *self._unproven, *self._proven]:
+            stream.abort()
+        self._loop.remove_reader(self._selector.fileno())
+        self._selector.close()
+
+    def keep(self, stream: Stream) -> None:
+        if self._proven.pop(stream, False) is None or self._unproven.pop(stream, False) is None:
+            self._proven[stream] = None
+
+    def doubt(self, stream: Stream) -> None:
+        if self._proven.pop(stream, False) is None:
+            self._admit(stream)
+
+    def watch(self, stream: Stream) -> None:
+        events = selectors.EVENT_READ | (selectors.EVENT_WRITE if stream.unsent else 0)
+        self._selector.modify(stream.socket.fileno(), events, stream)
+
+    def drop(self, stream: Stream) -> None:
+        self._forget(stream)
+        stream.receiver = None
+        stream.socket.close()
+
+    def _forget(self, stream: Stream) -> None:
+        if self._proven.pop(stream, False) is None or self._unproven.pop(stream, False) is None:
+            self._selector.unregister(stream.socket.fileno())
+
+    def _admit(self, stream: Stream) -> None:
+        stream.used_s = monotonic()
+        self._unproven[stream] = None
+        if len(self._unproven) > UNPROVEN_MAX:
+            next(iter(self._unproven)).abort()
+
+    def _accept(self, listening: socket.socket) -> None:
+        for _ in range(ACCEPTS_MAX):
+            try:
+                client = listening.accept()[0]
+            except BlockingIOError:
+                return
+            except OSError:
+                self._evict()
+                return
+            if len(self._hellos) + len(self._unproven) + len(self._proven) >= self._streams_max:
+                self._evict()
+            client.setblocking(False)
+            stream = Stream(self, client)
+            self._selector.register(client.fileno(), selectors.EVENT_READ, stream)
+            self._admit(stream)
+
+    def _evict(self) -> None:
+        """Gateways keep a spare connection to a second node. It is idle for minutes, so it goes first."""
+        oldest = [next(iter(streams)) for streams in (self._hellos, self._unproven, self._proven) if streams]
+        if stream := min(oldest, key=attrgetter("used_s"), default=None):
+            if stream in self._proven and monotonic() - stream.used_s < IN_USE_S:
+                self._short_s = monotonic()
+            elif self._hellos and stream is self._hellos[0]:
+                self._hellos.popleft()
+            stream.abort()
+
+    def _wake(self) -> None:
+        if self._next_slice is None:
+            self._slice()
+
+    def _schedule(self) -> None:
+        self._next_slice = self._next_slice or self._loop.call_soon(self._slice)
+
+    def _slice(self) -> None:
+        self._next_slice, began_s = None, monotonic()
+        if not self._readable:
+            self._polled_s = began_s
+            self._readable = sorted((key.data for key, _ in self._selector.select(0)), key=_RANK)[::-1]
+        readable = self._readable
+        while readable and monotonic() < began_s + SLICE_S:
+            self._serve(readable.pop())
+        end_s = max(began_s + SLICE_S, monotonic() + HANDSHAKE_SLICE_S)
+        while self._hellos and monotonic() < end_s:
+            self._begin_handshake(self._hellos.pop())
+        if not readable:
+            self._read_until_s = self._polled_s
+            self._progress.fire()
+        if readable or self._hellos:
+            self._schedule()
+
+    def _serve(self, stream: Stream) -> None:
+        try:
+            if stream.unsent:
+                stream.flush(was_waiting=True)
+            if (receiver := stream.receiver) is not None:
+                if not (data := stream.socket.recv(READ_BYTES)):
+                    stream.abort()
+                elif not stream.closing:
+                    receiver.data_received(data)
+            elif isinstance(stream.socket, ssl.SSLSocket):
+                self._shake_hands(stream, stream.socket)
+            else:
+                self._sort_hello(stream)
+        except _NOT_YET:
+            pass
+        except (OSError, ValueError):  # The second is from a socket that was closed meanwhile.
+            stream.abort()
+
+    def _sort_hello(self, stream: Stream) -> None:
+        hello = stream.socket.recv(2048, socket.MSG_PEEK)
+        stream.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self._forget(stream)
+        if not hello:
+            stream.abort()
+        elif PEER_MARK.encode() in hello:
+            self._on_peer(stream.socket)
+        else:
+            self._hellos.append(stream)
+
+    def _begin_handshake(self, stream: Stream) -> None:
+        try:
+            if has_left(stream.socket):
+                raise ConnectionResetError
+            stream.socket = self._context.wrap_socket(stream.socket, True, do_handshake_on_connect=False)
+        except OSError:
+            stream.abort()
+            return
+        self._selector.register(stream.socket.fileno(), selectors.EVENT_READ, stream)
+        self._admit(stream)
+        self._shook_s = stream.used_s
+        self._serve(stream)
+
+    def _shake_hands(self, stream: Stream, secure: ssl.SSLSocket) -> None:
+        if stream.closing:
+            return
+        secure.do_handshake()
+        if secure.getpeercert(binary_form=True):
+            log.error("refusing a node or `vicinal` command of an older release; upgrade it too")
+            raise ConnectionRefusedError
+        stream.receiver = self._receiver(stream)
+
+    def _sweep(self) -> None:
+        self._sweeper, now_s = self._loop.call_later(SWEEP_S, self._sweep), monotonic()
+        while self._hellos and now_s - self._hellos[0].used_s > HELLO_S:
+            self._hellos.popleft().abort()
+        if now_s - self._read_until_s > SWEEP_S and (self._readable or self._selector.select(0)):
+            return  # This process was held up, so the silence may be its own.
+        for streams, limit_s in ((self._unproven, UNPROVEN_S), (self._proven, IDLE_S)):
+            while streams and now_s - (oldest := next(iter(streams))).used_s > limit_s:
+                oldest.abort()
