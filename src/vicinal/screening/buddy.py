@@ -44,7 +44,7 @@ class Scores:
     """One entry a sensor."""
 
     score: Floats
-    """NaN is no verdict. One under `RELEASE` may be given as zero."""
+    """NaN is no verdict. One too low to matter may be given as zero."""
     cause: Ints
     raised: Bools
     """Over the whole network by more than the margin."""
@@ -61,7 +61,7 @@ class BuddyCheck:
         least = LOG_MARGIN if self._knee else kind.margin / GROSS or span / 200
         self._margin = least * max(self.neighbours.distance_m / DENSE_M, 1) ** SPARSE_POWER
 
-    def scores(self, values: Floats, wanted: Bools) -> Scores:
+    def scores(self, values: Floats, wanted: Bools, suspect: Bools) -> Scores:
         """`values` is in real units, and NaN where silent. Only the `wanted` scores are sure to be right."""
         x = np.log(np.maximum(values, 0) + np.float32(self._knee)) if self._knee else values
         heard = np.flatnonzero(x == x)
@@ -72,8 +72,8 @@ class BuddyCheck:
         margin = self._window_margin(x, heard[:: len(heard) // SAMPLE + 1])
         # Only a sensor that is far from the network, or beside one that is raised, can score `RELEASE`.
         excess = (x - usual) / margin
-        far = np.abs(excess) > RELEASE
-        near_raised = far.copy()
+        near_raised = np.abs(excess) > RELEASE
+        far = (np.abs(excess) > 1) | near_raised & suspect
         near_raised[self.neighbours.of(np.flatnonzero(excess > RELEASE))] = True
         singles = np.flatnonzero(near_raised & wanted)
         score[singles] = self._single_scores(x, singles, usual, margin)
@@ -88,7 +88,8 @@ class BuddyCheck:
         return Scores(score, cause, excess > 1)
 
     def _window_margin(self, x: Floats, sample: Ints) -> float:
-        spread = _testimony(*_ranked_rows(x[self.neighbours.of(sample)]))[1]
+        around = x[self.neighbours.of(sample)]
+        spread = self._echoed(around, *_testimony(*_ranked_rows(around)))
         spread = spread[spread == spread]
         rough = ROUGH * float(np.median(spread)) if len(spread) else 0.0
         if self._learned:
@@ -99,10 +100,7 @@ class BuddyCheck:
         own, around = x[sensors], x[self.neighbours.of(sensors)]
         ranked, start, count = _ranked_rows(around)
         middle, spread = _testimony(ranked, start, count)
-        if (close := max(3, len(x) // 4)) < around.shape[1]:
-            # In a small network everyone is a witness, but only those close by can echo.
-            echo = -np.sort(-around[:, :close], axis=1)[:, 1] - middle
-            spread = np.where(echo == echo, np.minimum(spread, echo), spread)
+        spread = self._echoed(around, middle, spread)
         # Too high means over the whole network too, so a good sensor amid blocked ones is left alone.
         above = own - np.maximum(middle, usual)
         # One that reads as the network does may be just upwind of a plume, as a few of its witnesses are.
@@ -113,6 +111,13 @@ class BuddyCheck:
             beyond = np.maximum(own - ranked[start + count - 1], ranked[start] - own) / (2 * margin)
             score = np.where((count >= 2) & (count < QUORUM), beyond, score)
         return np.asarray(score)
+
+    def _echoed(self, around: Floats, middle: Floats, spread: Floats) -> Floats:
+        """The witnesses' spread. In a small network all are witnesses, but only the closest can echo."""
+        if (close := max(3, len(self._gateway) // 4)) >= around.shape[1]:
+            return spread
+        echo = -np.sort(-around[:, :close], axis=1)[:, 1] - middle
+        return np.where(echo == echo, np.minimum(spread, echo), spread)
 
     def _gateways(self, heard: Ints, far: Bools, wanted: Bools) -> tuple[Ints, Ints]:
         """The sensors of the gateways that could be odd, and their gateways."""

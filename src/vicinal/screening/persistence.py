@@ -24,8 +24,9 @@ def next_habit(habit: Floats, ended_run: Ints) -> Floats:
 
 
 def saturated(values: Floats, sensors: Ints, neighbours: Neighbours) -> Bools:
-    """Whether each shares a ceiling or a floor: a witness reads just the same, and none goes past it."""
+    """At a ceiling or floor: passed by no sensor, or shared by a witness and passed by none."""
+    if not len(sensors):
+        return np.zeros(0, bool)
     own, around = values[sensors, None], values[neighbours.of(sensors)]
-    return np.asarray(
-        (around == own).any(axis=1) & ~((around > own).any(axis=1) & (around < own).any(axis=1))
-    )
+    shared = (around == own).any(axis=1) & ~((around > own).any(axis=1) & (around < own).any(axis=1))
+    return np.asarray(shared | np.isin(values[sensors], (np.nanmin(values), np.nanmax(values))))

@@ -8,11 +8,11 @@ import numpy as np
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.layout import Layout
 from vicinal.results.block import Cause, Standing
-from vicinal.screening.buddy import GROSS, RELEASE, BuddyCheck
+from vicinal.screening.buddy import GROSS, RELEASE, BuddyCheck, Scores
 from vicinal.screening.memory import Memory
 from vicinal.screening.persistence import improbable, saturated
 
-PATIENCE_S, STRIKES_MIN = 60, 3
+PATIENCE_S, STRIKES_MIN = 60, 6
 """A sensor is suspect once it has been odd for this long and in this many windows, or at once if grossly."""
 HINDSIGHT = 2.0
 """The score that makes a suspect in late data, of a sensor that has been sound since."""
@@ -25,6 +25,7 @@ class Screen:
     def __init__(self, layout: Layout) -> None:
         self._layout = layout
         self.strikes_max = max(STRIKES_MIN, math.ceil(PATIENCE_S / layout.timing.window_s))
+        self._pardon = math.ceil(self.strikes_max * layout.timing.window_s / PATIENCE_S)
         self.memory = Memory.blank(layout)
 
     @cached_property
@@ -52,25 +53,28 @@ class Screen:
         """
         memory, size = self.memory, len(values)
         judged = fresh & ~muted
-        score, found = self._check(window, np.where(muted, np.nan, values), judged)
+        scores = self._check(window, np.where(muted, np.nan, values), judged)
         if before is None:
             known = (memory.since <= window) & (memory.cause != Cause.MUTED)
             strikes, cause, since = memory.strikes * known, memory.cause * known, memory.since.copy()
         else:
             strikes, cause, since = before.spread(size)
-        at = np.flatnonzero(judged & ((score > RELEASE) | flagged | (memory.strikes > 0) | (strikes > 0)))
+        at = np.flatnonzero(
+            judged & ((scores.score > RELEASE) | flagged | (memory.strikes > 0) | (strikes > 0))
+        )
         was = cause[at] > 0
-        strikes[at], cause[at] = self._step(window, at, score[at], found[at], flagged[at], was)
+        strikes[at], cause[at] = self._step(window, at, scores, flagged[at], was)
         at = np.concatenate([at[~was], np.flatnonzero(muted & (cause != Cause.MUTED))])
         cause[muted], strikes[muted] = Cause.MUTED, 0
         since[at] = np.where(memory.cause[at] > 0, np.minimum(memory.since[at], window), window)
         listed = np.flatnonzero(strikes | cause)
         return Standing(listed.astype(np.int32), strikes[listed], cause[listed], since[listed])
 
-    def _check(self, window: int, values: Floats, judged: Bools) -> tuple[Floats, Ints]:
-        """Each sensor's score and its cause. A stuck sensor's is gross."""
+    def _check(self, window: int, values: Floats, judged: Bools) -> Scores:
+        """A stuck sensor's score is gross."""
         memory = self.memory
-        score, cause = np.full(len(values), np.nan, np.float32), np.zeros(len(values), np.uint8)
+        size = len(values)
+        scores = Scores(np.zeros(size, np.float32), np.zeros(size, np.uint8), np.zeros(size, bool))
         same = judged & (values == memory.value)
         # A sensor that is slower than the window is a witness until its next reading is due.
         silent = np.flatnonzero(values != values)
@@ -82,7 +86,7 @@ class Screen:
             if not (wanted := judged[sensors]).any():
                 continue
             own, repeating = values[sensors], np.flatnonzero(same[sensors])
-            found = check.scores(own, wanted)
+            found = check.scores(own, wanted, memory.cause[sensors] > 0)
             at = sensors[repeating]
             peers = np.count_nonzero(memory.repeats[sensors] > 0) / np.count_nonzero(own == own)
             stuck = improbable(memory.repeats[at] + 1, memory.habit[at], peers) | (
@@ -91,23 +95,26 @@ class Screen:
             stuck = repeating[stuck & ~found.raised[repeating] & ~(found.score[repeating] > GROSS)]
             stuck = stuck[~saturated(own, stuck, check.neighbours)]
             found.score[stuck], found.cause[stuck] = np.inf, Cause.STUCK
-            score[sensors], cause[sensors] = found.score, found.cause
-        return score, cause
+            odd = np.flatnonzero((found.score != 0) | found.raised)
+            for name, column in vars(scores).items():
+                column[sensors[odd]] = getattr(found, name)[odd]
+        return scores
 
     def _step(
-        self, window: int, at: Ints, score: Floats, found: Ints, flagged: Bools, listed: Bools
+        self, window: int, at: Ints, scores: Scores, flagged: Bools, listed: Bools
     ) -> tuple[Ints, Ints]:
-        """The strikes and cause of these sensors. `listed` says that the block has them as suspect."""
-        memory, full = self.memory, self.strikes_max
-        strikes, cause = memory.strikes[at].astype(np.int64), memory.cause[at]
-        cause = cause * (cause != Cause.MUTED)
+        """The strikes and cause of these sensors. `listed` says that the block has them as suspect.
+
+        Strikes take `PATIENCE_S` of sound readings to wear off, so a sensor that lies on and off is caught.
+        """
+        memory, full, score = self.memory, self.strikes_max, scores.score[at]
         late = memory.window[at] > window
-        odd = score > np.where((cause > 0) | listed, RELEASE, 1)
-        at_once = score > np.where(late, np.where(strikes > 0, 0, HINDSIGHT), GROSS)
-        strikes = np.where(odd & at_once | flagged, full, np.minimum(strikes + 1, full) * odd)
-        now = np.where(flagged & ~odd, Cause.ERRATIC, np.where(strikes == full, found, Cause.NONE))
-        # An erratic sensor serves out its strikes, and a suspect that has no witnesses stays one.
-        serving = ~late & (now == 0) & (cause == Cause.ERRATIC) & (memory.strikes[at] > 1)
-        unjudged = ~late & (now == 0) & (cause > 0) & (cause != Cause.ERRATIC) & np.isnan(score)
-        strikes = np.where(serving, memory.strikes[at] - 1, np.where(unjudged, full, strikes))
-        return strikes, np.where(serving | unjudged, cause, now)
+        was = np.where(late | (memory.cause[at] == Cause.MUTED), Cause.NONE, memory.cause[at])
+        odd = score > np.where((was > 0) | listed, RELEASE, 1)
+        at_once = score > np.where(late, np.where(memory.strikes[at] > 0, 0, HINDSIGHT), GROSS)
+        strikes = memory.strikes[at] * ~late + np.where(odd, 1, np.where(score == score, -self._pardon, 0))
+        # One that is high, and no longer odd, has been joined by its neighbours. It was right all along.
+        strikes[scores.raised[at] & (score <= RELEASE) & (was != Cause.ERRATIC)] = 0
+        strikes = np.where(odd & at_once | flagged, full, strikes.clip(0, full))
+        suspect = (strikes == full) | (was > 0) & (strikes > 0)
+        return strikes, suspect * np.where(odd, scores.cause[at], np.where(flagged, Cause.ERRATIC, was))

@@ -1,0 +1,108 @@
+"""Which readings are suspect."""
+
+import numpy as np
+import pytest
+
+from tests.screening.town import Town, causes
+from vicinal.core.kinds import DEFAULT_KINDS, KindSettings
+from vicinal.core.timing import Timing
+from vicinal.results.block import Cause, View
+
+KINDS = DEFAULT_KINDS.changed({"co2": KindSettings(unit="ppm", range=(0, 10_000))})
+
+
+def screened(block):
+    return block.summary.view(View.SCREENED).mean
+
+
+@pytest.mark.parametrize("timing", [Timing(), Timing(300, 60)])
+@pytest.mark.parametrize(
+    ("kind", "level", "wrong"),
+    [("temperature", 20, 60), ("pm25", 12, 900), ("noise", 55, 130), ("humidity", 70, 0), ("co2", 420, 5000)],
+)
+def test_a_gross_fault_is_suspect_from_its_first_reading(kind, level, wrong, timing):
+    town = Town(kind, timing=timing, kinds=KINDS)
+    values = town.air(level)
+    values[100] = wrong
+    block = town.publish(values)
+    assert np.flatnonzero(block.sensors.suspect[: len(values)]).tolist() == [100]
+    assert block.sensors.mean[100] == wrong
+    assert block.summary.districts.mean[0] == pytest.approx(values[town.district == 0].mean())
+    assert screened(block) == pytest.approx(level, abs=0.3)
+
+
+def test_a_mild_fault_takes_a_minute_is_never_forgiven_and_ends_a_minute_after_it_is_mended():
+    town = Town("temperature")
+    offset = 5 * (np.arange(len(town.x)) == 7)
+    flags = [bool(causes(town.publish(town.air(20, 0.2) + offset * (w < 150)))) for w in range(160)]
+    assert flags == [False] * 5 + [True] * 150 + [False] * 5
+
+
+def test_a_gateways_sensors_do_not_vouch_for_each_other():
+    town = Town()
+    block = town.publish(np.where(town.gateway == 14, 6553.5, town.air()))
+    assert causes(block) == dict.fromkeys(np.flatnonzero(town.gateway == 14).tolist(), Cause.GATEWAY)
+    assert screened(block) == pytest.approx(12, abs=0.3)
+
+
+def test_a_third_of_the_town_is_suspect_if_it_sends_one_code_but_believed_if_it_measures():
+    town = Town()
+    west = town.gateway < 12
+    assert (Town().publish(np.where(west, 6553.5, town.air())).sensors.suspect == west).all()
+    assert not causes(town.run(8, lambda: np.where(west, town.air(200, 5), town.air())))
+
+
+def test_blocked_inlets_do_not_hide_smoke():
+    town = Town()
+    blocked = np.arange(len(town.x)) % 8 == 0
+    block = town.run(7, lambda: np.where(blocked, town.rng.uniform(0.4, 0.9, len(blocked)), town.air(61, 2)))
+    assert (block.sensors.suspect == blocked).all()
+    assert screened(block) == pytest.approx(61, abs=0.5)
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_a_fire_that_pins_sensors_at_their_ceiling_is_believed(seed):
+    town = Town(seed=seed)
+    town.run(40, town.air)
+    fire = 1 + 250 * np.exp(-((town.from_point() / 220) ** 3))
+    block = town.run(40, lambda: np.minimum(town.air() * fire, 999.9))
+    pinned = block.sensors.mean == np.float32(999.9)
+    assert pinned.sum() >= 10
+    assert not block.sensors.suspect[pinned].any()
+    assert screened(block)[0] > 0.97 * block.summary.districts.mean[0]
+
+
+def test_a_sensor_that_freezes_at_a_likely_value_is_stuck():
+    town = Town("noise")
+    last = town.run(60, lambda: town.air(55, 2)).sensors.mean[9]
+    block = town.run(12, lambda: np.where(np.arange(len(town.x)) == 9, last, town.air(55, 2)))
+    assert causes(block) == {9: Cause.STUCK, len(town.x) + 9: Cause.STUCK}
+
+
+@pytest.mark.parametrize("coarse", [lambda air: air.round(), lambda air: np.maximum(air, 19.6)])
+def test_sensors_that_repeat_by_rounding_or_at_their_floor_are_not_stuck(coarse):
+    town = Town("temperature")
+    assert not any(causes(town.publish(coarse(town.air(20, 0.3)))) for _ in range(80))
+
+
+def test_three_bad_sensors_of_sixteen_do_not_make_smoke():
+    for seed in range(20):
+        town = Town(side=4, each=1, seed=seed)
+        bad = np.isin(np.arange(16), town.rng.choice(16, 3, replace=False))
+        block = town.publish(np.where(bad, 900 + town.air(), town.air()))
+        assert (block.sensors.suspect == bad).all(), seed
+
+
+@pytest.mark.parametrize("sensors", [3, 4])
+def test_the_smallest_networks_get_a_verdict(sensors):
+    town = Town(side=1, each=sensors)
+    block = town.run(6, lambda: town.air() + 900 * (np.arange(sensors) == 0))
+    assert causes(block) == {0: Cause.APART}
+
+
+def test_sensors_that_take_turns_to_report_witness_for_each_other():
+    town = Town()
+    turn = np.arange(len(town.x)) % 10
+    for window in range(31):
+        block = town.publish(np.where(turn == window % 10, town.air() + 900 * (town.x == town.x[50]), np.nan))
+    assert causes(block) == {50: Cause.APART}

@@ -1,0 +1,98 @@
+"""What suspicion does over time: to estimates, across replicas, and in late data."""
+
+import numpy as np
+import pytest
+
+from tests.screening.town import START, Town, causes
+from vicinal.core.configuration import CellConfiguration, Correction, Mute, SharedSettings
+from vicinal.core.estimates import Reason
+from vicinal.core.layout import Layout
+from vicinal.publisher.publisher import Publisher
+from vicinal.results import codec
+from vicinal.results.block import Cause, View
+from vicinal.results.table import sensor_values
+
+
+def test_a_suspect_is_estimated_without_the_fault_that_came_before_it_was_found():
+    town = Town("temperature")
+    town.run(40, lambda: town.air(20, 0.2), learn=True)
+    block = town.run(7, lambda: town.air(20, 0.2) + 5 * (town.gateway == 14), learn=True)
+    rows = np.flatnonzero(town.gateway == 14)
+    values = sensor_values(town.layout, block.view(View.SCREENED), 0.95, rows)
+    assert block.sensors.mean[rows].mean() == pytest.approx(25, abs=0.3)
+    assert values.mean.mean() == pytest.approx(20, abs=0.3)
+    assert (values.lo < values.hi).all()
+    assert values.suspect.all()
+    assert block.summary.suspects.estimate == pytest.approx(values.mean)
+
+
+@pytest.mark.parametrize("before", [3, 9])
+def test_a_replica_that_has_seen_only_the_last_block_judges_as_its_author_would(before):
+    town = Town("temperature")
+    offset = 5 * (np.arange(len(town.x)) == 7)
+    block = town.run(before, lambda: town.air(20, 0.2) + offset)
+    town.publisher = Publisher(town.layout, [])
+    town.commit(codec.encode(block))
+    block = town.run(3, lambda: town.air(20, 0.2) + offset)
+    assert causes(block) == {7: Cause.APART}
+    assert block.summary.suspects.since.tolist() == [START + 6]
+
+
+def test_suspicion_follows_its_sensor_into_another_layout():
+    town = Town("temperature")
+    town.run(7, lambda: town.air(20, 0.2) + 5 * (np.arange(len(town.x)) == 7))
+    city = town.layout.city.take(np.arange(3, len(town.x)))
+    successor = Publisher(Layout(city, len(city)), [])
+    successor.restore(town.publisher.snapshot())
+    assert causes(successor.first(town.window + 1, [], [])) == {4: Cause.APART}
+
+
+def test_a_suspect_that_falls_silent_stays_one_and_its_reading_is_not_guessed():
+    town = Town()
+    faulty = np.arange(len(town.x)) == 7
+    town.run(30, lambda: np.where(faulty, 900, town.air()), learn=True)
+    block = town.publish(np.where(faulty, np.nan, town.air()), learn=True)
+    assert causes(block) == {7: Cause.APART}
+    assert block.sensors.reason[7] != Reason.KNOWN
+
+
+def test_a_backlog_is_screened():
+    town = Town()
+    dark = town.gateway == 14
+    block = town.publish(np.where(dark, np.nan, town.air()))
+    town.run(3, town.air)
+    revised = town.revise(block, np.where(dark, 6553.5, np.nan))
+    assert (revised.sensors.suspect == dark).all()
+    assert revised.summary.districts.mean[0] > 300
+    assert revised.summary.view(View.SCREENED).mean[0] == pytest.approx(12, abs=0.3)
+    assert not causes(town.publish(town.air()))
+
+
+def test_a_mild_fault_is_found_when_every_reading_comes_late():
+    town = Town("temperature")
+    for _ in range(6):
+        block = town.revise(town.publish(town.x * np.nan), town.air(20, 0.2) + 5 * (town.x == town.x[7]))
+    assert causes(block) == {7: Cause.APART}
+
+
+def test_a_muted_sensor_is_published_as_read_and_estimated_in_the_screened_view_until_the_mute_ends():
+    town = Town()
+    mute = Mute("sensor", "s0007", "a grill", 0, town.layout.timing.start_s(START + 3))
+    town.publisher.configuration = CellConfiguration(
+        town.layout, SharedSettings(mutes=(mute,)), name=(4, b"d")
+    )
+    blocks = [town.publish(town.air() + 4 * (town.x == town.x[7])) for _ in range(3)]
+    assert [causes(block) for block in blocks] == [{7: Cause.MUTED}, {7: Cause.MUTED}, {}]
+    summary = blocks[1].summary
+    assert summary.suspects.read - summary.suspects.estimate == pytest.approx(4, abs=2)
+    assert (summary.suspects.since.tolist(), summary.configuration) == ([START + 1], (4, b"d"))
+
+
+def test_a_correction_applies_from_its_time_and_before_screening():
+    town = Town()
+    correction = Correction("s0007", town.spec.code, town.layout.timing.start_s(START + 2), 0.01, 3.0)
+    town.publisher.configuration = CellConfiguration(town.layout, corrections=(correction,))
+    before = town.publish(np.where(town.x == town.x[7], np.nan, town.air()))
+    after = town.publish(np.where(town.x == town.x[7], 900, town.air()))
+    assert (after.sensors.mean[7], causes(after)) == (12, {})
+    assert town.revise(before, np.where(town.x == town.x[7], 900, np.nan)).sensors.mean[7] == 900

@@ -1,0 +1,42 @@
+import msgspec
+import numpy as np
+import pytest
+
+from tests.publisher.town import WINDOW, make_layout, make_publisher, make_readings, report, reports
+from vicinal.core.configuration import CellConfiguration, Correction
+from vicinal.core.report import decode_report
+from vicinal.results.table import district_values
+
+LAYOUT = make_layout(districts=1)
+
+
+def published(scale=1.0, corrections=()):
+    """Gateway 0 misses half of its readings, and multiplies their covariances by `scale`."""
+    publisher = make_publisher(LAYOUT)
+    publisher.configuration = CellConfiguration(LAYOUT, corrections=corrections)
+    for window in range(WINDOW - 30, WINDOW):
+        bodies = reports(LAYOUT, make_readings(LAYOUT, window), window=window)
+        publisher.absorb_block(publisher.first(window, bodies, []), [])
+    readings = make_readings(LAYOUT)
+    readings[LAYOUT.city.members[0], ::2] = np.nan
+    sent = decode_report(report(LAYOUT, 0, readings))
+    covariance = (np.frombuffer(sent.covariance, "<f4") * np.float32(scale)).tobytes()
+    body = msgspec.msgpack.encode(msgspec.structs.replace(sent, covariance=covariance))
+    block = publisher.first(WINDOW, [body, *reports(LAYOUT, readings, without=[0])], [])
+    values = district_values(LAYOUT, block.summary.districts, 0.95)
+    return values.hi - values.lo, publisher.warnings()
+
+
+@pytest.mark.parametrize("scale", [1e-12, 1e-7, 1e6, 1e12])
+def test_an_absurd_covariance_gives_way_to_the_centres_own_and_the_operator_is_told(scale):
+    (honest, quiet), (width, warnings) = published(), published(scale)
+    assert (width > 0.3 * honest).all()
+    assert (width < np.array([3, 3, 3, 6]) * honest).all()
+    assert quiet == []
+    assert ["g000" in warning for warning in warnings] == [True]
+
+
+def test_a_gain_scales_the_errors_too():
+    city = LAYOUT.city
+    gains = sorted(Correction(city.sensor_ids[i], 1, 0, 1.25) for i in range(len(city)) if city.kind[i] == 1)
+    assert published(corrections=tuple(gains))[0] / published()[0] == pytest.approx([1, 1.25, 1, 1], rel=0.01)
