@@ -57,6 +57,8 @@ def level(sensor, window):
 
 
 class ChangingTier(Tier):
+    always = ("--recut",)
+
     def __init__(self, root, **options):
         super().__init__(root / "site", **options)
         (root / "site" / "alerts.toml").write_text(RULES)
@@ -101,7 +103,7 @@ class ChangingTier(Tier):
         if rows:
             write_sensors(city_of(rows), self.root / "sensors.csv")
             arguments = ["--sensors", self.root / "sensors.csv", *arguments]
-        printed = vicinal("apply", self.site.path, "--in-seconds", 12, *arguments, code=code)
+        printed = vicinal("apply", self.site.path, "--in-seconds", 12, *self.always, *arguments, code=code)
         self.site = Site.open(self.site.path)
         return printed
 

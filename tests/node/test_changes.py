@@ -11,7 +11,7 @@ import pytest
 from tests.node.changing import level
 from tests.node.tier import until
 from tests.site.cities import vicinal
-from vicinal.admin.client import line_to
+from vicinal.admin.client import connected
 from vicinal.core.errors import VicinalError
 from vicinal.gateway import control
 from vicinal.node.cluster.fence_file import write_notes
@@ -180,7 +180,7 @@ def test_an_abandoned_change_is_undone_with_a_node_down(make_tier):
     tier.kill("n1")
 
     async def seal():
-        async with line_to(tier.site) as line:
+        async with connected(tier.site) as line:
             await line.call("n3", Seal((1, 0), now() + 4))
 
     asyncio.run(seal())

@@ -34,6 +34,9 @@ class Node:
     def plan(self):
         return len(self.disk[0])
 
+    def recut(self):
+        return self.plan()
+
     def quorums(self):
         return PLACEMENTS[self.disk[0][-1][1]]
 

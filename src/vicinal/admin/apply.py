@@ -1,127 +1,217 @@
-"""The operator's side of a change of plan. It may be stopped at any point, and run again."""
+"""The operator's side of an edit or a recut. It may be stopped at any point, and run again."""
 
 import asyncio
 import math
+import tempfile
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
-from datetime import UTC, datetime
+from pathlib import Path
 
-from vicinal.admin.client import Line, line_to
+import msgspec
+
+from vicinal.admin.changes import Change, Request, describe_settings, some, work_out
+from vicinal.admin.client import AdminClient, connected
 from vicinal.aio import monotonic_s
-from vicinal.core.city import City
+from vicinal.core.configuration import SharedSettings
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.node.messages.cluster import AskNews, News, Propose
 from vicinal.replication.reconfiguration.messages import AskNotes, AskPlan, Notes, Packed, Turn
 from vicinal.replication.reconfiguration.succession import TRANSFER_S
 from vicinal.replication.store import FOREVER
-from vicinal.site import changes, paths
-from vicinal.site.cells import CELL_SENSORS, cut_cells
+from vicinal.schema.text import time_text
+from vicinal.site import enrolment, paths
 from vicinal.site.locks import lock_folder
-from vicinal.site.plan import Cell, Header, Plan, checked_header, pack_plan, write_packed_plan
-from vicinal.site.site import Site, check_city
+from vicinal.site.plan import Cell, Configuration, Header, checked_header, pack_plan, write_packed_plan
+from vicinal.site.shared import wanted_settings
+from vicinal.site.site import Site
 
-LEAD_S = 60
+RECUT_LEAD_S = 60
+LIST_LEAD_WINDOWS = 2
+"""A gateway gets its new roster with a receipt, and so once a window."""
 DECISION_S = 45.0
+SPREAD_S = 2.0
+"""How long to wait for the nodes that answer to have a decided change."""
 
 Say = Callable[[str], None]
 
 
-@dataclass(frozen=True)
-class Wish:
-    city: City | None = None
-    add_nodes: tuple[str, ...] = ()
-    """HOST:PORT"""
-    retire_nodes: tuple[str, ...] = ()
-    sensors_max: int | None = None
-    lead_s: int = LEAD_S
-    dry_run: bool = False
-    retire_most: bool = False
+class _Overtaken(Unavailable):
+    """An earlier change was finished in place of this one."""
 
 
-def apply(site: Site, wish: Wish, say: Say) -> None:
+def apply(site: Site, request: Request, say: Say) -> None:
     async def run() -> None:
-        async with line_to(site) as line:
+        async with connected(site) as client:
+            if request.dry_run:
+                await _dry_run(client, request, say)
+                return
             with lock_folder(site.path / paths.GATEWAYS):
-                await _apply(line, wish, say)
+                try:
+                    await _apply(client, request, say)
+                except _Overtaken:
+                    say("Another change came first. Compared with that one:")
+                    await _apply(client, request, say)
 
     asyncio.run(run())
 
 
-async def _apply(line: Line, wish: Wish, say: Say) -> None:
-    site = line.site
-    known = len(site.plans)
-    notes = await _catch_up(line, say)
-    if len(site.plans) > known:
-        say(f"Fetched plan {len(site.plans)} from the nodes, which this folder lacked.")
-    old = site.plans[-1]
-    city, sensors_max = wish.city or old.city, wish.sensors_max or old.sensors_max or CELL_SENSORS
-    check_city(city, sensors_max)
-    nodes = changes.chosen_nodes(site, wish.add_nodes, wish.retire_nodes)
-    cells = cut_cells(city, [node.name for node in nodes], old.number + 1, sensors_max)
-    differences = changes.describe(site, city, nodes, cells)
-    if not differences:
-        say(f"Nothing to change: plan {old.number} already has these sensors and nodes.")
+def current(site: Site) -> SharedSettings:
+    """The settings of the newest configuration that the folder or any node has. It changes nothing."""
+
+    async def run() -> SharedSettings:
+        async with connected(site) as client:
+            with tempfile.TemporaryDirectory() as scratch:
+                await _fetch(client, await client.call_all(AskNotes(False)), Path(scratch))
+        return site.shared
+
+    return asyncio.run(run())
+
+
+async def _dry_run(client: AdminClient, request: Request, say: Say) -> None:
+    """It only reads, from the nodes and from the folder."""
+    site = client.site
+    notes: dict[str, Notes] = await client.call_all(AskNotes(False))
+    with tempfile.TemporaryDirectory() as scratch:
+        await _fetch(client, notes, Path(scratch))
+        change = _describe(site, request, await _news(client, list(notes)), say)
+    if change is None:
         return
-    for difference in differences:
-        say(difference)
-    if wish.dry_run:
+    if change.recut_because:
+        needed = sorted({name for cell in site.newest.cells for name in cell.replicas})
+        say(f"It needs every node that holds a cell: {', '.join(needed)}.")
+    else:
+        needed = list(site.newest.cells[0].replicas)
+        say(f"It needs {'a majority of ' if len(needed) > 1 else ''}{', '.join(needed)}.")
+    if absent := [name for name in needed if name not in notes]:
+        say(f"There is no answer from {' or '.join(absent)}.")
+
+
+async def _apply(client: AdminClient, request: Request, say: Say) -> None:
+    site = client.site
+    known = site.newest.number
+    notes = await _catch_up(client, say)
+    if site.newest.number > known:
+        say(f"Fetched {_title(site.newest).lower()} from the nodes, which this folder lacked.")
+    news = await _news(client, list(notes))
+    change = _describe(site, request, news, say)
+    if change is None:
         return
-    if 2 * len(set(old.city.sensor_ids) - set(city.sensor_ids)) > len(old.city) and not wish.retire_most:
-        raise InputError("that would retire most sensors: give the whole list, or add --retire-most")
-    _check_all_answer(old.cells, notes)
-    if admitted := changes.admit_nodes(site, nodes):
-        await line.send_credentials(list(notes))
-        for name in admitted:
-            say(f"Make the files of node {name} with: vicinal bundle SITE --node {name} --out DIR")
-        notes = await line.call_all(AskNotes(False))
-    _check_majorities(cells, notes)
-    timing, now_s = site.settings.timing, await _now_s(line, list(notes))
-    if old.first_window > timing.window_at(now_s):
-        raise InputError(f"plan {old.number} only begins at {_start(site)}; apply the next change after that")
-    first_window = math.ceil((now_s + wish.lead_s) / timing.window_s)
-    header = Header(site.id, timing, old.number + 1, first_window, cells, tuple(nodes), sensors_max)
-    await _propose(line, pack_plan(header, city, line.authority.sign), notes, say)
-    say(f"Plan {header.number} applies from {_start(site)}.")
-    await asyncio.sleep(0.5)
-    notes = await line.call_all(AskNotes(False), list(notes))
-    lacking = [
-        n.name for n in site.settings.nodes if n.name not in notes or notes[n.name].turn[0] < header.number
-    ]
-    if lacking:
+    if change.recut_because:
+        notes = await _prepare_recut(client, change, notes, say)
+    else:
+        _check_majorities(site.newest.cells[:1], notes)
+    header = _header(site, change, request.lead_s, _now_s(await _news(client, list(notes))))
+    await _propose(client, pack_plan(header, change.contents, client.authority.sign), notes, say)
+    say(f"{_title(site.newest)} applies from {_start(site, site.newest)}.")
+    deadline_s = monotonic_s() + SPREAD_S
+    while True:
+        notes = await client.call_all(AskNotes(False), list(notes))
+        holders = {name for name, each in notes.items() if each.turn[0] >= header.number}
+        if holders == notes.keys() or monotonic_s() > deadline_s:
+            break
+        await asyncio.sleep(0.05)
+    if lacking := [node.name for node in site.settings.nodes if node.name not in holders]:
         say(f"Not yet on {', '.join(lacking)}. A node fetches it from the others once it can reach them.")
 
 
-async def _catch_up(line: Line, say: Say, names: list[str] | None = None) -> dict[str, Notes]:
-    """Brings the folder up to the nodes' plans and credentials. Returns the notes of those that answer."""
-    site = line.site
-    answered = await line.fetch_credentials(names)
-    notes: dict[str, Notes] = await line.call_all(AskNotes(False), answered)
-    for name in line.strangers() if names is None else ():
-        say(f"The certificate of {name} is revoked or unknown, so it counts as down.")
-    if not notes:
-        raise Unavailable("no node answers, and changes are made through running nodes; see `vicinal status`")
-    ahead = max(notes, key=lambda name: notes[name].turn)
-    while len(site.plans) < notes[ahead].turn[0]:
-        packed: Packed = await line.call(ahead, AskPlan(len(site.plans) + 1), TRANSFER_S)
-        try:
-            checked_header(packed.plan, site.plans[-1], site.path)
-        except InputError as error:
-            raise InputError(
-                f"node {ahead} cannot be trusted: {error}; revoke and replace that node"
-            ) from None
-        site.extend([Plan.read(write_packed_plan(site.path, packed.plan), site.newest)])
-    if issued := changes.follow_plan(site):
-        say(f"New gateways need their files: {changes.some(issued)}. See `vicinal bundle SITE --gateway ID`.")
-    await line.send_credentials(answered)
+def _describe(site: Site, request: Request, news: dict[str, News], say: Say) -> Change | None:
+    """Says what would change. None if nothing would."""
+    held = {name: each.founding for name, each in news.items() if each.founding}
+    votes = list(held.values())
+    in_force = site.newest.signed_settings or max(votes, key=votes.count, default=None) or site.founding
+    now_s = _now_s(news) if any(each.now_s for each in news.values()) else 0.0
+    in_force = msgspec.structs.replace(in_force, mutes=tuple(m for m in in_force.mutes if m.end_s > now_s))
+    if request.mute:
+        wanted = msgspec.structs.replace(in_force, mutes=request.mute(site, in_force.mutes))
+    else:
+        wanted = wanted_settings(site.path, site.settings, in_force)
+    change = work_out(site, request, in_force, wanted, now_s)
+    differences = change.differences + [
+        f"On {name}, which has settings of its own: {line}"
+        for name, theirs in held.items()
+        for line in describe_settings(theirs, in_force)
+    ]
+    if not differences:
+        say(
+            f"Nothing to change: {_title(site.newest).lower()} already has these sensors, nodes and settings."
+        )
+        return None
+    for difference in differences:
+        say(difference)
+    if change.recut_because:
+        say(f"This is a recut, because {change.recut_because}. It makes new cells.")
+    else:
+        say("This is an edit. The cells stay as they are.")
+    return change
+
+
+async def _prepare_recut(
+    client: AdminClient, change: Change, notes: dict[str, Notes], say: Say
+) -> dict[str, Notes]:
+    site = client.site
+    if absent := sorted({name for cell in site.newest.cells for name in cell.replicas} - notes.keys()):
+        raise Unavailable(
+            f"the plan is unchanged, because every node that holds a cell must know of a recut, and there "
+            f"is no answer from {' or '.join(absent)}; start or replace it, and run this command again"
+        )
+    if admitted := enrolment.admit_nodes(site, change.nodes):
+        await client.send_credentials(list(notes))
+        for name in admitted:
+            say(f"Make the files of node {name} with: vicinal bundle SITE --node {name} --out DIR")
+        notes = await client.call_all(AskNotes(False))
+    _check_majorities(change.cells, notes)
     return notes
 
 
-def _check_all_answer(cells: Sequence[Cell], notes: dict[str, Notes]) -> None:
-    if absent := sorted({name for cell in cells for name in cell.replicas} - notes.keys()):
-        raise Unavailable(
-            f"the plan is unchanged, because every node that holds a cell must know of a change, and there "
-            f"is no answer from {' or '.join(absent)}; start or replace it, and run this command again"
-        )
+def _header(site: Site, change: Change, lead_s: int | None, now_s: float) -> Header:
+    timing, plan = site.settings.timing, site.plans[-1]
+    if change.recut_because and plan.first_window > timing.window_at(now_s):
+        raise InputError(f"plan {plan.number} only begins at {_start(site, plan)}; recut again after that")
+    if lead_s is None and change.recut_because:
+        lead_s = RECUT_LEAD_S
+    elif lead_s is None:
+        lead_s = LIST_LEAD_WINDOWS * timing.window_s if change.contents.city else 0
+    return Header(
+        site.id,
+        timing,
+        site.newest.number + 1,
+        max(math.ceil((now_s + lead_s) / timing.window_s), site.newest.first_window),
+        change.cells,
+        tuple(change.nodes),
+        change.sensors_max,
+        edit=not change.recut_because,
+        settings=change.settings,
+    )
+
+
+async def _catch_up(client: AdminClient, say: Say, names: list[str] | None = None) -> dict[str, Notes]:
+    """Brings the folder up to the nodes' plans and credentials. Returns the notes of those that answer."""
+    site = client.site
+    answered = await client.fetch_credentials(names)
+    notes: dict[str, Notes] = await client.call_all(AskNotes(False), answered)
+    for name in client.strangers() if names is None else ():
+        say(f"The certificate of {name} is revoked or unknown, so it counts as down.")
+    if not notes:
+        raise Unavailable("no node answers, and changes are made through running nodes; see `vicinal status`")
+    await _fetch(client, notes, site.path)
+    if issued := enrolment.update_gateways(site):
+        say(f"New gateways need their files: {some(issued)}. See `vicinal bundle SITE --gateway ID`.")
+    await client.send_credentials(answered)
+    return notes
+
+
+async def _fetch(client: AdminClient, notes: dict[str, Notes], folder: Path) -> None:
+    """Adds to the site the configurations that only the nodes have, and keeps their files in `folder`."""
+    site = client.site
+    for name in notes:
+        while site.newest.number < notes[name].turn[0]:
+            packed: Packed = await client.call(name, AskPlan(site.newest.number + 1), TRANSFER_S)
+            try:
+                checked_header(packed.plan, site.newest, site.path)
+            except InputError as error:
+                raise InputError(
+                    f"node {name} cannot be trusted: {error}; revoke and replace that node"
+                ) from None
+            site.extend([Configuration.read(write_packed_plan(folder, packed.plan), site.newest)])
 
 
 def _check_majorities(cells: Sequence[Cell], notes: dict[str, Notes]) -> None:
@@ -134,35 +224,45 @@ def _check_majorities(cells: Sequence[Cell], notes: dict[str, Notes]) -> None:
             )
 
 
-async def _now_s(line: Line, names: list[str]) -> float:
-    news: dict[str, News] = await line.call_all(AskNews(line.access.revision), names)
+async def _news(client: AdminClient, names: list[str]) -> dict[str, News]:
+    return await client.call_all(AskNews(client.access.revision), names)
+
+
+def _now_s(news: dict[str, News]) -> float:
     times = sorted(each.now_s for each in news.values() if each.now_s is not None)
     if not times:
         raise Unavailable("the nodes do not yet agree on the time; see `vicinal status`")
     return times[len(times) // 2]
 
 
-async def _propose(line: Line, packed: bytes, notes: dict[str, Notes], say: Say) -> None:
-    site, reasons = line.site, []
+async def _propose(client: AdminClient, packed: bytes, notes: dict[str, Notes], say: Say) -> None:
+    site, reasons = client.site, []
     turn = max(each.turn for each in notes.values())
-    for registrar in [name for name in site.plans[-1].cells[0].replicas if name in notes]:
+    if turn[0] < site.newest.number:
+        raise Unavailable(
+            f"no node that answers has {_title(site.newest).lower()}; start the others, "
+            "or restart one with a fresh bundle"
+        )
+    for registrar in [name for name in site.newest.cells[0].replicas if name in notes]:
         try:
-            await line.call(registrar, Propose(turn, packed), DECISION_S)
+            await client.call(registrar, Propose(turn, packed), DECISION_S)
         except Unavailable as error:
             reasons.append(str(error))
-        if await _decided(line, turn, list(notes)):
-            await _catch_up(line, say, list(notes))
-            if len(site.plans) > turn[0] and site.plans[turn[0]].packed() == packed:
-                return
-            raise Unavailable(f"the change was not made: {'; '.join(reasons) or 'another came first'}")
+        if await _decided(client, turn, list(notes)):
+            await _catch_up(client, say, list(notes))
+            if site.newest.number == turn[0]:
+                raise Unavailable(f"the change was not made: {'; '.join(reasons) or 'it was undone'}")
+            if site.configurations[turn[0]].packed() != packed:
+                raise _Overtaken("the change was not made: another came first")
+            return
     raise Unavailable(f"the change is not confirmed: {'; '.join(reasons)}. Running this again is safe")
 
 
-async def _decided(line: Line, turn: Turn, names: list[str]) -> bool:
+async def _decided(client: AdminClient, turn: Turn, names: list[str]) -> bool:
     """Waits while the turn has seals, since the nodes then finish it themselves."""
     deadline_s = monotonic_s() + DECISION_S
     while True:
-        notes: dict[str, Notes] = await line.call_all(AskNotes(False), names)
+        notes: dict[str, Notes] = await client.call_all(AskNotes(False), names)
         if any(each.turn > turn for each in notes.values()):
             return True
         if all(each.fence == FOREVER for each in notes.values()) or monotonic_s() > deadline_s:
@@ -170,6 +270,9 @@ async def _decided(line: Line, turn: Turn, names: list[str]) -> bool:
         await asyncio.sleep(0.5)
 
 
-def _start(site: Site) -> str:
-    start_s = site.settings.timing.start_s(site.plans[-1].first_window)
-    return f"{datetime.fromtimestamp(start_s, UTC):%Y-%m-%dT%H:%M:%SZ}"
+def _title(configuration: Configuration) -> str:
+    return f"{'Edit' if configuration.edit else 'Plan'} {configuration.number}"
+
+
+def _start(site: Site, configuration: Configuration) -> str:
+    return time_text(site.settings.timing.start_s(configuration.first_window))

@@ -1,4 +1,4 @@
-"""The operator's line to the running nodes, over their link ports.
+"""The operator's connections to the running nodes, over their link ports.
 
 A *stranger* shows a certificate that the folder's credentials lack. As between nodes, only credentials pass.
 """
@@ -27,7 +27,7 @@ ASK_S = 5.0
 _REPLIES: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(SiteReply | Done)
 
 
-class Line:
+class AdminClient:
     def __init__(self, site: Site) -> None:
         require_authority(site)
         self.site = site
@@ -100,17 +100,17 @@ class Line:
 
 
 @asynccontextmanager
-async def line_to(site: Site) -> AsyncIterator[Line]:
-    line = Line(site)
+async def connected(site: Site) -> AsyncIterator[AdminClient]:
+    client = AdminClient(site)
     try:
-        yield line
+        yield client
     finally:
-        line.close()
+        client.close()
 
 
 def send_credentials(site: Site) -> list[str]:
     async def send() -> list[str]:
-        async with line_to(site) as line:
-            return await line.send_credentials()
+        async with connected(site) as client:
+            return await client.send_credentials()
 
     return asyncio.run(send())

@@ -1,18 +1,18 @@
 """What a block is built under: a cell's sensors, and the settings that all replicas must share."""
 
 import math
-from collections.abc import Mapping
 from dataclasses import dataclass, field
 from functools import cached_property
-from typing import Any, Literal
+from typing import Literal
 
 import msgspec
 import numpy as np
 
-from vicinal.core.arrays import Bools, Floats
+from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
 from vicinal.core.layout import Layout
+from vicinal.core.rules import DEFAULT_RULES, Rule
 
 Name = tuple[int, bytes]
 """A configuration's number and digest, as in `Summary.configuration`."""
@@ -60,8 +60,7 @@ class SharedSettings(msgspec.Struct, frozen=True):
     """Settings on which a block or a verdict depends, so that no replica may have its own."""
 
     kinds: Kinds = Kinds()
-    alerts: dict[str, Any] = {}
-    """The tables of `alerts.toml`, for `alerts.rules` to read."""
+    rules: tuple[Rule, ...] = DEFAULT_RULES
     lateness_days: int = 35
     retention_days: int | None = None
     simulated: bool = False
@@ -103,8 +102,8 @@ class CellConfiguration:
         return gain, offset
 
     @cached_property
-    def _correction_columns(self) -> tuple[Any, Floats, Floats, Floats]:
-        index: Mapping[tuple[str, int], int] = self.layout.city.key_index if self.corrections else {}
+    def _correction_columns(self) -> tuple[Ints, Floats, Floats, Floats]:
+        index = self.layout.city.key_index if self.corrections else {}
         rows = [
             (index[each.sensor, each.kind], each.from_s, each.gain, each.offset)
             for each in self.corrections

@@ -4,17 +4,20 @@ import math
 from collections import Counter
 from collections.abc import Sequence
 
+import msgspec
 import numpy as np
 
-from vicinal.core.arrays import Floats, Ints
+from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.city import City
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
 from vicinal.core.layout import Layout
 from vicinal.core.timing import Timing
-from vicinal.site.plan import Cell
+from vicinal.site.plan import Cell, Configuration
 
 CELL_SENSORS = 65_000
+GROWTH_MAX = 1.2
+"""How far edits may take a cell past its size before it is cut again."""
 REPLICAS = 3
 HALO_NEIGHBOURS = 36
 """A gateway's nearest gateways that count as evidence: three rings, where they are evenly spread."""
@@ -32,27 +35,73 @@ def cut_cells(
     sizes = np.bincount(city.district)
     count = min(_cell_count(len(city), sensors_max, nodes), len(sizes))
     groups = _bisect(np.arange(len(sizes)), _centres(city, city.district), sizes, count)
-    near = _nearest_gateways(city) if count > 1 else np.arange(len(city.gateway_ids))[:, None]
     cells = []
     for index, districts in enumerate(groups):
-        gateways = np.unique(city.gateway[np.isin(city.district, districts, kind="table")])
         first = index * nodes // count
+        replicas = tuple(node_names[(first + turn) % nodes] for turn in range(min(REPLICAS, nodes)))
         cells.append(
-            Cell(
-                id=f"p{number}-c{index + 1}",
-                districts=_names(city.district_ids, np.sort(districts)),
-                replicas=tuple(node_names[(first + turn) % nodes] for turn in range(min(REPLICAS, nodes))),
-                gateways=_names(city.gateway_ids, gateways),
-                halo=_names(city.gateway_ids, np.setdiff1d(near[gateways], gateways)),
-                sensors=int(sizes[districts].sum()),
-            )
+            Cell(f"p{number}-c{index + 1}", _names(city.district_ids, np.sort(districts)), replicas, (), ())
         )
+    return _with_gateways(city, cells)
+
+
+class NeedsRecut(Exception):
+    """Says why a new sensor list cannot keep the cells."""
+
+
+def edited_cells(as_cut: Sequence[Cell], old: Configuration, city: City, sensors_max: int) -> list[Cell]:
+    """The cells of `old`, for a new list. Every sensor and district that they have had keeps its cell.
+
+    A new district joins the cell of its sensors, or else of the nearest district. Raises `NeedsRecut`.
+    """
+    home = {district: at for at, cell in enumerate(old.cells) for district in cell.districts}
+    if len(old.cells) > 1:
+        was_in = old.retired | _district_of_each(old.city)
+        for sensor, district in zip(city.sensor_ids, _names(city.district_ids, city.district), strict=True):
+            if sensor in was_in and home.setdefault(district, home[was_in[sensor]]) != home[was_in[sensor]]:
+                raise NeedsRecut(f"sensor {sensor!r} goes to a district of another cell")
+    centres = _centres(city, city.district)
+    settled = _places(city.district_index, list(home))
+    for at, district in enumerate(city.district_ids):
+        if district not in home:
+            distances = np.hypot(*(centres[settled] - centres[at]).T)
+            home[district] = home[city.district_ids[settled[distances.argmin()]]] if len(settled) else 0
+    cells = [
+        msgspec.structs.replace(cell, districts=tuple(sorted(name for name in home if home[name] == at)))
+        for at, cell in enumerate(old.cells)
+    ]
+    cells = _with_gateways(city, cells)
+    for cell, first in zip(cells, as_cut, strict=True):
+        if not 0 < cell.sensors <= GROWTH_MAX * max(sensors_max, first.sensors):
+            raise NeedsRecut(f"cell {cell.id} would have {cell.sensors:,} sensors")
     return cells
+
+
+def _district_of_each(city: City) -> dict[str, str]:
+    return dict(zip(city.sensor_ids, _names(city.district_ids, city.district), strict=True))
+
+
+def _with_gateways(city: City, cells: Sequence[Cell]) -> list[Cell]:
+    """Fills in what follows from each cell's districts."""
+    near = _nearest_gateways(city) if len(cells) > 1 else np.arange(len(city.gateway_ids))[:, None]
+    filled = []
+    for cell in cells:
+        owned = _owned(city, cell)
+        gateways = np.unique(city.gateway[owned])
+        own, halo = (
+            _names(city.gateway_ids, each) for each in (gateways, np.setdiff1d(near[gateways], gateways))
+        )
+        filled.append(msgspec.structs.replace(cell, gateways=own, halo=halo, sensors=int(owned.sum())))
+    return filled
+
+
+def _owned(city: City, cell: Cell) -> Bools:
+    return np.isin(city.district, _places(city.district_index, cell.districts), kind="table")
 
 
 def layout_of(city: City, cell: Cell, timing: Timing, kinds: Kinds) -> Layout:
     """Owned sensors come first, and both parts keep the city's order."""
-    owned = np.isin(city.district, _places(city.district_index, cell.districts), kind="table")
+    owned = _owned(city, cell)
     if owned.all():
         return Layout(city, len(city), timing, kinds)
     heard = np.isin(

@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import DEFAULT_KINDS, Kinds, Ranges
+from vicinal.core.kinds import DEFAULT_KINDS, Kind, Kinds, KindSpec, Ranges
 from vicinal.core.roster import Roster
 from vicinal.core.timing import Timing
 from vicinal.site import paths
@@ -33,6 +33,11 @@ class Link(msgspec.Struct, frozen=True):
 def links_to(names: Sequence[str], settings: Settings) -> tuple[Link, ...]:
     nodes = {node.name: node for node in settings.nodes}
     return tuple(Link(name, nodes[name].host, nodes[name].link_port) for name in names)
+
+
+def _read_by(spec: KindSpec) -> tuple[object, ...]:
+    """What a gateway uses of a kind."""
+    return spec.low, spec.high, spec.transform, spec.averaging
 
 
 class _Format(msgspec.Struct):
@@ -71,6 +76,14 @@ class GatewayFile(msgspec.Struct, frozen=True, omit_defaults=True):
     def load(cls, site_path: Path | str, gateway_id: str, settings: Settings | None = None) -> "GatewayFile":
         """Where the folder has a `site.toml`, its addresses and limits win. Pass it to load many quickly."""
         site_path = Path(site_path)
+        stored = cls.read(site_path, gateway_id)
+        if settings is None and (site_path / paths.SETTINGS).exists():
+            settings = read_settings(site_path)
+        return stored.under(settings) if settings else stored
+
+    @classmethod
+    def read(cls, site_path: Path, gateway_id: str) -> "GatewayFile":
+        """As it is stored."""
         path = paths.gateway_file(site_path, gateway_id)
         try:
             data = path.read_bytes()
@@ -82,19 +95,25 @@ class GatewayFile(msgspec.Struct, frozen=True, omit_defaults=True):
             raise InputError(f"{path} is damaged ({error}); copy it again with `vicinal bundle`") from None
         if stored.roster.gateway != gateway_id:
             raise InputError(f"{path} belongs to gateway {stored.roster.gateway!r}, not {gateway_id!r}")
-        if settings is None and (site_path / paths.SETTINGS).exists():
-            settings = read_settings(site_path)
-        return stored.under(settings) if settings else stored
+        return stored
 
     def under(self, settings: Settings) -> "GatewayFile":
         current = {node.name: Link(node.name, node.host, node.link_port) for node in settings.nodes}
         return msgspec.structs.replace(
-            self,
+            self.with_kinds(settings.kinds_after(self.kind_table)),
             links=tuple(current.get(link.name, link) for link in self.links),
-            ranges=settings.ranges,
-            kinds=settings.kind_table if settings.kinds else None,
             lateness_days=settings.lateness_days,
         )
+
+    def with_kinds(self, kinds: Kinds) -> "GatewayFile":
+        """It holds the whole table only if `ranges` do not say all that this gateway's sensors need."""
+        ranges = Ranges(*(kinds.of(code) for code in Kind))
+        plain = ranges.applied_to(DEFAULT_KINDS)
+        needed = any(
+            plain.by_name.get(kinds[code].name) is None or _read_by(plain[code]) != _read_by(kinds[code])
+            for code in set(self.roster.kinds)
+        )
+        return msgspec.structs.replace(self, ranges=ranges, kinds=kinds if needed else None)
 
     def assigned(
         self, plan: int, proof: bytes, first_window: int, roster: Roster, links: tuple[Link, ...]

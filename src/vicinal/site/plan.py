@@ -240,6 +240,8 @@ def checked_header(packed: bytes, previous: Configuration, site_path: Path) -> H
         raise InputError(f"{source} cannot be read: {error}") from None
     if (header.site, header.number) != (previous.site, previous.number + 1):
         raise InputError("the plan does not follow this site's")
+    if header.first_window < previous.first_window:
+        raise InputError("the plan begins before the one that it follows")
     whole = header.proof.startswith(_digest(unseal(_PLAN_MAGIC, FORMAT, sealed, source), parts))
     if not (whole and proves(header.proof, header.number, site_path)):
         raise InputError(f"plan {header.number} is refused, as the site's authority did not sign it")

@@ -78,6 +78,11 @@ class Settings(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=Tru
 
         _ = self.kind_table
 
+    def kinds_after(self, old: Kinds) -> Kinds:
+        """The table that these settings ask for. Kinds that the site has defined stay, with their codes."""
+        own = tuple(spec for spec in old if spec.name not in DEFAULT_KINDS.by_name)
+        return self.ranges.applied_to(Kinds(DEFAULT_KINDS.specs + own)).changed(self.kinds)
+
     @cached_property
     def kind_table(self) -> Kinds:
         return self.ranges.applied_to(DEFAULT_KINDS).changed(self.kinds)
@@ -122,6 +127,20 @@ def read_settings(site_path: Path) -> Settings:
         raise InputError(f"{path}: {error}") from None
 
 
+class _KindsFile(msgspec.Struct, forbid_unknown_fields=True):
+    kinds: dict[str, KindSettings]
+
+
+def read_kinds(path: Path) -> dict[str, KindSettings]:
+    """A file of `[kinds.NAME]` tables, as `site.toml` has them."""
+    try:
+        kinds = msgspec.convert(tomllib.loads(path.read_text("utf-8-sig")), _KindsFile).kinds
+        DEFAULT_KINDS.changed(kinds)
+    except (ValueError, msgspec.ValidationError, InputError) as error:
+        raise InputError(f"{path}: {error}") from None
+    return kinds
+
+
 def write_settings(site_path: Path, settings: Settings) -> None:
     retention = settings.retention_days
     lines = [
@@ -139,6 +158,10 @@ def write_settings(site_path: Path, settings: Settings) -> None:
         "\n[ranges]  # A reading outside its range counts as missing.",
         *(f"{name} = {list(each)}" for name, each in msgspec.structs.asdict(settings.ranges).items()),
     ]
+    for name, kind in settings.kinds.items():
+        lines.append(f"\n[kinds.{name}]")
+        given = msgspec.to_builtins(kind).items()
+        lines += (f"{key} = {json.dumps(value, ensure_ascii=False)}" for key, value in given)
     write_atomic(site_path / paths.SETTINGS, "\n".join([*lines, *_node_lines(settings.nodes), ""]).encode())
 
 

@@ -4,16 +4,13 @@ A node's processes go by the kept copy, so that a half-made edit to a file canno
 """
 
 import logging
-import tomllib
 from pathlib import Path
-from typing import Any
 
 import msgspec
 
 from vicinal.core.configuration import SharedSettings
-from vicinal.core.errors import Damaged, InputError
-from vicinal.core.kinds import DEFAULT_KINDS, Kinds
-from vicinal.site import paths
+from vicinal.core.errors import Damaged
+from vicinal.site import alerts_file, paths
 from vicinal.site.files import SECRET, make_folder, seal, unseal, write_atomic
 from vicinal.site.settings import Settings
 
@@ -29,25 +26,18 @@ class Started(msgspec.Struct, frozen=True):
     """The files at its first."""
 
 
-def wanted_settings(site_path: Path, settings: Settings, kinds: Kinds | None) -> SharedSettings:
-    """From `site.toml` and `alerts.toml`. Those of `kinds` that the site defined stay, with their codes."""
-    own = tuple(spec for spec in kinds or () if spec.name not in DEFAULT_KINDS.by_name)
+def wanted_settings(site_path: Path, settings: Settings, old: SharedSettings) -> SharedSettings:
+    """`old`, as `site.toml` and `alerts.toml` change it. A folder with no `alerts.toml` keeps its rules."""
+    kinds = settings.kinds_after(old.kinds)
+    has_rules = (site_path / paths.ALERTS).exists()
     return SharedSettings(
-        kinds=settings.ranges.applied_to(Kinds(DEFAULT_KINDS.specs + own)).changed(settings.kinds),
-        alerts=_alert_tables(site_path / paths.ALERTS),
+        kinds=kinds,
+        rules=alerts_file.load(site_path, kinds).rules_in_force if has_rules else old.rules,
         lateness_days=settings.lateness_days,
         retention_days=settings.retention_days,
         simulated=settings.simulated,
+        mutes=old.mutes,
     )
-
-
-def _alert_tables(path: Path) -> dict[str, Any]:
-    try:
-        return tomllib.loads(path.read_text("utf-8-sig"))
-    except FileNotFoundError:
-        return {}
-    except (OSError, ValueError) as error:
-        raise InputError(f"{path}: {error}") from None
 
 
 def keep_started(data_dir: Path, started: Started) -> None:

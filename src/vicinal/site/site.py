@@ -12,17 +12,27 @@ import numpy as np
 from vicinal.core.city import City
 from vicinal.core.configuration import CellConfiguration, Name, SharedSettings
 from vicinal.core.errors import InputError, Unavailable
-from vicinal.core.kinds import Kinds, Ranges
+from vicinal.core.kinds import DEFAULT_KINDS, Kinds, KindSettings, Ranges
 from vicinal.core.layout import Layout
 from vicinal.core.report import check_gateway_size
 from vicinal.core.roster import Roster
 from vicinal.core.timing import FOREVER, Timing
 from vicinal.site import gateway_file, paths, port_allocation
+from vicinal.site.auth.signatures import naming_recut
 from vicinal.site.auth.tokens import Grant, Role, new_token, write_grants
 from vicinal.site.cells import CELL_SENSORS, REPLICAS, cut_cells, gateway_replicas, layout_of
 from vicinal.site.files import SECRET, new_folder, write_new
 from vicinal.site.gateway_file import GatewayFile
-from vicinal.site.plan import Cell, Configuration, Header, Plan, read_learned_plans, read_plans, write_plan
+from vicinal.site.plan import (
+    Cell,
+    Configuration,
+    Contents,
+    Header,
+    Plan,
+    read_learned_plans,
+    read_plans,
+    write_plan,
+)
 from vicinal.site.settings import Node, Settings, is_loopback, read_settings, write_settings
 from vicinal.site.shared import Started, keep_started, read_started, wanted_settings
 
@@ -131,7 +141,8 @@ class Site:
     def founding(self) -> SharedSettings:
         """The shared settings until the first `apply`: those of the files at the node's first start."""
         if self._founding is None:
-            self._founding = wanted_settings(self.path, self.settings, self.configurations[0].kinds)
+            made_with = SharedSettings(self.configurations[0].kinds or DEFAULT_KINDS)
+            self._founding = wanted_settings(self.path, self.settings, made_with)
         return self._founding
 
     def shared_settings(self, configuration: Configuration) -> SharedSettings:
@@ -141,6 +152,24 @@ class Site:
     def shared(self) -> SharedSettings:
         """The newest configuration's. Whatever goes into a block comes from `of_cell` instead."""
         return self.shared_settings(self.newest)
+
+    @property
+    def listing(self) -> Configuration:
+        """The newest configuration that gateways need to hear of: it changed the sensors or the kinds."""
+        chain = self.configurations
+        at = len(chain) - 1
+        while at and self._layout_key(chain[at]) == self._layout_key(chain[at - 1]):
+            at -= 1
+        return chain[at]
+
+    def gateway_proof(self) -> bytes:
+        """What a gateway that knows `listing` shows to the nodes."""
+        plan = self.plans[-1]
+        return naming_recut(plan.number, plan.proof) if self.listing.edit else plan.proof
+
+    def placed_on(self) -> list[Node]:
+        """The nodes that the newest plan may give cells to."""
+        return [self.node(node.name) for node in self.newest.nodes or self.settings.nodes]
 
     def plan_at(self, window: int) -> Plan:
         return self.plans[bisect_right(self.plans, window, lo=1, key=lambda plan: plan.first_window) - 1]
@@ -264,17 +293,21 @@ class Site:
 
 def create_site(
     path: Path | str,
-    city: City,
+    contents: City | Contents,
     nodes: Sequence[str] | None = None,
     *,
     sensors_max: int = CELL_SENSORS,
     timing: Timing | None = None,
     ranges: Ranges | None = None,
+    kinds: dict[str, KindSettings] | None = None,
     simulated: bool = False,
 ) -> Site:
     """Writes the whole site or nothing. `nodes` are HOST:PORT, by default three on this machine."""
     from vicinal.site.auth.ca import Authority
 
+    contents = Contents(contents) if isinstance(contents, City) else contents
+    city = contents.city
+    assert city is not None
     check_city(city, sensors_max)
     named = port_allocation.name_nodes(
         port_allocation.loopback_addresses(REPLICAS) if nodes is None else nodes
@@ -287,14 +320,25 @@ def create_site(
         reader_tls=not local,
         public_reads=local,
         simulated=simulated,
+        kinds=kinds or {},
     )
+    check_contents(contents, settings.kind_table)
     with new_folder(Path(path)) as draft:
         cells = cut_cells(city, [node.name for node in named], 1, sensors_max)
-        header = Header(secrets.token_hex(8), settings.timing, 1, 0, cells, tuple(named), sensors_max)
+        header = Header(
+            secrets.token_hex(8),
+            settings.timing,
+            1,
+            0,
+            cells,
+            tuple(named),
+            sensors_max,
+            kinds=settings.kind_table if kinds else None,
+        )
         for secret in (paths.NODES, paths.GATEWAYS, paths.READERS):
             (draft / secret).mkdir(0o700)
         issuer = Authority.create(draft, header.site)
-        write_plan(draft, header, city, issuer.sign)
+        write_plan(draft, header, contents, issuer.sign)
         token, grant = new_token(Role.READER, paths.DEFAULT_READER)
         write_new(paths.reader_file(draft, paths.DEFAULT_READER), f"{token}\n".encode(), SECRET)
         grants = [grant, *_write_gateways(draft, header, city, settings, issuer.pem)]
@@ -322,12 +366,32 @@ def check_city(city: City, sensors_max: int) -> None:
         )
 
 
+def check_contents(contents: Contents, kinds: Kinds) -> None:
+    for each in contents.corrections or ():
+        if each.gain != 1 and kinds[each.kind].has_leq:
+            raise InputError(
+                f"sensor {each.sensor!r} reads decibels, which take an offset but no gain, as their Leq "
+                "cannot be scaled"
+            )
+    if (
+        contents.city
+        and contents.districts
+        and contents.districts.keys().isdisjoint(contents.city.district_ids)
+    ):
+        raise InputError(
+            f"the boundaries have ids such as {min(contents.districts)!r}, and the sensor list has districts "
+            f"such as {contents.city.district_ids[0]!r}; name the property with --district-id-property"
+        )
+
+
 def _write_gateways(folder: Path, plan: Header, city: City, settings: Settings, ca_pem: str) -> list[Grant]:
     udp_ports = port_allocation.radio_ports(len(city.gateway_ids), is_local(settings.nodes))
     grants = []
     for gateway, replicas in enumerate(gateway_replicas(city, plan.cells)):
         file, grant = new_gateway(plan, city.roster(gateway), replicas, udp_ports[gateway], settings, ca_pem)
-        write_new(paths.gateway_file(folder, grant.name), file.encode(), SECRET)
+        write_new(
+            paths.gateway_file(folder, grant.name), file.with_kinds(settings.kind_table).encode(), SECRET
+        )
         grants.append(grant)
     return grants
 

@@ -1,9 +1,12 @@
 """`vicinal apply`"""
 
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
 import typer
+
+from vicinal.cli.listing import DistrictIdOption, DistrictNameOption, DistrictsOption, read_listing
 
 
 def command(
@@ -11,6 +14,9 @@ def command(
     sensors: Annotated[
         Path | None, typer.Option(help="The whole new list. A sensor that it lacks is retired.")
     ] = None,
+    districts: DistrictsOption = None,
+    district_id_property: DistrictIdOption = None,
+    district_name_property: DistrictNameOption = None,
     add_node: Annotated[
         list[str] | None, typer.Option(metavar="HOST:PORT", help="A new central node. May be repeated.")
     ] = None,
@@ -24,20 +30,44 @@ def command(
         int | None,
         typer.Option(min=1, help="About how many sensors a cell may hold.", show_default="as before"),
     ] = None,
-    in_seconds: Annotated[int, typer.Option(min=10, max=86_400, help="How soon the change applies.")] = 60,
+    recut: Annotated[bool, typer.Option("--recut", help="Cut new cells, even if an edit would do.")] = False,
+    in_seconds: Annotated[
+        int | None,
+        typer.Option(
+            min=10,
+            max=86_400,
+            help="How soon the change applies.",
+            show_default="the next window; two windows for sensors; 60 for a recut",
+        ),
+    ] = None,
     retire_most: Annotated[
         bool, typer.Option("--retire-most", help="Allow a list that lacks more than half the sensors.")
     ] = False,
-    dry_run: Annotated[bool, typer.Option("--dry-run", help="Only print what would change.")] = False,
+    dry_run: Annotated[
+        bool, typer.Option("--dry-run", help="Only print what would change, and what that needs.")
+    ] = False,
 ) -> None:
-    """Change the sensors, gateways or nodes of a running site."""
-    from vicinal.admin.apply import Wish, apply
-    from vicinal.recording.sensors import read_sensors
+    """Change the sensors, nodes, alert rules or shared settings of a running site.
+
+    Rules and settings are taken from SITE's alerts.toml and site.toml.
+    """
+    from vicinal.admin.apply import apply
+    from vicinal.admin.changes import Request
+    from vicinal.site.boundaries import read_districts
     from vicinal.site.site import Site
 
     opened = Site.open(site)
-    city = read_sensors(sensors) if sensors else None
-    wish = Wish(
-        city, tuple(add_node or ()), tuple(retire_node or ()), cell_sensors, in_seconds, dry_run, retire_most
+    request = Request(
+        sensors=partial(read_listing, sensors) if sensors else None,
+        districts=read_districts(districts, district_id_property, district_name_property)
+        if districts
+        else None,
+        add_nodes=tuple(add_node or ()),
+        retire_nodes=tuple(retire_node or ()),
+        sensors_max=cell_sensors,
+        recut=recut,
+        retire_most=retire_most,
+        lead_s=in_seconds,
+        dry_run=dry_run,
     )
-    apply(opened, wish, lambda line: print(line, flush=True))
+    apply(opened, request, partial(print, flush=True))

@@ -6,6 +6,8 @@ from typing import Annotated
 
 import typer
 
+from vicinal.cli.listing import DistrictIdOption, DistrictNameOption, DistrictsOption, read_listing
+
 
 def command(
     site: Annotated[Path, typer.Argument(help="A new or empty folder.")],
@@ -20,17 +22,34 @@ def command(
             show_default="three on this machine",
         ),
     ] = None,
+    districts: DistrictsOption = None,
+    district_id_property: DistrictIdOption = None,
+    district_name_property: DistrictNameOption = None,
+    kinds: Annotated[
+        Path | None, typer.Option(metavar="FILE", help="TOML tables that define kinds, to go into site.toml.")
+    ] = None,
     cell_sensors: Annotated[
         int, typer.Option(min=1, help="About how many sensors a cell may hold.")
     ] = 65_000,
 ) -> None:
     """Write a deployment's settings and credentials."""
-    from vicinal.recording.sensors import read_sensors
+    from msgspec.structs import replace
+
+    from vicinal.core.kinds import DEFAULT_KINDS
     from vicinal.site import paths
+    from vicinal.site.boundaries import read_districts
+    from vicinal.site.settings import read_kinds
     from vicinal.site.site import create_site
 
-    city = read_sensors(sensors)
-    made = create_site(site, city, None if nodes is None else nodes.split(","), sensors_max=cell_sensors)
+    own_kinds = read_kinds(kinds) if kinds else {}
+    contents = read_listing(sensors, DEFAULT_KINDS.changed(own_kinds))
+    if districts:
+        contents = replace(
+            contents, districts=read_districts(districts, district_id_property, district_name_property)
+        )
+    addresses = None if nodes is None else nodes.split(",")
+    made = create_site(site, contents, addresses, sensors_max=cell_sensors, kinds=own_kinds)
+    city = made.newest.city
     print(
         f"Wrote {site}. Sensors: {len(city):,}. Gateways: {len(city.gateway_ids):,}. "
         f"Districts: {len(city.district_ids):,}. Cells: {len(made.plans[0].cells):,}."

@@ -32,7 +32,7 @@ class Mender:
 
     async def run(self) -> None:
         while True:
-            for plan in self._site.plans:
+            for plan in self._site.configurations:
                 if not await self._sound(plan) and self._is_learned(plan):
                     with suppress(VicinalError, OSError):
                         await self._fetch(plan)
@@ -66,7 +66,7 @@ class Mender:
 
     async def _ask(self, peer: str, number: int) -> Packed:
         packed: Packed = await self._mesh.call(peer, SITE, AskPlan(number), TRANSFER_S)
-        previous = self._site.plans[number - 2]
+        previous = self._site.configurations[number - 2]
         try:
             await asyncio.to_thread(checked_header, packed.plan, previous, self._site.path)
         except VicinalError as error:

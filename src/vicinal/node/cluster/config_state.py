@@ -1,4 +1,4 @@
-"""What a node knows of the site's plans and credentials, kept current by the operator and its peers."""
+"""What a node knows of the configurations and credentials, kept current by the operator and its peers."""
 
 import asyncio
 import logging
@@ -10,7 +10,8 @@ from random import SystemRandom
 from statistics import median_low
 from typing import Any, TypeVar
 
-from vicinal.aio import Background, monotonic_s
+from vicinal.aio import Background, Signal, monotonic_s
+from vicinal.core.configuration import SharedSettings
 from vicinal.core.errors import Damaged, InputError, Unavailable
 from vicinal.node.cell import HeldCell
 from vicinal.node.cluster.fence_file import read_notes, write_notes
@@ -23,19 +24,21 @@ from vicinal.replication.reconfiguration.messages import Notes, Poll
 from vicinal.replication.reconfiguration.succession import Succession
 from vicinal.replication.recovery.voting_floor import GATEWAY_WAIT_S
 from vicinal.replication.store import FOREVER
+from vicinal.schema.text import time_text
 from vicinal.site import paths
-from vicinal.site.auth.signatures import proves
+from vicinal.site.auth.signatures import proves, recut_named
 from vicinal.site.auth.tokens import Access
-from vicinal.site.plan import Header, Plan, checked_header, keep_plans, write_packed_plan
+from vicinal.site.plan import Configuration, Header, checked_header, keep_plans, write_packed_plan
 from vicinal.site.site import NOTICE_S, Site
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
 WITNESS_S = 0.1
+FETCH_S = 2.0
 
 
 class Registry:
-    """The `Host` of this node's `Succession`. `on_plan` is called as soon as the site has a new plan."""
+    """The `Host` of this node's `Succession`. `on_plan` is called with each new configuration."""
 
     def __init__(
         self,
@@ -47,7 +50,7 @@ class Registry:
         clock: AgreedClock,
         background: Background,
         cells: dict[str, HeldCell],
-        on_plan: Callable[[Plan], None],
+        on_plan: Callable[[Configuration], None],
     ) -> None:
         self._site, self._name, self._data_dir = site, name, data_dir
         self._access, self._mesh, self._clock = access, mesh, clock
@@ -57,6 +60,7 @@ class Registry:
         self._touched = -1
         """The newest window that a cell has stored or voted on since the boot."""
         self._witnesses: dict[str, tuple[float, int]] = {}
+        """When each gateway was last heard, and the newest recut that it knows."""
         self._witnessed = (float("-inf"), 0)
         self._highest_witnessed = 0
         self._informed = False
@@ -66,6 +70,11 @@ class Registry:
         """Peers that do not accept this node's certificate."""
         self._plan_refusal = ""
         self._adopting = asyncio.Lock()
+        self._installed = Signal()
+        self._foundings: dict[str, SharedSettings | None] = {}
+        self._newest_used = -1
+        self.edit_in_use = max((each.number for each in site.configurations if each.edit), default=0)
+        """The newest edit that a report, vote or block on this node may name."""
         self.booted_s = monotonic_s()
 
     async def run(self) -> None:
@@ -84,12 +93,12 @@ class Registry:
                     self._follow(asker.name)
                 self._access.reload()
                 newer = self._access.data if self._access.revision > revision else None
-                return News(self._clock.wall_s(), self._clock.now_s(monotonic_s()), newer)
+                return News(self._clock.wall_s(), self._clock.now_s(monotonic_s()), newer, self._founding())
             case Grants(data):
                 await self.adopt(data)
             case Propose(turn, packed):
                 header = await self._checked(packed, turn[0])
-                await self._succession.propose(turn, header.first_window, packed)
+                await self._succession.propose(turn, None if header.edit else header.first_window, packed)
             case _:
                 if isinstance(request, Poll) and request.choice:
                     await self._checked(request.choice, request.turn[0])
@@ -102,6 +111,29 @@ class Registry:
         if window >= self._succession.notes.fence:
             raise Unavailable(f"{self._name} waits for a change of plan to be decided")
         self._touched = max(self._touched, window)
+        self.note_window(window)
+
+    def note_window(self, window: int) -> None:
+        """Call before this node can pass on anything of the window."""
+        self._newest_used = max(self._newest_used, window)
+        if self._site.newest.number > self.edit_in_use:
+            due = self._site.configurations[self.edit_in_use : self._site.due(self._newest_used).number]
+            self.edit_in_use = max((each.number for each in due if each.edit), default=self.edit_in_use)
+
+    async def fetch_edit(self, number: int) -> None:
+        """Before a peer's request is handled: a configuration is stored before anything that names it."""
+        deadline_s = monotonic_s() + FETCH_S
+        while number > self.plan():
+            if monotonic_s() > deadline_s:
+                raise Unavailable(f"{self._name} has yet to fetch edit {number}")
+            self._succession.hurry()
+            await self._installed.wait(succession.RETRY_S)
+        self.edit_in_use = max(self.edit_in_use, number)
+
+    def check_holds(self, number: int) -> None:
+        """Before an answer goes to a peer whose newest configuration has this number."""
+        if number < self.edit_in_use:
+            raise Unavailable(f"{self._name} answers once the asker has fetched edit {self.edit_in_use}")
 
     def check_read(self, plan: int) -> None:
         """An ended cell's last window must not pass for the newest, with someone who knows no better."""
@@ -113,18 +145,23 @@ class Registry:
             raise Unavailable("this node is still taking up a new plan")
 
     def hear_gateway(self, gateway: str, plan: int, proof: bytes) -> None:
+        """Only a connection's first batch has a proof. It names the gateway's newest recut."""
         self._vouched = True
-        known = max(self.plan(), self._succession.rumoured_plan)
-        if plan > known and proof and self._alone() and proves(proof, plan, self._site.path):
-            self._succession.rumoured_plan = plan
-        if plan:
-            self._witnesses[gateway] = (monotonic_s(), plan)
-            self._highest_witnessed = max(self._highest_witnessed, plan)
+        if not plan:
+            return
+        recut, proof = recut_named(plan, proof)
+        if not proof and gateway in self._witnesses:
+            recut = self._witnesses[gateway][1]
+        known = max(self.recut(), self._succession.rumoured_recut)
+        if recut > known and proof and self._alone() and proves(proof, recut, self._site.path):
+            self._succession.rumoured_recut = recut
+        self._witnesses[gateway] = (monotonic_s(), recut)
+        self._highest_witnessed = max(self._highest_witnessed, recut)
 
-    def hear_peer(self, plan: int) -> None:
+    def hear_peer(self, plans: int) -> None:
         """A lone node decides its own plans, so one that it lacks is one that it has lost."""
-        if plan > self.plan() and self._alone():
-            self._succession.rumoured_plan = max(self._succession.rumoured_plan, plan)
+        if plans > len(self._site.plans) and self._alone():
+            self._succession.rumoured_recut = max(self._succession.rumoured_recut, self.recut() + 1)
 
     async def adopt(self, grants: bytes | None) -> None:
         """Takes a peer's or the operator's credentials. None says that the peer has none newer."""
@@ -147,23 +184,41 @@ class Registry:
         ]
         found += self._access.damage.values()
         found += [self._plan_refusal] if self._plan_refusal else []
+        ours = self._founding()
+        if differing := sorted(
+            p for p, theirs in self._foundings.items() if ours and theirs and theirs != ours
+        ):
+            found.append(
+                f"this node started with other rules or shared settings than {' and '.join(differing)}, "
+                "so results depend on which one publishes; run `vicinal apply` to give all the same"
+            )
         return found + self._plan_problems()
 
     def _plan_problems(self) -> list[str]:
-        fence = self._succession.notes.fence
-        if self._outdated() or self._succession.rumoured_plan > self.plan():
+        notes, unheard = self._succession.notes, " and ".join(self._succession.unheard())
+        if self._outdated() or self._succession.rumoured_recut > self.recut():
             return ["a newer plan exists, which this node has yet to fetch from a peer or a fresh bundle"]
         if self._unwitnessed():
             return ["this node is alone, and publishes and serves nothing until a gateway confirms its plan"]
-        if fence < FOREVER:
-            registrars = ", ".join(self._succession.registrars)
+        if notes.fence < FOREVER:
+            needed = unheard or f"all of {', '.join(self._succession.registrars)}"
             return [
-                f"a change of plan is not decided; publishing stops at window {fence} without {registrars}"
+                "a recut is not decided, and nothing is published from "
+                f"{time_text(self._site.settings.timing.start_s(notes.fence))} until it is; "
+                f"start {needed}, on an empty disk if need be, and the nodes will finish or undo it"
             ]
+        if notes.vote.value and unheard:
+            return [f"an edit is not decided, and no other can be made, until {unheard} runs again"]
         return []
 
+    def _founding(self) -> SharedSettings | None:
+        return None if self._site.newest.signed_settings else self._site.founding
+
     def plan(self) -> int:
-        return len(self._site.plans)
+        return self._site.newest.number
+
+    def recut(self) -> int:
+        return self._site.plans[-1].number
 
     def quorums(self) -> Sequence[tuple[str, ...]]:
         return [cell.replicas for cell in self._site.plans[-1].cells]
@@ -190,7 +245,7 @@ class Registry:
     async def packed(self, number: int) -> bytes:
         if not 0 < number <= self.plan():
             raise Unavailable(f"{self._name} has no plan {number}")
-        return await self._on_disk(self._site.plans[number - 1].packed)
+        return await self._on_disk(self._site.configurations[number - 1].packed)
 
     async def install(self, packed: bytes) -> None:
         try:
@@ -200,17 +255,23 @@ class Registry:
             raise Unavailable(self._plan_refusal) from None
         self._plan_refusal = ""
         path = await self._on_disk(write_packed_plan, self._data_dir / paths.LEARNED, packed)
-        plan = await self._on_disk(Plan.read, path, self._site.newest)
+        plan = await self._on_disk(Configuration.read, path, self._site.newest)
         self._site.extend([plan])
-        self._informed = False
-        log.info("plan %d applies from window %d", plan.number, plan.first_window)
+        self._informed = self._informed and plan.edit
+        self.note_window(self._newest_used)
+        log.info(
+            "%s %d applies from window %d", "edit" if plan.edit else "plan", plan.number, plan.first_window
+        )
+        self._installed.fire()
         self._on_plan(plan)
         self._follow_nodes()
 
     async def _checked(self, packed: bytes, follows: int) -> Header:
         if not 0 < follows <= self.plan():
             raise Unavailable(f"{self._name} is behind that change")
-        return await asyncio.to_thread(checked_header, packed, self._site.plans[follows - 1], self._site.path)
+        return await asyncio.to_thread(
+            checked_header, packed, self._site.configurations[follows - 1], self._site.path
+        )
 
     def _check_informed(self) -> None:
         """One lost disk cannot hide a change, as every replica sealed. After more, gateways can tell.
@@ -234,11 +295,11 @@ class Registry:
 
     def _outdated(self) -> bool:
         """Without a proof it takes most of the gateways, so that no single one can stop a node."""
-        plan, now_s = self.plan(), monotonic_s()
+        plan, now_s = self.recut(), monotonic_s()
         if self._highest_witnessed > plan and now_s - self._witnessed[0] > WITNESS_S:
             plans = [each for at_s, each in self._witnesses.values() if now_s - at_s < GATEWAY_MEMORY_S]
             self._witnessed = (now_s, median_low(plans) if plans else self._witnessed[1])
-        return self._witnessed[1] > plan or (not self._informed and self._succession.rumoured_plan > plan)
+        return self._witnessed[1] > plan or (not self._informed and self._succession.rumoured_recut > plan)
 
     def _now_s(self) -> float:
         return self._clock.now_s(monotonic_s()) or self._clock.wall_s()
@@ -274,6 +335,7 @@ class Registry:
         elif news:
             if self._alone() or all(self._name not in replicas for replicas in self.quorums()):
                 self._clock.hear_peer(peer, news.wall_s, asked_s, monotonic_s())
+            self._foundings[peer] = news.founding
             await self.adopt(news.grants)
 
     async def _on_disk(self, work: Callable[..., T], *arguments: Any) -> T:

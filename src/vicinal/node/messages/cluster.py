@@ -1,5 +1,6 @@
 """What a node is asked about the site as a whole, by its peers and by the operator."""
 
+from vicinal.core.configuration import SharedSettings
 from vicinal.replication.messages import Message
 from vicinal.replication.reconfiguration.messages import Reply, Request, Turn
 from vicinal.site.settings import Node
@@ -20,6 +21,8 @@ class News(Message, frozen=True, tag="News"):
     """The clock that the nodes agree on."""
     grants: bytes | None
     """The file of credentials, if it is newer than the asker's."""
+    founding: SharedSettings | None = None
+    """The node's settings, while its newest configuration has none."""
 
 
 class Stranger(Message, frozen=True, tag="Stranger"):

@@ -4,7 +4,7 @@ from vicinal.replication.messages import Message
 from vicinal.replication.store import FOREVER, Ballot, Vote
 
 Turn = tuple[int, int]
-"""The newest plan's number, and how many attempts to follow it have ended with no change."""
+"""The newest configuration's number, and how many attempts to follow it have ended with no change."""
 NO_VOTE = Vote(0, 0)
 
 
@@ -15,6 +15,8 @@ class Notes(Message, frozen=True, tag="Notes"):
     fence: int = FOREVER
     """It stores nothing, and votes on nothing, from this window on."""
     vote: Vote = NO_VOTE
+    recut: int = 0
+    """Only in an answer: the number of the sender's newest recut."""
 
 
 class AskNotes(Message, frozen=True, tag="AskNotes"):

@@ -1,12 +1,14 @@
-"""Decides which plan follows the newest one, so that each window belongs to exactly one.
+"""Decides which configuration follows the newest one, so that all nodes have the same chain.
 
-Each attempt is a *turn*. Nodes first *seal* the old cells: they promise to leave alone every window from the
-new plan's first, until the turn is decided. Then the *registrars*, who are the first cell's replicas, choose
-by single-decree Paxos between the plan and no change. The plan may be proposed only once every replica of
-every old cell is sealed. No change may be proposed at any time, which is how an abandoned turn ends.
+Each attempt is a *turn*. The *registrars*, who are the first cell's replicas, choose by single-decree Paxos
+between the configuration and no change. No change may be proposed at any time, which is how an abandoned turn
+ends. An edit needs nothing more, since each block names the configuration that it was built under.
 
-A majority's seals would not do. A replica that missed the change and one that has since lost its disk are a
-majority too, and to them it would look like a power cut, after which they must publish.
+A recut must give each window to exactly one plan's cells. So nodes first *seal* the old cells: they promise
+to leave alone every window from the new plan's first, until the turn is decided. A recut may be proposed only
+once every replica of every old cell is sealed. A majority's seals would not do. A replica that missed the
+change and one that has since lost its disk are a majority too, and to them it would look like a power cut,
+after which they must publish.
 """
 
 import asyncio
@@ -54,7 +56,10 @@ class Host(Protocol):
     """The node around it. Whatever fails raises `Unavailable`."""
 
     def plan(self) -> int:
-        """The newest plan's number."""
+        """The newest configuration's number."""
+
+    def recut(self) -> int:
+        """The newest recut's number."""
 
     def quorums(self) -> Sequence[tuple[str, ...]]:
         """The replicas of each of that plan's cells."""
@@ -72,7 +77,7 @@ class Host(Protocol):
     async def packed(self, number: int) -> bytes: ...
 
     async def install(self, packed: bytes) -> None:
-        """Stores the next plan, and ends the old cells where it begins."""
+        """Stores the next configuration. A recut ends the old cells where it begins."""
 
 
 class Succession:
@@ -80,7 +85,7 @@ class Succession:
 
     def __init__(self, name: str, notes: Notes | None, host: Host, background: Background, random: Random):
         self.notes = notes if notes and notes.turn[0] == host.plan() else Notes((host.plan(), 0))
-        self.rumoured_plan = 0
+        self.rumoured_recut = 0
         self._saved = self.notes
         self._name = name
         self._host = host
@@ -90,7 +95,7 @@ class Succession:
         self._heard = {name}
         """Those whose seal and vote it has taken over since the boot."""
         self._abandoned: tuple[Turn, float] | None = None
-        """A turn with seals, and when to give it up."""
+        """A turn with seals or an accepted value, and when to give it up."""
         self._news: dict[str, Signal] = {}
         self._writing = asyncio.Lock()
         self._proposing = asyncio.Lock()
@@ -99,6 +104,15 @@ class Succession:
     def registrars(self) -> tuple[str, ...]:
         return self._host.quorums()[0]
 
+    def unheard(self) -> list[str]:
+        """The registrars that this one must hear before it may vote."""
+        return sorted(set(self.registrars) - self._heard) if self._name in self.registrars else []
+
+    def hurry(self) -> None:
+        """Asks every peer for its news now."""
+        for news in self._news.values():
+            news.fire()
+
     def informed(self) -> bool:
         """Whether it has heard every node that shares a cell with it, so that no lost seal is still lost."""
         return all(self._heard.issuperset(cell) for cell in self._host.quorums() if self._name in cell)
@@ -106,7 +120,8 @@ class Succession:
     async def handle(self, request: Request) -> Reply | Promise | Outbid | Done:
         match request:
             case AskNotes(with_vote):
-                return self.notes if with_vote else replace(self.notes, vote=NO_VOTE)
+                vote = self.notes.vote if with_vote else NO_VOTE
+                return replace(self.notes, vote=vote, recut=self._host.recut())
             case AskPlan(number):
                 return Packed(await self._host.packed(number))
             case Seal(turn, window):
@@ -122,13 +137,16 @@ class Succession:
                 self._news.get(sender, Signal()).fire()
                 return Done()
 
-    async def propose(self, turn: Turn, first_window: int, packed: bytes) -> None:
-        """Returns once the turn is decided, for this plan or not. An error leaves the outcome open."""
+    async def propose(self, turn: Turn, fence: int | None, packed: bytes) -> None:
+        """Returns once the turn is decided, for this configuration or not. An error leaves the outcome open.
+
+        `fence` is a recut's first window, and None for an edit.
+        """
         async with self._proposing:
             ballot, choice = await self._prepare(turn)
-            if choice is None:
+            if choice is None and fence is not None:
                 try:
-                    await self._seal_cells(Seal(turn, first_window))
+                    await self._seal_cells(Seal(turn, fence))
                 except Unavailable:
                     await self._decide(turn, ballot, b"")
                     raise
@@ -145,7 +163,7 @@ class Succession:
     async def learn_from(self, peer: str) -> None:
         first = peer not in self._heard
         theirs: Notes = await self._host.call(peer, AskNotes(first), ASK_S if first else HEAR_S)
-        self.rumoured_plan = max(self.rumoured_plan, theirs.turn[0])
+        self.rumoured_recut = max(self.rumoured_recut, theirs.recut)
         while (number := self._host.plan() + 1) <= theirs.turn[0]:
             packed: Packed = await self._host.call(peer, AskPlan(number), TRANSFER_S)
             await self._install(number, packed.plan)
@@ -157,13 +175,13 @@ class Succession:
                 self.notes = ours
                 await self._save()
         self._heard.add(peer)
-        self._note_seal(theirs)
+        self._note_open_turn(theirs)
 
     async def end_abandoned_turns(self) -> None:
-        """For ever. A seal stops publishing at its window, so none may be left standing."""
+        """For ever. A seal stops publishing at its window, and a half-made edit must not surface later."""
         while True:
             await asyncio.sleep(RETRY_S)
-            self._note_seal(self.notes)
+            self._note_open_turn(self.notes)
             turn, due_s = self._abandoned or ((0, 0), 0.0)
             if turn != self.notes.turn or self._name not in self.registrars or self._proposing.locked():
                 continue
@@ -174,10 +192,12 @@ class Succession:
                         ballot, choice = await self._prepare(turn)
                         await self._decide(turn, ballot, choice or b"")
 
-    def _note_seal(self, notes: Notes) -> None:
+    def _note_open_turn(self, notes: Notes) -> None:
         known = self._abandoned is not None and self._abandoned[0] == notes.turn
-        if notes.fence < FOREVER and notes.turn == self.notes.turn and not known:
-            patience_s = min(max(self._host.until_s(notes.fence) / 2, PATIENCE_S), PATIENCE_S_MAX)
+        sealed = notes.fence < FOREVER
+        if (sealed or notes.vote.value) and notes.turn == self.notes.turn and not known:
+            until_s = self._host.until_s(notes.fence) if sealed else 0.0
+            patience_s = min(max(until_s / 2, PATIENCE_S), PATIENCE_S_MAX)
             self._abandoned = (notes.turn, monotonic_s() + patience_s)
 
     async def _seal_cells(self, seal: Seal) -> None:
@@ -234,7 +254,7 @@ class Succession:
             self._check_turn(poll.turn)
             if self._name not in self.registrars:
                 raise Unavailable(f"{self._name} does not decide changes")
-            if unheard := sorted(set(self.registrars) - self._heard):
+            if unheard := self.unheard():
                 raise Unavailable(f"{self._name} has not heard {' or '.join(unheard)} since it started")
             reply: Promise | Done | Outbid
             if poll.choice is None:

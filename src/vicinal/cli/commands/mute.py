@@ -1,0 +1,73 @@
+"""`vicinal mute`"""
+
+from functools import partial
+from pathlib import Path
+from typing import Annotated, Literal
+
+import typer
+
+from vicinal.cli.holder import GatewayOption
+from vicinal.core.errors import InputError
+
+command = typer.Typer(no_args_is_help=True, help="Keep sensors out of alerts and estimates for a time.")
+
+SiteArgument = Annotated[Path, typer.Argument(metavar="SITE", help="The folder that `vicinal init` wrote.")]
+SensorOption = Annotated[str | None, typer.Option(metavar="ID", help="A sensor's id.")]
+
+
+@command.command()
+def add(
+    site: SiteArgument,
+    reason: Annotated[str, typer.Option(help="Why, for whoever reads the list.")],
+    sensor: SensorOption = None,
+    gateway: GatewayOption = None,
+    hours: Annotated[float | None, typer.Option(help="How long it lasts.")] = None,
+    until: Annotated[
+        str | None, typer.Option(metavar="TIME", help="When it ends, in place of --hours.")
+    ] = None,
+) -> None:
+    """Mute a sensor, or all of a gateway's. Their readings are still published."""
+    import time
+
+    from vicinal.admin import mutes
+    from vicinal.core.configuration import Mute
+    from vicinal.schema.text import time_s
+
+    if (hours is None) == (until is None):
+        raise InputError("a mute needs an end: give one of --hours and --until")
+    now_s = time.time()
+    end_s = time_s(until, "--until") if until else now_s + 3600 * (hours or 0)
+    mutes.change(site, partial(mutes.added, Mute(*_target(sensor, gateway), reason, now_s, end_s)))
+
+
+@command.command()
+def remove(site: SiteArgument, sensor: SensorOption = None, gateway: GatewayOption = None) -> None:
+    """End a mute now."""
+    from vicinal.admin import mutes
+
+    mutes.change(site, partial(mutes.removed, *_target(sensor, gateway)))
+
+
+@command.command("list")
+def list_(site: SiteArgument) -> None:
+    """Show what is muted, until when, and why."""
+    import time
+
+    from vicinal.admin.apply import current
+    from vicinal.schema.text import time_text
+    from vicinal.site.site import Site
+
+    mutes = [mute for mute in current(Site.open(site)).mutes if mute.end_s > time.time()]
+    for mute in mutes:
+        name = mute.id if mute.id.isprintable() else repr(mute.id)
+        print(f"{mute.target}\t{name}\tuntil {time_text(int(mute.end_s))}\t{mute.reason}")
+    if not mutes:
+        print("Nothing is muted.")
+
+
+def _target(sensor: str | None, gateway: str | None) -> tuple[Literal["sensor", "gateway"], str]:
+    if sensor is not None and gateway is None:
+        return "sensor", sensor
+    if gateway is not None and sensor is None:
+        return "gateway", gateway
+    raise InputError("give exactly one of --sensor and --gateway")

@@ -1,0 +1,83 @@
+"""Reads districts' names and boundaries from GeoJSON."""
+
+from collections.abc import Collection
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from vicinal.core.configuration import District, Ring
+from vicinal.core.errors import InputError
+
+ID_PROPERTIES = ("district_id", "district", "id")
+NAME_PROPERTIES = ("district_name", "name")
+DECIMALS = 6
+"""About 10 cm."""
+
+
+class _Geometry(msgspec.Struct):
+    type: str
+    coordinates: Any = None
+
+
+class _Feature(msgspec.Struct):
+    geometry: _Geometry | None = None
+    properties: dict[str, Any] | None = None
+    id: str | float | None = None
+
+
+class _Collection(msgspec.Struct):
+    features: list[_Feature]
+
+
+def read_districts(
+    path: Path, id_property: str | None = None, name_property: str | None = None
+) -> dict[str, District]:
+    """By id. Features with the same id are parts of one district."""
+    try:
+        features = msgspec.json.decode(path.read_text("utf-8-sig"), type=_Collection).features
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise InputError(f"{path} is not a GeoJSON FeatureCollection in UTF-8: {error}") from None
+    districts: dict[str, District] = {}
+    for place, feature in enumerate(features, 1):
+        properties = {"id": feature.id} | {k.lower(): v for k, v in (feature.properties or {}).items()}
+        try:
+            id_ = _text(properties, [id_property] if id_property else ID_PROPERTIES)
+            name = _text(properties, [name_property] if name_property else NAME_PROPERTIES)
+            if not id_ or (name_property and name_property.lower() not in properties):
+                option = "--district-name-property" if id_ else "--district-id-property"
+                raise InputError(
+                    f"name one of its properties with {option}: {', '.join(feature.properties or ())}"
+                )
+            earlier = districts.get(id_, District(name or id_))
+            districts[id_] = District(earlier.name, earlier.polygons + _polygons(feature.geometry))
+        except (InputError, msgspec.ValidationError) as error:
+            raise InputError(f"{path}, feature {place}: {error}") from None
+    return districts
+
+
+def _text(properties: dict[str, Any], names: Collection[str]) -> str:
+    """GIS tools write the id 7 as 7, 7.0 or "7"."""
+    value = next((properties[n.lower()] for n in names if properties.get(n.lower()) is not None), "")
+    return str(int(value) if isinstance(value, float) and value.is_integer() else value).strip()
+
+
+def _polygons(geometry: _Geometry | None) -> list[list[Ring]]:
+    if geometry is None:
+        return []
+    if geometry.type not in ("Polygon", "MultiPolygon"):
+        raise InputError(f"a boundary is a Polygon or a MultiPolygon, not a {geometry.type}")
+    parts = [geometry.coordinates] if geometry.type == "Polygon" else geometry.coordinates
+    return [
+        list(map(_ring, rings)) for rings in msgspec.convert(parts, list[list[list[list[float]]]]) if rings
+    ]
+
+
+def _ring(points: list[list[float]]) -> Ring:
+    for point in points:
+        if len(point) < 2 or not (abs(point[0]) <= 180 and abs(point[1]) <= 90):
+            raise InputError(f"{point} is not a longitude and a latitude; export it in WGS 84 (EPSG:4326)")
+    ring = [(round(lon, DECIMALS), round(lat, DECIMALS)) for lon, lat, *_ in points]
+    if len(set(ring)) < 3:
+        raise InputError("a ring needs at least three corners")
+    return ring if ring[0] == ring[-1] else [*ring, ring[0]]
