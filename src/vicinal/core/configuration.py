@@ -101,6 +101,11 @@ class CellConfiguration:
         gain[places[latest]], offset[places[latest]] = gains[latest], offsets[latest]
         return gain, offset
 
+    def corrections_in(self, window: int) -> dict[tuple[str, int], tuple[float, float]]:
+        """The gain and offset of each sensor that has any, by id and kind."""
+        start_s = self.layout.timing.start_s(window)
+        return {(c.sensor, c.kind): (c.gain, c.offset) for c in self.corrections if c.from_s <= start_s}
+
     @cached_property
     def _correction_columns(self) -> tuple[Ints, Floats, Floats, Floats]:
         index = self.layout.city.key_index if self.corrections else {}

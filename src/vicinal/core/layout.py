@@ -1,6 +1,6 @@
 """The sensors of one cell, and the order of its result rows."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, fields
 from functools import cached_property
 
 import numpy as np
@@ -23,6 +23,17 @@ class Layout:
     owned: int
     timing: Timing = field(default_factory=Timing)
     kinds: Kinds = field(default_factory=Kinds)
+
+    def same_as(self, other: "Layout") -> bool:
+        ours, theirs = ([getattr(each.city, part.name) for part in fields(City)] for each in (self, other))
+        return (self.owned, self.timing, self.kinds) == (other.owned, other.timing, other.kinds) and all(
+            a == b if isinstance(a, list) else np.array_equal(a, b) for a, b in zip(ours, theirs, strict=True)
+        )
+
+    @cached_property
+    def roster_digests(self) -> list[int]:
+        """For each gateway."""
+        return [self.city.roster(gateway).digest() for gateway in range(len(self.city.gateway_ids))]
 
     @cached_property
     def row_sensor(self) -> Ints:

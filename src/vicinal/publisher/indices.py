@@ -17,7 +17,7 @@ class Indices:
         self.layout = layout
         self.readings = layout.timing.readings
         self.totals = len(layout.total_size)
-        self.digests = [city.roster(gateway).digest() for gateway in range(gateways)]
+        self.digests = layout.roster_digests
         self.has_leq = has_leq(layout.kinds)[city.kind]
         self.limits = limits_of(layout.kinds)
         self.tails = tails_of(layout.kinds)

@@ -160,6 +160,11 @@ class Configuration:
         city: City = self.parts["city"].value
         return city
 
+    @cached_property
+    def listed_in(self) -> int:
+        """The number of the configuration whose sensor list it has."""
+        return int(self.parts["city"].path.stem)
+
     def read_city(self) -> City:
         """A copy that does not stay in memory."""
         city: City = self.parts["city"].read()

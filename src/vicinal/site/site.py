@@ -64,8 +64,8 @@ class Site:
         self._founding = founding
         self._data_dir = data_dir
         self._cells: dict[str, tuple[int, Cell]] = {}
-        self._layouts: dict[tuple[Path, Kinds], dict[Cell, Layout]] = {}
         self._of_cells: dict[tuple[str, int], CellConfiguration] = {}
+        self._widest: tuple[Configuration | None, Kinds] = (None, DEFAULT_KINDS)
         self.extend(configurations)
 
     @classmethod
@@ -162,6 +162,18 @@ class Site:
             at -= 1
         return chain[at]
 
+    @property
+    def widest_kinds(self) -> Kinds:
+        """The newest table, with ranges that take in all earlier ones, which a gateway may still go by."""
+        if self._widest[0] is not self.newest:
+            tables = {self.shared_settings(each).kinds for each in self.configurations}
+            wanted = {}
+            for name in self.shared.kinds.by_name:
+                specs = [table.by_name[name] for table in tables if name in table.by_name]
+                wanted[name] = KindSettings(range=(min(s.low for s in specs), max(s.high for s in specs)))
+            self._widest = (self.newest, self.shared.kinds.changed(wanted))
+        return self._widest[1]
+
     def gateway_proof(self) -> bytes:
         """What a gateway that knows `listing` shows to the nodes."""
         plan = self.plans[-1]
@@ -236,11 +248,8 @@ class Site:
         key = (cell_id, configuration.number)
         if (found := self._of_cells.get(key)) is None:
             settings = self.shared_settings(configuration)
-            cell = next(cell for cell in configuration.cells if cell.id == cell_id)
-            layouts = self._layouts.setdefault(self._layout_key(configuration), {})
-            if cell not in layouts:
-                layouts[cell] = layout_of(configuration.city, cell, self.settings.timing, settings.kinds)
-            found = CellConfiguration(layouts[cell], settings, configuration.corrections, configuration.name)
+            layout = self._layout(cell_id, configuration)
+            found = CellConfiguration(layout, settings, configuration.corrections, configuration.name)
             self._of_cells[key] = found
             self._forget_old_layouts()
         return found
@@ -248,8 +257,19 @@ class Site:
     def has_loaded(self, cell_id: str, name: Name | None = None) -> bool:
         return (cell_id, self.named(cell_id, name).number) in self._of_cells
 
-    def _layout_key(self, configuration: Configuration) -> tuple[Path, Kinds]:
-        return configuration.parts["city"].path, self.shared_settings(configuration).kinds
+    def _layout_key(self, configuration: Configuration) -> tuple[int, Kinds]:
+        return configuration.listed_in, self.shared_settings(configuration).kinds
+
+    def _layout(self, cell_id: str, configuration: Configuration) -> Layout:
+        """One that is loaded, if the edits between have left the cell as it was."""
+        loaded = {n: each.layout for (cell, n), each in list(self._of_cells.items()) if cell == cell_id}
+        key = self._layout_key(configuration)
+        for number, layout in loaded.items():
+            if number <= self.newest.number and self._layout_key(self.configurations[number - 1]) == key:
+                return layout
+        cell = next(cell for cell in configuration.cells if cell.id == cell_id)
+        layout = layout_of(configuration.city, cell, self.settings.timing, key[1])
+        return next((each for each in loaded.values() if each.same_as(layout)), layout)
 
     def _forget_old_layouts(self) -> None:
         """Memory must not grow with the number of configurations. Those that were loaded last stay."""
@@ -258,17 +278,14 @@ class Site:
         old = [number for number in loaded if number < len(chain) - 1][OLD_LAYOUTS_LOADED:]
         for key in [key for key in list(self._of_cells) if key[1] in old]:
             self._of_cells.pop(key, None)
-        kept = {self._layout_key(chain[n - 1]) for n in loaded if n not in old and n <= len(chain)}
         for number in old:
-            if (stale := self._layout_key(chain[number - 1])) not in kept:
-                self._layouts.pop(stale, None)
-                chain[number - 1].forget_city()
+            chain[number - 1].forget_city()
 
     def prepared(self, configurations: list[Configuration]) -> "Site":
         """This site with later configurations, whose sensors are loaded. The two share what is loaded."""
         site = Site(self.path, self.settings, self.configurations, self._founding, self._data_dir)
         site.extend(configurations)
-        site._layouts, site._of_cells = self._layouts, self._of_cells
+        site._of_cells = self._of_cells
         for cell in site.newest.cells:
             _ = site.layout(cell.id, site.newest.name).city.key_index
         site.newest.district_of("")

@@ -1,22 +1,87 @@
-"""Rewrites a report that a gateway made under one roster, for the roster that applied in its window."""
+"""Rewrites reports, which are stored as they were sent, for the sensor list that a block is built under."""
+
+from collections.abc import Collection
 
 import msgspec
 import numpy as np
 
 from vicinal.core.arrays import Bools, Ints
-from vicinal.core.channels import has_leq
+from vicinal.core.channels import has_leq, limits_of
+from vicinal.core.configuration import CellConfiguration
+from vicinal.core.errors import Unavailable
 from vicinal.core.kinds import Kinds
-from vicinal.core.report import Report, lower_triangle
+from vicinal.core.layout import Layout
+from vicinal.core.report import Report, decode_report, lower_triangle
 from vicinal.core.roster import Roster
+from vicinal.site.rosters import Rosters
+from vicinal.site.site import Site
+
+Key = tuple[str, int]
+"""A sensor's id and kind."""
 
 
-def translated(report: Report, made_for: Roster, roster: Roster, readings: int, kind_table: Kinds) -> bytes:
-    """A sensor that both have, with the same kind, keeps all its figures. Others in `roster` are silent.
+class Remapper:
+    """Readings are matched by sensor id and kind, whichever gateway heard them."""
+
+    def __init__(self, site: Site, rosters: Rosters, cell: str) -> None:
+        self._site, self._rosters, self._cell = site, rosters, cell
+        self.without_row = 0
+        """Readings of sensors that were not in their block's list."""
+
+    def reports(self, bodies: list[bytes], configuration: CellConfiguration) -> list[bytes]:
+        """Raises `Unavailable` for an unknown roster, so that the report stays stored and unused."""
+        layout, remapped = configuration.layout, []
+        narrowed = self._site.widest_kinds != layout.kinds
+        gateway_index, digests = layout.city.gateway_index, layout.roster_digests
+        for body in bodies:
+            report = decode_report(body)
+            gateway = gateway_index.get(report.gateway)
+            if gateway is None or digests[gateway] != report.roster:
+                remapped += self._rewritten(report, self._roster_of(report), configuration)
+            elif narrowed and _impossible(report, layout.city.kind[layout.city.members[gateway]], layout).any():
+                remapped += self._rewritten(report, layout.city.roster(gateway), configuration)
+            else:
+                remapped.append(body)
+        return remapped
+
+    def _roster_of(self, report: Report) -> Roster:
+        self._site.extend(self._site.unread())
+        if roster := self._rosters.search(report.gateway, report.roster, report.window):
+            return roster
+        raise Unavailable(f"this node lacks the sensor list that gateway {report.gateway!r} reported under")
+
+    def _rewritten(self, report: Report, made_for: Roster, configuration: CellConfiguration) -> list[bytes]:
+        """A report for each of the layout's gateways that has any of its sensors."""
+        layout, city = configuration.layout, configuration.layout.city
+        keys = list(zip(made_for.sensors, made_for.kinds, strict=True))
+        counts = dict(zip(keys, np.frombuffer(report.counts, "<u2").tolist(), strict=True))
+        if strays := [key for key in keys if counts[key] and key not in city.key_index]:
+            listed = self._site.named(self._cell, configuration.name).city.key_index
+            self.without_row += sum(counts[key] for key in strays if key not in listed)
+        gateways = {city.gateway.item(city.key_index[key]) for key in keys if counts[key] and key in city.key_index}
+        if report.gateway in city.gateway_index:
+            gateways.add(city.gateway_index[report.gateway])
+        dropped = [keys[at] for at in np.flatnonzero(_impossible(report, np.array(made_for.kinds), layout))]
+        kinds, readings = self._site.shared.kinds, layout.timing.readings
+        return [translated(report, made_for, city.roster(at), readings, kinds, dropped) for at in sorted(gateways)]
+
+
+def _impossible(report: Report, kinds: Ints, layout: Layout) -> Bools:
+    """The sensors whose mean is outside the layout's range, since the gateway went by a wider one."""
+    low, high = limits_of(layout.kinds)[kinds].T
+    means = np.frombuffer(report.means, "<f4")
+    return np.asarray((means < low) | (means > high))
+
+
+def translated(
+    report: Report, made_for: Roster, roster: Roster, readings: int, kind_table: Kinds, dropped: Collection[Key] = ()
+) -> bytes:
+    """A sensor that both rosters have keeps all its figures, unless `dropped`. Others in `roster` are silent.
 
     The report has passed its check. Rosters are sorted, so the sensors that stay keep their order.
     """
     old, new = (list(zip(each.sensors, each.kinds, strict=True)) for each in (made_for, roster))
-    shared = set(old) & set(new)
+    shared = set(old).intersection(new).difference(dropped)
     kept, filled = (np.array([sensor in shared for sensor in each]) for each in (old, new))
     old_kinds, new_kinds = np.array(made_for.kinds), np.array(roster.kinds)
     old_leq, new_leq = has_leq(kind_table)[old_kinds], has_leq(kind_table)[new_kinds]
@@ -27,6 +92,7 @@ def translated(report: Report, made_for: Roster, roster: Roster, readings: int, 
     return msgspec.msgpack.encode(
         msgspec.structs.replace(
             report,
+            gateway=roster.gateway,
             roster=roster.digest(),
             counts=_moved(report.counts, "<u2", kept, filled, 0),
             means=_moved(report.means, "<f4", kept, filled, np.nan),

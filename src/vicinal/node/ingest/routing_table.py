@@ -1,27 +1,38 @@
-"""For each plan and gateway: its roster, and where its reports go."""
+"""For each sensor list and gateway: its roster, and where its reports go."""
 
 import asyncio
 import logging
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
+from typing import TypeVar
 
 import msgspec
+from cachetools import LRUCache
 
 from vicinal.aio import Background
-from vicinal.core.errors import Damaged, Unavailable, VicinalError
+from vicinal.core.errors import Damaged, InputError, Unavailable, VicinalError
+from vicinal.core.report import Assignment, Batch, Report
 from vicinal.core.reportcheck import RosterFacts
 from vicinal.core.roster import Roster
 from vicinal.site.cells import gateway_replicas
-from vicinal.site.plan import Plan
+from vicinal.site.gateway_file import links_to
+from vicinal.site.plan import Configuration
+from vicinal.site.rosters import Rosters
 from vicinal.site.site import Site
 
 log = logging.getLogger(__name__)
-PLANS_KEPT = 4
+LISTS_KEPT = 4
+SEARCHES_KEPT = 4096
+RETRY_S = 10.0
+K = TypeVar("K")
+V = TypeVar("V")
 
 
 @dataclass
 class Route:
-    """One gateway under one plan."""
+    """One gateway under one sensor list."""
 
     facts: RosterFacts
     packed_roster: bytes
@@ -34,7 +45,7 @@ class Route:
         return msgspec.msgpack.decode(self.packed_roster, type=Roster)
 
 
-def routes_of(plan: Plan) -> dict[str, Route]:
+def routes_of(plan: Configuration) -> dict[str, Route]:
     """Reads its own copy of the sensor list, so that the list does not stay in memory."""
     city = plan.read_city()
     routes = {}
@@ -48,51 +59,93 @@ def routes_of(plan: Plan) -> dict[str, Route]:
             routes[gateway].owners.append(cell.id)
         for gateway in cell.halo:
             routes[gateway].neighbours.append(cell.id)
+    plan.district_of("")  # Builds the index that `Routes` needs for reports under other rosters.
     return routes
 
 
 class Routes:
-    """Other plans than the newest at the boot are read in the background. Until then, it is `Unavailable`."""
+    """Lists other than the newest at the boot are read in the background. Until then, it is `Unavailable`."""
 
     def __init__(self, site: Site, background: Background) -> None:
         self._site = site
         self._background = background
-        self._routes: dict[int, dict[str, Route]] = {}
-        self._digests: dict[int, dict[str, int]] = {}
-        self._loading: set[int] = set()
+        self._routes: LRUCache[int, dict[str, Route]] = LRUCache(LISTS_KEPT)
+        self._loading: set[object] = set()
+        self._rosters = Rosters(site)
+        self._searched: LRUCache[tuple[str, int, int], Roster | None] = LRUCache(SEARCHES_KEPT)
         with suppress(Damaged, OSError):  # The node must run, so that its `Mender` can.
-            self._keep(site.plans[-1], routes_of(site.plans[-1]))
+            self._routes[site.newest.listed_in] = routes_of(self._list_of(site.newest))
 
-    def under(self, plan: Plan, gateway: str) -> Route | None:
-        if plan.number not in self._routes:
-            self.prepare(plan)
-            raise Unavailable(f"this node is loading plan {plan.number}")
-        return self._routes[plan.number].get(gateway)
+    def of(self, batch: Batch, report: Report) -> Route:
+        """The roster that the report was made under, and the cells that have had its sensors by its window.
 
-    def made_for(self, gateway: str, digest: int) -> Route | None:
-        """Under whichever plan gave the gateway that roster."""
-        for plan in reversed(self._site.plans):
-            if plan.number not in self._digests or self._digests[plan.number].get(gateway) == digest:
-                return self.under(plan, gateway)
+        Raises `InputError` if it can never be stored, and `Unavailable` if not now.
+        """
+        due = self._site.due(report.window)
+        route = self.under(due, batch.gateway)
+        if route and route.facts.digest == report.roster:
+            return route
+        roster, listed = self._made_under(batch, report), self._list_of(due)
+        districts = {listed.district_of(sensor) or listed.retired.get(sensor) for sensor in roster.sensors}
+        owners = [cell.id for cell in listed.cells if not districts.isdisjoint(cell.districts)]
+        if not owners:
+            raise InputError(f"gateway {batch.gateway!r} had no sensors in that window")
+        return Route(RosterFacts.of(roster, due.site), b"", (), owners, route.neighbours if route else [])
+
+    def assignment(self, batch: Batch) -> Assignment | None:
+        """For a gateway that has yet to hear of the newest sensors or kinds, and can read them."""
+        site = self._site
+        if not 0 < batch.plan < site.newest.number or batch.plan >= (listing := site.listing).number:
+            return None
+        with suppress(Unavailable):
+            if (route := self.under(listing, batch.gateway)) and route.roster().format() <= batch.format:
+                links = tuple((link.name, link.host, link.port) for link in links_to(route.replicas, site.settings))
+                kinds = site.shared.kinds if batch.format > 1 else None
+                proof = site.gateway_proof()
+                return Assignment(listing.number, listing.first_window, route.roster(), links, proof, kinds)
         return None
 
-    def prepare(self, plan: Plan) -> None:
-        if plan.number not in self._loading:
-            self._loading.add(plan.number)
-            self._background.spawn(self._load(plan))
+    def under(self, configuration: Configuration, gateway: str) -> Route | None:
+        if (routes := self._routes.get(configuration.listed_in)) is None:
+            self.prepare(configuration)
+            raise Unavailable(f"this node is loading the sensors of plan {configuration.listed_in}")
+        return routes.get(gateway)
 
-    async def _load(self, plan: Plan) -> None:
-        try:
-            self._keep(plan, await asyncio.to_thread(routes_of, plan))
-        except (OSError, VicinalError) as error:
-            log.error("cannot load plan %d: %s", plan.number, error)
-            await asyncio.sleep(10)
-        finally:
-            self._loading.discard(plan.number)
+    def made_for(self, gateway: str, digest: int) -> Route | None:
+        routes = (each.get(gateway) for each in self._routes.values())
+        return next((route for route in routes if route and route.facts.digest == digest), None)
 
-    def _keep(self, plan: Plan, routes: dict[str, Route]) -> None:
-        self._routes[plan.number] = routes
-        self._digests[plan.number] = {gateway: route.facts.digest for gateway, route in routes.items()}
-        older = [number for number in self._routes if number < len(self._site.plans) - 1]
-        for number in older[: max(0, len(older) - PLANS_KEPT + 2)]:
-            del self._routes[number]
+    def prepare(self, configuration: Configuration) -> None:
+        if configuration.listed_in not in self._routes:
+            listed = self._list_of(configuration)
+            self._load(self._routes, listed.number, partial(routes_of, listed))
+
+    def _made_under(self, batch: Batch, report: Report) -> Roster:
+        if route := self.made_for(batch.gateway, report.roster):
+            return route.roster()
+        key = (batch.gateway, report.roster, self._site.newest.number)
+        if key not in self._searched:
+            self._load(self._searched, key, partial(self._rosters.search, *key[:2], report.window))
+            raise Unavailable("this node is looking for the report's list of sensors")
+        if roster := self._searched[key]:
+            return roster
+        if batch.plan > self._site.newest.number:
+            raise Unavailable("this node has yet to learn the gateway's plan")
+        raise InputError("the report was made for another list of sensors: update the gateway's file")
+
+    def _list_of(self, configuration: Configuration) -> Configuration:
+        return self._site.configurations[configuration.listed_in - 1]
+
+    def _load(self, cache: LRUCache[K, V], key: K, read: Callable[[], V]) -> None:
+        async def load() -> None:
+            try:
+                cache[key] = await asyncio.to_thread(read)
+            except (OSError, VicinalError) as error:
+                log.error("cannot read a sensor list: %s", error)
+                await asyncio.sleep(RETRY_S)
+            finally:
+                self._loading.discard(key)
+
+        if key not in self._loading:
+            self._loading.add(key)
+            self._background.spawn(load())

@@ -8,13 +8,17 @@ from pathlib import Path
 import msgspec
 
 from vicinal.alerts.lines import inherited_since
-from vicinal.alerts.rules import Rule
+from vicinal.core.configuration import CellConfiguration
 from vicinal.core.errors import Damaged, Unavailable
 from vicinal.core.logs import start_logging
 from vicinal.node.messages import worker as jobs
+from vicinal.node.ingest.remap import Remapper
+from vicinal.node.workers.publishers import Publishers
 from vicinal.publisher.publisher import Publisher
 from vicinal.replication.messages import Done
 from vicinal.replication.store import SPAN
+from vicinal.results import codec
+from vicinal.site.rosters import Rosters
 from vicinal.rpc.child import join_parent, run_child
 from vicinal.rpc.connection import Channel
 from vicinal.site.site import Site
@@ -31,6 +35,7 @@ class Cells:
     def __init__(self, site: Site, data_dir: Path) -> None:
         self._site = site
         self._data_dir = data_dir
+        self._rosters = Rosters(site)
         self._open: dict[str, CellState] = {}
 
     async def handle(self, routed: jobs.ForCell) -> jobs.Answer:
@@ -41,7 +46,7 @@ class Cells:
             return Done()
         if isinstance(job, jobs.Open):
             self._site.extend(self._site.unread())
-            self._open[cell] = CellState(self._site, cell, self._data_dir, job.rules)
+            self._open[cell] = CellState(self._site, cell, self._data_dir, self._rosters)
         if cell not in self._open:
             raise Unavailable(f"the publishing worker has not loaded cell {cell}")
         return self._open[cell].handle(job)
@@ -50,13 +55,28 @@ class Cells:
 class CellState:
     """One cell's publisher, and the history on disk that feeds it."""
 
-    def __init__(self, site: Site, cell: str, data_dir: Path, rules: list[Rule]) -> None:
+    def __init__(self, site: Site, cell: str, data_dir: Path, rosters: Rosters) -> None:
         self._site = site
         self._cell = cell
         self._data_dir = data_dir
         self._archive = Archive(data_dir, cell)
         self._reading = 0
-        self._publisher = Publisher(site.layout(cell), rules, shared=True, since=inherited_since(site, cell))
+        self._remapper = Remapper(site, rosters, cell)
+        extent = self._archive.extent()
+        self._publishers = Publishers(site, cell, extent[1] + 1 if extent else 0, self._new_publisher)
+
+    @property
+    def _publisher(self) -> Publisher:
+        return self._publishers.current
+
+    def _new_publisher(self, configuration: CellConfiguration) -> Publisher:
+        since = inherited_since(self._site, self._cell)
+        publisher = Publisher(configuration.layout, configuration.settings.rules, shared=True, since=since)
+        publisher.configuration = configuration
+        if extent := self._archive.extent():
+            end = extent[1] + 1
+            self._recall(list(range(end - publisher.watch.history_windows, end)), publisher)
+        return publisher
 
     def close(self) -> None:
         self._archive.close()
@@ -71,20 +91,21 @@ class CellState:
         publisher = self._publisher
         match job:
             case jobs.Open():
-                if extent := self._archive.extent():
-                    self._recall(list(range(extent[1] + 1 - publisher.watch.history_windows, extent[1] + 1)))
                 return jobs.Opened(publisher.watch.history_windows)
             case jobs.Build(window, previous, reports, halo, overloaded):
                 if previous is not None:
-                    self._recall(sorted(publisher.watch.wanted(window)))
+                    publisher = self._publishers.for_revision(codec.decode_summary(previous[0]).configuration)
+                    self._recall(sorted(publisher.watch.wanted(window)), publisher)
                 else:
+                    publisher = self._publishers.for_first_block(window)
                     self._recall_chain(window)
+                reports = self._remapper.reports(reports, publisher.configuration)
                 return jobs.Built(*publisher.build(window, previous, reports, halo, overloaded=overloaded))
             case jobs.Absorb(window, halo):
                 self._absorb(window, halo)
-                return jobs.Health(publisher.health())
+                return jobs.Health(self._publisher.health() | {"readings_without_row": self._remapper.without_row})
             case jobs.Recall(windows):
-                self._recall(windows)
+                self._recall(windows, publisher)
             case jobs.Inherit(cell, summaries, snapshot):
                 self._inherit(cell, summaries, snapshot)
             case jobs.AskOwed():
@@ -113,23 +134,30 @@ class CellState:
 
     def _inherit(self, cell: str, summaries: list[bytes], snapshot: bytes | None) -> None:
         for summary in summaries:
-            self._publisher.recall(summary, self._site.layout(cell))
+            self._recall_one(self._publisher, cell, summary)
         if snapshot:
             self._publisher.restore(snapshot)
 
     def _absorb(self, window: int, halo: list[bytes]) -> None:
         self._reading = window
         if value := self._archive.value(window):
-            self._publisher.absorb(window, value.summary, value.detail, halo)
+            block = codec.decode(value.summary, value.detail)
+            if publisher := self._publishers.for_absorbing(block.summary.configuration):
+                publisher.absorb_block(block, halo)
+            self._publishers.prepare(window + 1)
 
-    def _recall(self, windows: list[int]) -> None:
+    def _recall(self, windows: list[int], publisher: Publisher) -> None:
         """The windows are in rising order."""
         wanted = set(windows)
         for first in range(windows[0], windows[-1] + 1, SPAN) if windows else ():
             self._reading = first
             for window, _, summary in self._archive.summaries(first, min(first + SPAN, windows[-1] + 1)):
                 if window in wanted:
-                    self._publisher.recall(summary)
+                    self._recall_one(publisher, self._cell, summary)
+
+    def _recall_one(self, publisher: Publisher, cell: str, summary: bytes) -> None:
+        layout = self._site.layout(cell, codec.decode_summary(summary).configuration)
+        publisher.recall(summary, None if layout is publisher.layout else layout)
 
     def _recall_chain(self, window: int) -> None:
         """Blocks that are on this disk but not yet absorbed, back to the last that moved the alerts on."""
@@ -142,7 +170,7 @@ class CellState:
                 return
             self._reading = span * SPAN
             for _, _, summary in self._archive.summaries(max(first, span * SPAN), (span + 1) * SPAN):
-                self._publisher.recall(summary)
+                self._recall_one(self._publisher, self._cell, summary)
 
     def _save(self) -> None:
         try:
