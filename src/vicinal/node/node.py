@@ -14,7 +14,6 @@ from typing import cast
 import uvloop
 
 from vicinal.aio import Background, monotonic_s, together
-from vicinal.alerts import rules
 from vicinal.core.errors import Unavailable
 from vicinal.core.logs import start_logging
 from vicinal.node.cell import HeldCell, seat_of
@@ -31,9 +30,10 @@ from vicinal.node.rpc.peers import SITE, CellRequest, Mesh, ToCell
 from vicinal.node.workers.pool import Pool
 from vicinal.replication.clock import AGREEMENT_S, AgreedClock
 from vicinal.replication.messages import Check
+from vicinal.replication.store import Value
 from vicinal.schema.upstream import NodeStatus
 from vicinal.site.auth.tokens import Access
-from vicinal.site.plan import Plan
+from vicinal.site.plan import Configuration
 from vicinal.site.site import Site
 from vicinal.storage import datadir
 
@@ -47,8 +47,6 @@ class Node:
         self._site = site
         self._name = name
         self._data_dir = data_dir
-        # Read once, so that a half-made edit cannot stop a worker that starts later.
-        self._rules = rules.load(site.path, site.settings.kind_table).rules
         self._background = background = Background()
         # Looked up at each call, so that it follows `time.time` wherever that is replaced.
         self._clock = AgreedClock(lambda: time.time(), alone=lambda: site.is_alone(name))
@@ -66,6 +64,7 @@ class Node:
         self._registry = registry = Registry(
             site, name, data_dir, access, mesh, self._clock, background, self._cells, self._take_up
         )
+        mesh.edit_in_use = lambda: registry.edit_in_use
         courier = Courier(site, self._cells, mesh, background)
         self._ingest = Ingest(site, access, self._clock, courier, self._routes, registry)
         self._link = Link(access, self._ingest, registry, self._from_peer)
@@ -93,10 +92,12 @@ class Node:
             self._mesh.close()
             await self._background.stop()
 
-    def _take_up(self, plan: Plan) -> None:
-        for cell in self._cells.values():
-            cell.seat.end_window = self._site.span(cell.seat.cell)[1]
-        self._routes.prepare(plan)
+    def _take_up(self, configuration: Configuration) -> None:
+        for name, cell in self._cells.items():
+            seat, now = cell.seat, seat_of(self._site, name, self._name)
+            seat.end_window, seat.lateness_windows = now.end_window, now.lateness_windows
+            seat.retention_windows = now.retention_windows
+        self._routes.prepare(configuration)
         self._hold_cells()
 
     def _hold_cells(self) -> None:
@@ -111,10 +112,10 @@ class Node:
                 self._mesh,
                 self._pool,
                 self._clock,
-                self._reads.committed,
+                self._committed,
                 self._ask,
                 registry.booted_s,
-                self._rules,
+                site.shared.rules,
             )
             self._background.spawn(cell.run()).add_done_callback(self._failed.put_nowait)
 
@@ -140,7 +141,15 @@ class Node:
             return await self._registry.handle(cast(SiteRequest, request))
         if isinstance(request, Check):
             self._registry.check_read(routed.plan)
-        return await self._cell(routed.cell).handle(cast(CellRequest, request))
+        await self._registry.fetch_edit(routed.uses)
+        self._registry.check_holds(routed.holds)
+        answer = await self._cell(routed.cell).handle(cast(CellRequest, request))
+        self._registry.check_holds(routed.holds)
+        return answer
+
+    def _committed(self, cell: str, value: Value) -> None:
+        self._registry.note_window(value.window)
+        self._reads.committed(cell, value)
 
     def _status(self) -> NodeStatus:
         wall_s, agreed_s = time.time(), self._clock.now_s(monotonic_s())

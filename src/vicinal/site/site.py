@@ -5,6 +5,7 @@ from bisect import bisect_right
 from collections.abc import Sequence
 from itertools import takewhile
 from pathlib import Path
+from weakref import WeakValueDictionary
 
 import msgspec
 import numpy as np
@@ -64,6 +65,7 @@ class Site:
         self._founding = founding
         self._data_dir = data_dir
         self._cells: dict[str, tuple[int, Cell]] = {}
+        self._layouts: WeakValueDictionary[tuple[str, int, Kinds], Layout] = WeakValueDictionary()
         self._of_cells: dict[tuple[str, int], CellConfiguration] = {}
         self._widest: tuple[Configuration | None, Kinds] = (None, DEFAULT_KINDS)
         self.extend(configurations)
@@ -261,15 +263,15 @@ class Site:
         return configuration.listed_in, self.shared_settings(configuration).kinds
 
     def _layout(self, cell_id: str, configuration: Configuration) -> Layout:
-        """One that is loaded, if the edits between have left the cell as it was."""
-        loaded = {n: each.layout for (cell, n), each in list(self._of_cells.items()) if cell == cell_id}
-        key = self._layout_key(configuration)
-        for number, layout in loaded.items():
-            if number <= self.newest.number and self._layout_key(self.configurations[number - 1]) == key:
-                return layout
-        cell = next(cell for cell in configuration.cells if cell.id == cell_id)
-        layout = layout_of(configuration.city, cell, self.settings.timing, key[1])
-        return next((each for each in loaded.values() if each.same_as(layout)), layout)
+        """One that is still in use, if the edits between have left the cell as it was."""
+        listed_in, kinds = self._layout_key(configuration)
+        if (layout := self._layouts.get((cell_id, listed_in, kinds))) is None:
+            cell = next(cell for cell in configuration.cells if cell.id == cell_id)
+            fresh = layout_of(configuration.city, cell, self.settings.timing, kinds)
+            others = (each for key, each in list(self._layouts.items()) if key[0] == cell_id)
+            layout = next((each for each in others if each.same_as(fresh)), fresh)
+            self._layouts[cell_id, listed_in, kinds] = layout
+        return layout
 
     def _forget_old_layouts(self) -> None:
         """Memory must not grow with the number of configurations. Those that were loaded last stay."""
@@ -285,7 +287,7 @@ class Site:
         """This site with later configurations, whose sensors are loaded. The two share what is loaded."""
         site = Site(self.path, self.settings, self.configurations, self._founding, self._data_dir)
         site.extend(configurations)
-        site._of_cells = self._of_cells
+        site._layouts, site._of_cells = self._layouts, self._of_cells
         for cell in site.newest.cells:
             _ = site.layout(cell.id, site.newest.name).city.key_index
         site.newest.district_of("")

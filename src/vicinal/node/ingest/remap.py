@@ -38,7 +38,9 @@ class Remapper:
             gateway = gateway_index.get(report.gateway)
             if gateway is None or digests[gateway] != report.roster:
                 remapped += self._rewritten(report, self._roster_of(report), configuration)
-            elif narrowed and _impossible(report, layout.city.kind[layout.city.members[gateway]], layout).any():
+            elif (
+                narrowed and _impossible(report, layout.city.kind[layout.city.members[gateway]], layout).any()
+            ):
                 remapped += self._rewritten(report, layout.city.roster(gateway), configuration)
             else:
                 remapped.append(body)
@@ -58,12 +60,16 @@ class Remapper:
         if strays := [key for key in keys if counts[key] and key not in city.key_index]:
             listed = self._site.named(self._cell, configuration.name).city.key_index
             self.without_row += sum(counts[key] for key in strays if key not in listed)
-        gateways = {city.gateway.item(city.key_index[key]) for key in keys if counts[key] and key in city.key_index}
+        gateways = {
+            city.gateway.item(city.key_index[key]) for key in keys if counts[key] and key in city.key_index
+        }
         if report.gateway in city.gateway_index:
             gateways.add(city.gateway_index[report.gateway])
         dropped = [keys[at] for at in np.flatnonzero(_impossible(report, np.array(made_for.kinds), layout))]
         kinds, readings = self._site.shared.kinds, layout.timing.readings
-        return [translated(report, made_for, city.roster(at), readings, kinds, dropped) for at in sorted(gateways)]
+        return [
+            translated(report, made_for, city.roster(at), readings, kinds, dropped) for at in sorted(gateways)
+        ]
 
 
 def _impossible(report: Report, kinds: Ints, layout: Layout) -> Bools:
@@ -74,7 +80,12 @@ def _impossible(report: Report, kinds: Ints, layout: Layout) -> Bools:
 
 
 def translated(
-    report: Report, made_for: Roster, roster: Roster, readings: int, kind_table: Kinds, dropped: Collection[Key] = ()
+    report: Report,
+    made_for: Roster,
+    roster: Roster,
+    readings: int,
+    kind_table: Kinds,
+    dropped: Collection[Key] = (),
 ) -> bytes:
     """A sensor that both rosters have keeps all its figures, unless `dropped`. Others in `roster` are silent.
 

@@ -99,7 +99,9 @@ class Routes:
             return None
         with suppress(Unavailable):
             if (route := self.under(listing, batch.gateway)) and route.roster().format() <= batch.format:
-                links = tuple((link.name, link.host, link.port) for link in links_to(route.replicas, site.settings))
+                links = tuple(
+                    (link.name, link.host, link.port) for link in links_to(route.replicas, site.settings)
+                )
                 kinds = site.shared.kinds if batch.format > 1 else None
                 proof = site.gateway_proof()
                 return Assignment(listing.number, listing.first_window, route.roster(), links, proof, kinds)

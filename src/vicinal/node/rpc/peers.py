@@ -1,6 +1,7 @@
 """This node's connections to the others, over mutual TLS."""
 
 import asyncio
+from collections.abc import Callable
 from typing import Any
 
 import msgspec
@@ -65,7 +66,11 @@ class ToCell(msgspec.Struct, array_like=True, frozen=True):
     cell: str
     request: CellRequest | SiteRequest | PeerRequest
     plan: int
-    """The newest that the sender knows."""
+    """How many recuts the sender knows."""
+    holds: int = 0
+    """The sender's newest configuration."""
+    uses: int = 0
+    """The newest edit that the request may name."""
 
 
 REQUESTS = msgspec.msgpack.Decoder(ToCell)
@@ -87,6 +92,7 @@ class Mesh:
         self._dialling: dict[str, asyncio.Task[Channel]] = {}
         self.callers: dict[str, Node] = {}
         """The addresses that peers have given, for those that the site's files lack."""
+        self.edit_in_use: Callable[[], int] = lambda: 0
         self.strangers: set[str] = set()
         """Those whose certificate, when last dialled, was not among the credentials."""
 
@@ -112,12 +118,15 @@ class Mesh:
             except TimeoutError:
                 raise Unavailable(f"cannot reach {peer}") from None
         try:
-            return await channel.call(ToCell(cell, request, len(self._site.plans)), timeout_s, cancellable)
+            return await channel.call(self._addressed(cell, request), timeout_s, cancellable)
         except Unavailable:
             # After a partition, TCP's backoff would keep the old connection idle for minutes.
             if channel.heard_s < sent_s and monotonic_s() - channel.heard_s > CONNECT_S:
                 channel.close()
             raise
+
+    def _addressed(self, cell: str, request: CellRequest | SiteRequest | PeerRequest) -> ToCell:
+        return ToCell(cell, request, len(self._site.plans), self._site.newest.number, self.edit_in_use())
 
     def hang_up(self, peer: str) -> None:
         if peer in self._channels:

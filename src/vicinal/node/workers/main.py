@@ -11,16 +11,16 @@ from vicinal.alerts.lines import inherited_since
 from vicinal.core.configuration import CellConfiguration
 from vicinal.core.errors import Damaged, Unavailable
 from vicinal.core.logs import start_logging
-from vicinal.node.messages import worker as jobs
 from vicinal.node.ingest.remap import Remapper
+from vicinal.node.messages import worker as jobs
 from vicinal.node.workers.publishers import Publishers
 from vicinal.publisher.publisher import Publisher
 from vicinal.replication.messages import Done
 from vicinal.replication.store import SPAN
 from vicinal.results import codec
-from vicinal.site.rosters import Rosters
 from vicinal.rpc.child import join_parent, run_child
 from vicinal.rpc.connection import Channel
+from vicinal.site.rosters import Rosters
 from vicinal.site.site import Site
 from vicinal.storage import checkpoint
 from vicinal.storage.archive import Archive
@@ -103,7 +103,9 @@ class CellState:
                 return jobs.Built(*publisher.build(window, previous, reports, halo, overloaded=overloaded))
             case jobs.Absorb(window, halo):
                 self._absorb(window, halo)
-                return jobs.Health(self._publisher.health() | {"readings_without_row": self._remapper.without_row})
+                return jobs.Health(
+                    self._publisher.health() | {"readings_without_row": self._remapper.without_row}
+                )
             case jobs.Recall(windows):
                 self._recall(windows, publisher)
             case jobs.Inherit(cell, summaries, snapshot):

@@ -16,7 +16,9 @@ EARLIER_WINDOWS = 30
 class Publishers:
     """`current` has the models, and only moves forward. One earlier publisher is kept for older windows."""
 
-    def __init__(self, site: Site, cell: str, window: int, make: Callable[[CellConfiguration], Publisher]) -> None:
+    def __init__(
+        self, site: Site, cell: str, window: int, make: Callable[[CellConfiguration], Publisher]
+    ) -> None:
         """`window` is the next to be published."""
         self._site, self._cell, self._make = site, cell, make
         self._configuration = self._due(window)
@@ -57,7 +59,7 @@ class Publishers:
         """Takes up the window's configuration ahead of its close. Call it when the one before is absorbed."""
         before, due = self._configuration, self._due(window)
         self._move_on(due)
-        if due is self._configuration and (recalibrated := _recalibrated(before, due, window)):
+        if due.name == self._configuration.name and (recalibrated := _recalibrated(before, due, window)):
             self._current.estimator.forget(np.array(recalibrated), SPAN)
         self._idle_windows += 1
         if self._idle_windows > EARLIER_WINDOWS:
@@ -107,8 +109,10 @@ def _serves(publisher: Publisher, configuration: CellConfiguration) -> bool:
 def _recalibrated(before: CellConfiguration, after: CellConfiguration, window: int) -> list[int]:
     """The sensors whose gain or offset changes with this window."""
     timing = after.layout.timing
-    dated = any(timing.start_s(window - 1) < each.from_s <= timing.start_s(window) for each in after.corrections)
-    if before.corrections is after.corrections and not dated:
+    dated = any(
+        timing.start_s(window - 1) < each.from_s <= timing.start_s(window) for each in after.corrections
+    )
+    if before.corrections == after.corrections and not dated:
         return []
     changed = before.corrections_in(window - 1).items() ^ after.corrections_in(window).items()
     index = after.layout.city.key_index
