@@ -17,6 +17,7 @@ from vicinal.node.workers.main import CellState
 from vicinal.publisher.publisher import Publisher
 from vicinal.replication.store import SPAN, Value
 from vicinal.results.codec import decode_summary
+from vicinal.site.rosters import Rosters
 from vicinal.site.site import create_site
 from vicinal.storage.store import SqliteStore
 
@@ -38,8 +39,8 @@ def test_a_worker_that_started_on_an_empty_disk_keeps_the_alerts_of_before_a_lon
 
     async def catch_up_and_build():
         store = await SqliteStore.open(data, cell.id)
-        worker = CellState(site, cell.id, data, DEFAULT_RULES)
-        worker.handle(jobs.Open([]))
+        worker = CellState(site, cell.id, data, Rosters(site))
+        worker.handle(jobs.Open())
         await store.commit(values)
         built = worker.handle(jobs.Build(WINDOW + 50 * SPAN, None, [], []))
         await store.close()
@@ -59,7 +60,7 @@ def test_a_new_cells_worker_asks_again_for_a_window_that_its_forebear_decides_la
         summaries[window] = publisher.build(window, None, [], [])[0]
         if window != late:
             publisher.recall(summaries[window])
-    decided, worker = set(summaries) - {late}, CellState(site, new.id, tmp_path / "data", DEFAULT_RULES)
+    decided, worker = set(summaries) - {late}, CellState(site, new.id, tmp_path / "data", Rosters(site))
 
     async def ask(node, cell, asked, timeout_s):
         held = [summaries[window] for window in sorted(decided) if asked.first <= window < asked.end]

@@ -8,7 +8,7 @@ from vicinal.core.reportcheck import RosterFacts, check_report
 from vicinal.core.roster import Roster
 from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.aggregate import Closer
-from vicinal.node.ingest.remap import translated
+from vicinal.node.workers.remap import translated
 
 TIMING, RANGES = Timing(), Kinds()
 

@@ -85,12 +85,14 @@ def work_out(
     def cut() -> list[Cell]:
         return cut_cells(city, [node.name for node in nodes], old.number + 1, sensors_max)
 
-    cells, because = old.cells, "it was asked for" if request.recut else ""
+    cells, because = old.cells, ""
     if nodes != site.placed_on():
         because = "the nodes change"
     elif request.sensors_max and _groups(cut()) != _groups(old.cells):
         because = "the size of the cells changes"
-    elif relisted and not because:
+    elif request.recut and (lines or old.edit):
+        because = "it was asked for"
+    elif relisted:
         try:
             cells = edited_cells(site.plans[-1].cells, old, city, sensors_max)
         except NeedsRecut as reason:

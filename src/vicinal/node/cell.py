@@ -4,13 +4,12 @@ import asyncio
 import logging
 import math
 import secrets
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from contextlib import closing
 from pathlib import Path
 from random import SystemRandom
 
 from vicinal.aio import Signal, monotonic_s, outcome, together
-from vicinal.alerts.rules import Rule
 from vicinal.core.errors import Damaged, Unavailable
 from vicinal.node.messages.worker import Fit
 from vicinal.node.rpc.peers import AskLegacy, AskModel, CellRequest, Forward, Halo, Legacy, Mesh, Model
@@ -41,15 +40,15 @@ _PROCESS = secrets.token_hex(8)
 
 
 def seat_of(site: Site, cell: str, node: str) -> Seat:
-    settings = site.settings
-    day = DAY_S / settings.timing.window_s
+    settings, timing = site.shared, site.settings.timing
+    day = DAY_S / timing.window_s
     retention = None if settings.retention_days is None else int(settings.retention_days * day)
     lateness = int(settings.lateness_days * day)
     return Seat(
         cell,
         node,
         site.cell(cell).replicas,
-        settings.timing,
+        timing,
         lateness,
         retention,
         *site.span(cell),
@@ -70,7 +69,6 @@ class HeldCell:
         on_commit: Callable[[str, Value], None],
         ask: Ask,
         booted_s: float,
-        rules: Sequence[Rule],
     ) -> None:
         self.seat = seat
         self.resting = False
@@ -80,7 +78,6 @@ class HeldCell:
         self._booted_s: float | None = booted_s
         self._wanted = Signal()
         self._wanted_s = self._woken_s = float("-inf")
-        self._rules = list(rules)
         self._data_dir = data_dir
         self._mesh = mesh
         self._pool = pool
@@ -189,7 +186,7 @@ class HeldCell:
     async def _run_once(self) -> None:
         store = await SqliteStore.open(self._data_dir, self.seat.cell)
         try:
-            worker = WorkerBuilder(self._pool, self._rules, self._mesh, self._committed)
+            worker = WorkerBuilder(self._pool, self._mesh, self._committed)
             builder = LifelongBuilder(worker, self._site, self._ask, self._ended)
             booted_s, self._booted_s = self._booted_s, None
             replica = Replica(self.seat, store, self._mesh, builder, self._clock, SystemRandom(), booted_s)

@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import logging
+import os
 import resource
 import signal
 import sys
@@ -27,8 +28,8 @@ from vicinal.node.messages.cluster import SiteRequest
 from vicinal.node.reads import ReadProcess
 from vicinal.node.rpc.listener import Link
 from vicinal.node.rpc.peers import SITE, CellRequest, Mesh, ToCell
+from vicinal.node.timekeeper import Restart, Timekeeper
 from vicinal.node.workers.pool import Pool
-from vicinal.replication.clock import AGREEMENT_S, AgreedClock
 from vicinal.replication.messages import Check
 from vicinal.replication.store import Value
 from vicinal.schema.upstream import NodeStatus
@@ -48,8 +49,10 @@ class Node:
         self._name = name
         self._data_dir = data_dir
         self._background = background = Background()
-        # Looked up at each call, so that it follows `time.time` wherever that is replaced.
-        self._clock = AgreedClock(lambda: time.time(), alone=lambda: site.is_alone(name))
+        self._timekeeper = Timekeeper(
+            site, name, data_dir, lambda: [ledger for cell in self._cells.values() for ledger in cell.ledgers]
+        )
+        self._clock = self._timekeeper.clock
         access = Access(site.path, data_dir)
         self._mesh = mesh = Mesh(site, name, access, background)
         self._cells: dict[str, HeldCell] = {}
@@ -85,7 +88,11 @@ class Node:
             self._hold_cells()
             log.info("holding cells %s in %s", ", ".join(self._cells) or "(none)", self._data_dir)
             await together(
-                self._reads.run(), self._registry.run(), self._mender.run(), self._until_a_cell_fails()
+                self._reads.run(),
+                self._registry.run(),
+                self._mender.run(),
+                self._timekeeper.run(),
+                self._until_a_cell_fails(),
             )
         finally:
             server.close()
@@ -115,7 +122,6 @@ class Node:
                 self._committed,
                 self._ask,
                 registry.booted_s,
-                site.shared.rules,
             )
             self._background.spawn(cell.run()).add_done_callback(self._failed.put_nowait)
 
@@ -157,8 +163,7 @@ class Node:
         problems = [problem for cell in self._cells.values() for problem in cell.problems()]
         problems += [*self._registry.problems(), *self._mender.problems.values()]
         awake = [cell for cell in self._cells.values() if not cell.resting]
-        if abs(wall_s - now_s) > AGREEMENT_S:
-            problems.append(f"this machine's clock is off by {wall_s - now_s:+.1f} s; the peers' is used")
+        problems += self._timekeeper.problems()
         peers = {peer: False for cell in awake for peer in cell.seat.peers}
         for cell in awake:
             with suppress(Unavailable):
@@ -199,5 +204,10 @@ def run(site_path: Path, name: str, data_dir: Path | None = None) -> None:
         gc.freeze()
         await together(node.run(), stop.wait())
 
-    with datadir.claim(data_dir, site.id, name):
-        uvloop.run(serve())
+    try:
+        with datadir.claim(data_dir, site.id, name):
+            uvloop.run(serve())
+    except Restart:
+        log.warning("starting again, to retract windows that were published before their time")
+        command = ["-Pm", "vicinal", "central", str(site_path), "--node", name, "--data", str(data_dir)]
+        os.execv(sys.executable, [sys.executable, *command])

@@ -16,23 +16,19 @@ from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.report import (
     BATCH_REPORTS_MAX,
     SKEW_S_MAX,
-    Assignment,
     Batch,
     Outcome,
     Receipt,
-    Report,
     decode_report,
 )
 from vicinal.core.reportcheck import check_report
 from vicinal.node.cluster.config_state import Registry
 from vicinal.node.ingest.forwarder import Courier
-from vicinal.node.ingest.remap import translated
-from vicinal.node.ingest.routing_table import Route, Routes
+from vicinal.node.ingest.routing_table import Routes
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.store import Filed
 from vicinal.schema.upstream import GatewayStatus
 from vicinal.site.auth.tokens import Access
-from vicinal.site.gateway_file import links_to
 from vicinal.site.site import Site
 
 BEHIND_S_MAX = 30.0
@@ -161,10 +157,11 @@ class Ingest:
 
     def _dispatch(self, batch: Batch, body: bytes, now_s: float) -> list[asyncio.Task[None]]:
         """Raises `InputError` if the report can never be stored, and `Unavailable` if not now."""
-        settings, courier = self._site.settings, self._courier
-        timing, gateway, decoded = settings.timing, batch.gateway, decode_report(body)
+        settings, courier = self._site.shared, self._courier
+        timing, gateway, decoded = self._site.settings.timing, batch.gateway, decode_report(body)
         window = decoded.window
-        route, body = self._checked(batch, body, decoded)
+        route = self._routes.of(batch, decoded)
+        check_report(decoded, route.facts, timing, self._site.widest_kinds)
         age_s = now_s - timing.close_s(window)
         if age_s < -SKEW_S_MAX:
             raise Unavailable("the report's window has not closed yet")
@@ -188,34 +185,6 @@ class Ingest:
                     return route.owners + route.neighbours
         return []
 
-    def _checked(self, batch: Batch, body: bytes, report: Report) -> tuple[Route, bytes]:
-        """The route in the report's window, and the report as that window's roster reads it."""
-        settings, gateway = self._site.settings, batch.gateway
-        route = self._routes.under(self._site.plan_at(report.window), gateway)
-        if route and route.facts.digest == report.roster:
-            check_report(report, route.facts, settings.timing, settings.kind_table)
-            return route, body
-        if batch.plan > len(self._site.plans):
-            raise Unavailable("this node has yet to learn the gateway's plan")
-        if route is None:
-            raise InputError(f"gateway {gateway!r} had no sensors in that window")
-        source = self._routes.made_for(gateway, report.roster) or route
-        check_report(report, source.facts, settings.timing, settings.kind_table)
-        return route, translated(
-            report, source.roster(), route.roster(), settings.timing.readings, settings.kind_table
-        )
-
-    def _assignment(self, batch: Batch) -> Assignment | None:
-        plan = self._site.plans[-1]
-        with suppress(Unavailable):
-            if 0 < batch.plan < plan.number and (route := self._routes.under(plan, batch.gateway)):
-                links = links_to(route.replicas, self._site.settings)
-                addresses = tuple((link.name, link.host, link.port) for link in links)
-                roster, kinds = route.roster(), self._site.settings.kind_table if batch.format > 1 else None
-                if roster.format() <= batch.format:
-                    return Assignment(plan.number, plan.first_window, roster, addresses, plan.proof, kinds)
-        return None
-
     def _note(self, batch: Batch, now_s: float, ours: str) -> None:
         notices = [
             notice[:NOTICE_CHARACTERS_MAX] for notice in (ours, *batch.notices[:NOTICES_MAX]) if notice
@@ -234,5 +203,7 @@ class Ingest:
         elif Outcome.REFUSED in outcomes:
             status = HTTPStatus.UNPROCESSABLE_ENTITY
         now_s = self._clock.now_s(monotonic_s()) or 0.0
-        plan = len(self._site.plans)
-        return status, _encode(Receipt(now_s, outcomes, detail, retry_s, plan, self._assignment(batch)))
+        plan = self._site.newest.number
+        return status, _encode(
+            Receipt(now_s, outcomes, detail, retry_s, plan, self._routes.assignment(batch))
+        )

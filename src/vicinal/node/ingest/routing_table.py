@@ -113,18 +113,15 @@ class Routes:
             raise Unavailable(f"this node is loading the sensors of plan {configuration.listed_in}")
         return routes.get(gateway)
 
-    def made_for(self, gateway: str, digest: int) -> Route | None:
-        routes = (each.get(gateway) for each in self._routes.values())
-        return next((route for route in routes if route and route.facts.digest == digest), None)
-
     def prepare(self, configuration: Configuration) -> None:
         if configuration.listed_in not in self._routes:
             listed = self._list_of(configuration)
             self._load(self._routes, listed.number, partial(routes_of, listed))
 
     def _made_under(self, batch: Batch, report: Report) -> Roster:
-        if route := self.made_for(batch.gateway, report.roster):
-            return route.roster()
+        for routes in self._routes.values():
+            if (route := routes.get(batch.gateway)) and route.facts.digest == report.roster:
+                return route.roster()
         key = (batch.gateway, report.roster, self._site.newest.number)
         if key not in self._searched:
             self._load(self._searched, key, partial(self._rosters.search, *key[:2], report.window))

@@ -4,14 +4,11 @@ from typing import Any
 
 import msgspec
 
-from vicinal.alerts.rules import Rule
 from vicinal.replication.messages import Done, Message
 
 
 class Open(Message, frozen=True, tag="Open"):
     """Load what the cell needs to publish without estimates. Answered by `Opened`."""
-
-    rules: list[Rule]
 
 
 class Opened(Message, frozen=True, tag="Opened"):

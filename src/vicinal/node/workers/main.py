@@ -11,9 +11,9 @@ from vicinal.alerts.lines import inherited_since
 from vicinal.core.configuration import CellConfiguration
 from vicinal.core.errors import Damaged, Unavailable
 from vicinal.core.logs import start_logging
-from vicinal.node.ingest.remap import Remapper
 from vicinal.node.messages import worker as jobs
 from vicinal.node.workers.publishers import Publishers
+from vicinal.node.workers.remap import Remapper
 from vicinal.publisher.publisher import Publisher
 from vicinal.replication.messages import Done
 from vicinal.replication.store import SPAN

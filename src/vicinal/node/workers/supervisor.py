@@ -8,7 +8,6 @@ from functools import partial
 from typing import Any
 
 from vicinal.aio import Background, Signal, first_good, monotonic_s, together
-from vicinal.alerts.rules import Rule
 from vicinal.core.errors import Unavailable
 from vicinal.node.messages import worker as jobs
 from vicinal.node.rpc.peers import AskModel, Mesh
@@ -46,11 +45,8 @@ class WorkerBuilder:
     Loading comes in small jobs: the cell is opened, its model restored, and recent blocks absorbed.
     """
 
-    def __init__(
-        self, workers: Pool, rules: list[Rule], mesh: Mesh, on_commit: Callable[[Value], None]
-    ) -> None:
+    def __init__(self, workers: Pool, mesh: Mesh, on_commit: Callable[[Value], None]) -> None:
         self._pool = workers
-        self._rules = rules
         self._mesh = mesh
         self._on_commit = on_commit
         self._replica: Replica
@@ -161,7 +157,7 @@ class WorkerBuilder:
     async def _hold(self, channel: Channel, beside: Callable[[], Coroutine[Any, Any, None]]) -> None:
         self._unseen.clear()
         async with self._loading_turn(jobs.Open):
-            opened: jobs.Opened = await self._call(jobs.Open(self._rules), channel)
+            opened: jobs.Opened = await self._call(jobs.Open(), channel)
         self.history_windows, self._channel = max(opened.history_windows, SPAN), channel
         await together(self._follow(), self._learn(), beside())
 
