@@ -1,0 +1,109 @@
+"""The screened view, first versions, limits, and districts with a few unknown sensors."""
+
+import base64
+import json
+from dataclasses import replace
+from itertools import pairwise
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from tests.publisher.test_revision import random_reports
+from tests.publisher.town import WINDOW, make_layout, make_publisher, make_readings, reports
+from vicinal.core.estimates import Reason
+from vicinal.results import codec
+from vicinal.results.block import Cause, View
+from vicinal.results.table import Status, district_values, sensor_values
+
+
+def seen(layout, encoded, view):
+    """(rows, 5): the version, share observed, mean and bound of every sensor and district."""
+    block = codec.decode(*encoded)
+    both = (
+        sensor_values(layout, block.view(view), 0.9),
+        district_values(layout, block.summary.view(view), 0.9),
+    )
+    return np.hstack([[each.version, each.observed, each.mean, each.lo, each.hi] for each in both]).T
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_in_every_view_a_version_has_one_value_and_the_first_is_kept(seed):
+    rng, layout = np.random.default_rng(seed), make_layout(each=24, seed=seed)
+    readings, publisher = make_readings(layout, seed), make_publisher(layout, unknown_gateways=[seed % 9])
+    liars = rng.choice(len(readings), 4, replace=False)
+    readings[liars] += np.array([40, 900, 70], np.float32)[layout.city.kind[liars], None]
+    made, history = [body for body, _ in random_reports(layout, readings, rng)], [None]
+    for batch in np.array_split(rng.permutation(len(made)), 4):
+        history.append(publisher.build(WINDOW, history[-1], [made[i] for i in batch], []))
+    history.append(publisher.build(WINDOW, history[-1], reports(layout, readings), []))
+    assert not any(publisher.errors.values())
+    for before, after in pairwise(history[1:]):
+        np.testing.assert_array_equal(seen(layout, after, View.FIRST), seen(layout, history[1], View.READ))
+        old, new = (seen(layout, each, View.SCREENED) for each in (before, after))
+        assert (new[:, 0] == seen(layout, after, View.READ)[:, 0]).all()
+        np.testing.assert_array_equal(old[old[:, 0] == new[:, 0]], new[old[:, 0] == new[:, 0]])
+    block, rows = codec.decode(*history[-1]), rng.integers(len(layout.row_sensor), size=99)
+    assert block.sensors.suspect[liars].any()
+    for view in View:
+        alone = codec.decode_sensors(history[-1][1], rows, view)
+        np.testing.assert_array_equal(alone.mean, block.view(view).mean[rows])
+
+
+def test_bounds_stay_within_what_a_sensor_can_read():
+    layout = make_layout()
+    publisher = make_publisher(layout)
+    estimate = publisher.estimator.estimate
+
+    def vague(window, observed):
+        estimates = estimate(window, observed)
+        return replace(estimates, curves=estimates.curves * 1000)
+
+    publisher.estimator.estimate = vague
+    block = codec.decode(*publisher.build(WINDOW, None, [], []))
+    for values in (
+        sensor_values(layout, block.sensors, 0.95),
+        district_values(layout, block.summary.districts, 0.95),
+    ):
+        assert set(values.lo[values.channel == 1]) == {-20}
+        assert set(values.hi[values.channel == 0]) == {70}
+
+
+def test_one_dead_sensor_leaves_its_district_partial_with_a_bound_that_holds():
+    layout, held = make_layout(gateways=8, each=48, districts=1), []
+    publisher = make_publisher(layout, unknown_gateways=range(8))
+    unknown = publisher.first(WINDOW, [], [])
+    for seed in range(60):
+        truth = make_readings(layout, seed) + np.random.default_rng(seed).exponential(2, (384, 1)).astype(
+            "f4"
+        )
+        heard = np.where(np.arange(384)[:, None] == seed, np.nan, truth)
+        block = publisher.revise(unknown, reports(layout, heard))
+        values, kind = district_values(layout, block.summary.districts, 0.9), layout.city.kind[seed]
+        assert values.status[kind] == Status.PARTIAL
+        assert values.hi[kind] - values.lo[kind] < 0.1
+        held.append(values.lo[kind] <= truth[layout.city.kind == kind].mean() <= values.hi[kind])
+    assert np.mean(held) >= 0.88
+
+
+def test_an_overloaded_build_publishes_what_was_read_and_asks_no_estimator():
+    layout = make_layout()
+    publisher = make_publisher(layout)
+    publisher.estimator = None
+    bodies = reports(layout, make_readings(layout), without=[2])
+    block = codec.decode(*publisher.build(WINDOW, None, [b"junk", *bodies], [], overloaded=True))
+    assert (block.sensors.reason == Reason.OVERLOADED * (layout.city.gateway[layout.row_sensor] == 2)).all()
+    assert (publisher.skipped, publisher.errors["estimator"]) == ([0], 0)
+
+
+def test_a_block_of_format_1_has_a_screened_view_and_no_limits():
+    stored = json.loads((Path(__file__).parent.parent / "results/block-format-1-suspect.json").read_text())
+    layout, parts = make_layout(districts=1), tuple(map(base64.b64decode, stored["parts"]))
+    assert codec.decode_summary(parts[0]).view(View.SCREENED).mean.tolist() == stored["clean_mean"]
+    revised = make_publisher(layout).build(WINDOW, parts, reports(layout, make_readings(layout)), [])
+    block = codec.decode(*revised)
+    assert block.summary.districts.mean[1] > 50
+    assert block.summary.view(View.SCREENED).mean[1] == pytest.approx(12, abs=0.3)
+    assert block.summary.suspects.cause.tolist() == [Cause.UNRECORDED]
+    assert block.sensors.limits is block.summary.districts.limits is None
+    np.testing.assert_array_equal(seen(layout, revised, View.FIRST), seen(layout, parts, View.READ))
