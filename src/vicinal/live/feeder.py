@@ -13,6 +13,7 @@ import numpy as np
 from vicinal.core.arrays import Floats
 from vicinal.core.city import City
 from vicinal.core.errors import InputError
+from vicinal.core.roster import Roster
 from vicinal.gateway import control, datagram
 from vicinal.live.schedule import Agenda
 from vicinal.recording.delivery import Delivery
@@ -28,6 +29,8 @@ SLICES = 10
 HANDOVER_GAP_S = 0.002
 """Between a late sensor's stored windows, so that they do not overflow its gateway's socket."""
 NOTICE_S = 1.0
+SENSORS_AT_ONCE = 200
+"""In one datagram, so that it fits however long their ids are."""
 
 
 class Fed(msgspec.Struct):
@@ -46,12 +49,10 @@ class Feeder:
         self.fed = Fed()
         self._city = city
         self._data_dir = data_dir
-        self._names = [tuple(city.sensor_ids[i] for i in members.tolist()) for members in city.members]
-        self._addresses = []
-        for gateway, names in zip(city.gateway_ids, self._names, strict=True):
-            file = GatewayFile.load(site_path, gateway, settings)
-            if strangers := set(names) - set(file.roster.sensors):
-                raise InputError(f"in {site_path}, sensor {min(strangers)!r} is not on gateway {gateway!r}")
+        self._names, self._addresses = list[tuple[str, ...]](), []
+        for gateway in range(len(city.gateway_ids)):
+            file = GatewayFile.load(site_path, city.gateway_ids[gateway], settings)
+            self._names.append(_names(city.roster(gateway), file))
             self._addresses.append((LOOPBACK if file.udp_host == "0.0.0.0" else file.udp_host, file.udp_port))
         self._order = np.concatenate(city.members)
         self._bounds = [0, *itertools.accumulate(map(len, self._names))]
@@ -104,23 +105,41 @@ class Feeder:
         sensors, slots = np.nonzero(delayed)
         for sensor, ready_s in set(zip(sensors.tolist(), reach_s[sensors, slots].tolist(), strict=True)):
             values = np.where(reach_s[sensor] <= ready_s, frame.truth[sensor], np.float32(np.nan))
-            name, address = self._city.sensor_ids[sensor], self._addresses[self._city.gateway[sensor]]
-            data = datagram.encode([name], start_s, values[None], self.timing.period_s)
+            gateway = self._city.gateway[sensor]
+            name = self._names[gateway][self._city.members[gateway].tolist().index(sensor)]
+            data = datagram.encode([name], start_s, values[None], self.timing.period_s, simulated=True)
             gap_s = HANDOVER_GAP_S * max(0, self.timing.window_at(ready_s) - frame.window - 1)
-            self._agenda.add(ready_s + gap_s, self._socket.sendto, data, address)
+            self._agenda.add(ready_s + gap_s, self._socket.sendto, data, self._addresses[gateway])
             self.fed.datagrams += 1
 
     def _send_instant(self, due_s: float, time_s: int, gateways: list[int], values: Floats) -> None:
         bounds = self._bounds
         for gateway in gateways:
-            data = datagram.encode(
-                self._names[gateway], time_s, values[bounds[gateway] : bounds[gateway + 1]]
-            )
-            self._socket.sendto(data, self._addresses[gateway])
+            names, own = self._names[gateway], values[bounds[gateway] : bounds[gateway + 1]]
+            for part in (slice(at, at + SENSORS_AT_ONCE) for at in range(0, len(names), SENSORS_AT_ONCE)):
+                data = datagram.encode(names[part], time_s, own[part], simulated=True)
+                self._socket.sendto(data, self._addresses[gateway])
         now_s = time.time()
         self.fed.datagrams += len(gateways)
         self.fed.overdue += len(gateways) * (now_s > self.timing.close_s(self.timing.window_at(time_s)))
         self.fed.lag_s_max = max(self.fed.lag_s_max, now_s - due_s)
+
+
+def _names(roster: Roster, file: GatewayFile) -> tuple[str, ...]:
+    """What the gateway calls each of these sensors. It may have others besides."""
+    known = dict(
+        zip(
+            zip(file.roster.sensors, file.roster.kinds, strict=True),
+            file.roster.names(file.kind_table),
+            strict=True,
+        )
+    )
+    keys = list(zip(roster.sensors, roster.kinds, strict=True))
+    if strangers := set(keys) - known.keys():
+        raise InputError(
+            f"in the site, sensor {min(strangers)[0]!r} is not on gateway {roster.gateway!r} with that kind"
+        )
+    return tuple(known[key] for key in keys)
 
 
 def from_now(feeder: Feeder, source: Source) -> tuple[int, Iterator[Frame], list[Outage]]:

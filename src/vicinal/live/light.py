@@ -52,7 +52,9 @@ class LightGateway(Gateway):
         assert self._desk
         desk, timing = self._desk, self._desk.timing
         due_s: float = timing.close_s(window)
-        data = datagram.encode(self._file.roster.sensors, timing.start_s(window), readings, timing.period_s)
+        data = datagram.encode(
+            self._file.roster.sensors, timing.start_s(window), readings, timing.period_s, simulated=True
+        )
         desk.hear(data, due_s - timing.period_s + SPREAD_S)
         while True:
             entries, again_s = desk.step(due_s)

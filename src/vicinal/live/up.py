@@ -18,7 +18,7 @@ def run(path: Path, gateways_per_process: int, say: Callable[[str], None]) -> No
     """Returns only by an exception, such as `KeyboardInterrupt`."""
     site = Site.open(path)
     nodes = [node.name for node in site.settings.nodes]
-    gateways = site.plans[-1].city.gateway_ids
+    gateways = site.newest.city.gateway_ids
     groups = in_groups(gateways, gateways_per_process)
     needed, free = len(groups) * GATEWAY_PROCESS_BYTES, psutil.virtual_memory().available
     if needed > free:
