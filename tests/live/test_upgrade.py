@@ -1,0 +1,76 @@
+"""A site that release 0.1.0 made and ran is upgraded under load, while its gateways stay on that release."""
+
+import contextlib
+import dataclasses
+import os
+import shutil
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+
+from vicinal.chaos.checkers import checker
+from vicinal.chaos.cluster import VICINAL, Field
+from vicinal.chaos.history import FAULTS, Fault, add_fault, sent_by
+from vicinal.live.schedule import sleep_until
+from vicinal.site.port_allocation import loopback_addresses
+
+pytestmark = [pytest.mark.live, pytest.mark.loaded]
+RELEASE = "08ca50a"
+HERE = Path(__file__).parent
+
+
+@pytest.fixture
+def released(tmp_path):
+    """The environment in which Python imports the release."""
+    archive = tmp_path / "released.tar"
+    command = ["git", "-C", HERE.parents[1], "archive", "--output", archive, RELEASE, "src"]
+    if not shutil.which("git") or subprocess.run(command, capture_output=True).returncode:
+        pytest.skip(f"this copy has no git history to take {RELEASE} from")
+    subprocess.run(["tar", "-xf", archive, "-C", tmp_path], check=True)
+    return os.environ | {"PYTHONPATH": str(tmp_path / "src")}
+
+
+def test_an_upgrade_under_load_loses_nothing(tmp_path, released):
+    site, backup = tmp_path / "site", tmp_path / "backup"
+    command = [sys.executable, "-P", HERE / "released_city.py", site, f"http://{loopback_addresses(1)[0]}/"]
+    with contextlib.ExitStack() as stack:
+        old = stack.enter_context(
+            subprocess.Popen(command, env=released, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        )
+        stack.callback(old.kill)
+        new = stack.enter_context(Field(site, float(old.stdout.readline()), tmp_path / "new"))
+        (new.data / "nodes").symlink_to(site / "data" / "nodes")
+        new.start_readers(40)
+
+        def stop(*nodes):
+            print(*nodes, file=old.stdin, flush=True)
+            assert old.stdout.readline() == "stopped\n"
+
+        sleep_until(new.story.at_s(6))
+        subprocess.run([*VICINAL, "backup", site, "--node", "n3", "--out", backup], env=released, check=True)
+        first_s = time.time()
+        stop("n1")
+        new.start_node("n1")
+        sleep_until(new.story.at_s(10) + 0.1)
+        began_s = time.time()
+        stop("n2", "n3")
+        shutil.rmtree(site / "data" / "nodes" / "n3")
+        subprocess.run([*VICINAL, "restore", site, "--node", "n3", backup], check=True)
+        new.start_nodes(["n2", "n3"])
+        end_s, faults = time.time(), new.records / FAULTS
+        add_fault(faults, Fault("one upgraded", first_s, began_s, ("n1",)))
+        add_fault(faults, Fault("all upgraded", began_s, end_s, majority=False, may_acknowledge=True))
+        old.stdin.close()
+        new.finish()
+        assert (old.wait(), new.unasked_endings()) == (0, [])
+
+    history = checker.load(site, [new.records, site / "data" / "records"], faults)
+    verdict = checker.check(dataclasses.replace(history, rules=()))  # the release gave no warnings
+    assert verdict.verdict == "pass", verdict.describe()
+    assert verdict.evidence["hours and days"] and verdict.evidence["alerts owed"]
+    assert {each.time_s > end_s for each in history.received} == {False, True}
+    spooled = [each for name in new.gateways for each in sent_by(name, site / "data" / "gateways" / name)]
+    assert {each.report for each in spooled} >= {each.report for each in history.sent}
