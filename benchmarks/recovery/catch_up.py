@@ -30,7 +30,7 @@ from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.aggregate import Closer
 from vicinal.live import warm
 from vicinal.live.harness import BOOT_S
-from vicinal.live.http import node_urls, open_session
+from vicinal.live.readers.http import node_urls, open_session
 from vicinal.live.scenario import Scene, Story
 from vicinal.live.schedule import sleep_until
 from vicinal.publisher.publisher import Publisher

@@ -15,11 +15,12 @@ from vicinal.chaos import roles
 from vicinal.core.errors import InputError
 from vicinal.live import harness
 from vicinal.live.bench import LOSS, plan_fault
-from vicinal.live.costs import Costs
 from vicinal.live.display import measurements, verdict
 from vicinal.live.fault import Fault
 from vicinal.live.harness import LiveCity
-from vicinal.live.outcome import gather, gather_fed
+from vicinal.live.measures.costs import Costs
+from vicinal.live.measures.outcome import Records, gather, gather_fed
+from vicinal.live.scenario import Story
 from vicinal.live.schedule import sleep_until
 from vicinal.site import paths
 from vicinal.site.cells import CELL_SENSORS
@@ -157,34 +158,42 @@ def observe(
     data: roles.Data,
     out: Out,
     reads: Annotated[int, typer.Option(help="More reads a second, offered open loop.")] = 0,
+    share: roles.Share = 0,
+    of: Annotated[int, typer.Option(min=1, help="How many machines share the cells and the reads.")] = 1,
 ) -> None:
     """Read, time and score every window of every sensor and district. Exits 1 if a promise is broken."""
     with LiveCity(site, start, data) as live:
-        live.start_clients(reads)
+        cells, live.cells = live.cells, live.cells[share::of]
+        live.start_clients(reads / of)
         live.play()
         live.score()
-        story, outcome = live.story, gather(live.records, live.story)
+        story, records = live.story, Records.load(live.records)
+        outcome = gather([records], story)
         about = {
             "sensors": len(live.site.plans[0].city),
             "gateways": len(live.gateways),
             "dead_gateways": len(story.dark),
             "late_gateways": len(story.late),
-            "cells": len(live.cells),
+            "cells": len(cells),
             "nodes": len(live.nodes),
             "windows": story.windows,
             "seed": story.seed,
             "reads_per_s": reads,
         }
-        _write(out, about | msgspec.to_builtins(outcome))
+        _write(out, about | {"story": story, "records": records})
     print("\n".join(measurements(outcome) + verdict(outcome)))
     raise typer.Exit(bool(outcome.broken))
 
 
 @app.command()
 def summarise(records: Annotated[list[Path], typer.Argument(help="Every role's JSON record.")]) -> None:
-    """Print one object: the observer's record, with the other roles' costs added up."""
+    """Print one object: what the observers found, with the other roles' costs added up."""
     parts = [msgspec.json.decode(path.read_bytes()) for path in records]
-    (whole,) = (part for part in parts if "broken" in part)
+    observers = [part for part in parts if "records" in part]
+    found = [msgspec.convert(part.pop("records"), Records) for part in observers]
+    whole = observers[0]
+    whole |= msgspec.to_builtins(gather(found, msgspec.convert(whole.pop("story"), Story)))
+    whole["cells_observed"] = sum(len(each.findings) for each in found)
     nodes = [part for part in parts if "node" in part and not part["rejoined"]]
     shares = [part for part in parts if "share" in part]
     scale = whole["nodes"] / max(1, len(nodes))  # a node whose machine was lost counts as an average one

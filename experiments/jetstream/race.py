@@ -12,9 +12,10 @@ import numpy as np
 from experiments.jetstream.rig import JetStreamRig, OurRig
 from vicinal.chaos import history, run
 from vicinal.chaos.faults import catalog
-from vicinal.chaos.history import Ask, Fault
-from vicinal.chaos.nemesis import Striker
+from vicinal.chaos.history import Fault
+from vicinal.chaos.nemesis import Nemesis
 from vicinal.core.report import Outcome
+from vicinal.live.readers.log import Ask, load_reads
 from vicinal.live.scenario import Story
 from vicinal.live.signals import interrupt_on_termination
 
@@ -25,31 +26,31 @@ DOWN_S = 12.0
 APART_S = 30.0
 
 
-def calm(s: Striker) -> Fault:
+def calm(s: Nemesis) -> Fault:
     """No fault. The first time, it meters the nodes."""
-    if "calm" not in s.rig.facts:
+    if "calm" not in s.cluster.facts:
         s.await_phase(0.5 * s.window_s)
-        s.rig.meter(CALM_S)
+        s.cluster.meter(CALM_S)
     return Fault("", 0.0, 0.0)
 
 
 def at_leader(strike: catalog.Strike) -> catalog.Strike:
     """Just before a window closes, which is the worst moment for both designs."""
 
-    def aimed(s: Striker) -> Fault:
-        s.node, s.length_s = s.rig.leader(), DOWN_S
+    def aimed(s: Nemesis) -> Fault:
+        s.node, s.length_s = s.cluster.leader(), DOWN_S
         s.await_phase(-0.05)
         return strike(s)
 
     return aimed
 
 
-def lose_witness(s: Striker, empty: bool) -> Fault:
+def lose_witness(s: Nemesis, empty: bool) -> Fault:
     """Two nodes acknowledge while the third is down. Then one is paused, and the other forgets.
 
     Only one disk is lost, so the promises hold. There is no safe majority until the paused node is back.
     """
-    rig, began_s = s.rig, time.time()
+    rig, began_s = s.cluster, time.time()
     paused = rig.leader()
     forgetful, stale = rig.others(paused)
     rig.pause_node(forgetful)
@@ -70,12 +71,12 @@ def lose_witness(s: Striker, empty: bool) -> Fault:
     return Fault(s.kind, start_s, time.time(), tuple(rig.nodes), note=note, **facts)
 
 
-def two_back(s: Striker) -> Fault:
+def two_back(s: Nemesis) -> Fault:
     """A blackout. Notes whether the two that return first serve a window from before it."""
     s.length_s = 3.0
     old_s = (int(time.time()) // s.window_s - 2) * s.window_s
-    rig = s.rig
-    rig.keeper.signal(rig.nodes, 9)
+    rig = s.cluster
+    rig.supervisor.signal(rig.nodes, 9)
     fault = s.last(rig.nodes, majority=False, note=f"{s.node} returned last")
     for node in rig.others(s.node):
         rig.start_node(node)
@@ -111,7 +112,7 @@ def acknowledgements(records: Path) -> dict[int, list[float]]:
 
 def timings(rig: OurRig) -> None:
     """Adds each window's wait, and what readers got while only two nodes were back."""
-    reads, timing = history.load_reads(rig.records), rig.story.timing
+    reads, timing = load_reads(rig.records), rig.story.timing
     served_s: dict[int, float] = {}
     for read in reads:
         if read.ask is Ask.WATCH and read.status == 200:
@@ -144,7 +145,7 @@ def main() -> None:
     trial = run.Trial(
         given.gateways, given.minutes, given.seed, kinds=given.faults, window_s=given.window, history=0
     )
-    with mock.patch.object(run, "Rig", make_rig):
+    with mock.patch.object(run, "Cluster", make_rig):
         verdict = run.run(trial, given.folder.absolute(), lambda line: print(line, file=sys.stderr))
     timings(rigs[0])
     struck = history.load_faults(rigs[0].records / history.FAULTS)

@@ -18,7 +18,7 @@ from experiments.jetstream.log import Log
 from experiments.jetstream.replica import REPORTS
 from experiments.jetstream.server import WIRING, Wiring
 from vicinal.aio import Background
-from vicinal.chaos.cluster import MOST, Rig
+from vicinal.chaos.cluster import MOST, Cluster
 from vicinal.chaos.history import load_sent
 from vicinal.core.errors import Unavailable
 from vicinal.core.report import Outcome
@@ -32,7 +32,7 @@ GATEWAYS_PER_HOST = 100
 ROLES = {"nats-server": "nats-server", "central.worker": "worker", "central.reader": "reads", "api.": "reads"}
 
 
-class OurRig(Rig):
+class OurRig(Cluster):
     def __init__(self, *arguments: object) -> None:
         super().__init__(*arguments)
         self.facts: dict[str, object] = {}

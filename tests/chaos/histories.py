@@ -7,11 +7,12 @@ import msgspec
 import numpy as np
 
 from vicinal.chaos.checkers.checker import History, check
-from vicinal.chaos.history import Ask, Fault, Read, Received, Rule, Sent
+from vicinal.chaos.history import Fault, Received, Rule, Sent
 from vicinal.core.kinds import Kind, Kinds
 from vicinal.core.report import Outcome
 from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.aggregate import Closer
+from vicinal.live.readers.log import Ask, Read
 from vicinal.live.scenario import Story
 from vicinal.synth.city import make_city
 

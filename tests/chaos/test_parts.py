@@ -4,7 +4,7 @@ import pytest
 
 from tests.chaos.histories import CITY, FIRST, START_S, WINDOWS, Answer, alerts, faultless, rows
 from vicinal.chaos.checkers.verdict import Promise
-from vicinal.chaos.history import Ask
+from vicinal.live.readers.log import Ask
 
 WINDOW = FIRST + 5
 CLOSE_S = START_S + 60

@@ -6,10 +6,11 @@ import pyarrow as pa
 import pytest
 
 from vicinal.core.timing import Timing
-from vicinal.live import judge, observer
-from vicinal.live.answers import ANSWERS, Answer, AnswerLog
 from vicinal.live.harness import prepare
-from vicinal.live.outcome import Spread, count_overdue, gather, merge_scores, recovery_s
+from vicinal.live.measures import judge
+from vicinal.live.measures.outcome import Records, Spread, count_overdue, gather, merge_scores, recovery_s
+from vicinal.live.readers import observer
+from vicinal.live.readers.log import Ask, Read, ReadLog
 from vicinal.live.scenario import Scene
 from vicinal.replay.run import Replay
 from vicinal.replay.trial import score_replay
@@ -38,17 +39,18 @@ def played(tmp_path_factory):
 
 def judged(played, folder, change=lambda published: published, wait_s=0.5):
     path, story, published = played
-    log = AnswerLog(folder / f"p1-c1.{ANSWERS}")
+    log = ReadLog(folder / "p1-c1")
     for order, (window, table, scope) in enumerate(change(published)):
         sink = pa.BufferOutputStream()
         with pa.ipc.new_stream(sink, table.schema) as writer:
             writer.write_table(table)
-        log.add(Answer(sink.getvalue().to_pybytes(), False, f"{window} {scope}", order, order + 0.5))
+        read = Read(Ask.WINDOW, "n1", "/", order, order + 0.5, 200, (window, window + 1), scope == "sensor")
+        log.add(read, sink.getvalue().to_pybytes())
     log.close()
     waits = [observer.Wait("p1-c1", window, 0.1, wait_s) for window in story.measured]
     (folder / f"p1-c1.{observer.WAITS}").write_bytes(msgspec.json.encode(waits))
     judge.score_cell(str(path), story, str(folder), "p1-c1")
-    outcome = gather(folder, story)
+    outcome = gather([Records.load(folder)], story)
     return outcome, [text for text in outcome.broken if not text.startswith("bounds")]
 
 
@@ -56,7 +58,7 @@ def test_a_faultless_run_passes(played, tmp_path):
     outcome, broken = judged(played, tmp_path)
     assert broken == []
     assert outcome.revised > 0
-    assert outcome.wait_max_s == 0.5
+    assert (outcome.wait_max_s, outcome.unheard_share) == (0.5, 0)
 
 
 def first_versions(published):

@@ -18,10 +18,11 @@ import uvloop
 from vicinal.aio import Background, together
 from vicinal.chaos import health
 from vicinal.chaos.checkers.pages import Page
-from vicinal.chaos.history import WATCH, Ask, Read, ReadLog, Watch, load_joined
+from vicinal.chaos.history import WATCH, Watch, load_joined
 from vicinal.chaos.receiver import receiving
 from vicinal.chaos.workload import Question, Questions
-from vicinal.live.http import FAILURES, node_urls, open_session
+from vicinal.live.readers.http import FAILURES, node_urls, open_session
+from vicinal.live.readers.log import Ask, Read, ReadLog
 from vicinal.live.scenario import Story
 from vicinal.site.files import write_atomic
 from vicinal.site.site import Site
@@ -165,7 +166,7 @@ class _Recorder:
             await asyncio.sleep(0.5)
             self._meet_new_nodes()
             idle = health.idle_nodes(Site.open(self._site.path))
-            if await health.unrest(self._session, self._urls, backlog=True, idle=idle):
+            if await health.unhealthy(self._session, self._urls, backlog=True, idle=idle):
                 busy_s = time.time()
 
     async def _read_finally(self, node: str) -> None:

@@ -18,7 +18,7 @@ from vicinal.chaos import fault_shim, health
 from vicinal.chaos.history import JOINED, load_joined, save_sent
 from vicinal.chaos.network import Network, Way
 from vicinal.live.harness import LiveCity
-from vicinal.live.http import node_urls, open_session
+from vicinal.live.readers.http import node_urls, open_session
 from vicinal.live.schedule import sleep_until
 from vicinal.live.supervisor import Job
 from vicinal.site import paths
@@ -90,7 +90,7 @@ class Field(LiveCity):
             save_sent(self.records, name, {gateway: self.gateway_data(gateway) for gateway in self._own})
 
 
-class Rig(Field):
+class Cluster(Field):
     """Each node, and each side's gateways, has a copy of the site whose addresses are proxies."""
 
     def __init__(self, site_path: Path, command: Sequence[str] = NODE_COMMAND) -> None:
@@ -176,7 +176,7 @@ class Rig(Field):
 
     def revive(self) -> list[str]:
         """Starts any node that has ended by itself, as a service manager would, and says why it ended."""
-        exits = self.keeper.census().exits
+        exits = self.supervisor.census().exits
         ended = {node: self.last_words(node) for node in self.nodes if node in exits}
         for node in ended:
             self.start_node(node)
@@ -211,10 +211,12 @@ class Rig(Field):
     def others(self, node: str) -> list[str]:
         return [other for other in self.nodes if other != node]
 
-    def unrest(self) -> str:
+    def unhealthy(self) -> str:
         async def ask() -> str:
             async with open_session(self.site, 0) as session:
-                return await health.unrest(session, node_urls(self.site), idle=health.idle_nodes(self.site))
+                return await health.unhealthy(
+                    session, node_urls(self.site), idle=health.idle_nodes(self.site)
+                )
 
         return asyncio.run(ask())
 

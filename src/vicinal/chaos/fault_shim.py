@@ -1,6 +1,6 @@
 """Shifts a process's clock and slows its disk, as told by a small file that can be changed while it runs.
 
-The keeper forks gateways from here, and every Python process of a node loads it, so its imports are light.
+Every gateway and every Python process of a node loads it, so its imports are light.
 """
 
 import mmap

@@ -7,7 +7,7 @@ from collections.abc import Collection, Mapping
 import aiohttp
 import msgspec
 
-from vicinal.live.http import FAILURES
+from vicinal.live.readers.http import FAILURES
 from vicinal.site.site import Site
 
 ANSWER_S = 2.0
@@ -52,7 +52,7 @@ def idle_nodes(site: Site) -> set[str]:
     return {node.name for node in site.settings.nodes} - {n for cell in plan.cells for n in cell.replicas}
 
 
-async def unrest(
+async def unhealthy(
     session: aiohttp.ClientSession, urls: Mapping[str, str], backlog: bool = False, idle: Collection[str] = ()
 ) -> str:
     """Empty if every node has caught up and publishes. With `backlog`, no gateway may be draining one."""

@@ -1,21 +1,16 @@
-"""The files that a run leaves: what gateways sent, what readers got, and when faults struck."""
+"""The files that a run leaves: what gateways sent, what the webhook got, and when faults struck."""
 
-import hashlib
 import tomllib
 from collections.abc import Iterable, Mapping
-from enum import StrEnum
 from pathlib import Path
 
 import msgspec
-import zstandard
 
 from vicinal.core.errors import InputError
 from vicinal.core.report import Outcome
 from vicinal.gateway.spool.spool import read_spool
 from vicinal.site import paths
 
-READS = "reads.jsonl"
-BODIES = "bodies.bin"
 FAULTS = "faults.jsonl"
 WATCH = "watch.json"
 SENT = "sent"
@@ -51,45 +46,6 @@ class Fault(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
     stuck: str = ""
     """What was still wrong when the wait for recovery was given up."""
     note: str = ""
-
-
-class Ask(StrEnum):
-    NEWEST = "newest"
-    WINDOW = "window"
-    WATCH = "watch"
-    """A long poll for a window, from its close."""
-    HISTORY = "history"
-    SPAN = "span"
-    """Hours, days and rolling values."""
-    ALERTS = "alerts"
-    OLDER_ALERTS = "older alerts"
-    """Any page but the first."""
-    FEED = "feed"
-    """One event. It counts as asked when its stream was opened."""
-    FINAL = "final"
-    """A whole window, once everything has settled."""
-    FINAL_SPAN = "final span"
-
-
-class Read(msgspec.Struct, frozen=True, array_like=True):
-    ask: Ask
-    node: str
-    path: str
-    asked_s: float
-    done_s: float
-    status: int
-    """Zero if there was no answer."""
-    windows: tuple[int, int] = (0, 0)
-    """The range [first, end) that was asked for, if one was."""
-    whole: bool = False
-    """Whether it holds every sensor, and so is large."""
-    body: tuple[int, int] = (0, 0)
-    """Its offset and size in the file of bodies."""
-    district: str = ""
-    """That of the one sensor or district that was asked for."""
-
-    def __str__(self) -> str:
-        return f"{self.node} {self.path} [{self.asked_s:.3f}, {self.done_s:.3f}]"
 
 
 class Watch(msgspec.Struct, frozen=True):
@@ -131,35 +87,6 @@ class Rule(msgspec.Struct, frozen=True):
 class AlertFile(msgspec.Struct, frozen=True):
     webhooks: list[str] = []
     rules: list[Rule] = []
-
-
-class ReadLog:
-    """Equal bodies are stored once."""
-
-    def __init__(self, folder: Path) -> None:
-        self._reads, self._bodies = (folder / READS).open("wb"), (folder / BODIES).open("wb")
-        self._places: dict[bytes, tuple[int, int]] = {}
-        self._compress = zstandard.ZstdCompressor(1).compress
-
-    def add(self, read: Read, body: bytes) -> None:
-        key = hashlib.sha256(body).digest()
-        if key not in self._places:
-            self._places[key] = (self._bodies.tell(), self._bodies.write(self._compress(body)))
-        self._reads.write(msgspec.json.encode(msgspec.structs.replace(read, body=self._places[key])) + b"\n")
-
-    def close(self) -> None:
-        self._reads.close()
-        self._bodies.close()
-
-
-def load_reads(folder: Path) -> list[Read]:
-    return msgspec.json.Decoder(Read).decode_lines((folder / READS).read_bytes())
-
-
-def load_body(folder: Path, read: Read) -> bytes:
-    with (folder / BODIES).open("rb") as file:
-        file.seek(read.body[0])
-        return zstandard.decompress(file.read(read.body[1]))
 
 
 def add_fault(path: Path, fault: Fault) -> None:

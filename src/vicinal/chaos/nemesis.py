@@ -6,19 +6,19 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
-from vicinal.chaos.cluster import Rig
+from vicinal.chaos.cluster import Cluster
 from vicinal.chaos.history import Fault
 from vicinal.live.schedule import sleep_until
 
 CLOCK_ERRORS_S = (3, 7, 25, 3600, 86_400, 40 * 86_400)
 
 
-class Striker:
+class Nemesis:
     """Holds what the present fault is to be like."""
 
-    def __init__(self, rig: Rig, seed: int) -> None:
-        self.rig, self.random = rig, random.Random(seed)
-        self.window_s = rig.story.timing.window_s
+    def __init__(self, cluster: Cluster, seed: int) -> None:
+        self.cluster, self.random = cluster, random.Random(seed)
+        self.window_s = cluster.story.timing.window_s
         self.copies: dict[str, Path] = {}
         """An old disk of each node."""
         self.backups: list[Path] = []
@@ -27,7 +27,7 @@ class Striker:
     def prepare(self, kind: str) -> None:
         """The first replica publishes, so it is struck most. A fault lasts up to a window and a half."""
         self.kind = kind
-        self.node = self.random.choices(self.rig.nodes, range(len(self.rig.nodes), 0, -1))[0]
+        self.node = self.random.choices(self.cluster.nodes, range(len(self.cluster.nodes), 0, -1))[0]
         self.length_s = self.random.uniform(0.1, 1.5) * self.window_s
 
     def await_moment(self) -> None:

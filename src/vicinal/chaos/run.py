@@ -14,10 +14,10 @@ import msgspec
 from vicinal.chaos import city
 from vicinal.chaos.checkers.checker import judge
 from vicinal.chaos.checkers.verdict import Verdict
-from vicinal.chaos.cluster import NODE_COMMAND, Rig
+from vicinal.chaos.cluster import NODE_COMMAND, Cluster
 from vicinal.chaos.faults import catalog, helpers
 from vicinal.chaos.history import FAULTS, Fault, add_fault
-from vicinal.chaos.nemesis import Striker
+from vicinal.chaos.nemesis import Nemesis
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.timing import Timing
 from vicinal.synth.city import SENSORS_PER_GATEWAY
@@ -89,28 +89,28 @@ def run(trial: Trial, folder: Path, say: Callable[[str], None] = lambda _: None)
         trial.history,
         trial.gateways * SENSORS_PER_GATEWAY // trial.cells + 1 if trial.cells > 1 else None,
     )
-    with Rig(folder, trial.node_command) as rig:
-        say(f"Warming up. Faults begin in {rig.story.start_s + trial.window_s - time.time():.0f} s.")
-        striker = Striker(rig, trial.seed)
-        rig.warm(rig.nodes)
-        striker.copies = {node: rig.copy_disk(node) for node in rig.nodes}
-        rig.start_sensors(rig.gateways)
-        rig.start_nodes(rig.nodes)
-        rig.start_readers(trial.reads)
-        rig.wait_ready(rig.nodes)
-        if ended := rig.unasked_endings():
+    with Cluster(folder, trial.node_command) as cluster:
+        say(f"Warming up. Faults begin in {cluster.story.start_s + trial.window_s - time.time():.0f} s.")
+        nemesis = Nemesis(cluster, trial.seed)
+        cluster.warm(cluster.nodes)
+        nemesis.copies = {node: cluster.copy_disk(node) for node in cluster.nodes}
+        cluster.start_sensors(cluster.gateways)
+        cluster.start_nodes(cluster.nodes)
+        cluster.start_readers(trial.reads)
+        cluster.wait_ready(cluster.nodes)
+        if ended := cluster.unasked_endings():
             raise Unavailable(f"the city did not start: {ended[0]}")
-        rig.kill_dark()
-        (rig.records / FAULTS).touch()
-        _await_calm(rig, say)
-        for fault in _strike(rig, striker, _kinds(trial)):
-            add_fault(rig.records / FAULTS, fault)
-            say(_describe(fault, rig.story.start_s))
+        cluster.kill_dark()
+        (cluster.records / FAULTS).touch()
+        _await_calm(cluster, say)
+        for fault in _strike(cluster, nemesis, _kinds(trial)):
+            add_fault(cluster.records / FAULTS, fault)
+            say(_describe(fault, cluster.story.start_s))
         say("Letting the nodes settle, and reading everything again.")
-        rig.finish()
-        ended = rig.unasked_endings()
+        cluster.finish()
+        ended = cluster.unasked_endings()
     say("Judging the record.")
-    return judge(folder, [rig.records], rig.records / FAULTS, ended)
+    return judge(folder, [cluster.records], cluster.records / FAULTS, ended)
 
 
 def _kinds(trial: Trial) -> Iterator[str]:
@@ -122,23 +122,23 @@ def _kinds(trial: Trial) -> Iterator[str]:
         yield kind
 
 
-def _strike(rig: Rig, striker: Striker, kinds: Iterator[str]) -> Iterator[Fault]:
+def _strike(cluster: Cluster, nemesis: Nemesis, kinds: Iterator[str]) -> Iterator[Fault]:
     """Each fault waits until the nodes have recovered from the last, so they never overlap."""
     for kind in kinds:
-        left = (rig.story.end_s - time.time()) / striker.window_s - CLOSING_WINDOWS
+        left = (cluster.story.end_s - time.time()) / nemesis.window_s - CLOSING_WINDOWS
         if left < 0:
             return
-        striker.prepare(kind)
-        striker.await_moment()
-        if left < SLOW_KINDS.get(kind, 0) + FIXED_S.get(kind, 0) / striker.window_s:
+        nemesis.prepare(kind)
+        nemesis.await_moment()
+        if left < SLOW_KINDS.get(kind, 0) + FIXED_S.get(kind, 0) / nemesis.window_s:
             continue
-        rig.check_jobs()
+        cluster.check_jobs()
         began_s = time.time()
-        fault = catalog.STRIKES[kind](striker)
-        stuck, endings = _recover(rig)
+        fault = catalog.STRIKES[kind](nemesis)
+        stuck, endings = _recover(cluster)
         recovered_s = time.time()
         if not fault.majority:
-            asyncio.run(helpers.await_publishing(rig, rig.nodes, fault.end_s))
+            asyncio.run(helpers.await_publishing(cluster, cluster.nodes, fault.end_s))
         if fault.kind:
             yield msgspec.structs.replace(
                 fault,
@@ -151,28 +151,28 @@ def _strike(rig: Rig, striker: Striker, kinds: Iterator[str]) -> Iterator[Fault]
             return
 
 
-def _await_calm(rig: Rig, say: Callable[[str], None]) -> None:
+def _await_calm(cluster: Cluster, say: Callable[[str], None]) -> None:
     """Says what held up the first fault, since a run with too few of them proves nothing."""
     troubles = Counter[str]()
-    _, endings = _recover(rig, troubles)
-    if (late_s := time.time() - rig.story.start_s) > LATE_START_S:
+    _, endings = _recover(cluster, troubles)
+    if (late_s := time.time() - cluster.story.start_s) > LATE_START_S:
         causes = [*endings, *(f"{trouble} ({times} times)" for trouble, times in troubles.most_common(3))]
         say(
             f"Faults begin {late_s:.0f} s into the run: {', '.join(causes) or 'a node was slow to be ready'}."
         )
 
 
-def _recover(rig: Rig, troubles: Counter[str] | None = None) -> tuple[str, list[str]]:
+def _recover(cluster: Cluster, troubles: Counter[str] | None = None) -> tuple[str, list[str]]:
     """What is still wrong when patience ends, if anything, and which nodes had to be started again."""
     until_s, endings, calm = time.time() + RECOVERY_S, list[str](), 0
     while True:
-        endings += rig.revive()
-        unrest = rig.unrest()
-        if unrest and troubles is not None:
-            troubles[unrest] += 1
-        calm = 0 if unrest else calm + 1
+        endings += cluster.revive()
+        unhealthy = cluster.unhealthy()
+        if unhealthy and troubles is not None:
+            troubles[unhealthy] += 1
+        calm = 0 if unhealthy else calm + 1
         if calm == 3 or time.time() > until_s:
-            return unrest, endings[:3]
+            return unhealthy, endings[:3]
         time.sleep(0.3)
 
 

@@ -7,8 +7,8 @@ from typing import NamedTuple
 from urllib.parse import quote
 
 from vicinal.chaos.city import late_sensors, spare_sensors
-from vicinal.chaos.history import Ask
 from vicinal.core.city import City
+from vicinal.live.readers.log import Ask
 from vicinal.live.scenario import Story
 
 RECENT_WINDOWS = 8

@@ -10,11 +10,11 @@ import msgspec
 
 from vicinal.core.timing import Timing
 from vicinal.live import harness
-from vicinal.live.costs import CentralCost, Costs, GatewayCost
 from vicinal.live.fault import Fault
 from vicinal.live.feeder import Fed
 from vicinal.live.harness import LiveCity, prepare, usable_cores
-from vicinal.live.outcome import Outcome, gather, gather_fed
+from vicinal.live.measures.costs import CentralCost, Costs, GatewayCost
+from vicinal.live.measures.outcome import Outcome, Records, gather, gather_fed
 from vicinal.live.scenario import PEAK_S
 from vicinal.site.cells import CELL_SENSORS
 
@@ -125,7 +125,7 @@ def run(trial: Trial, folder: Path, say: Callable[[str], None] = lambda _: None)
         gateway = costs.gateways()
         live.kill_gateways(live.gateways)
         live.score()
-        outcome = gather(live.records, story)
+        outcome = gather([Records.load(live.records)], story)
         outcome.broken.extend(f"no process ends by itself: {ending}" for ending in ended)
         return Result(
             trial,

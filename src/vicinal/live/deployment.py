@@ -12,7 +12,7 @@ import msgspec
 
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.gateway import control
-from vicinal.live.supervisor import Job, Keeper
+from vicinal.live.supervisor import Job, Supervisor
 from vicinal.site import paths
 from vicinal.site.auth.tls import client_context
 from vicinal.site.files import write_atomic
@@ -49,7 +49,7 @@ class Deployment:
         except BlockingIOError:
             self._lock.close()
             raise InputError(f"{site.path} is already up; its processes are in {self.listing}") from None
-        self.keeper = Keeper([self.listing])
+        self.supervisor = Supervisor([self.listing])
         self._jobs: dict[str, Job] = {}
         self._killed: set[str] = set()
         self._hosts: dict[str, str] = {}
@@ -62,7 +62,7 @@ class Deployment:
         self.close()
 
     def close(self) -> None:
-        self.keeper.close()
+        self.supervisor.close()
         self._lock.close()
 
     def node_data(self, node: str) -> Path:
@@ -104,10 +104,10 @@ class Deployment:
         self.kill_jobs([node])
 
     def pause_node(self, node: str) -> None:
-        self.keeper.signal([node], signal.SIGSTOP)
+        self.supervisor.signal([node], signal.SIGSTOP)
 
     def resume_node(self, node: str) -> None:
-        self.keeper.signal([node], signal.SIGCONT)
+        self.supervisor.signal([node], signal.SIGCONT)
 
     def start_gateways(self, groups: Iterable[Sequence[str]], cores: Sequence[int] = ()) -> None:
         """Each group gets one process. A gateway that is alone in its group runs as it does in the field."""
@@ -144,7 +144,7 @@ class Deployment:
             control.resume(self.gateway_data(gateway))
 
     def pids(self) -> Pids:
-        running = self.keeper.census().pids
+        running = self.supervisor.census().pids
         return Pids(
             {node.name: running[node.name] for node in self.site.settings.nodes if node.name in running},
             {gateway: running[host] for gateway, host in self._hosts.items() if host in running},
@@ -152,7 +152,7 @@ class Deployment:
 
     def unasked_endings(self) -> list[str]:
         """A sentence for each node or gateway that has ended by itself."""
-        exits = self.keeper.census().exits
+        exits = self.supervisor.census().exits
         jobs = {*self._hosts.values(), *(node.name for node in self.site.settings.nodes)} - self._killed
         return [f"{job} (exit {exits[job]}): {self.last_words(job)}" for job in sorted(jobs & exits.keys())]
 
@@ -180,7 +180,7 @@ class Deployment:
         deadline_s = time.monotonic() + timeout_s
         for node in nodes:
             while not self.is_ready(node):
-                if node in self.keeper.census().exits:
+                if node in self.supervisor.census().exits:
                     raise Unavailable(f"node {node} ended: {self.last_words(node)}")
                 if time.monotonic() > deadline_s:
                     raise Unavailable(
@@ -193,9 +193,9 @@ class Deployment:
 
     def kill_jobs(self, jobs: Sequence[str]) -> None:
         self._killed.update(jobs)
-        self.keeper.signal(jobs, signal.SIGKILL)
+        self.supervisor.signal(jobs, signal.SIGKILL)
 
     def _start(self, jobs: Sequence[Job]) -> None:
         self._killed.difference_update(job.name for job in jobs)
         self._jobs.update((job.name, job) for job in jobs)
-        self.keeper.start(jobs)
+        self.supervisor.start(jobs)

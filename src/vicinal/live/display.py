@@ -2,7 +2,7 @@
 
 from vicinal.live.bench import Result
 from vicinal.live.fault import Fault
-from vicinal.live.outcome import Outcome, Spread
+from vicinal.live.measures.outcome import Outcome, Spread
 from vicinal.live.scenario import STALL_S
 
 _WAITS = {

@@ -1,4 +1,4 @@
-"""The body of a gateway process that the keeper forks. Its imports are those of a gateway, to stay small."""
+"""The body of a forked gateway process. Its imports are those of a gateway, to stay small."""
 
 import asyncio
 import logging

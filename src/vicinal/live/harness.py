@@ -20,8 +20,9 @@ import msgspec
 
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.timing import Timing
-from vicinal.live import light, load_generator, sensor_feed, warm
+from vicinal.live import light, sensor_feed, warm
 from vicinal.live.deployment import Deployment, in_groups
+from vicinal.live.readers import load_generator
 from vicinal.live.scenario import STALL_S, Story, substation
 from vicinal.live.schedule import Agenda, sleep_until
 from vicinal.live.supervisor import raise_file_limit
@@ -200,16 +201,17 @@ class LiveCity(Deployment):
         """The observer, and a crowd that makes `reads` more a second. They write to `records`."""
         for number, cells in enumerate(in_groups([cell.id for cell in self.cells], 2)):
             name = f"observer{number}"
-            self._call(name, "observer:observe", str(self.records), cells, cores=cores)
+            self._call(name, "readers.observer:observe", str(self.records), cells, cores=cores)
             self._tasks.append(name)
         processes = math.ceil(reads / load_generator.RATE_PER_PROCESS)
         for number in range(processes):
             self._call(
                 f"crowd{number}",
-                "load_generator:read",
+                "readers.load_generator:read",
                 str(self.records),
                 reads / processes,
                 number,
+                [cell.id for cell in self.cells],
                 cores=cores,
             )
             self._tasks.append(f"crowd{number}")
@@ -233,11 +235,11 @@ class LiveCity(Deployment):
         """Checks every answer that the clients got, and writes each cell's findings to `records`."""
         for cells in in_groups([cell.id for cell in self.cells], len(usable_cores())):
             for cell in cells:
-                self._call(f"score-{cell}", "judge:score_cell", str(self.records), cell)
+                self._call(f"score-{cell}", "measures.judge:score_cell", str(self.records), cell)
             self.join([f"score-{cell}" for cell in cells])
 
     def _unfinished(self, jobs: Sequence[str]) -> bool:
-        exits = self.keeper.census().exits
+        exits = self.supervisor.census().exits
         for job in jobs:
             if exits.get(job):
                 raise Unavailable(f"{job} failed: {self.last_words(job)}")

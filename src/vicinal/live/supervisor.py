@@ -43,7 +43,7 @@ class Job(msgspec.Struct, frozen=True):
     cores: Sequence[int] = ()
     """Those that it and its children may run on. Empty means any."""
     rehearsal: str = ""
-    """A function that the keeper calls once, with the same arguments, to set up what its children share."""
+    """A function that the supervisor calls once, with the same arguments, to set up what jobs share."""
 
 
 class _Request(msgspec.Struct, frozen=True):
@@ -59,7 +59,7 @@ class Census(msgspec.Struct, frozen=True):
     """The exit code of each job that has ended. A negative one names a signal."""
 
 
-class Keeper:
+class Supervisor:
     """The parent's handle. Safe to share between threads."""
 
     def __init__(self, leftovers: Sequence[Path] = ()) -> None:
@@ -120,10 +120,10 @@ class _Children:
         gc.freeze()
         for job in jobs:
             if job.name not in self.pids:
-                keeper = os.getpid()
+                supervisor = os.getpid()
                 pid = os.fork()
                 if pid == 0:
-                    _become(job, functions[job.function], keeper)
+                    _become(job, functions[job.function], supervisor)
                 with contextlib.suppress(OSError):
                     os.setpgid(pid, pid)
                 self.pids[job.name] = pid
@@ -168,7 +168,7 @@ def _signal_group(leader: int, number: int) -> None:
         os.killpg(leader, number)
 
 
-def _become(job: Job, function: Any, keeper: int) -> NoReturn:
+def _become(job: Job, function: Any, supervisor: int) -> NoReturn:
     code = 1
     try:
         os.setpgid(0, 0)
@@ -181,7 +181,7 @@ def _become(job: Job, function: Any, keeper: int) -> NoReturn:
         for descriptor, source in enumerate([os.open(os.devnull, os.O_RDONLY), log, log]):
             os.dup2(source, descriptor)
         setproctitle(f"vicinal {job.name}")
-        if os.getppid() == keeper:
+        if os.getppid() == supervisor:
             function(*job.arguments)
             code = 0
     except (VicinalError, OSError) as error:

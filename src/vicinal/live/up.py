@@ -35,7 +35,7 @@ def run(path: Path, gateways_per_process: int, say: Callable[[str], None]) -> No
         say(f"Processes: {deployment.listing}\nLogs: {deployment.logs}")
         waiting, ended = dict(zip(nodes, site.reader_urls(), strict=True)), set[str]()
         while True:
-            census = deployment.keeper.census()
+            census = deployment.supervisor.census()
             if newly := census.exits.keys() - ended:
                 ended |= newly
                 deployment.write_listing()

@@ -7,7 +7,7 @@ from datetime import datetime
 import msgspec
 
 from vicinal.chaos.checkers.verdict import Findings, Promise
-from vicinal.chaos.history import Read
+from vicinal.live.readers.log import Read
 
 
 class Alert(msgspec.Struct, frozen=True):

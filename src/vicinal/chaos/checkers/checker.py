@@ -23,12 +23,13 @@ from vicinal.chaos.checkers.times import Times
 from vicinal.chaos.checkers.truth import Expected, expect
 from vicinal.chaos.checkers.verdict import Broken, Findings, Promise, Verdict
 from vicinal.chaos.city import spare_sensors
-from vicinal.chaos.history import Ask, Fault, Read, Received, Rule, Sent, Watch
+from vicinal.chaos.history import Fault, Received, Rule, Sent, Watch
 from vicinal.core.arrays import Floats
 from vicinal.core.city import City
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kind
 from vicinal.core.report import Outcome
+from vicinal.live.readers.log import Ask, Read, load_body, load_reads
 from vicinal.live.scenario import Scene, Story
 from vicinal.site.site import Site
 
@@ -88,8 +89,8 @@ def load(site_path: Path, folders: Sequence[Path], faults: Path, ended: Sequence
         [node.name for node in site.settings.nodes],
         Scene(story, city, 0, 0).truth,
         record.load_sent(folders),
-        record.load_reads(folder),
-        partial(record.load_body, folder),
+        load_reads(folder),
+        partial(load_body, folder),
         record.load_faults(faults),
         msgspec.json.decode((folder / record.WATCH).read_bytes(), type=Watch),
         ended,

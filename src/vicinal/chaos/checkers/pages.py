@@ -14,7 +14,7 @@ import msgspec
 
 from vicinal.chaos.checkers.alerts import Alert
 from vicinal.chaos.checkers.verdict import Findings, Promise
-from vicinal.chaos.history import Read
+from vicinal.live.readers.log import Read
 
 
 class Page(msgspec.Struct, frozen=True):

@@ -6,7 +6,7 @@ A part is a group of districts that share a cell in every plan. A city that alwa
 import math
 from collections.abc import Mapping, Sequence
 
-from vicinal.chaos.history import Read
+from vicinal.live.readers.log import Read
 from vicinal.site.site import Site
 
 Held = Mapping[int, Mapping[int, set[int]]]

@@ -7,9 +7,10 @@ from itertools import accumulate
 
 from vicinal.chaos.checkers.parts import Held, first_seen_s, wholly_seen_s
 from vicinal.chaos.checkers.verdict import Findings, Promise
-from vicinal.chaos.history import Ask, Fault, Read, Sent
+from vicinal.chaos.history import Fault, Sent
 from vicinal.core.report import Outcome
 from vicinal.core.timing import Timing
+from vicinal.live.readers.log import Ask, Read
 
 MARGIN_S = 0.25
 """For the time that a fault takes to bite."""

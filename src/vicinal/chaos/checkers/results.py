@@ -7,8 +7,8 @@ import numpy as np
 from vicinal.chaos.checkers.observations import AVG, EXACT, LEQ, SUM, UNKNOWN, Rows, Things
 from vicinal.chaos.checkers.truth import Expected
 from vicinal.chaos.checkers.verdict import Findings, Promise
-from vicinal.chaos.history import Ask, Read
 from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.live.readers.log import Ask, Read
 
 RELATIVE_ERROR = 2e-6
 """Of an exact mean, which is a float32. Near zero the error is relative to `TYPICAL` instead."""

@@ -6,8 +6,9 @@ from collections.abc import Mapping, Sequence
 
 from vicinal.chaos.checkers.parts import Held, first_seen_s, wholly_seen_s
 from vicinal.chaos.checkers.verdict import Findings, KindResult, Promise
-from vicinal.chaos.history import RESUME_S, Fault, Read, Sent
+from vicinal.chaos.history import RESUME_S, Fault, Sent
 from vicinal.core.report import Outcome
+from vicinal.live.readers.log import Read
 from vicinal.live.scenario import Story
 
 DEADLINE_S = 15.0

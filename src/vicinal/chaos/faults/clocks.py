@@ -7,7 +7,7 @@ from vicinal.chaos import fault_shim
 from vicinal.chaos.cluster import FEW, MOST, SIDES, between
 from vicinal.chaos.faults import helpers
 from vicinal.chaos.history import Fault
-from vicinal.chaos.nemesis import CLOCK_ERRORS_S, Striker
+from vicinal.chaos.nemesis import CLOCK_ERRORS_S, Nemesis
 from vicinal.live.schedule import sleep_until
 
 QUIET_PHASE_S = 0.75
@@ -16,94 +16,96 @@ LEAPS_S = (3600, 40 * 86_400, 365 * 86_400)
 UNHEARD_S = 35.0
 
 
-def node_clock(s: Striker) -> Fault:
+def node_clock(s: Nemesis) -> Fault:
     """It jumps, and jumps back. One wrong clock is promised to change nothing, so no node is excused."""
-    s.rig.dials[s.node][fault_shim.CLOCK_S] = error_s = s.clock_error_s()
+    s.cluster.dials[s.node][fault_shim.CLOCK_S] = error_s = s.clock_error_s()
     fault = s.last([], at_least_s=s.window_s, note=f"{s.node} by {error_s:+} s")
-    s.rig.dials[s.node][fault_shim.CLOCK_S] = 0
+    s.cluster.dials[s.node][fault_shim.CLOCK_S] = 0
     return fault
 
 
-def boot_with_wrong_clock(s: Striker) -> Fault:
+def boot_with_wrong_clock(s: Nemesis) -> Fault:
     """On an empty disk, where the clock matters most."""
-    s.rig.kill_node(s.node)
-    s.rig.replace_disk(s.node, None)
-    s.rig.dials[s.node][fault_shim.CLOCK_S] = error_s = s.clock_error_s()
-    s.rig.start_node(s.node)
+    s.cluster.kill_node(s.node)
+    s.cluster.replace_disk(s.node, None)
+    s.cluster.dials[s.node][fault_shim.CLOCK_S] = error_s = s.clock_error_s()
+    s.cluster.start_node(s.node)
     fault = s.last([s.node], at_least_s=s.window_s + 4, note=f"by {error_s:+} s")
-    s.rig.dials[s.node][fault_shim.CLOCK_S] = 0
+    s.cluster.dials[s.node][fault_shim.CLOCK_S] = 0
     return fault
 
 
-def boot_two_wrong_clocks(s: Striker) -> Fault:
+def boot_two_wrong_clocks(s: Nemesis) -> Fault:
     """All nodes but one restart with the same wrong clock, which is later set. Every gateway's is right."""
-    rig, began_s = s.rig, time.time()
-    wrong, error_s = rig.others(s.node), s.random.choice((*LEAPS_S, -3600, -int(began_s) + 86_400))
+    cluster, began_s = s.cluster, time.time()
+    wrong, error_s = cluster.others(s.node), s.random.choice((*LEAPS_S, -3600, -int(began_s) + 86_400))
     for node in wrong:
-        rig.kill_node(node)
+        cluster.kill_node(node)
     for node in wrong:
-        rig.dials[node][fault_shim.CLOCK_S] = error_s
-        rig.start_node(node)
+        cluster.dials[node][fault_shim.CLOCK_S] = error_s
+        cluster.start_node(node)
     facts = {"majority": False, "may_acknowledge": True, "began_s": began_s}
-    fault = s.last(rig.nodes, at_least_s=s.window_s + 12, note=f"all but {s.node} by {error_s:+} s", **facts)
+    fault = s.last(
+        cluster.nodes, at_least_s=s.window_s + 12, note=f"all but {s.node} by {error_s:+} s", **facts
+    )
     for node in wrong:
-        rig.dials[node][fault_shim.CLOCK_S] = 0
+        cluster.dials[node][fault_shim.CLOCK_S] = 0
     return fault
 
 
-def clocks_leap(s: Striker) -> Fault:
+def clocks_leap(s: Nemesis) -> Fault:
     """No gateway has been heard for a while, when every node's clock leaps past the retention.
 
     The nodes may restart meanwhile. Their clocks are set before the gateways are back.
     """
-    rig, began_s = s.rig, time.time()
+    cluster, began_s = s.cluster, time.time()
     error_s, restarted = s.random.choice(LEAPS_S[1:]), s.random.random() < 0.5
-    rig.network.impair(between(rig.nodes, SIDES))
+    cluster.network.impair(between(cluster.nodes, SIDES))
     time.sleep(UNHEARD_S)
-    for node in rig.nodes:
-        rig.dials[node][fault_shim.CLOCK_S] = error_s
-    for node in rig.nodes if restarted else ():
-        rig.restart_node(node)
+    for node in cluster.nodes:
+        cluster.dials[node][fault_shim.CLOCK_S] = error_s
+    for node in cluster.nodes if restarted else ():
+        cluster.restart_node(node)
     note = f"by {error_s:+} s, {'restarted' if restarted else 'running'}"
-    fault = s.last(rig.nodes, at_least_s=s.window_s + 12, majority=False, began_s=began_s, note=note)
-    for node in rig.nodes:
-        rig.dials[node][fault_shim.CLOCK_S] = 0
-    rig.network.heal(reset=True)
+    fault = s.last(cluster.nodes, at_least_s=s.window_s + 12, majority=False, began_s=began_s, note=note)
+    for node in cluster.nodes:
+        cluster.dials[node][fault_shim.CLOCK_S] = 0
+    cluster.network.heal(reset=True)
     return fault
 
 
-def gateway_clocks(s: Striker) -> Fault:
+def gateway_clocks(s: Nemesis) -> Fault:
     """Those of a tenth of the gateways, or of nearly all, and of their sensors with them."""
     group, error_s = s.random.choice((FEW, FEW, MOST)), s.clock_error_s()
     sleep_until(int(time.time()) + 1 + QUIET_PHASE_S)
-    s.rig.dials[group][fault_shim.CLOCK_S] = error_s
+    s.cluster.dials[group][fault_shim.CLOCK_S] = error_s
     s.length_s = max(round(s.length_s), s.window_s)
     fault = s.last([], note=f"{group} by {error_s:+} s", strands=True)
-    s.rig.dials[group][fault_shim.CLOCK_S] = 0
+    s.cluster.dials[group][fault_shim.CLOCK_S] = 0
     return fault
 
 
-def fast_clock_one_down(s: Striker) -> Fault:
+def fast_clock_one_down(s: Nemesis) -> Fault:
     """One replica is down and a second restarts, perhaps on nothing, while its or the third's clock is ahead.
 
     That lasts for two windows after publishing has resumed, or has had well over its time.
     """
-    rig, began_s = s.rig, time.time()
-    cell = s.random.choice(rig.site.plan_at(rig.story.timing.window_at(began_s)).cells)
+    cluster, began_s = s.cluster, time.time()
+    cell = s.random.choice(cluster.site.plan_at(cluster.story.timing.window_at(began_s)).cells)
     down, restarted, running = s.random.sample(cell.replicas, 3)
     fast, wiped = s.random.choice((restarted, running)), s.random.random() < 0.5
-    rig.kill_node(down)
-    rig.dials[fast][fault_shim.CLOCK_S] = error_s = s.random.choice(CLOCK_ERRORS_S)
+    cluster.kill_node(down)
+    cluster.dials[fast][fault_shim.CLOCK_S] = error_s = s.random.choice(CLOCK_ERRORS_S)
     time.sleep(s.length_s)
-    rig.kill_node(restarted)
+    cluster.kill_node(restarted)
     if wiped:
-        rig.replace_disk(restarted, None)
+        cluster.replace_disk(restarted, None)
     note = f"{down} down, {restarted} {'wiped' if wiped else 'restarted'}, {fast} by {error_s:+} s"
-    facts = {"majority": False, "may_acknowledge": len(rig.nodes) > 3, "began_s": began_s}
-    fault = s.last(rig.nodes, note=note, **facts)
-    rig.start_node(restarted)
-    asyncio.run(helpers.await_publishing(rig, rig.others(down), fault.end_s))
+    facts = {"majority": False, "may_acknowledge": len(cluster.nodes) > 3, "began_s": began_s}
+    fault = s.last(cluster.nodes, note=note, **facts)
+    cluster.start_node(restarted)
+    asyncio.run(helpers.await_publishing(cluster, cluster.others(down), fault.end_s))
     time.sleep(2 * s.window_s)
-    rig.dials[fast][fault_shim.CLOCK_S] = 0
-    rig.start_node(down)
+    cluster.dials[fast][fault_shim.CLOCK_S] = 0
+    cluster.start_node(down)
     return fault

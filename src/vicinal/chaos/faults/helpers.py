@@ -11,12 +11,12 @@ from urllib.parse import quote
 
 from vicinal.chaos import health
 from vicinal.chaos.checkers.parts import parts_of
-from vicinal.chaos.cluster import Rig
+from vicinal.chaos.cluster import Cluster
 from vicinal.chaos.history import sent_by
 from vicinal.core.errors import Unavailable
 from vicinal.core.report import Batch, Outcome
 from vicinal.gateway.uplink.http import Link
-from vicinal.live.http import FAILURES, node_urls, open_session
+from vicinal.live.readers.http import FAILURES, node_urls, open_session
 from vicinal.site.gateway_file import GatewayFile
 
 PATIENCE_S = 45.0
@@ -42,7 +42,7 @@ def damage_a_file(data_dir: Path, chance: random.Random) -> str:
     return f"{name} had just been deleted"
 
 
-async def resend(rig: Rig, gateways: Sequence[str]) -> int:
+async def resend(cluster: Cluster, gateways: Sequence[str]) -> int:
     """Sends recently acknowledged reports again, twice to every node at once. Returns how many."""
 
     async def post(link: Link, replica: int, batch: Batch) -> int:
@@ -53,26 +53,26 @@ async def resend(rig: Rig, gateways: Sequence[str]) -> int:
 
     count = 0
     for gateway in gateways:
-        sent = sent_by(gateway, rig.gateway_data(gateway))
+        sent = sent_by(gateway, cluster.gateway_data(gateway))
         reports = [each.report for each in sent if each.outcome is Outcome.STORED][-RESENT_MAX:]
         batch = Batch(gateway, time.time(), reports[::-1])
-        with contextlib.closing(Link(GatewayFile.load(rig.site.path, gateway))) as link:
+        with contextlib.closing(Link(GatewayFile.load(cluster.site.path, gateway))) as link:
             count += sum(await asyncio.gather(*(post(link, n, batch) for n in [*range(link.replicas)] * 2)))
     return count
 
 
-async def read_all_history(rig: Rig, node: str) -> None:
+async def read_all_history(cluster: Cluster, node: str) -> None:
     """Makes the node read each of its blocks, and so find any that is damaged."""
-    city, parts = rig.site.plans[0].city, parts_of(rig.site)
+    city, parts = cluster.site.plans[0].city, parts_of(cluster.site)
     districts = (city.district_ids[district] for district in city.district.tolist())
     sensors = {parts[district]: sensor for sensor, district in zip(city.sensor_ids, districts, strict=True)}
-    await asyncio.gather(*(_read_history(rig, node, quote(each, safe="")) for each in sensors.values()))
+    await asyncio.gather(*(_read_history(cluster, node, quote(each, safe="")) for each in sensors.values()))
 
 
-async def _read_history(rig: Rig, node: str, sensor: str) -> None:
-    story, url = rig.story, node_urls(rig.site)[node]
+async def _read_history(cluster: Cluster, node: str, sensor: str) -> None:
+    story, url = cluster.story, node_urls(cluster.site)[node]
     path = f"/v1/sensors/{sensor}/history?stat=avg&from={story.at_s(-story.history - story.lead_in)}"
-    async with open_session(rig.site, 0) as session:
+    async with open_session(cluster.site, 0) as session:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(PATIENCE_S):
                 while path:
@@ -82,10 +82,10 @@ async def _read_history(rig: Rig, node: str, sensor: str) -> None:
                     await asyncio.sleep(0.1)
 
 
-async def await_publishing(rig: Rig, nodes: Sequence[str], since_s: float) -> None:
+async def await_publishing(cluster: Cluster, nodes: Sequence[str], since_s: float) -> None:
     """Until one of them serves a window that closed after `since_s`."""
-    timing, urls = rig.story.timing, node_urls(rig.site)
-    async with open_session(rig.site, 0) as session:
+    timing, urls = cluster.story.timing, node_urls(cluster.site)
+    async with open_session(cluster.site, 0) as session:
         while time.time() < since_s + PATIENCE_S:
             newest = timing.window_at(time.time()) - 1
             for node in nodes if timing.close_s(newest) > since_s else ():
@@ -98,12 +98,12 @@ async def await_publishing(rig: Rig, nodes: Sequence[str], since_s: float) -> No
             await asyncio.sleep(0.2)
 
 
-async def await_catching_up(rig: Rig, node: str) -> None:
+async def await_catching_up(cluster: Cluster, node: str) -> None:
     """Until a node that was started on an empty disk has made its first history file, or says it is done."""
     until_s = time.time() + PATIENCE_S
-    async with open_session(rig.site, 0) as session:
-        while time.time() < until_s and not any(rig.node_data(node).glob("cells/*/history/*")):
-            status = await health.status(session, node_urls(rig.site)[node])
+    async with open_session(cluster.site, 0) as session:
+        while time.time() < until_s and not any(cluster.node_data(node).glob("cells/*/history/*")):
+            status = await health.status(session, node_urls(cluster.site)[node])
             if status and status.cells and all(cell.caught_up for cell in status.cells):
                 return
             await asyncio.sleep(0.02)

@@ -7,77 +7,77 @@ from typing import Any
 from vicinal.chaos.cluster import SIDES, between
 from vicinal.chaos.faults import helpers
 from vicinal.chaos.history import Fault
-from vicinal.chaos.nemesis import Striker
+from vicinal.chaos.nemesis import Nemesis
 from vicinal.chaos.network import Condition, Way
 
 
-def _impair(s: Striker, ways: list[Way], condition: Condition, nodes: Sequence[str], **facts: Any) -> Fault:
+def _impair(s: Nemesis, ways: list[Way], condition: Condition, nodes: Sequence[str], **facts: Any) -> Fault:
     """While some node goes round the proxies, none is surely alone or without a majority."""
-    if s.rig.unproxied and facts.pop("alone", None):
+    if s.cluster.unproxied and facts.pop("alone", None):
         facts["may_acknowledge"] = True
-    s.rig.network.impair(ways, condition)
+    s.cluster.network.impair(ways, condition)
     fault = s.last(nodes, **facts)
-    s.rig.network.heal(reset=s.random.random() < 0.3)
+    s.cluster.network.heal(reset=s.random.random() < 0.3)
     return fault
 
 
-def partition(s: Striker) -> Fault:
+def partition(s: Nemesis) -> Fault:
     """One node, with half of the gateways, is cut off from the rest."""
-    ways = between([s.node, SIDES[0]], [*s.rig.others(s.node), SIDES[1]])
+    ways = between([s.node, SIDES[0]], [*s.cluster.others(s.node), SIDES[1]])
     return _impair(s, ways, Condition(cut=True), [s.node], alone=(s.node,), strands=True)
 
 
-def isolate(s: Striker) -> Fault:
+def isolate(s: Nemesis) -> Fault:
     """From its peers. Every gateway still reaches it."""
-    return _impair(s, between([s.node], s.rig.nodes), Condition(cut=True), [s.node], alone=(s.node,))
+    return _impair(s, between([s.node], s.cluster.nodes), Condition(cut=True), [s.node], alone=(s.node,))
 
 
-def one_way(s: Striker) -> Fault:
+def one_way(s: Nemesis) -> Fault:
     """A node is mute, or deaf, or cannot open connections, or cannot be connected to."""
     outward, barred = s.random.random() < 0.5, s.random.random() < 0.4
-    others = [*s.rig.others(s.node), s.random.choice(SIDES)]
+    others = [*s.cluster.others(s.node), s.random.choice(SIDES)]
     ways = [(s.node, other) if outward else (other, s.node) for other in others]
     note = f"{'connections' if barred else 'bytes'} {'from' if outward else 'to'} it"
     alone = () if barred else (s.node,)
     return _impair(s, ways, Condition(cut=not barred, barred=barred), [s.node], alone=alone, note=note)
 
 
-def cut_link(s: Striker) -> Fault:
+def cut_link(s: Nemesis) -> Fault:
     """Two nodes lose each other. Each still has a majority with the third, so none is excused."""
-    other = s.random.choice(s.rig.others(s.node))
+    other = s.random.choice(s.cluster.others(s.node))
     ways = between([s.node], [other])[: s.random.choice((1, 2))]
     return _impair(s, ways, Condition(cut=True), [], note=str(ways))
 
 
-def cut_gateways(s: Striker) -> Fault:
+def cut_gateways(s: Nemesis) -> Fault:
     """No gateway reaches one node."""
     return _impair(s, between([s.node], SIDES), Condition(cut=True), [], note=s.node)
 
 
-def split(s: Striker) -> Fault:
+def split(s: Nemesis) -> Fault:
     """No node reaches another."""
-    nodes = s.rig.nodes
+    nodes = s.cluster.nodes
     facts = {"at_least_s": s.window_s, "alone": tuple(nodes), "majority": False}
     return _impair(s, between(nodes, nodes), Condition(cut=True), nodes, **facts)
 
 
-def lossy_links(s: Striker) -> Fault:
-    ways = between([s.node], [*s.rig.nodes, *SIDES])
+def lossy_links(s: Nemesis) -> Fault:
+    ways = between([s.node], [*s.cluster.nodes, *SIDES])
     return _impair(s, ways, Condition(loss=s.random.uniform(0.05, 0.3)), [s.node], at_least_s=s.window_s)
 
 
-def slow_links(s: Striker) -> Fault:
+def slow_links(s: Nemesis) -> Fault:
     condition = Condition(delay_s=s.random.choice((0.05, 0.2, 0.6)), bytes_per_s=s.random.choice((1e5, 1e6)))
-    ways = between([s.node], [*s.rig.nodes, *SIDES])
+    ways = between([s.node], [*s.cluster.nodes, *SIDES])
     return _impair(s, ways, condition, [s.node], at_least_s=s.window_s, note=str(condition))
 
 
-def duplicates(s: Striker) -> Fault:
+def duplicates(s: Nemesis) -> Fault:
     """Receipts are lost, so gateways repeat themselves. Some old reports come again too, at every node."""
-    s.rig.network.impair((node, SIDES[0]) for node in s.rig.nodes)
+    s.cluster.network.impair((node, SIDES[0]) for node in s.cluster.nodes)
     count = asyncio.run(
-        helpers.resend(s.rig, [name for name in s.rig.gateways if name in s.rig.story.late][:8])
+        helpers.resend(s.cluster, [name for name in s.cluster.gateways if name in s.cluster.story.late][:8])
     )
     fault = s.last([], at_least_s=s.window_s, note=f"{count} reports resent")
-    s.rig.network.heal(reset=True)
+    s.cluster.network.heal(reset=True)
     return fault

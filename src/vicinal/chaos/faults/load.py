@@ -10,7 +10,7 @@ import uvloop
 from vicinal.chaos import fault_shim
 from vicinal.chaos.cluster import SIDES, between
 from vicinal.chaos.history import Fault
-from vicinal.chaos.nemesis import Striker
+from vicinal.chaos.nemesis import Nemesis
 from vicinal.chaos.network import Condition
 from vicinal.live.scenario import STALL_S
 
@@ -22,41 +22,45 @@ STORM_PER_S = 3000
 STORM_PATIENCE_S = 1.0
 
 
-def slow_node(s: Striker) -> Fault:
+def slow_node(s: Nemesis) -> Fault:
     """For a few windows its disk is slow, or it gets a twentieth of the time to run, or its links crawl."""
-    rig, part, start_s = s.rig, s.random.choice(("disk", "processor", "network")), time.time()
+    cluster, part, start_s = s.cluster, s.random.choice(("disk", "processor", "network")), time.time()
     if part == "disk":
-        rig.dials[s.node][fault_shim.SYNC_S] = SLOW_COMMIT_S
+        cluster.dials[s.node][fault_shim.SYNC_S] = SLOW_COMMIT_S
     if part == "network":
-        rig.network.impair(between([s.node], [*rig.nodes, *SIDES]), Condition(delay_s=0.3, bytes_per_s=1e5))
+        cluster.network.impair(
+            between([s.node], [*cluster.nodes, *SIDES]), Condition(delay_s=0.3, bytes_per_s=1e5)
+        )
     while time.time() < start_s + SLOW_WINDOWS * s.window_s:
         if part == "processor":
-            rig.pause_node(s.node)
+            cluster.pause_node(s.node)
         time.sleep(STOP_S)
-        rig.resume_node(s.node)
+        cluster.resume_node(s.node)
         time.sleep(RUN_S)
-    rig.dials[s.node][fault_shim.SYNC_S] = 0
-    rig.network.heal()
+    cluster.dials[s.node][fault_shim.SYNC_S] = 0
+    cluster.network.heal()
     return Fault(s.kind, start_s, time.time(), (s.node,), note=part)
 
 
-def stall(s: Striker) -> Fault:
+def stall(s: Nemesis) -> Fault:
     """Every node is paused. Each window that closes afterwards has its usual deadline."""
-    for node in s.rig.nodes:
-        s.rig.pause_node(node)
-    fault = s.last(s.rig.nodes, at_least_s=STALL_S, majority=False, resume_s=0.0)
-    for node in s.rig.nodes:
-        s.rig.resume_node(node)
+    for node in s.cluster.nodes:
+        s.cluster.pause_node(node)
+    fault = s.last(s.cluster.nodes, at_least_s=STALL_S, majority=False, resume_s=0.0)
+    for node in s.cluster.nodes:
+        s.cluster.resume_node(node)
     return fault
 
 
-def storm(s: Striker) -> Fault:
+def storm(s: Nemesis) -> Fault:
     """Far more callers than a node can greet come to its port for readers, or to that for gateways."""
-    node, readers = s.rig.site.node(s.node), s.random.random() < 0.7
-    s.rig.start("storm", f"{__name__}:call_in_crowds", node.host, node.port if readers else node.link_port)
+    node, readers = s.cluster.site.node(s.node), s.random.random() < 0.7
+    s.cluster.start(
+        "storm", f"{__name__}:call_in_crowds", node.host, node.port if readers else node.link_port
+    )
     fault = s.last([s.node], at_least_s=2 * s.window_s, note="readers" if readers else "gateways")
-    s.rig.check_jobs(["storm"])
-    s.rig.kill_jobs(["storm"])
+    s.cluster.check_jobs(["storm"])
+    s.cluster.kill_jobs(["storm"])
     return fault
 
 

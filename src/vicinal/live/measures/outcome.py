@@ -9,8 +9,10 @@ import msgspec
 import numpy as np
 
 from vicinal.core.arrays import Ints
-from vicinal.live import judge, load_generator, observer, sensor_feed
+from vicinal.live import sensor_feed
 from vicinal.live.feeder import Fed
+from vicinal.live.measures import judge
+from vicinal.live.readers import load_generator, observer
 from vicinal.live.scenario import Story
 from vicinal.replay.scoreboard import Score
 from vicinal.replay.verdict import PROMISES, coverage_broken
@@ -71,10 +73,26 @@ class Outcome(msgspec.Struct, frozen=True):
     broken: list[str]
 
 
-def gather(records: Path, story: Story) -> Outcome:
-    waits = [wait for each in _load(records, observer.WAITS, list[observer.Wait]) for wait in each]
-    findings = _load(records, judge.FINDINGS, judge.Findings)
-    tallies = _load(records, load_generator.TALLY, load_generator.Tally)
+class Records(msgspec.Struct, frozen=True):
+    """What one machine's clients found."""
+
+    waits: list[observer.Wait]
+    findings: list[judge.Findings]
+    tallies: list[load_generator.Tally]
+
+    @classmethod
+    def load(cls, folder: Path) -> "Records":
+        return cls(
+            [wait for each in _load(folder, observer.WAITS, list[observer.Wait]) for wait in each],
+            _load(folder, judge.FINDINGS, judge.Findings),
+            _load(folder, load_generator.TALLY, load_generator.Tally),
+        )
+
+
+def gather(records: Sequence[Records], story: Story) -> Outcome:
+    waits = [wait for each in records for wait in each.waits]
+    findings = [found for each in records for found in each.findings]
+    tallies = [tally for each in records for tally in each.tallies]
     scores = merge_scores(score for each in findings for score in each.report.scores)
     averages = [score for score in scores if score.stat == "avg" and score.subset == "all"]
     inexact = sum(score.estimates + score.unknown for score in averages)

@@ -6,20 +6,20 @@ import time
 import psutil
 import pytest
 
-from vicinal.live.supervisor import Job, Keeper
+from vicinal.live.supervisor import Job, Supervisor
 
 PARENT = """
 import sys, time, signal
 from pathlib import Path
-from vicinal.live.supervisor import Job, Keeper
-keeper = Keeper([Path(sys.argv[1])])
+from vicinal.live.supervisor import Job, Supervisor
+supervisor = Supervisor([Path(sys.argv[1])])
 stubborn = "import os, signal; signal.signal(15, signal.SIG_IGN); os.spawnlp(0, 'sleep', 'sleep', '60')"
-keeper.start([
+supervisor.start([
     Job("forked", "time:sleep", [60], "/dev/null"),
     Job("paused", "time:sleep", [60], "/dev/null"),
     Job("stubborn", "vicinal.live.supervisor:run_python", ["-c", stubborn], "/dev/null"),
 ])
-keeper.signal(["paused"], signal.SIGSTOP)
+supervisor.signal(["paused"], signal.SIGSTOP)
 print(flush=True)
 time.sleep(60)
 """
@@ -44,28 +44,28 @@ def gone(processes):
 
 
 @pytest.fixture
-def keeper():
-    keeper = Keeper()
-    yield keeper
-    keeper.close()
+def supervisor():
+    supervisor = Supervisor()
+    yield supervisor
+    supervisor.close()
 
 
-def test_a_killed_job_stays_dead_until_it_is_started_again(keeper):
+def test_a_killed_job_stays_dead_until_it_is_started_again(supervisor):
     jobs = [Job(name, "time:sleep", [60], "/dev/null") for name in "ab"]
-    keeper.start(jobs)
-    before = keeper.census().pids
-    keeper.signal(["a"], signal.SIGKILL)
-    assert keeper.census().pids == {"b": before["b"]}
-    assert keeper.census().exits == {"a": -signal.SIGKILL}
-    keeper.start(jobs)
-    after = keeper.census()
+    supervisor.start(jobs)
+    before = supervisor.census().pids
+    supervisor.signal(["a"], signal.SIGKILL)
+    assert supervisor.census().pids == {"b": before["b"]}
+    assert supervisor.census().exits == {"a": -signal.SIGKILL}
+    supervisor.start(jobs)
+    after = supervisor.census()
     assert after.pids["a"] != before["a"]
     assert (after.pids["b"], after.exits) == (before["b"], {})
 
 
-def test_a_failure_is_logged_and_counted(keeper, tmp_path):
-    keeper.start([Job("bad", "math:sqrt", [-1], str(tmp_path / "log"))])
-    assert eventually(lambda: keeper.census().exits) == {"bad": 1}
+def test_a_failure_is_logged_and_counted(supervisor, tmp_path):
+    supervisor.start([Job("bad", "math:sqrt", [-1], str(tmp_path / "log"))])
+    assert eventually(lambda: supervisor.census().exits) == {"bad": 1}
     assert "ValueError" in (tmp_path / "log").read_text()
 
 

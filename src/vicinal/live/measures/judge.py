@@ -1,21 +1,35 @@
 """Checks the answers that clients got about one cell, with the scorer that `vicinal score` uses."""
 
+import io
 from collections import defaultdict
+from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+import pyarrow.json
 
 from vicinal.core.arrays import Ints
-from vicinal.live.answers import ANSWERS, Answer, read_answers
+from vicinal.live.readers.log import Read, load_body, load_reads
 from vicinal.live.scenario import Scene, Story
 from vicinal.replay.scorer import Scorer
 from vicinal.replay.verdict import Report
+from vicinal.results.table import SCHEMA
 from vicinal.site.site import Site
 
 FINDINGS = "findings.json"
+JSON_BATCH = 2000
+_PLAIN = pa.schema(
+    field.with_type(field.type.value_type) if pa.types.is_dictionary(field.type) else field
+    for field in SCHEMA
+)
+_JSON = pyarrow.json.ParseOptions(
+    explicit_schema=pa.schema({"results": pa.list_(pa.struct(list(_PLAIN)))}),
+    unexpected_field_behavior="ignore",
+)
+_BLOCKS = pyarrow.json.ReadOptions(block_size=1 << 26)
 
 
 class Findings(msgspec.Struct, frozen=True):
@@ -35,14 +49,15 @@ class Versions:
 
     def __init__(self) -> None:
         self.went_back = 0
-        self._seen: dict[str, list[tuple[float, Ints]]] = defaultdict(list)
+        self._seen: dict[tuple[int, bool], list[tuple[float, Ints]]] = defaultdict(list)
 
-    def note(self, answer: Answer, table: pa.Table) -> None:
+    def note(self, read: Read, table: pa.Table) -> None:
+        seen = self._seen[read.windows[0], read.whole]
         versions = table["version"].filter(pc.equal(table["stat"], "avg")).to_numpy().astype(np.uint16)
-        for read_s, earlier in self._seen[answer.key]:
-            if read_s < answer.asked_s and len(earlier) == len(versions):
+        for read_s, earlier in seen:
+            if read_s < read.asked_s and len(earlier) == len(versions):
                 self.went_back += int((versions < earlier).sum())
-        self._seen[answer.key].append((answer.read_s, versions))
+        seen.append((read.done_s, versions))
 
     def revised(self) -> int:
         ends = ((seen[0][1], seen[-1][1]) for seen in self._seen.values())
@@ -59,24 +74,33 @@ def _count_unheard(scene: Scene, window: int, table: pa.Table) -> tuple[int, int
     return int(on_time.sum()), int((on_time & lacking).sum())
 
 
+def _tables(folder: Path) -> Iterator[pa.Table]:
+    """A crowd's answers. Those in JSON are small, and are parsed many at a time."""
+    reads = load_reads(folder)
+    for first in range(0, len(reads), JSON_BATCH):
+        bodies = [load_body(folder, read) for read in reads[first : first + JSON_BATCH]]
+        yield from (pa.ipc.open_stream(body).read_all() for body in bodies if body[:1] != b"{")
+        if lines := b"\n".join(body for body in bodies if body[:1] == b"{"):
+            lists = pyarrow.json.read_json(io.BytesIO(lines), _BLOCKS, _JSON)["results"].combine_chunks()
+            yield pa.Table.from_struct_array(lists.flatten()).cast(SCHEMA)
+
+
 def score_cell(site_path: str, story: Story, folder: str, cell_id: str) -> None:
     site, records = Site.open(site_path), Path(folder)
     layout = site.layout(cell_id)
     city = layout.city.take(np.arange(layout.owned))
     scene = Scene(story, city, story.start_s, story.end_s)
     scorer = Scorer(scene, story.timing, windows=story.measured)
-    versions, counts = Versions(), dict[str, tuple[int, int]]()
-    for answer in read_answers(records / f"{cell_id}.{ANSWERS}"):
-        table = answer.table()
-        versions.note(answer, table)
-        window, scope = answer.key.split()[-2:]
-        if scope == "sensor" and window not in counts:
-            counts[window] = _count_unheard(scene, int(window), table)
+    versions, counts = Versions(), dict[int, tuple[int, int]]()
+    for read in load_reads(records / cell_id):
+        table = pa.ipc.open_stream(load_body(records / cell_id, read)).read_all()
+        versions.note(read, table)
+        if read.whole and read.windows[0] not in counts:
+            counts[read.windows[0]] = _count_unheard(scene, read.windows[0], table)
         scorer.collect(table)
     own = pa.array(city.sensor_ids + city.district_ids)
-    for path in records.glob(f"crowd*.{ANSWERS}"):
-        for answer in read_answers(path):
-            table = answer.table()
+    for path in records.glob("crowd*/"):
+        for table in _tables(path):
             if len(site.plans[0].cells) > 1:
                 table = table.filter(pc.is_in(table["id"], own))
             scorer.collect(table)

@@ -2,17 +2,21 @@
 
 import asyncio
 import contextlib
+import math
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 import aiohttp
 import msgspec
 import uvloop
 
-from vicinal.live.answers import ANSWERS, Answer, AnswerLog
-from vicinal.live.http import FAILURES, node_urls, open_session
+from vicinal.aio import Background, first_good
+from vicinal.live.readers.http import FAILURES, node_urls, open_session
+from vicinal.live.readers.log import Ask, Read, ReadLog
 from vicinal.live.scenario import Story
 from vicinal.site.plan import Cell
 from vicinal.site.site import Site
@@ -37,16 +41,22 @@ class Wait(msgspec.Struct, frozen=True):
     sensor_s: float | None
 
 
+@dataclass
+class _Progress:
+    heard_s: float
+    """When a node last sent a part of an answer. A failure moves it back, to hasten the next."""
+
+
 class _Observer:
     """Of one cell."""
 
     def __init__(
-        self, site: Site, story: Story, cell: Cell, session: aiohttp.ClientSession, log: AnswerLog
+        self, site: Site, story: Story, cell: Cell, session: aiohttp.ClientSession, log: ReadLog
     ) -> None:
         self._story, self._cell, self._session, self._log = story, cell, session, log
         self._urls = node_urls(site)
         self._writer = ThreadPoolExecutor(1)
-        self._stragglers: set[asyncio.Task[str]] = set()
+        self._background = Background()
 
     async def run(self) -> list[Wait]:
         story = self._story
@@ -54,9 +64,7 @@ class _Observer:
         settled_s = max(story.end_s + story.timing.window_s * 0.6, story.at_s(story.late_span[1]) + SETTLE_S)
         await asyncio.sleep(settled_s - time.time())
         await self._read_again()
-        for task in self._stragglers:
-            task.cancel()
-        await asyncio.gather(*self._stragglers, return_exceptions=True)
+        await self._background.stop()
         self._writer.shutdown()
         return waits
 
@@ -90,49 +98,46 @@ class _Observer:
 
     async def _read(self, window: int, scope: str, stats: str, nodes: Sequence[str], stall_s: float) -> str:
         """The node that answered first. The others' answers are kept too, if they come within a second."""
-        cell, path = self._cell, f"/v1/windows/{self._story.timing.start_s(window)}"
-        query = {"cell": cell.id, "scope": scope, "stat": stats, "format": "arrow", "wait": "15"}
-        progress = [time.monotonic()]
-        waiting, tasks = list(nodes), list[asyncio.Task[str]]()
+        path = f"/v1/windows/{self._story.timing.start_s(window)}?cell={self._cell.id}&scope={scope}"
+        path += f"&stat={stats}&format=arrow&wait=15"
+        reads = [
+            Read(Ask.WINDOW, node, path, 0, 0, 200, (window, window + 1), scope == "sensor") for node in nodes
+        ]
+        progress, attempts = _Progress(time.monotonic()), Background()
+        fetches = [partial(self._fetch, read, progress, place * stall_s) for place, read in enumerate(reads)]
         try:
-            while True:
-                if waiting and (not tasks or time.monotonic() - progress[0] >= stall_s):
-                    fetch = self._fetch(waiting.pop(0), path, query, f"{cell.id} {window} {scope}", progress)
-                    tasks.append(asyncio.create_task(fetch))
-                    progress[0] = time.monotonic()
-                    continue
-                timeout_s = RETRY_S if waiting else None
-                done, _ = await asyncio.wait(tasks, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
-                if done:
-                    return done.pop().result()
+            return await first_good(attempts, fetches)
         finally:
-            for task in tasks:
-                self._stragglers.add(task)
-                task.add_done_callback(self._stragglers.discard)
-                asyncio.get_running_loop().call_later(1.0, task.cancel)
+            progress.heard_s = math.inf
+            self._background.spawn(self._stop_soon(attempts))
 
-    async def _fetch(
-        self, node: str, path: str, query: dict[str, str], key: str, progress: list[float]
-    ) -> str:
-        """Asks one node until it answers."""
+    async def _stop_soon(self, attempts: Background) -> None:
+        async with attempts:
+            await asyncio.sleep(1.0)
+
+    async def _fetch(self, read: Read, progress: _Progress, quiet_s: float) -> str:
+        """Once no node has sent a byte for `quiet_s`, asks this one until it answers."""
+        while quiet_s and time.monotonic() - progress.heard_s < quiet_s:
+            await asyncio.sleep(RETRY_S)
         while True:
             asked_s, chunks = time.time(), []
             with contextlib.suppress(*FAILURES):
-                async with self._session.get(self._urls[node] + path, params=query) as response:
+                async with self._session.get(self._urls[read.node] + read.path) as response:
                     async for chunk in response.content.iter_any():
                         chunks.append(chunk)
                         if response.ok:
-                            progress[0] = time.monotonic()
+                            progress.heard_s = max(progress.heard_s, time.monotonic())
                 if response.ok:
-                    self._writer.submit(self._keep, chunks, key, asked_s, time.time())
-                    return node
+                    done = msgspec.structs.replace(read, asked_s=asked_s, done_s=time.time())
+                    self._writer.submit(self._keep, done, chunks)
+                    return read.node
                 if response.status in (400, 401):
-                    raise RuntimeError(f"{node} refused {response.url}: {b''.join(chunks).decode()}")
-            progress[0] = 0.0
+                    raise RuntimeError(f"{read.node} refused {response.url}: {b''.join(chunks).decode()}")
+            progress.heard_s -= STALL_S
             await asyncio.sleep(RETRY_S)
 
-    def _keep(self, chunks: list[bytes], key: str, asked_s: float, read_s: float) -> None:
-        self._log.add(Answer(b"".join(chunks), False, key, asked_s, read_s))
+    def _keep(self, read: Read, chunks: list[bytes]) -> None:
+        self._log.add(read, b"".join(chunks))
 
 
 def observe(site_path: str, story: Story, folder: str, cell_ids: list[str]) -> None:
@@ -140,7 +145,7 @@ def observe(site_path: str, story: Story, folder: str, cell_ids: list[str]) -> N
     site = Site.open(site_path)
 
     async def watch(cell_id: str) -> None:
-        with contextlib.closing(AnswerLog(Path(folder) / f"{cell_id}.{ANSWERS}")) as log:
+        with contextlib.closing(ReadLog(Path(folder) / cell_id)) as log:
             async with open_session(site, 0) as session:
                 waits = await _Observer(site, story, site.cell(cell_id), session, log).run()
         (Path(folder) / f"{cell_id}.{WAITS}").write_bytes(msgspec.json.encode(waits))

@@ -20,9 +20,10 @@ from tests.chaos.histories import (
     stamp,
 )
 from vicinal.chaos.checkers.verdict import Promise
-from vicinal.chaos.history import Ask, Fault, load_faults
+from vicinal.chaos.history import Fault, load_faults
 from vicinal.core.errors import InputError
 from vicinal.core.report import Outcome
+from vicinal.live.readers.log import Ask
 
 WINDOW = FIRST + 5
 CLOSE_S = START_S + 60

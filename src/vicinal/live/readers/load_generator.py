@@ -7,6 +7,7 @@ import math
 import random
 import time
 from collections import Counter
+from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import quote
@@ -17,8 +18,8 @@ import uvloop
 
 from vicinal.core.arrays import Floats
 from vicinal.core.city import City
-from vicinal.live.answers import ANSWERS, Answer, AnswerLog
-from vicinal.live.raw_http import Wire
+from vicinal.live.readers.log import Ask, Read, ReadLog
+from vicinal.live.readers.raw_http import Wire
 from vicinal.live.scenario import Story
 from vicinal.recording.times import parse_time_s
 from vicinal.site.auth.tls import client_context
@@ -42,7 +43,6 @@ TRIES_MAX = 3
 ATTEMPT_S = {"district": 2.0, "sensor": 2.0, "map": 5.0, "history": 5.0, "bulk": 10.0}
 SHUN_S = 1.0
 STALE_S = 15.0
-JSON_BATCH = 500
 LATEST = "/v1/windows/latest?format=arrow&stat=avg"
 
 
@@ -82,9 +82,12 @@ def _skewed(count: int) -> Floats:
     return np.asarray(weights / weights.sum())
 
 
-def menu(site: Site, story: Story) -> tuple[list[tuple[str, str, str]], Floats]:
-    """Every request as (class, path, the id that it is about), and the share of each."""
+def menu(site: Site, story: Story, cell_ids: Sequence[str]) -> tuple[list[tuple[str, str, str]], Floats]:
+    """Every request about these cells as (class, path, the id that it is about), and the share of each."""
     city: City = site.plans[0].city
+    own = [city.district_index[name] for cell in cell_ids for name in site.cell(cell).districts]
+    if len(own) < len(city.district_ids):
+        city = city.take(np.flatnonzero(np.isin(city.district, own)))
     rng = np.random.default_rng(story.seed)
     districts = [city.district_ids[i] for i in rng.permutation(len(city.district_ids)).tolist()]
     chosen = rng.permutation(len(city))[:SENSORS_WATCHED].tolist()
@@ -94,7 +97,7 @@ def menu(site: Site, story: Story) -> tuple[list[tuple[str, str, str]], Floats]:
         for x, y in zip(city.lon[chosen[:50]].tolist(), city.lat[chosen[:50]].tolist(), strict=True)
     ]
     history = f"history?from={story.start_s}&to={story.end_s}"
-    bulk = [f"{LATEST}&cell={cell.id}" for cell in site.plans[0].cells]
+    bulk = [f"{LATEST}&cell={cell}" for cell in cell_ids]
     groups = [
         ("district", 1.0, [(f"/v1/districts/{quote(name, safe='')}", name) for name in districts]),
         ("sensor", 1.0, [(f"/v1/sensors/{quote(name, safe='')}", name) for name in sensors]),
@@ -119,10 +122,10 @@ class _Read(NamedTuple):
 class _Crowd:
     """Reads wait in one queue for the next free connection, to whichever node. That wait counts."""
 
-    def __init__(self, site: Site, story: Story, log: AnswerLog) -> None:
+    def __init__(self, site: Site, story: Story, cell_ids: Sequence[str], log: ReadLog) -> None:
         self.tally = Tally({kind: [] for kind in MIX}, Counter(), Counter(), Counter())
         self._site, self._story, self._log = site, story, log
-        self._requests, self._shares = menu(site, story)
+        self._requests, self._shares = menu(site, story, cell_ids)
         self._tls = client_context(site.path) if site.settings.reader_tls else None
         self._queue = asyncio.Queue[_Read]()
         self._open = 0
@@ -130,7 +133,6 @@ class _Crowd:
         self._stamps: dict[tuple[int, int], tuple[float, int]] = {}
         """For each distinct answer to a request: its window's end, and the sum of its versions."""
         self._floors: dict[int, tuple[float, int]] = {}
-        self._lines: list[bytes] = []
 
     async def run(self, rate: float, rng: np.random.Generator) -> None:
         first_s, end_s = reading_span(self._story)
@@ -154,7 +156,6 @@ class _Crowd:
                 worker.cancel()
         while not self._queue.empty():
             self.tally.failed[self._requests[self._queue.get_nowait().pick][0]] += 1
-        self._flush()
 
     async def _serve(self, node: Node) -> None:
         """Keeps one connection. While its node is down it takes no reads, so the other nodes get them."""
@@ -207,16 +208,14 @@ class _Crowd:
         if key not in self._stamps:
             self._stamps[key] = (0.0, 0)
             if "format=arrow" in path:
-                self._log.add(Answer(body))
+                self._keep(path, due_s, body)
                 return
             rows = msgspec.json.decode(body, type=_Results).results
             if not rows or (name and any(row.id != name for row in rows)):
                 self.tally.wrong[f"a {kind} read with no rows, or another id's"] += 1
                 return
             self._stamps[key] = parse_time_s(rows[0].window_end), sum(row.version for row in rows)
-            self._lines.append(body)
-            if len(self._lines) >= JSON_BATCH:
-                self._flush()
+            self._keep(path, due_s, body)
         if kind in NEWEST:
             stamp = self._stamps[key]
             if floor and stamp < floor:
@@ -227,19 +226,17 @@ class _Crowd:
                 self.tally.wrong[f"a newest value more than {STALE_S:.0f} s overdue"] += 1
             self._floors[pick] = max(stamp, self._floors.get(pick, stamp))
 
-    def _flush(self) -> None:
-        if self._lines:
-            self._log.add(Answer(b"\n".join(self._lines), json=True))
-            self._lines.clear()
+    def _keep(self, path: str, due_s: float, body: bytes) -> None:
+        self._log.add(Read(Ask.NEWEST, "", path, due_s, time.time(), 200), body)
 
 
-def read(site_path: str, story: Story, folder: str, rate: float, number: int) -> None:
-    """Writes crowd`number`.answers, and its tally, in the folder."""
+def read(site_path: str, story: Story, folder: str, rate: float, number: int, cell_ids: list[str]) -> None:
+    """Logs each distinct answer in the folder's crowd`number`, and writes its tally beside that."""
     site, name = Site.open(site_path), f"crowd{number}"
 
     async def run() -> Tally:
-        with contextlib.closing(AnswerLog(Path(folder) / f"{name}.{ANSWERS}")) as log:
-            crowd = _Crowd(site, story, log)
+        with contextlib.closing(ReadLog(Path(folder) / name)) as log:
+            crowd = _Crowd(site, story, cell_ids, log)
             gc.freeze()
             await crowd.run(rate, np.random.default_rng([story.seed, number]))
         return crowd.tally

@@ -9,8 +9,8 @@ import msgspec
 
 from vicinal.gateway.spool.spool import read_spool
 from vicinal.live.harness import LiveCity
-from vicinal.live.meter import Meter, Usage
-from vicinal.live.traffic import Traffic
+from vicinal.live.measures.meter import Meter, Usage
+from vicinal.live.measures.traffic import Traffic
 
 GATEWAYS = "all gateways"
 MEMORY_EVERY = 6
