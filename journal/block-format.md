@@ -53,3 +53,13 @@ district is unknown too. Such a block is about 0.03 bytes a sensor.
 A row stores a standard deviation and the number of a shared curve, which gives both sides' offsets at six
 confidences. The curves are copied into each block that uses them. That costs 0.03 bytes a sensor in an outage, and
 means that a later release with other tails cannot change a published version.
+
+## Views
+
+The screened view and the first versions differ from what was read in few rows, or in rows that are cheap. So each is
+an overlay of those rows, and district rows keep only the columns that differ. Every view decodes to the same types,
+so tables and hourly values needed no second code path.
+
+A district used to stay unknown for good if one of its sensors was. Its unknown sensors now take the prediction
+interval of the others, and their bounds add as if their errors were one. That is arithmetic on the block, so it also
+serves revisions and overloaded builds, and it replaced the rebuilding of a district's error from its sensors.

@@ -1,0 +1,72 @@
+# Finding sensors that lie
+
+## The problem
+
+The screen of 0.1.0 looked for leaps and repeats in each sensor's own past. A fire that pinned 42 sensors at 999.9 was
+called stuck, and the smoke alert cleared with the district at 140 µg/m³. One sensor of 16 at 900 opened the alert in
+clean air. A fault that was there from the start was never found, and a later one was trusted again after 21 minutes.
+
+## The study that chose the design
+
+A sketch compared each reading with its neighbours in the same window: real air fades at its edges, and a fault has a
+cliff. It was tuned on 10 cities of 10,000 sensors and scored on 20 others. titanlib was tuned for each kind.
+
+| | 0.1.0 | titanlib | The sketch |
+|---|---|---|---|
+| PM2.5: faulty time missed / false flags, % | 70 / 0.29 | 50 / 0.18 | 25 / 0.12 |
+| Temperature | 65 / 0.09 | 34 / 0.14 | 17 / 0.10 |
+| Noise | 75 / 0.001 | 77 / 0.04 | 66 / 0.07 |
+| False alert minutes | 1,849 | 3,078 | 442 |
+
+Each rule, removed alone: patches, false alert minutes 442 to 2,022; support by two neighbours, missed alerts 8 to 34;
+the immediate flag, 442 to 744; the wait of six windows, flags on real data 7 to 367; the adaptive margin, 7 to 3,808.
+Learned offsets gained little, and raised 2,394 false flags on real data. Estimating a suspect as if it had just gone
+silent gave 56.8 for a true 61.0; forgetting the minute before gave 61.0 to 61.2.
+
+## From the sketch to the product
+
+`benchmarks/screening` has other faults than that study, so only these two columns compare. Seeds 100 to 107 were not
+tuned on.
+
+| Missed / false flags, % | The sketch | The product |
+|---|---|---|
+| PM2.5 | 35 / 0.143 | 23 / 0.033 |
+| Temperature | 32 / 0.112 | 20 / 0.016 |
+| Noise | 66 / 0.055 | 51 / 0.012 |
+| Frozen PM2.5 sensors missed | 97 | 13 |
+| Flags in 1.17 million real readings | 40 | 53 |
+| ms a window, 40,000 sensors | 11.7 | 10.2, with the memory's update |
+
+Of the 53, 51 are in the Intel lab. Every onset that I looked at there but one is a sensor falling from about 22 °C to
+near zero. The changes, with figures from seeds 0 to 3:
+
+- **The old persistence check, with an exception for ceilings and floors.** The sketch waited for neighbours to move away
+  from a frozen sensor, which in half an hour they rarely do. Frozen sensors missed: 98% to 10%. The exception first
+  needed a witness at the same value, and flagged a lone station at AQI-36's ceiling of 500. The network's highest and
+  lowest values are now exempt as well.
+- **Strikes wear off instead of vanishing.** Sensors that lie on and off, missed: 83% to 72%. Letting them wear off by
+  the window held hourly stations for hours, so they wear off in a minute.
+- **Three strikes for long windows: rejected.** AQI-36's flags rose from 2 to 46, nearly all real smog at the edge of
+  the network.
+- **Only close witnesses echo in a small network.** Three bad sensors of 16 crossed the smoke threshold in 4 of 20
+  layouts in the study, and now in none of 200. Networks of three and four are judged against every witness.
+- **Only candidates are scored.** A sensor near the network's median, with no raised neighbour, cannot be odd. Patches
+  are sought among the rest alone, and neighbours are looked up when first needed. Tightening the candidates for
+  patches took 14.4 ms to 9.4 and changed no miss rate by more than a point.
+- **A wide raised patch is believed.** Eight gateways do not fail at once, except by sending one code. This one is a
+  judgement, and was not measured: a missed alert costs more than a false one.
+
+## Where it runs
+
+The screen runs before the estimator, which sees suspects as silent. Its answer is the screened view. The view as read is
+that one revised with the suspects' readings, by the code that takes late data. Calling the estimator twice was the
+alternative, at 100 ms a call with 60 gateways dead.
+
+Strikes are stored in the block, so a standby takes them in under half a millisecond and never runs the buddy check.
+Memory is kept by sensor and not by window, so it also advances when every reading comes late.
+
+## Gateways' errors
+
+A claimed error is compared with the sensor's usual step between windows. The limits are wide, since a gateway knows
+more than the centre. Of honest part-filled results, they overruled none of 123,000 under radio loss and a fire, 2 of
+12,869 with 5-minute windows, and 32 of 19,415 on AQI-36 with 6-hour windows. A lie of ten times passes.
