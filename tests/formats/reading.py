@@ -13,7 +13,7 @@ from tests.publisher.town import seen_by_reader
 from vicinal.alerts import state
 from vicinal.core.kinds import Kind
 from vicinal.core.report import decode_report
-from vicinal.gateway.assignment import read_kept
+from vicinal.gateway.config import read_kept
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool.spool import Spool, read_spool
 from vicinal.node.cluster.fence_file import read_notes

@@ -18,7 +18,7 @@ from tests.publisher.town import WINDOW, make_publisher, make_readings, reports
 from tests.site.cities import grid_city
 from vicinal.alerts.rules import DEFAULT_RULES
 from vicinal.core.report import Assignment, Outcome
-from vicinal.gateway.assignment import Kept
+from vicinal.gateway.config import Kept
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool.spool import Spool
 from vicinal.node.cluster.fence_file import write_notes

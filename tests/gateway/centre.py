@@ -65,6 +65,8 @@ class Centre:
         city = City.from_columns(roster.sensors, ["g"] * sensors, ["d"] * sensors, *columns)
         self.site = create_site(path / "site", city, timing=timing)
         self.file, self.data = GatewayFile.load(self.site.path, "g"), path / "data"
+        self.values = make_readings(self.file.roster, 1000)
+        """By the true second."""
         self.replicas = [Replica(self.site, self.file, link) for link in self.file.links]
 
     @contextlib.asynccontextmanager
@@ -81,11 +83,14 @@ class Centre:
                 await replica.stop()
 
     async def _feed(self):
-        values = make_readings(self.file.roster, 1000)
         with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as udp:
             while True:
-                second = int(time.time())
-                data = datagram.encode(self.file.roster.sensors, second, values[:, second % 1000])
+                second = int(true_time())
+                data = datagram.encode(
+                    self.file.roster.sensors,
+                    second + round(time.time() - true_time()),
+                    self.values[:, second % 1000],
+                )
                 udp.sendto(data, (self.file.udp_host, self.file.udp_port))
                 await asyncio.sleep(0.2)
 

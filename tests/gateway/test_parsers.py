@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from tests.gateway.street import TIMING, make_readings, make_roster, unpack
-from tests.gateway.test_desk import START, open_desk
+from tests.gateway.test_core import START, open_core
 from vicinal.core.city import City
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
@@ -57,12 +57,12 @@ def test_the_datagram_is_as_documented():
 
 
 def test_no_datagram_breaks_the_gateway_or_its_reports(tmp_path):
-    desk = open_desk(tmp_path)
+    core = open_core(tmp_path)
     for data in mutants(datagram.encode(ROSTER.sensors, START, make_readings(ROSTER, 3)), 1, 4000):
-        desk.hear(data, START + 5)
-    desk.flush()
-    checked = [unpack(entry.report, ROSTER) for entry in desk.step(START + 11)[0]]
-    assert checked and desk.counters["malformed"] > 1000 and desk.counters["unknown_sensor"]
+        core.hear(data, START + 5)
+    core.flush(START + 5)
+    checked = [unpack(entry.report, ROSTER) for _ in range(2) for entry in core.step(START + 11)[0]]
+    assert checked and core.counters["malformed"] > 1000 and core.counters["unknown_sensor"]
 
 
 def make_publisher():

@@ -151,7 +151,7 @@ def test_refused_reports_are_kept_and_offered_again_after_a_restart(play):
 
 
 @pytest.mark.parametrize("error", ["1970", "yesterday", "tomorrow"])
-def test_a_wrong_clock_files_nothing_under_the_wrong_time(play, monkeypatch, error):
+def test_what_a_wrong_clock_filed_is_sent_only_under_the_right_time(play, monkeypatch, error):
     """The readings are stamped by the wrong clock too, and this centre would store anything."""
     began_s = true_time()
     shift_s = {"1970": 20 - int(began_s), "yesterday": -86_400, "tomorrow": 86_400}[error]
@@ -159,11 +159,15 @@ def test_a_wrong_clock_files_nothing_under_the_wrong_time(play, monkeypatch, err
     async def story(centre):
         monkeypatch.setattr(time, "time", lambda: true_time() + shift_s)
         async with gateway_of(centre):
-            await until(lambda: "the clock is" in centre.notices() and read_spool(centre.data))
+            await until(lambda: "the clock is" in centre.notices() and len(read_spool(centre.data)) > 2)
             assert not centre.windows()
             monkeypatch.setattr(time, "time", true_time)
-            await until(lambda: centre.windows() and "withheld" in centre.notices())
+            corrected_s = true_time()
+            await until(lambda: centre.windows() and min(centre.windows()) < corrected_s - 1)
         assert all(began_s - 1 <= window <= true_time() for window in centre.windows())
+        for _, report in (pair for replica in centre.replicas for pair in replica.stored):
+            if any(report.counts):
+                assert report.means == centre.values[:, report.window % 1000].tobytes()
 
     play(story)
 

@@ -7,9 +7,13 @@ from pathlib import Path
 
 import pytest
 
+from tests.gateway.street import make_roster
+from vicinal.core.kinds import Kinds
 from vicinal.core.report import BATCH_BYTES_MAX, Outcome
+from vicinal.core.timing import Timing
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool.spool import KEEP_S, Spool, read_spool
+from vicinal.gateway.windowing.aggregate import Closer
 
 ORIGIN = 1000
 
@@ -179,3 +183,24 @@ def test_a_passing_failure_to_read_drops_no_report(tmp_path, monkeypatch):
         spool.tidy(ORIGIN)
     assert due(spool) == [1, 2, 3]
     assert "unreadable" in notices.current()
+
+
+@pytest.mark.parametrize("then", ["write", "send", "tidy"])
+def test_a_file_cut_short_while_it_runs_is_told_with_its_losses(tmp_path, then):
+    spool, notices = open_spool(tmp_path)
+    cut = fill(spool, range(5))[2].offset
+    os.truncate(tmp_path / "spool/0.spool", cut)
+    {"write": lambda: fill(spool, [9]), "send": lambda: due(spool), "tidy": lambda: spool.tidy(ORIGIN)}[
+        then
+    ]()
+    assert "3 undelivered reports are lost" in notices.current()["lost"]
+    assert due(spool)[:2] == [0, 1]
+
+
+def test_another_sites_reports_are_set_aside(tmp_path):
+    spool, _ = open_spool(tmp_path)
+    for window, site in ((1, "trial"), (400, "real")):
+        spool.add(window, ORIGIN, Closer(make_roster(3), Timing(), Kinds(), site).silence(window), b"")
+    spool, notices = open_spool(tmp_path, site="real")
+    assert [entry.window for entry in spool.due(9, 999, ())] == [400]
+    assert "another site" in notices.current()["foreign"] and any(tmp_path.glob("spool-of-trial/*.spool"))

@@ -1,28 +1,44 @@
 """Names each stretch of the wall clock between jumps, and judges it against the central tier's."""
 
+import secrets
 import time
+from functools import cache
+from pathlib import Path
+from typing import NamedTuple
 
 from vicinal.core.report import SKEW_S_MAX
 
 JUMP_S = 1.5
 ROUND_TRIP_S_MAX = 3.0
+PROMPT_S = (-0.25, 1.25)
+"""The lags of a reading that was stamped by the same clock that timed its arrival."""
+PLAUSIBLE_S = (-SKEW_S_MAX, 60.0)
+
+
+class Basis(NamedTuple):
+    """Clocks with the same `boot` share a monotonic clock, so their origins differ by their errors."""
+
+    boot: str
+    origin_s: float
 
 
 class Clock:
     """`origin` is the wall time at which the monotonic clock read zero.
 
     It survives a restart of the process, and changes when the machine boots or its clock is set. So one
-    agreement with the central tier vouches for everything that was filed under the same origin. The
+    agreement with the central tier verifies everything that was filed under the same origin. The
     gateway never adopts the central clock: it stays an independent witness of the time.
     """
 
     def __init__(self) -> None:
-        self._origin_s = _origin_s()
-        self.origin = round(self._origin_s)
+        self.basis = Basis(f"{_boot_id()} {_suspended_s():.0f}", _origin_s())
+        self.origin = round(self.basis.origin_s)
+        self.error_s = 0.0
+        """How far ahead it seems to be, by a central node or by the verified clock before it."""
 
     def jump_s(self) -> float:
         """How far the wall clock has been moved under this origin, or zero if it has not."""
-        moved_s = _origin_s() - self._origin_s
+        moved_s = _origin_s() - self.basis.origin_s
         return moved_s if abs(moved_s) > JUMP_S else 0.0
 
 
@@ -33,6 +49,20 @@ def _origin_s() -> float:
             return wall_s - before_s
 
 
+@cache
+def _boot_id() -> str:
+    try:
+        return Path("/proc/sys/kernel/random/boot_id").read_text(encoding="ascii").strip()[:13]
+    except OSError:
+        return secrets.token_hex(6)
+
+
+def _suspended_s() -> float:
+    """The monotonic clock stands still while the machine is suspended, which makes a new basis."""
+    since_boot = getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)
+    return abs(time.clock_gettime(since_boot) - time.clock_gettime(time.CLOCK_MONOTONIC))
+
+
 def error_s(sent_s: float, round_trip_s: float, central_s: float) -> float | None:
     """How far ahead our clock is: zero if it agrees, and None if the exchange was too slow to tell."""
     if sent_s - central_s > SKEW_S_MAX:
@@ -40,3 +70,16 @@ def error_s(sent_s: float, round_trip_s: float, central_s: float) -> float | Non
     if central_s - (sent_s + round_trip_s) > SKEW_S_MAX:
         return sent_s + round_trip_s - central_s
     return 0.0 if round_trip_s <= ROUND_TRIP_S_MAX else None
+
+
+def correction_s(lag_s: float, ahead_s: float) -> float | None:
+    """What to add to a stamp that came `lag_s` before its arrival, by a clock that was `ahead_s` wrong.
+
+    A sensor either has a right clock of its own, or shares the gateway's. The one by which its reading
+    was prompt is the one that stamped it. None means that neither fits, or that both do.
+    """
+    for low_s, high_s in (PROMPT_S, PLAUSIBLE_S):
+        own, shared = low_s <= lag_s - ahead_s <= high_s, low_s <= lag_s <= high_s
+        if own != shared:
+            return 0.0 if own else -ahead_s
+    return None

@@ -18,7 +18,7 @@ class Status(msgspec.Struct, frozen=True):
     clock_vouched: bool
     backlog: int
     withheld: int
-    """Reports that were filed under a clock that was never vouched for."""
+    """Reports that were filed under a clock that was never verified."""
     refused: int
     spool_bytes: int
     counters: dict[str, int]
@@ -26,6 +26,12 @@ class Status(msgspec.Struct, frozen=True):
     notices: list[str]
     last_error: str
     format: int = 1
+
+
+def require_gateway(data_dir: Path) -> None:
+    """An order that is left in the wrong folder would seem to be obeyed."""
+    if not (data_dir / "spool").is_dir():
+        raise InputError(f"no gateway has run on {data_dir}; give the running gateway's folder with --data")
 
 
 def hold(data_dir: Path) -> None:
@@ -44,8 +50,6 @@ def is_held(data_dir: Path) -> bool:
 
 def trust_clock(data_dir: Path) -> None:
     """Releases the reports that earlier clocks filed, on the operator's word that those were right."""
-    if not data_dir.is_dir():
-        raise InputError(f"no gateway has run on {data_dir}")
     (data_dir / TRUST_CLOCK).touch()
 
 

@@ -5,131 +5,176 @@ It touches the spool's files but no socket or timer, so a test can drive it by h
 
 import math
 import sys
-from collections import Counter
+from collections.abc import Iterator
 
 from vicinal.core.errors import InputError
 from vicinal.core.report import Assignment, Outcome, Receipt
 from vicinal.gateway import datagram
-from vicinal.gateway.clock import Clock
-from vicinal.gateway.notices import Notices
+from vicinal.gateway.clock import JUMP_S, Clock
+from vicinal.gateway.datagram import Datagram
+from vicinal.gateway.notices import Notices, Tally, listed
 from vicinal.gateway.spool.spool import Entry, Spool
-from vicinal.gateway.windowing.open_windows import Book
+from vicinal.gateway.windowing.fair_queue import TURN_GAP_S, FairQueue
+from vicinal.gateway.windowing.open_windows import OpenWindows
 from vicinal.site.gateway_file import GatewayFile
 
-STRAGGLER_S = 0.15
-LATE_GATHER_S = 1.0
-"""Late readings of one window are gathered for this long, to make one report and not many."""
-LATE_AT_ONCE_MAX = 16
 AFTER_JUMP_S = 60.0
 """For this long after a jump, a reading from before it may have been stamped by the old clock."""
+PIECE_WORK = 5
+WINDOW_WORK = 150
+"""What opening and reporting one more window takes, in the units of `FairQueue`."""
 
 
-class Desk:
+class GatewayCore:
     def __init__(self, file: GatewayFile, spool: Spool, notices: Notices, now_s: float) -> None:
-        self.gateway, self.timing = file.roster.gateway, file.timing
+        self.gateway, self.site, self.timing = file.roster.gateway, file.site, file.timing
         self.spool, self.notices = spool, notices
-        self.counters: Counter[str] = Counter()
+        self.tally = Tally()
+        self.counters = self.tally.counts
         self.last_error = ""
         self.assignment: Assignment | None = None
         """From a receipt, until the service takes it up."""
         self.clock = Clock()
-        self.books: list[Book] = []
+        self.lists: list[OpenWindows] = []
         """One for each list of sensors: the file's own, and the one before it if there is one."""
+        self._queue = FairQueue(self._file_piece)
         self._made: list[Entry] = []
         self._next = self.timing.window_at(now_s)
         self._jumped_s = -math.inf
-        self.follow(file)
+        self._resent: set[tuple[float, float]] = set()
+        self.follow(file, now_s)
 
     @property
     def plan(self) -> int:
-        return self._file.plan
+        return self.file.plan
 
     @property
     def proof(self) -> bytes:
-        return self._file.proof
+        return self.file.proof
 
     @property
-    def vouched(self) -> bool:
+    def clock_verified(self) -> bool:
         return self.spool.trusts(self.clock.origin)
 
-    def follow(self, file: GatewayFile) -> None:
+    def follow(self, file: GatewayFile, now_s: float) -> None:
         """Takes up a new list of sensors from its first window on. Earlier windows keep the old list."""
-        self._file, old, self.books = file, self.books, []
+        self.file, self._names = file, frozenset(file.roster.sensors + file.roster.names(file.kind_table))
+        old = {(each.roster, each.kind_table): each for each in self.lists}
         spans = {file.roster: range(sys.maxsize)}
         if file.previous and file.previous != file.roster:
             first = file.first_window
             spans = {file.roster: range(first, sys.maxsize), file.previous: range(first)}
+        self.lists = []
         for roster, windows in spans.items():
-            book = next(
-                (b for b in old if (b.roster, b.kind_table) == (roster, file.kind_table)), None
-            ) or Book(
-                roster,
-                self.timing,
-                file.kind_table,
-                self.spool,
-                self.clock.origin,
-                self.counters,
-                self._made,
-                file.site,
-            )
-            book.intake.windows = windows
-            self.books.append(book)
-        for book in old:
-            if book not in self.books:
-                book.flush()
+            kept = old.pop((roster, file.kind_table), None)
+            self.lists.append(kept or OpenWindows(roster, file, self.spool, self.clock, self.tally, self._made))
+            self.lists[-1].buffer.windows = windows
+        for each in old.values():
+            each.flush(now_s)
 
     def hear(self, data: bytes, now_s: float) -> bool:
-        """Returns whether `step` now has something to do sooner than it last said."""
-        sooner, current = self._follow_clock(now_s), self.timing.window_at(now_s)
-        lately_jumped = now_s < self._jumped_s + AFTER_JUMP_S
-        oldest_s = self._jumped_s if lately_jumped else now_s - self._file.lateness_days * 86_400
-        allowed = range(self.timing.window_at(oldest_s), current + 2)
+        """Takes a datagram. Returns whether `step` now has something to do sooner than it last said."""
         try:
             readings = datagram.decode(data)
-            for book in self.books:
-                changed = book.intake.changed
-                waiting = len(changed)
-                book.intake.hear(readings, now_s, allowed)
-                sooner |= len(changed) > waiting and min(changed) < self._next
-                book.make_room(self._next - 2)
         except InputError as error:
             self.counters["malformed"] += 1
             self.notices.tell("malformed", f"dropped a datagram: {error}")
-        return sooner or current > self._next
+            return False
+        sensors, instants = readings.values.shape
+        if instants > 1 or sensors > len(self.file.roster.sensors) or readings.time_s < now_s - self.timing.window_s:
+            return self.take(readings.sensors[0], readings.pieces(self.timing), len(data), now_s)
+        jumped = self._follow_clock(now_s)
+        self._file_piece(readings, now_s)
+        return jumped or self._is_behind(now_s)
+
+    def take(self, sender: str, pieces: Iterator[Datagram], size: int, now_s: float) -> bool:
+        """As `hear`, for a message of `size` bytes that may be much work. `sender` is one of its sensors."""
+        jumped, idle = self._follow_clock(now_s), not self._queue
+        sender = sender if sender in self._names else ""
+        if (greedy := self._queue.add(sender, pieces, size, now_s, not self._is_crowded())) is not None:
+            self.tally.add("flood", greedy)
+        return jumped or (idle if self._queue else self._is_behind(now_s))
+
+    def _is_behind(self, now_s: float) -> bool:
+        """Whether a window other than the present one has ended or changed."""
+        if self.timing.window_at(now_s) > self._next:
+            return True
+        return any(len(each.buffer.changed) > (self._next in each.buffer.changed) for each in self.lists)
+
+    def _is_crowded(self) -> bool:
+        return any(each.buffer.crowded() and min(each.buffer.sheets) < self._next - 2 for each in self.lists)
+
+    def _file_piece(self, piece: Datagram, now_s: float) -> int:
+        """A clock that seems wrong accepts what is stamped by the right one too, for `recovery` to place."""
+        right_s, window_at = now_s - self.clock.error_s, self.timing.window_at
+        oldest_s = min(now_s, right_s) - self.file.lateness_days * 86_400
+        if now_s < self._jumped_s + AFTER_JUMP_S:
+            oldest_s = self._jumped_s
+        allowed = range(max(window_at(oldest_s), 0), window_at(max(now_s, right_s)) + 2)
+        work = PIECE_WORK + piece.values.size
+        for each in self.lists:
+            sheets = len(each.buffer.sheets)
+            each.buffer.hear(piece, now_s, allowed)
+            work += WINDOW_WORK * (len(each.buffer.sheets) - sheets)
+        return work
 
     def step(self, now_s: float) -> tuple[list[Entry], float]:
         """Closes what is due. Returns the reports that were spooled, and when to step again."""
         self._follow_clock(now_s)
         # After a long suspension, what is left of the older windows is closed as late readings are.
         self._next = max(self._next, self.timing.window_at(now_s) - 1)
-        book = next(book for book in self.books if max(self._next, 0) in book.intake.windows)
+        windows = next(each for each in self.lists if max(self._next, 0) in each.buffer.windows)
         again_s: float = self.timing.close_s(self._next)
-        if again_s <= now_s < again_s + STRAGGLER_S and book.intake.awaited(self._next):
-            again_s += STRAGGLER_S
-        elif again_s <= now_s:
-            book.close(self._next)
-            self._next += 1
-            again_s = self.timing.close_s(self._next)
-        again_s = min([again_s, *(due_s for book in self.books for due_s in self._report_late(book, now_s))])
+        if again_s <= now_s:
+            again_s += windows.buffer.arrivals.wait_s()
+            if again_s <= now_s or not windows.buffer.awaited(self._next):
+                windows.close(self._next, now_s)
+                self._next += 1
+                again_s = now_s if self._queue or windows.buffer.changed else self.timing.close_s(self._next)
+                return self._take_made(), again_s
+        if self._queue and not self._is_crowded():
+            self._queue.work()
+        late_s = [due_s for each in self.lists for due_s in each.report_late(self._next, now_s)]
+        return self._take_made(), min([again_s, *late_s, now_s + TURN_GAP_S if self._queue else math.inf])
+
+    def _take_made(self) -> list[Entry]:
         made = self._made.copy()
         self._made.clear()
-        return made, again_s
+        return made
 
-    def _report_late(self, book: Book, now_s: float) -> list[float]:
-        """Returns when each window that it leaves for later is due."""
-        intake, last = book.intake, self._next - 1
-        late = {w: since_s + LATE_GATHER_S for w, since_s in intake.changed.items() if w <= last}
-        ripe = sorted(w for w in late if late[w] <= now_s or (w == last and not intake.awaited(w)))
-        for window in ripe[:LATE_AT_ONCE_MAX]:
-            book.report(window)
-            del late[window]
-        intake.forget(self._next - 2)
-        return list(late.values())
-
-    def flush(self) -> None:
+    def flush(self, now_s: float) -> None:
         """Spools every open window as it stands. One that has not ended is sent only once it has."""
-        for book in self.books:
-            book.flush()
+        while True:
+            while self._queue and not self._is_crowded():
+                self._queue.work()
+            for each in self.lists:
+                each.flush(now_s)
+                each.buffer.forget(self._next - 2, now_s)
+            if not self._queue:
+                return
+
+    def tell_troubles(self, now_s: float) -> None:
+        """Brings the notices up to date."""
+        self.tally.tell(self.notices)
+        buffer = self.lists[0].buffer
+        if len(rows := buffer.arrivals.offset(now_s).nonzero()[0]):
+            lag_s = max(buffer.arrivals.lag_s[rows].tolist(), key=abs)
+            when = f"up to {abs(lag_s):,.0f} s {'after' if lag_s > 0 else 'before'} their stamps"
+            names = listed([buffer.names[row] for row in rows])
+            self.notices.tell("lag", f"readings keep coming {when}, through a delay or a wrong clock: {names}")
+        else:
+            self.notices.withdraw("lag")
+        if self.clock_verified and (count := self.withheld()):
+            text = "their clock was never confirmed; if it was right, `vicinal release` sends them"
+            self.notices.tell("withheld", f"{count:,} reports are withheld: {text}")
+        else:
+            self.notices.withdraw("withheld")
+
+    def release(self) -> None:
+        """Takes the operator's word that every earlier clock was right."""
+        for origin in self.spool.waiting():
+            if abs(origin - self.clock.origin) > 1:
+                self.spool.vouch(origin)
 
     def due(self, count: int, now_s: float, busy: set[tuple[int, int]]) -> list[Entry]:
         return self.spool.due(count, self.timing.window_at(now_s), busy)
@@ -138,6 +183,11 @@ class Desk:
         """Records the outcomes, and returns the entries that were stored."""
         pairs = [pair for pair in zip(entries, receipt.outcomes, strict=True) if pair[1] is not Outcome.RETRY]
         self.assignment = receipt.assignment or self.assignment
+        if receipt.resend and receipt.resend not in self._resent:
+            self._resent.add(receipt.resend)
+            self.spool.resend(*receipt.resend)
+        if receipt.release:
+            self.release()
         self.spool.settle(pairs, receipt.now_s)
         self.counters.update(outcome.value for outcome in receipt.outcomes)
         if Outcome.REFUSED in receipt.outcomes:
@@ -151,21 +201,23 @@ class Desk:
     def unreachable(self, error: str) -> None:
         self.counters["failed_requests"] += 1
         self.last_error = error
-        if self.spool.backlog() > 2 or (not self.vouched and self.counters["failed_requests"] > 20):
+        if self.spool.backlog() > 2 or (not self.clock_verified and self.counters["failed_requests"] > 20):
             self.notices.tell("uplink", f"reports are waiting in the spool: {error}")
 
     def judge_clock(self, origin: int, ahead_s: float | None) -> bool:
-        """Takes one replica's verdict on the clock. Returns whether it has newly been vouched for."""
+        """Takes one replica's verdict on the clock. Returns whether it has newly been verified."""
         if ahead_s is None or origin != self.clock.origin or self.clock.jump_s():
             return False
         if ahead_s:
             way = "ahead of" if ahead_s > 0 else "behind"
             self.notices.tell("clock", f"the clock is {abs(ahead_s):,.0f} s {way} a central node's: set it")
+            self.clock.error_s = 0.0 if self.clock_verified else ahead_s
             return False
         self.notices.withdraw("clock")
-        if self.vouched:
+        if self.clock_verified:
             return False
         self.spool.vouch(origin)
+        self.clock.error_s = 0.0
         return True
 
     def withheld(self) -> int:
@@ -174,9 +226,12 @@ class Desk:
     def _follow_clock(self, now_s: float) -> bool:
         jump_s = self.clock.jump_s()
         if jump_s:
-            self.flush()
-            self.clock, self.books, self._next = Clock(), [], self.timing.window_at(now_s)
-            self._jumped_s = now_s
-            self.follow(self._file)
+            self.flush(now_s - jump_s)
+            was_right, error_s = self.clock_verified, self.clock.error_s
+            self.clock, self.lists, self._next = Clock(), [], self.timing.window_at(now_s)
+            if not self.clock_verified and (was_right or error_s) and abs(error_s + jump_s) > JUMP_S:
+                self.clock.error_s = error_s + jump_s
+            self._jumped_s = -math.inf if self.clock.error_s else now_s
+            self.follow(self.file, now_s)
             self.notices.tell("jump", f"the clock jumped by {jump_s:+,.0f} s")
         return bool(jump_s)

@@ -1,7 +1,6 @@
 """The UDP datagram that carries readings to a gateway. docs/gateway.md describes it for other senders."""
 
-import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
 import msgspec
@@ -9,13 +8,15 @@ import numpy as np
 
 from vicinal.core.arrays import Floats
 from vicinal.core.errors import InputError
+from vicinal.core.timing import Timing
 
 FORMAT = 1
 BYTES_MAX = 65_000
 TIME_S_MAX = 1e11
+PIECE_READINGS = 1000
 
 
-class _Wire(msgspec.Struct, array_like=True, frozen=True, omit_defaults=True):
+class _Wire(msgspec.Struct, array_like=True, frozen=True):
     format: int
     sensors: tuple[str, ...]
     time_s: float
@@ -24,7 +25,7 @@ class _Wire(msgspec.Struct, array_like=True, frozen=True, omit_defaults=True):
     simulated: bool = False
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class Datagram:
     """`values[i, k]` is what `sensors[i]` read at `time_s + k * step_s`. NaN means no reading.
 
@@ -37,6 +38,22 @@ class Datagram:
     values: Floats
     simulated: bool = False
     """Whether the readings are made up."""
+    span_s: tuple[float, float] | None = None
+    """For a piece of a longer message: the first and last stamps of the whole."""
+
+    def pieces(self, timing: Timing) -> Iterator["Datagram"]:
+        """Cuts it into small parts that each lie in one window, with readings that are a period apart."""
+        instants, regular, first = self.values.shape[1], self.step_s == timing.period_s, 0
+        span_s = self.time_s, self.time_s + (instants - 1) * self.step_s
+        while first < instants:
+            time_s = self.time_s + first * self.step_s
+            period = round(1000 * time_s) // (1000 * timing.period_s)
+            end = first + (timing.readings - period % timing.readings if regular else 1)
+            rows = max(PIECE_READINGS // (end - first), 1)
+            for row in range(0, len(self.sensors), rows):
+                values = self.values[row : row + rows, first:end]
+                yield Datagram(self.sensors[row : row + rows], time_s, self.step_s, values, self.simulated, span_s)
+            first = end
 
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -70,7 +87,7 @@ def decode(data: bytes) -> Datagram:
         raise InputError(f"the datagram has format {wire.format}, and this release reads {FORMAT}")
     if not wire.sensors or not wire.values or len(wire.values) % (4 * len(wire.sensors)):
         raise InputError(f"{len(wire.values)} bytes of values do not fit {len(wire.sensors)} sensors")
-    if not (0 <= wire.time_s < TIME_S_MAX and 0 <= wire.step_s < math.inf):
+    if not (0 <= wire.time_s < TIME_S_MAX and 0 <= wire.step_s < TIME_S_MAX):
         raise InputError(f"the datagram has time {wire.time_s} and step {wire.step_s}")
     values = np.frombuffer(wire.values, "<f4").reshape(len(wire.sensors), -1)
     return Datagram(wire.sensors, wire.time_s, wire.step_s, values, wire.simulated)

@@ -2,9 +2,24 @@
 
 import logging
 import time
+from collections import Counter
 
 LIFE_S = 600.0
-LENGTH_MAX = 200
+LENGTH_MAX = 300
+NAMES_MAX = 3
+NAME_CHARACTERS_MAX = 48
+
+_TROUBLES = {
+    "unknown_sensor": "readings came from sensors that are not on this gateway's list",
+    "too_early": "readings were dropped because they are stamped in the future",
+    "too_old": "readings were dropped because they are stamped too long ago",
+    "impossible": "readings were outside their kind's range, and count as missing",
+    "conflicts": "readings were dropped because another value has the same stamp",
+    "surplus": "readings were dropped because their sensor's window was already exact",
+    "fast": "windows had more readings than periods, and their sums count one a period",
+    "undated": "readings were dropped because the broker replayed them, and they have no time",
+    "flood": "readings or messages were dropped because a sensor sends too much",
+}
 
 log = logging.getLogger("vicinal.gateway")
 
@@ -36,3 +51,32 @@ class Notices:
         """The central tier has answered a batch that carried these."""
         for topic in topics.keys() & self._texts.keys():
             self._heard_s.setdefault(topic, time.monotonic())
+
+
+class Tally:
+    """Counts events since the start, and turns those that cost readings into notices that name sensors."""
+
+    def __init__(self) -> None:
+        self.counts: Counter[str] = Counter()
+        self._sensors: dict[str, list[str]] = {}
+
+    def add(self, event: str, sensor: str = "", count: int = 1) -> None:
+        self.counts[event] += count
+        named = self._sensors.setdefault(event, [])
+        if len(named) < NAMES_MAX and sensor not in named:
+            named.append(sensor)
+
+    def retract(self, event: str, notices: Notices) -> None:
+        self._sensors.pop(event, None)
+        notices.withdraw(event)
+
+    def tell(self, notices: Notices) -> None:
+        """Of the troubles since it was last called."""
+        for event in self._sensors.keys() & _TROUBLES.keys():
+            notices.tell(event, f"{self.counts[event]:,} {_TROUBLES[event]}: {listed(self._sensors[event])}")
+        self._sensors.clear()
+
+
+def listed(names: list[str]) -> str:
+    shown = ", ".join(repr(name[:NAME_CHARACTERS_MAX]) for name in names[:NAMES_MAX])
+    return shown + (f" and {len(names) - NAMES_MAX} more" if len(names) > NAMES_MAX else "")

@@ -1,8 +1,9 @@
-"""The running gateway: its socket, its timers and its disk."""
+"""The running gateway: its inputs, its timers and its disk."""
 
 import asyncio
 import contextlib
 import fcntl
+import itertools
 import random
 import signal
 import socket
@@ -13,31 +14,30 @@ from pathlib import Path
 
 import uvloop
 
-from vicinal.core.errors import InputError, VicinalError
-from vicinal.gateway import control
-from vicinal.gateway.assignment import Kept, read_kept
-from vicinal.gateway.core import Desk
-from vicinal.gateway.filewatch import current_file
+from vicinal.aio import Background, together
+from vicinal.core.errors import Damaged, InputError, VicinalError
+from vicinal.gateway import control, recovery
+from vicinal.gateway.config import Kept, current_file, read_kept
+from vicinal.gateway.core import GatewayCore
+from vicinal.gateway.inputs.receiver import Receiver
+from vicinal.gateway.inputs.settings import Inputs, read_inputs
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool.spool import Entry, Spool, sync
-from vicinal.gateway.tasks import Tasks
 from vicinal.gateway.uplink.http import Link, tls_context
 from vicinal.gateway.uplink.replica_selection import until_quiet_s
 from vicinal.gateway.uplink.sender import Uplink
 from vicinal.site import paths
+from vicinal.site.files import write_atomic
 from vicinal.site.gateway_file import GatewayFile
 
 SYNC_WAIT_S = 0.1
 """A slow card delays a report by no more than this. The sync goes on while the report travels."""
 CHORES_S = 5.0
 STATUS_S = 30.0
-RECEIVE_BUFFER_BYTES = 1 << 20
-
-_DROPPED = {
-    "unknown_sensor": "readings came from sensors that are not on this gateway's list",
-    "too_early": "readings were dropped because they are stamped in the future: check the clocks",
-    "too_old": "readings were dropped because they are stamped too long ago: check the clocks",
-}
+DRAFT_S = 10.0
+"""Where windows are longer than this, their readings are saved this often."""
+PLACED_AT_ONCE = 4
+RECEIVE_BUFFER_BYTES = 4 << 20
 
 
 class Gateway(asyncio.DatagramProtocol):
@@ -53,20 +53,27 @@ class Gateway(asyncio.DatagramProtocol):
         on_stored: Callable[[Entry], None] | None = None,
         listen: bool = True,
         reload: Callable[[], GatewayFile] | None = None,
+        inputs: Inputs | None = None,
     ) -> None:
-        self._given, self._kept, self._data_dir = file, read_kept(data_dir), data_dir
+        self._given, self._data_dir, self._notices = file, data_dir, Notices(file.roster.gateway)
+        self._kept: Kept | None = None
+        try:
+            self._kept = read_kept(data_dir)
+        except Damaged as error:
+            self._notices.tell("plan", f"{error}; the centre will send the plan again")
         self._file = self._kept.over(file) if self._kept else file
         self._on_stored, self._listen, self._reload = on_stored, listen, reload
-        self._desk: Desk | None = None
+        self._inputs = inputs or Inputs()
+        self._core: GatewayCore | None = None
         self._syncing: asyncio.Task[None] | None = None
         self._nudge = asyncio.Event()
-        self._told: dict[str, int] = {}
+        self._placed_under: int | None = None
         self._stopping = False
         self.ready = asyncio.Event()
         """Set once it hears datagrams."""
 
     def hear(self, data: bytes) -> None:
-        if self._desk and self._desk.hear(data, time.time()):
+        if self._core and self._core.hear(data, time.time()):
             self._nudge.set()
 
     def datagram_received(self, data: bytes, addr: object) -> None:
@@ -80,43 +87,57 @@ class Gateway(asyncio.DatagramProtocol):
     async def run(self) -> None:
         async with contextlib.AsyncExitStack() as stack:
             stack.enter_context(_locked(self._data_dir))
-            notices = Notices(self._file.roster.gateway)
-            desk = Desk(self._file, Spool(self._data_dir, notices), notices, time.time())
-            self._tasks = tasks = Tasks()
-            self._uplink = Uplink(desk, Link(self._file), tasks, self._held, self._on_stored)
+            spool = Spool(self._data_dir, self._notices, site=self._file.site)
+            core = GatewayCore(self._file, spool, self._notices, time.time())
+            recovery.restore_draft(core, self._data_dir / recovery.DRAFT, time.time())
             stack.callback(lambda: self._uplink.link.close())
-            stack.push_async_callback(tasks.close)
-            stack.callback(setattr, self, "_desk", None)
-            self._desk = desk
-            if self._listen:
-                loop = asyncio.get_running_loop()
-                udp = stack.enter_context(_bound(self._file))
-                transport, _ = await loop.create_datagram_endpoint(lambda: self, sock=udp)
-                stack.callback(transport.close)
-            self.ready.set()
-            tasks.start(self._uplink.run())
-            tasks.start(self._do_chores(desk))
-            await tasks.watch(tasks.start(self._close_windows(desk)))
-            desk.flush()
-            await self._sync(desk)
-            self._write_status(desk)
+            self._tasks = tasks = await stack.enter_async_context(Background())
+            self._uplink = Uplink(core, Link(self._file), tasks, self._held, self._on_stored)
+            stack.callback(setattr, self, "_core", None)
+            self._core = core
+            async with contextlib.AsyncExitStack() as inputs:
+                if self._listen:
+                    await self._open_inputs(core, inputs)
+                self.ready.set()
+                loops = [self._close_windows(core), self._uplink.run(), self._do_chores(core), tasks.crash()]
+                await together(*loops, *([self._save_drafts(core)] if core.timing.window_s > DRAFT_S else []))
+            core.flush(time.time())
+            await self._sync(core)
+            self._write_status(core)
+
+    async def _open_inputs(self, core: GatewayCore, stack: contextlib.AsyncExitStack) -> None:
+        """The libraries for MQTT and HTTP are loaded only if they are used, to save a pole's memory."""
+        inputs, loop = self._inputs, asyncio.get_running_loop()
+        udp = stack.enter_context(_bound(inputs.udp.host or self._file.udp_host, self._file.udp_port))
+        transport, _ = await loop.create_datagram_endpoint(lambda: self, sock=udp)
+        stack.callback(transport.close)
+        if inputs.mqtt:
+            from vicinal.gateway.inputs.mqtt import Subscriber
+
+            await stack.enter_async_context(
+                Subscriber(inputs.mqtt, Receiver(core, inputs.mqtt, self._nudge.set))
+            )
+        if inputs.http:
+            from vicinal.gateway.inputs.http import serving
+
+            await stack.enter_async_context(
+                serving(inputs.http, Receiver(core, inputs.http, self._nudge.set))
+            )
 
     def _held(self) -> bool:
         return control.is_held(self._data_dir)
 
-    async def _close_windows(self, desk: Desk) -> None:
-        loop, origin = asyncio.get_running_loop(), desk.clock.origin
+    async def _close_windows(self, core: GatewayCore) -> None:
+        loop, origin = asyncio.get_running_loop(), core.clock.origin
         while not self._stopping:
             self._nudge.clear()
-            entries, again_s = desk.step(time.time())
+            entries, again_s = core.step(time.time())
             if entries:
-                if self._syncing is None or self._syncing.done():
-                    self._syncing = self._tasks.start(self._sync(desk))
-                await asyncio.wait([self._syncing], timeout=SYNC_WAIT_S)
+                await asyncio.wait([self._start_sync(core)], timeout=SYNC_WAIT_S)
             for entry in entries:
                 self._uplink.send(entry)
-            if desk.clock.origin != origin:
-                origin = desk.clock.origin
+            if core.clock.origin != origin:
+                origin, self._placed_under = core.clock.origin, None
                 self._uplink.wake()
             # Timers count whole milliseconds, and the wall clock may be set meanwhile.
             timer = loop.call_later(min(again_s - time.time() + 0.001, CHORES_S), self._nudge.set)
@@ -125,83 +146,106 @@ class Gateway(asyncio.DatagramProtocol):
             finally:
                 timer.cancel()
 
-    async def _sync(self, desk: Desk) -> None:
-        while files := desk.spool.take_unsynced():
+    def _start_sync(self, core: GatewayCore) -> asyncio.Task[None]:
+        """The task ends when all that has been written is synced."""
+        if self._syncing is None or self._syncing.done():
+            self._syncing = self._tasks.spawn(self._sync(core))
+        return self._syncing
+
+    async def _sync(self, core: GatewayCore) -> None:
+        while files := core.spool.take_unsynced():
             try:
                 await asyncio.to_thread(sync, files)
             except OSError as error:
-                desk.notices.tell("disk", f"cannot sync the spool: {error.strerror}")
+                core.notices.tell("disk", f"cannot sync the spool: {error.strerror}")
 
-    async def _do_chores(self, desk: Desk) -> None:
+    async def _save_drafts(self, core: GatewayCore) -> None:
+        saved = b""
+        while True:
+            await asyncio.sleep(DRAFT_S)
+            if (draft := recovery.draft_of(core)) != saved:
+                with contextlib.suppress(OSError):  # a full disk is reported by the spool
+                    await asyncio.to_thread(write_atomic, self._data_dir / recovery.DRAFT, draft)
+                    saved = draft
+
+    async def _place_withheld(self, core: GatewayCore) -> None:
+        steps = recovery.place_withheld(core)
+        while placed := list(itertools.islice(steps, PLACED_AT_ONCE)):
+            self._nudge.set()
+            await asyncio.wait([self._start_sync(core)])
+            core.spool.drop_refiled([entry for entry in placed if entry])
+            await asyncio.sleep(0.01)
+
+    async def _do_chores(self, core: GatewayCore) -> None:
         chance, tidied_s = random.SystemRandom().random, -STATUS_S
         await asyncio.sleep(1 + 2 * chance())
         while True:
-            await asyncio.sleep(until_quiet_s(time.time(), desk.timing, chance()))
-            await self._take_assignment(desk)
-            self._follow_file(desk)
-            self._tell_drops(desk)
+            await asyncio.sleep(until_quiet_s(time.time(), core.timing, chance()))
+            await self._take_assignment(core)
+            self._follow_file(core)
             self._uplink.warm()
+            if core.clock_verified and self._placed_under != core.clock.origin:
+                self._placed_under = core.clock.origin
+                await self._place_withheld(core)
+            self._tell_troubles(core)
             try:
                 if control.take_trust_clock(self._data_dir):
-                    for origin in desk.spool.waiting().keys() - {desk.clock.origin}:
-                        desk.spool.vouch(origin)
+                    core.release()
                     self._uplink.wake()
                 if time.monotonic() - tidied_s >= STATUS_S:
                     tidied_s = time.monotonic()
-                    self._write_status(desk)
-                    desk.spool.tidy(desk.clock.origin)
-                    desk.spool.save_unsaved()
+                    self._write_status(core)
+                    core.spool.tidy(core.clock.origin)
+                    core.spool.save_unsaved()
             except OSError as error:
-                desk.notices.tell("disk", f"cannot write the spool: {error.strerror}")
+                core.notices.tell("disk", f"cannot write the spool: {error.strerror}")
             await asyncio.sleep(CHORES_S * (0.5 + chance()))
 
-    async def _take_assignment(self, desk: Desk) -> None:
-        given, desk.assignment = desk.assignment, None
+    async def _take_assignment(self, core: GatewayCore) -> None:
+        if self._kept and self._kept.format == 1 and core.counters["refused"]:
+            self._kept = None  # It has no checksum, and may be the cause. The centre sends the plan again.
+        given, core.assignment = core.assignment, None
         if given and given.plan > self._file.plan:
-            self._kept = Kept.of(given, self._file, desk.timing.window_at(time.time()))
-            self._follow_file(desk)
+            self._kept = Kept.of(given, self._file, core.timing.window_at(time.time()))
+            self._follow_file(core)
             with contextlib.suppress(OSError):  # after a restart the centre sends it again
                 await asyncio.to_thread(self._kept.save, self._data_dir)
 
-    def _follow_file(self, desk: Desk) -> None:
+    def _follow_file(self, core: GatewayCore) -> None:
         try:
             file = self._reload() if self._reload else self._given
             tls_context(file.ca_pem)
             self._given = file
-            desk.notices.withdraw("file")
+            core.notices.withdraw("file")
         except (VicinalError, OSError) as error:
-            desk.notices.tell("file", f"carrying on with the old settings: {error}")
+            core.notices.tell("file", f"carrying on with the old settings: {error}")
         file = self._kept.over(self._given) if self._kept else self._given
         old, self._file = self._file, file
         if file != old:
-            desk.follow(file)
+            core.follow(file, time.time())
             self._nudge.set()
         if (file.links, file.token, file.ca_pem) != (old.links, old.token, old.ca_pem):
             self._uplink.relink(Link(file))
 
-    def _tell_drops(self, desk: Desk) -> None:
-        for name, text in _DROPPED.items():
-            if desk.counters[name] > self._told.get(name, 0):
-                self._told[name] = desk.counters[name]
-                desk.notices.tell(name, f"{desk.counters[name]:,} {text}")
-        if desk.vouched and (count := desk.withheld()):
-            desk.notices.tell("withheld", f"{count:,} reports are withheld: their clock was never confirmed")
-        else:
-            desk.notices.withdraw("withheld")
+    def _tell_troubles(self, core: GatewayCore) -> None:
+        core.tell_troubles(time.time())
+        if self._listen and not self._inputs.udp.host and self._file.udp_host in ("0.0.0.0", "::"):
+            text = "anyone who can reach this gateway can send it readings"
+            core.notices.tell("open", f"{text}: give its radio's address with --listen, or in inputs.toml")
 
-    def _write_status(self, desk: Desk) -> None:
+    def _write_status(self, core: GatewayCore) -> None:
         status = control.Status(
-            gateway=desk.gateway,
+            gateway=core.gateway,
             time_s=time.time(),
             held=self._held(),
-            clock_vouched=desk.vouched,
-            backlog=desk.spool.backlog(),
-            withheld=desk.withheld(),
-            refused=desk.spool.refused(),
-            spool_bytes=desk.spool.size(),
-            counters=dict(desk.counters),
-            notices=list(desk.notices.current().values()),
-            last_error=desk.last_error,
+            clock_vouched=core.clock_verified,
+            backlog=core.spool.backlog(),
+            withheld=core.withheld(),
+            refused=core.spool.refused(),
+            spool_bytes=core.spool.size(),
+            counters=dict(core.counters),
+            notices=list(core.notices.current().values()),
+            last_error=core.last_error,
         )
         with contextlib.suppress(OSError):  # a full disk is reported by the spool
             control.write_status(self._data_dir, status)
@@ -218,25 +262,27 @@ def _locked(data_dir: Path) -> Iterator[None]:
         yield
 
 
-def _bound(file: GatewayFile) -> socket.socket:
-    udp = socket.socket(socket.AF_INET6 if ":" in file.udp_host else socket.AF_INET, socket.SOCK_DGRAM)
+def _bound(host: str, port: int) -> socket.socket:
+    udp = socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET, socket.SOCK_DGRAM)
     try:
         udp.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
-        udp.bind((file.udp_host, file.udp_port))
+        udp.bind((host, port))
     except OSError as error:
         udp.close()
-        raise InputError(f"cannot listen for readings on {file.udp_host}:{file.udp_port}: {error}") from None
+        raise InputError(f"cannot listen for readings on {host}:{port}: {error}") from None
     return udp
 
 
-def run(site_path: Path, gateway_id: str, data_dir: Path | None = None) -> None:
-    """Runs one gateway until SIGTERM or SIGINT."""
+def run(
+    site_path: Path, gateway_id: str, data_dir: Path | None = None, mqtt: str = "", listen: str = ""
+) -> None:
+    """Runs one gateway until SIGTERM or SIGINT. The last two are the options of `vicinal gateway`."""
     reload = partial(current_file, Path(site_path), gateway_id)
-    file = reload()
+    file, inputs = reload(), read_inputs(Path(site_path), mqtt, listen)
 
     async def main() -> None:
         folder = data_dir or paths.gateway_data(site_path, gateway_id)
-        gateway = Gateway(file, Path(folder), reload=reload)
+        gateway = Gateway(file, Path(folder), reload=reload, inputs=inputs)
         for number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(number, gateway.stop)
         await gateway.run()

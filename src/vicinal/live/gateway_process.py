@@ -12,7 +12,7 @@ import uvloop
 
 from vicinal.core.logs import start_logging
 from vicinal.gateway import datagram, service
-from vicinal.gateway.filewatch import current_file
+from vicinal.gateway.config import current_file
 from vicinal.site.gateway_file import GatewayFile, Link
 from vicinal.site.port_allocation import LOOPBACK
 from vicinal.site.settings import read_settings

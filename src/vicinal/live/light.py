@@ -20,7 +20,7 @@ from vicinal.core.arrays import Floats
 from vicinal.core.logs import start_logging
 from vicinal.core.timing import Timing
 from vicinal.gateway import control, datagram
-from vicinal.gateway.core import Desk
+from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.service import Gateway
 from vicinal.gateway.spool.spool import Entry
 from vicinal.live.feeder import SPREAD_S, Fed
@@ -44,20 +44,20 @@ def processes_for(gateways: int, cores: int) -> int:
 class LightGateway(Gateway):
     """Closes a window when it is told to, and never syncs its spool."""
 
-    async def _close_windows(self, desk: Desk) -> None:
+    async def _close_windows(self, core: GatewayCore) -> None:
         await asyncio.Event().wait()
 
     def make_reports(self, window: int, readings: Floats) -> tuple[float, list[Entry]]:
         """Spools the window's report. Returns it, with the time at which the gateway would have made it."""
-        assert self._desk
-        desk, timing = self._desk, self._desk.timing
+        assert self._core
+        core, timing = self._core, self._core.timing
         due_s: float = timing.close_s(window)
         data = datagram.encode(
             self._file.roster.sensors, timing.start_s(window), readings, timing.period_s, simulated=True
         )
-        desk.hear(data, due_s - timing.period_s + SPREAD_S)
+        core.hear(data, due_s - timing.period_s + SPREAD_S)
         while True:
-            entries, again_s = desk.step(due_s)
+            entries, again_s = core.step(due_s)
             if entries or again_s >= timing.close_s(window + 1):
                 return due_s, entries
             due_s = again_s

@@ -51,6 +51,8 @@ def _gateway(site: Site, name: str, draft: Path) -> None:
     path = paths.gateway_file(draft, name)
     path.parent.mkdir(parents=True)
     write_new(path, GatewayFile.load(site.path, name, site.settings).encode(), SECRET)
+    inputs = [site.path / paths.INPUTS, *(site.path / paths.INPUT_FILES).glob("*")]
+    _copy(site, draft, [each for each in inputs if each.is_file()], SECRET)
 
 
 def _reader(site: Site, name: str, draft: Path) -> None:

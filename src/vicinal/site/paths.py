@@ -6,6 +6,9 @@ from vicinal.site.files import safe_name
 
 SETTINGS = "site.toml"
 ALERTS = "alerts.toml"
+INPUTS = "inputs.toml"
+INPUT_FILES = "inputs"
+"""Certificates and keys that `inputs.toml` names."""
 PLANS = "plans"
 AUTHORITY = "ca.pem"
 AUTHORITY_KEY = "ca.key"

@@ -16,6 +16,12 @@ def command(
     ],
     gateway_id: Annotated[str, typer.Option("--id", metavar="ID", help="The gateway's id in sensors.csv.")],
     data: Annotated[Path | None, typer.Option(metavar="DIR", help="Its spool. Default: inside SITE.")] = None,
+    mqtt: Annotated[
+        str, typer.Option(metavar="mqtt://HOST:PORT/TOPIC", help="Also take readings from this broker.", show_default=False)
+    ] = "",
+    listen: Annotated[
+        str, typer.Option(metavar="HOST", help="Take datagrams on this address. New sites use loopback.", show_default=False)
+    ] = "",
     hold: Annotated[bool, typer.Option("--hold", help="Make it stop sending, but go on spooling.")] = False,
     resume: Annotated[bool, typer.Option("--resume", help="Make it send again.")] = False,
     trust_clock: Annotated[
@@ -36,9 +42,11 @@ def command(
     data = data or paths.gateway_data(site, gateway_id)
     for asked, action in ((hold, control.hold), (resume, control.resume), (trust_clock, control.trust_clock)):
         if asked:
+            control.require_gateway(data)
             action(data)
     if status:
         print(msgspec.json.format(msgspec.json.encode(control.read_status(data))).decode())
     if not (hold or resume or trust_clock or status):
         # A fresh interpreter under the same process id, so that the option parser does not stay in memory.
-        os.execv(sys.executable, [sys.executable, "-Pm", "vicinal.gateway", str(site), gateway_id, str(data)])
+        arguments = str(site), gateway_id, str(data), mqtt, listen
+        os.execv(sys.executable, [sys.executable, "-Pm", "vicinal.gateway", *arguments])

@@ -7,9 +7,11 @@ from collections.abc import Iterator
 import msgspec
 
 from vicinal.core.report import Outcome
+from vicinal.gateway.clock import Basis
 
-MAGIC = b"\xc1VS1"
-"""Starts every record. Its last byte is the format's version."""
+MAGIC = b"\xc1VS2"
+"""Starts every record. Its last byte is the format's version. Version 1 has no basis and no `Refiled`."""
+_MAGICS = (b"\xc1VS1", MAGIC)
 _HEADER = struct.Struct("<4sII")
 """The magic, the payload's length and its CRC-32."""
 
@@ -22,6 +24,8 @@ class Filed(msgspec.Struct, array_like=True, frozen=True, tag=0):
     report: bytes
     sheet: bytes
     """The readings, so that late ones can be added. Empty if the window is complete."""
+    basis: Basis | None = None
+    """If the clock had not been verified."""
 
 
 class Settled(msgspec.Struct, array_like=True, frozen=True, tag=1):
@@ -38,7 +42,13 @@ class Vouched(msgspec.Struct, array_like=True, frozen=True, tag=2):
     origin: int
 
 
-Record = Filed | Settled | Vouched
+class Refiled(msgspec.Struct, array_like=True, frozen=True, tag=3):
+    """The readings of the withheld report at `offset` are now in other reports, under their right times."""
+
+    offset: int
+
+
+Record = Filed | Settled | Vouched | Refiled
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(Record).decode
@@ -55,7 +65,7 @@ def unpack(data: bytes) -> Iterator[tuple[int, int, Record | None]]:
     while offset < len(data):
         record, end = _record_at(data, offset)
         if record is None:
-            end = data.find(MAGIC, offset + 1)
+            end = data.find(MAGIC[:-1], offset + 1)
             end = len(data) if end < 0 else end
         yield offset, end - offset, record
         offset = end
@@ -67,7 +77,7 @@ def _record_at(data: bytes, offset: int) -> tuple[Record | None, int]:
         return None, start
     magic, size, checksum = _HEADER.unpack_from(data, offset)
     payload = memoryview(data)[start : start + size]
-    if magic != MAGIC or not 0 < size == len(payload) or zlib.crc32(payload) != checksum:
+    if magic not in _MAGICS or not 0 < size == len(payload) or zlib.crc32(payload) != checksum:
         return None, start
     try:
         return _decode(payload), start + size

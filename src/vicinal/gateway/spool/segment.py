@@ -3,11 +3,13 @@
 import os
 import time
 from collections import Counter
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-from vicinal.core.report import Outcome
-from vicinal.gateway.spool.records import Filed, Record, Settled, Vouched, pack, unpack
+from vicinal.core.report import Outcome, decode_report
+from vicinal.core.errors import InputError
+from vicinal.gateway.spool.records import Filed, Record, Refiled, Settled, Vouched, pack, unpack
 
 
 @dataclass(slots=True)
@@ -29,12 +31,16 @@ class Segment:
         self.path = path
         self.size = 0
         self.damaged_bytes = 0
+        self.lost = 0
+        """Undelivered reports that went missing, because the file was cut short or deleted."""
         self.error = ""
         """Why the file could not be read. Such a file is kept for the next start."""
         self.refused = 0
         self.pending: Counter[int] = Counter()
         """How many reports wait, for each clock origin."""
         self.vouched: set[int] = set()
+        self.sites: set[str] = set()
+        """Those that its reports were made for, as far as they say."""
         self.touched_s = time.monotonic()
         """When this process found the file, or last added to it."""
         self._items: dict[int, Item] | None = None
@@ -45,20 +51,31 @@ class Segment:
         return self.load() if self._items is None else self._items
 
     def load(self) -> dict[int, Item]:
+        size, waiting = self.size, self.pending.total()
         self._items, self.pending = {}, Counter()
         self.size = self.damaged_bytes = self.refused = 0
         try:
             data, self.error = self.path.read_bytes(), ""
         except OSError as error:
-            self.error = _why(error)
-            return self._items
+            data, self.error = b"", _why(error)
         self.size = len(data)
-        for offset, size, record in unpack(data):
+        for offset, length, record in unpack(data):
             if record is None:
-                self.damaged_bytes += size
+                self.damaged_bytes += length
             else:
-                self._apply(offset, size, record)
+                if isinstance(record, Filed):
+                    with suppress(InputError):
+                        self.sites.add(decode_report(record.report).site)
+                self._apply(offset, length, record)
+        if self.size < size and not self.error:
+            self.lost += max(waiting - self.pending.total(), 0)
         return self._items
+
+    def check_length(self) -> None:
+        """Reads the file again if something has cut it short."""
+        with suppress(OSError):
+            if (self.path.stat().st_size if self.path.exists() else 0) < self.size:
+                self.load()
 
     def unload(self) -> None:
         self._items = None
@@ -77,7 +94,7 @@ class Segment:
             self.size += len(chunk)
         return first
 
-    def mark(self, marks: list[Settled] | list[Vouched]) -> None:
+    def mark(self, marks: list[Settled] | list[Vouched] | list[Refiled]) -> None:
         """Takes effect even if the disk refuses. A lost mark costs only a repeat of the question."""
         try:
             self.append(list(marks))
@@ -113,6 +130,8 @@ class Segment:
                 self._tally(item, 1)
             case Vouched():
                 self.vouched.add(record.origin)
+            case Refiled() if record.offset in self.items:
+                self._tally(self.items.pop(record.offset), -1)
 
     def _tally(self, item: Item, step: int) -> None:
         if item.outcome is Outcome.RETRY:

@@ -8,9 +8,11 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from vicinal.core.report import REPORT_BYTES_MAX, Outcome
+from vicinal.gateway.clock import Basis
 from vicinal.gateway.notices import Notices
-from vicinal.gateway.spool.records import Filed, Settled, Vouched
+from vicinal.gateway.spool.records import Filed, Refiled, Settled, Vouched
 from vicinal.gateway.spool.segment import Segment
+from vicinal.site.files import safe_name
 
 SEGMENT_WINDOWS = 360
 SEGMENTS_LOADED_MAX = 3
@@ -54,7 +56,7 @@ def _segments_in(folder: Path) -> Iterator[tuple[int, Segment]]:
 class Spool:
     """A report is offered for sending only once the clock that it was filed under has been vouched for."""
 
-    def __init__(self, data_dir: Path, notices: Notices, bytes_max: int = BYTES_MAX) -> None:
+    def __init__(self, data_dir: Path, notices: Notices, bytes_max: int = BYTES_MAX, site: str = "") -> None:
         self._folder = data_dir / "spool"
         self._folder.mkdir(parents=True, exist_ok=True)
         self._notices = notices
@@ -62,15 +64,27 @@ class Spool:
         self._segments: dict[int, Segment] = {}
         self._loaded: list[Segment] = []
         self._unsaved: dict[int, Filed] = {}
-        self._unsaved_serial = 0
+        self._unsaved_serial = self._lost = 0
         self._unsynced = {data_dir, data_dir.parent}
         self._vouched: set[int] = set()
         for number, segment in _segments_in(self._folder):
-            self._segments[number] = segment
-            self._open(segment)
+            segment.load()
+            if site and (others := segment.sites - {site, ""}):
+                self._set_aside(segment, min(others))
+            else:
+                self._segments[number] = segment
+                self._open(segment)
+
+    def _set_aside(self, segment: Segment, site: str) -> None:
+        folder = self._folder.with_name(f"spool-of-{safe_name(site)}")
+        folder.mkdir(exist_ok=True)
+        segment.path.rename(folder / f"{segment.path.stem}-{time.time_ns()}.spool")
+        self._notices.tell(
+            "foreign", f"the spool held reports of another site; they are set aside in {folder}"
+        )
 
     def _open(self, segment: Segment) -> None:
-        items = segment.load().values()
+        items = segment.items.values()
         self._tell_damage(segment)
         if segment.refused:
             # Whatever the operator fixed, a restart is the moment to ask again.
@@ -79,9 +93,10 @@ class Spool:
         self._vouched |= segment.vouched
         segment.unload()
 
-    def add(self, window: int, origin: int, report: bytes, sheet: bytes) -> Entry:
+    def add(self, window: int, origin: int, report: bytes, sheet: bytes, basis: Basis | None = None) -> Entry:
         """Call `sync` on `take_unsynced()` to make it durable."""
-        record = Filed(window, origin, self.trusts(origin), report, sheet)
+        trusted = self.trusts(origin)
+        record = Filed(window, origin, trusted, report, sheet, None if trusted else basis)
         try:
             return Entry(window, report, origin=origin, offset=self._write(record))
         except OSError as error:
@@ -99,13 +114,15 @@ class Spool:
         paths, self._unsynced = self._unsynced, set()
         return paths
 
-    def newest(self, window: int, origin: int) -> Filed | None:
-        """The window's latest record that was filed under this clock or one that was right."""
+    def newest(self, window: int, origin: int, own_only: bool = False) -> Filed | None:
+        """The window's latest record that was filed under this clock, or else one that was right."""
         if window // SEGMENT_WINDOWS not in self._segments:
             return None
         segment = self._segment(window // SEGMENT_WINDOWS)
         for item in reversed(segment.items.values()):
-            if item.window == window and (item.origin == origin or self.trusts(item.origin)):
+            if item.window == window and (
+                item.origin == origin or (not own_only and self.trusts(item.origin))
+            ):
                 return segment.read(item)
         return None
 
@@ -133,6 +150,33 @@ class Spool:
                     marks[number].append(Settled(entry.offset, outcome, now_s))
         for number, group in marks.items():
             self._segment(number).mark(group)
+
+    def resend(self, after_s: float, before_s: float) -> None:
+        """Takes back the acknowledgements that were given between these times, by the central clock."""
+        for number in list(self._segments):
+            segment = self._segment(number)
+            stored = [item for item in segment.items.values() if item.outcome is Outcome.STORED]
+            if marks := [
+                Settled(i.offset, Outcome.RETRY, 0.0) for i in stored if after_s <= i.settled_s < before_s
+            ]:
+                segment.mark(marks)
+
+    def withheld(self) -> Iterator[tuple[Entry, Filed]]:
+        """The undelivered reports that an unverified clock filed. Others may write meanwhile."""
+        for number in sorted(self._segments):
+            if number in self._segments and not all(map(self.trusts, +self._segments[number].pending)):
+                for item in list(self._segment(number).items.values()):
+                    waits = item.outcome is Outcome.RETRY and not self.trusts(item.origin)
+                    if waits and (record := self._segment(number).read(item)):
+                        yield (
+                            Entry(item.window, record.report, origin=item.origin, offset=item.offset),
+                            record,
+                        )
+
+    def drop_refiled(self, entries: list[Entry]) -> None:
+        """Call it once the reports that replace them are synced."""
+        for entry in entries:
+            self._segment(entry.window // SEGMENT_WINDOWS).mark([Refiled(entry.offset)])
 
     def trusts(self, origin: int) -> bool:
         """Origins are rounded, so those of one clock can differ by one."""
@@ -179,6 +223,8 @@ class Spool:
             ), number
 
         for number, segment in sorted(self._segments.items()):
+            segment.check_length()
+            self._tell_loss(segment)
             done = not (segment.error or segment.refused or segment.pending.total())
             expired = time.monotonic() - segment.touched_s > KEEP_S
             if done and (expired or self._unsaved or self.size() > self._bytes_max):
@@ -198,6 +244,8 @@ class Spool:
             if not any(map(self.trusts, +self._segments[number].pending)):
                 continue
             segment = self._segment(number)
+            segment.check_length()
+            self._tell_loss(segment)
             items = [
                 i for i in segment.items.values() if i.outcome is Outcome.RETRY and self.trusts(i.origin)
             ]
@@ -220,7 +268,9 @@ class Spool:
             self._folder.mkdir(parents=True, exist_ok=True)
             self._unsynced.add(self._folder)
         self._unsynced.add(segment.path)
-        return segment.append([record])
+        offset = segment.append([record])
+        self._tell_loss(segment)
+        return offset
 
     def _segment(self, number: int) -> Segment:
         if number not in self._segments:
@@ -234,6 +284,12 @@ class Spool:
     def _delete(self, number: int) -> None:
         self._segments[number].path.unlink(missing_ok=True)
         del self._segments[number]
+
+    def _tell_loss(self, segment: Segment) -> None:
+        if segment.lost:
+            self._lost, segment.lost = self._lost + segment.lost, 0
+            text = f"spool file {segment.path.name} was cut short or deleted"
+            self._notices.tell("lost", f"{text}: {self._lost:,} undelivered reports are lost")
 
     def _tell_damage(self, segment: Segment) -> None:
         name = segment.path.name

@@ -4,13 +4,14 @@ import asyncio
 import random
 import time
 from collections.abc import Callable
+from functools import partial
 
 from vicinal.core.errors import Unavailable
 from vicinal.core.report import BATCH_REPORTS_MAX, FORMAT, Batch, Outcome
 from vicinal.gateway.clock import error_s
-from vicinal.gateway.core import Desk
+from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.spool.spool import Entry
-from vicinal.gateway.tasks import Tasks, race
+from vicinal.aio import Background, first_good
 from vicinal.gateway.uplink.http import REQUEST_S_MAX, Link
 from vicinal.gateway.uplink.replica_selection import RETRY_S_MAX, Router, retry_s, until_quiet_s
 
@@ -24,15 +25,15 @@ HOLD_POLL_S = 0.25
 class Uplink:
     def __init__(
         self,
-        desk: Desk,
+        core: GatewayCore,
         link: Link,
-        tasks: Tasks,
+        tasks: Background,
         held: Callable[[], bool],
         on_stored: Callable[[Entry], None] | None,
     ) -> None:
         self.link = link
         self.router = Router(link.replicas)
-        self._desk, self._tasks, self._held, self._on_stored = desk, tasks, held, on_stored
+        self._core, self._tasks, self._held, self._on_stored = core, tasks, held, on_stored
         self._live: set[tuple[int, int]] = set()
         self._probing: set[int] = set()
         self._wake = asyncio.Event()
@@ -49,7 +50,7 @@ class Uplink:
         newest = all(entry.window > window for window, _ in self._live)
         if self._is_live(entry) and (newest or len(self._live) < LIVE_AT_ONCE_MAX):
             self._live.add(entry.key)
-            self._tasks.start(self._deliver_live(entry))
+            self._tasks.spawn(self._deliver_live(entry))
         else:
             self.wake()
 
@@ -62,36 +63,36 @@ class Uplink:
         if due and not self._held():
             self._probing |= due
             for replica in due:
-                self._tasks.start(self._probe(replica))
+                self._tasks.spawn(self._probe(replica))
 
     async def _probe(self, replica: int) -> None:
         await self._ask(replica, [], urgent=True)
         self._probing.discard(replica)
 
     async def run(self) -> None:
-        """Gets the clock vouched for, then drains the backlog, for ever."""
-        desk, failures = self._desk, 0
+        """Gets the clock verified, then drains the backlog, for ever."""
+        core, failures = self._core, 0
         while True:
             self._wake.clear()
-            if desk.vouched and desk.spool.backlog() <= len(self._live):
+            if core.clock_verified and core.spool.backlog() <= len(self._live):
                 await self._wake.wait()
             elif self._held():
                 await asyncio.sleep(HOLD_POLL_S)
-            elif desk.vouched and (pause_s := self._backlog_pause_s()) > 0:
+            elif core.clock_verified and (pause_s := self._backlog_pause_s()) > 0:
                 await asyncio.sleep(pause_s)
-            elif await (self._drain(failures) if desk.vouched else self._race([])):
+            elif await (self._drain(failures) if core.clock_verified else self._race([])):
                 failures = 0
             else:
                 failures += 1
                 await asyncio.sleep(retry_s(failures, self._random.random()))
 
     def _backlog_pause_s(self) -> float:
-        quiet_s = until_quiet_s(time.time(), self._desk.timing, self._random.random())
+        quiet_s = until_quiet_s(time.time(), self._core.timing, self._random.random())
         return max(quiet_s, self._not_before_s - time.monotonic())
 
     async def _drain(self, failures: int) -> bool:
         """Sends one batch. It is never hedged, since nobody is waiting for it."""
-        entries = self._desk.due(self._batch_size, time.time(), self._live)
+        entries = self._core.due(self._batch_size, time.time(), self._live)
         if not entries:
             await asyncio.sleep(1.0)
             return True
@@ -105,13 +106,13 @@ class Uplink:
         return settled
 
     def _is_live(self, entry: Entry) -> bool:
-        return 0 <= time.time() - self._desk.timing.close_s(entry.window) < LIVE_S
+        return 0 <= time.time() - self._core.timing.close_s(entry.window) < LIVE_S
 
     async def _deliver_live(self, entry: Entry) -> None:
         failures = 0
         try:
-            while self._is_live(entry) and self._desk.clock.origin == entry.origin:
-                if self._held() or not self._desk.vouched:
+            while self._is_live(entry) and self._core.clock.origin == entry.origin:
+                if self._held() or not self._core.clock_verified:
                     await asyncio.sleep(HOLD_POLL_S)
                 elif await self._race([entry]):
                     return
@@ -123,56 +124,67 @@ class Uplink:
             self.wake()
 
     async def _race(self, entries: list[Entry]) -> bool:
-        router = self.router
-        hedge_s = router.hedge_s()
-        won, overtaken = await race(
-            router.order(),
-            hedge_s,
-            min(4 * hedge_s, RETRY_S_MAX),
-            lambda replica: self._tasks.start(self._ask(replica, entries, urgent=True)),
-        )
-        for replica in overtaken:
-            router.failed(replica, time.monotonic())
-        return won
+        """A hedged request. The losers run on, because cancelling one would close its connection."""
+        router, unanswered = self.router, list[int]()
+        order, hedge_s = router.order(), router.hedge_s()
+
+        async def attempt(replica: int) -> int | None:
+            unanswered.append(replica)
+            settled = await self._ask(replica, entries, urgent=True)
+            unanswered.remove(replica)
+            return replica if settled else None
+
+        attempts, patience_s = [partial(attempt, replica) for replica in order], min(4 * hedge_s, RETRY_S_MAX)
+        try:
+            winner = await first_good(self._tasks, attempts, lambda won: won is not None, hedge_s, patience_s)
+        except Unavailable:
+            return False
+        if winner is None:
+            return False
+        for overtaken in set(unanswered).intersection(order[: order.index(winner)]):
+            router.failed(overtaken, time.monotonic())
+        return True
 
     async def _ask(self, replica: int, entries: list[Entry], urgent: bool) -> bool:
         """One request. True if the replica agreed with our clock and settled every report."""
-        desk, router, link = self._desk, self.router, self.link
+        core, router, link = self._core, self.router, self.link
         if replica >= link.replicas:
             return False
-        desk.counters["requests"] += 1
+        core.counters["requests"] += 1
         try:
             await link.connect(replica)
             if self._held():
                 return False
-            origin, notices = desk.clock.origin, desk.notices.current()
-            backlog, reports = max(desk.spool.backlog() - len(entries), 0), [e.report for e in entries]
+            origin, notices = core.clock.origin, core.notices.current()
+            backlog, reports = max(core.spool.backlog() - len(entries), 0), [e.report for e in entries]
             texts = list(notices.values())
             batch = Batch(
-                desk.gateway,
+                core.gateway,
                 time.time(),
                 reports,
                 backlog,
                 texts,
-                desk.plan,
-                desk.proof,
+                core.plan,
+                core.proof,
                 FORMAT,
-                desk.withheld(),
+                core.withheld(),
             )
             started_s = time.monotonic()
             receipt = await link.post(replica, batch)
         except Unavailable as error:
             router.failed(replica, time.monotonic())
-            desk.unreachable(str(error))
+            core.unreachable(str(error))
             return False
         now_s = time.monotonic()
-        desk.notices.heard(notices)
+        core.notices.heard(notices)
         ahead_s = error_s(batch.sent_s, now_s - started_s, receipt.now_s)
-        if desk.judge_clock(origin, ahead_s):
+        if core.judge_clock(origin, ahead_s):
             self.wake()
-        for entry in desk.settle(entries, receipt):
+        for entry in core.settle(entries, receipt):
             if self._on_stored:
                 self._on_stored(entry)
+        if (receipt.resend or receipt.release) and core.spool.backlog():
+            self.wake()
         if receipt.retry_after_s > 0 and not urgent:
             self._not_before_s = now_s + min(receipt.retry_after_s, RETRY_AFTER_S_MAX) * (
                 1 + self._random.random()

@@ -7,7 +7,7 @@ from vicinal.core.arrays import Bools, Floats
 from vicinal.core.channels import has_leq, limits_of
 from vicinal.core.city import project_m
 from vicinal.core.kinds import Kinds, KindSpec
-from vicinal.core.report import FORMAT, lower_triangle
+from vicinal.core.report import FORMAT, decode_report, lower_triangle
 from vicinal.core.roster import Roster
 from vicinal.core.timing import Timing
 from vicinal.gateway.imputation.history import History
@@ -57,10 +57,23 @@ class Closer:
             simulated=simulated,
         )
 
-    def silence(self, window: int) -> bytes:
+    def silence(self, window: int, simulated: bool = False) -> bytes:
         """The report of a window in which nothing was heard."""
         nothing, size = np.array([np.nan], "<f4").tobytes(), len(self._roster.sensors)
-        return self._report(window, bytes(2 * size), nothing * size, nothing * len(self._with_leq))
+        return self._report(window, bytes(2 * size), nothing * size, nothing * len(self._with_leq), simulated=simulated)
+
+    def amended(self, body: bytes, crowded: dict[int, list[float]], suspect: Bools) -> bytes:
+        """The report with more suspects, and with the `crowded` sensors averaged over all their readings."""
+        report = decode_report(body)
+        means, leqs = (np.frombuffer(data, "<f4").copy() for data in (report.means, report.leqs))
+        for row, values in crowded.items():
+            means[row] = np.mean(values)
+            if row in self._with_leq:
+                leqs[self._with_leq == row] = np.log(np.exp(np.array(values) * NEPERS_PER_DB).mean()) / NEPERS_PER_DB
+        suspect = suspect & (np.frombuffer(report.counts, "<u2") > 0)
+        suspect[np.frombuffer(report.suspects, "<u2")] = True
+        places = suspect.nonzero()[0].astype("<u2").tobytes()
+        return _encode(msgspec.structs.replace(report, means=means.tobytes(), leqs=leqs.tobytes(), suspects=places))
 
     def _report(self, window: int, *arrays: bytes, simulated: bool = False) -> bytes:
         arrays += (b"",) * (7 - len(arrays))

@@ -2,52 +2,33 @@
 
 import math
 import sys
-from collections import Counter
 from collections.abc import Callable
-from dataclasses import dataclass
 
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
 from vicinal.core.channels import limits_of
-from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
 from vicinal.core.roster import Roster
 from vicinal.core.timing import Timing
 from vicinal.gateway.datagram import Datagram
+from vicinal.gateway.notices import Tally
+from vicinal.gateway.windowing.arrivals import Arrivals
+from vicinal.gateway.windowing.sheet import Sheet
 
-EDGE_S = 0.05
-"""Stamps this near either side of a period's boundary are taken for the same instant."""
-MIDDLE, OPENING, ENDING = 0, 1, 2
-"""Where in its period a reading was stamped."""
+COPY_MS = 100
+"""A reading with the value of another that is stamped this close is a restamped copy of it."""
+READINGS_PER_S_MAX = 100
 OPEN_WINDOWS_MAX = 400
 OPEN_BYTES_MAX = 8 << 20
+EXTRA_BYTES = 100
 
 
-@dataclass(slots=True)
-class Sheet:
-    """One window. Both arrays are (sensors, readings); a value is NaN until it is heard."""
+class ReadingBuffer:
+    """The windows that are in memory.
 
-    values: Floats
-    edges: Ints
-
-    @classmethod
-    def blank(cls, shape: tuple[int, int]) -> "Sheet":
-        return cls(np.full(shape, np.nan, "<f4"), np.zeros(shape, np.uint8))
-
-    @classmethod
-    def from_bytes(cls, data: bytes, shape: tuple[int, int]) -> "Sheet":
-        cells = shape[0] * shape[1]
-        values, edges = np.frombuffer(data, "<f4", cells), np.frombuffer(data, np.uint8, cells, 4 * cells)
-        return cls(values.reshape(shape).copy(), edges.reshape(shape).copy())
-
-    def to_bytes(self) -> bytes:
-        return self.values.tobytes() + self.edges.tobytes()
-
-
-class Intake:
-    """`recall` gives what was already reported of a window that is
-    no longer in memory: a blank sheet if nothing was, and None if it was complete.
+    `recall` gives what was already reported of one that is not: a blank sheet if nothing was, and None
+    if it was complete.
     """
 
     def __init__(
@@ -56,61 +37,63 @@ class Intake:
         timing: Timing,
         kind_table: Kinds,
         recall: Callable[[int], Sheet | None],
-        counters: Counter[str],
+        tally: Tally,
     ) -> None:
         self.windows = range(sys.maxsize)
         """Those that this roster applies to."""
         self.sheets: dict[int, Sheet] = {}
         self.changed: dict[int, float] = {}
         """Windows with readings that no report holds yet, and when the first of those came."""
-        sheet_bytes = 5 * len(roster.sensors) * timing.readings
-        self.windows_max = min(max(OPEN_BYTES_MAX // sheet_bytes, 6), OPEN_WINDOWS_MAX)
-        """How many sheets should be in memory at once."""
-        self._sensors = roster.names(kind_table)
+        self.names = roster.names(kind_table)
+        self.arrivals = Arrivals(len(self.names), timing)
         pairs = enumerate(zip(roster.sensors, roster.kinds, strict=True))
         self._row = {f"{sensor}/{kind_table[code].name}": row for row, (sensor, code) in pairs}
-        self._row |= {name: row for row, name in enumerate(self._sensors)}
+        self._row |= {name: row for row, name in enumerate(self.names)}
         self._low, self._high = limits_of(kind_table)[list(roster.kinds)].T.copy()
-        self._timing = timing
-        self._recall = recall
-        self._counters = counters
+        self._timing, self._recall, self._tally = timing, recall, tally
+        self._period_ms, self._window_ms = 1000 * timing.period_s, 1000 * timing.window_s
+        self._early_ms = min(3 * self._period_ms // 10, 3 * self._window_ms // 100)
+        """How much too early the first reading of a window may be stamped."""
+        self._windows_max = min(max(OPEN_BYTES_MAX // (8 * len(self.names) * timing.readings), 6), OPEN_WINDOWS_MAX)
+        self._extras = 0
         self._endings_seen = False
 
-    def hear(self, datagram: Datagram, now_s: float, allowed: range) -> None:
-        """Files the readings that belong to `allowed` windows, and counts the others."""
-        instants, timing = datagram.values.shape[1], self._timing
-        span_s = (instants - 1) * datagram.step_s
-        if span_s > self.windows_max * timing.window_s:
-            raise InputError(f"a datagram may span at most {self.windows_max} windows")
-        if (
-            not timing.start_s(self.windows.start) - span_s
-            <= datagram.time_s
-            < timing.start_s(self.windows.stop)
-        ):
-            return
-        if datagram.values.size == 1 and (row := self._row.get(datagram.sensors[0])) is not None:
-            value, (slot, edge) = datagram.values.item(), self._place(datagram.time_s)
-            if self._low.item(row) <= value <= self._high.item(row) and slot // timing.readings in allowed:
-                self._file_one(row, slot, value, edge, now_s)
-                return
-        rows, values = self._possible(datagram)
-        if instants == 1 or datagram.step_s == timing.period_s:
-            self._file_run(rows, values, datagram.time_s, now_s, allowed)
-            return
-        for k in range(instants):
-            self._file_run(rows, values[:, k : k + 1], datagram.time_s + k * datagram.step_s, now_s, allowed)
+    def crowded(self) -> bool:
+        """Whether old windows should be reported and forgotten before more are opened."""
+        return len(self.sheets) >= self._windows_max or self._extras * EXTRA_BYTES > OPEN_BYTES_MAX
 
-    def forget(self, before: int) -> None:
-        """Drops the sheets of older windows, if they have been reported as they stand."""
-        for window in [w for w in self.sheets if w < before and w not in self.changed]:
-            del self.sheets[window]
+    def hear(self, piece: Datagram, now_s: float, allowed: range) -> None:
+        """Files the readings that belong to `allowed` windows. A run of them must be a period apart."""
+        window, stamp = divmod(round(1000 * piece.time_s), self._window_ms)
+        if window not in self.windows:
+            return
+        if window not in allowed:
+            cause = "too_old" if window < allowed.start else "too_early"
+            self._tally.add(cause, piece.sensors[0], piece.values.size)
+        elif piece.values.size == 1 and (row := self._row.get(piece.sensors[0])) is not None:
+            if not math.isnan(value := piece.values.item()):
+                self.arrivals.note(row, *(piece.span_s or (piece.time_s, piece.time_s)), now_s)
+                if not self._low.item(row) <= value <= self._high.item(row):
+                    self._tally.add("impossible", piece.sensors[0])
+                    value = math.inf
+                self.file(row, window, stamp, value, now_s, piece.simulated)
+        else:
+            self._hear_many(piece, window, stamp, now_s)
+
+    def forget(self, before: int, now_s: float) -> None:
+        """Drops the sheets of older windows that have been reported as they stand, and are no longer fed."""
+        idle_s = math.inf if self.crowded() else now_s - 2 * self._timing.window_s
+        for window, sheet in list(self.sheets.items()):
+            if not before <= window <= before + 3 and window not in self.changed and sheet.touched_s < idle_s:
+                del self.sheets[window]
+        self._extras = sum(len(row) for sheet in self.sheets.values() for row in sheet.extra.values())
 
     def awaited(self, window: int) -> bool:
         """Whether a reading is missing from a sensor that was heard in this window or the one before."""
         sheet, before = self.sheets.get(window), self.sheets.get(window - 1)
         if sheet is None:
             return before is not None
-        missing = np.isnan(sheet.values)
+        missing = np.isnan(sheet.by_period(self._timing))
         if not missing.any():
             return False
         alive = ~missing.all(axis=1)
@@ -118,87 +101,146 @@ class Intake:
             alive |= ~np.isnan(before.values).all(axis=1)
         return bool(missing[alive].any())
 
-    def _possible(self, datagram: Datagram) -> tuple[Ints | slice, Floats]:
-        """The rows of the known sensors, and their values with NaN for the impossible ones."""
+    def _hear_many(self, piece: Datagram, window: int, stamp: int, now_s: float) -> None:
+        rows, values, distinct = self._screened(piece)
+        if not values.size:
+            return
+        self.arrivals.note(rows, *(piece.span_s or (piece.time_s, piece.time_s)), now_s)
+        sheet, first = self._sheet(window), stamp // self._period_ms
+        if sheet is None and stamp < self._window_ms - self._early_ms:
+            self._tally.add("repeats", count=values.size)
+            return
+        stamps = stamp + self._period_ms * np.arange(values.shape[1])
+        rest = values == values
+        if sheet and distinct and not (sheet.extra or self._may_straddle(stamp)):
+            where = rows, slice(first, first + values.shape[1])
+            held = sheet.values[where]
+            free = rest & np.isnan(held)
+            if count := int(np.count_nonzero(free)):
+                if count == free.size:
+                    sheet.values[where], sheet.stamps[where] = values, stamps
+                else:
+                    sheet.values[where] = np.where(free, values, held)
+                    sheet.stamps[where] = np.where(free, stamps, sheet.stamps[where])
+                accepted = int(np.count_nonzero(free & (values < np.inf)))
+                self._note(window, sheet, rows, stamps[-1], accepted, now_s, piece.simulated)
+            rest ^= free
+        if np.count_nonzero(rest):
+            numbers = np.arange(len(self.names))[rows].tolist()
+            for i, k in np.argwhere(rest).tolist():
+                self.file(numbers[i], window, stamps.item(k), values.item(i, k), now_s, piece.simulated)
+
+    def _screened(self, piece: Datagram) -> tuple[Ints | slice, Floats, bool]:
+        """The rows that have readings, those with the impossible ones infinite, and whether the rows differ."""
         rows: Ints | slice = slice(None)
-        values = datagram.values
-        if datagram.sensors != self._sensors:
-            places = [self._row.get(sensor, -1) for sensor in datagram.sensors]
+        values, distinct = piece.values, True
+        if piece.sensors != self.names:
+            places = [self._row.get(sensor, -1) for sensor in piece.sensors]
             rows = np.array(places)
             if -1 in places:
-                self._counters["unknown_sensor"] += places.count(-1)
+                self._tally.add("unknown_sensor", piece.sensors[places.index(-1)], places.count(-1))
                 rows, values = rows[rows >= 0], values[rows >= 0]
+            distinct = len(set(places) - {-1}) == len(rows)
         possible = (values >= self._low[rows, None]) & (values <= self._high[rows, None])
         if np.count_nonzero(possible) < possible.size:
-            self._counters["impossible"] += int(np.count_nonzero(~possible & ~np.isnan(values)))
-            values = np.where(possible, values, np.float32("nan"))
-        return rows, values
+            given, rows = values == values, np.arange(len(self.names))[rows]
+            if count := int(np.count_nonzero(wrong := given ^ possible)):
+                self._tally.add("impossible", self.names[rows[wrong.any(axis=1).argmax()]], count)
+                values = np.where(wrong, np.float32("inf"), values)
+            heard = given.any(axis=1)
+            rows, values = rows[heard], values[heard]
+        return rows, values, distinct
 
-    def _file_run(
-        self, rows: Ints | slice, values: Floats, time_s: float, now_s: float, allowed: range
-    ) -> None:
-        """`values` holds one column for each period from `time_s` on."""
-        (slot, edge), size = self._place(time_s), self._timing.readings
-        while values.size:
-            window, column = divmod(slot, size)
-            piece, values = values[:, : size - column], values[:, size - column :]
-            if window not in allowed:
-                self._counters["too_old" if window < allowed.start else "too_early"] += piece.size
-            elif edge != MIDDLE and self._endings_seen:
-                numbers = np.arange(len(self._sensors))[rows]
-                for i, k in np.argwhere(~np.isnan(piece)).tolist():
-                    self._file_one(int(numbers[i]), slot + k, piece[i, k], edge, now_s)
-            else:
-                self._file(window, (rows, slice(column, column + piece.shape[1])), piece, edge, now_s)
-            slot += size - column
-
-    def _file(
-        self, window: int, where: tuple[Ints | slice, slice], values: Floats, edge: int, now_s: float
-    ) -> None:
-        """The first reading of a period stands."""
-        sheet = self._sheet(window)
+    def file(self, row: int, window: int, stamp: int, value: float, now_s: float, simulated: bool) -> None:
+        """Files one reading, unless it is a copy. An infinite value only marks its period as rejected."""
+        sheet, column = self._sheet(window), max(stamp, 0) // self._period_ms
         if sheet is None:
+            self._tally.add("repeats")
             return
-        held = sheet.values[where]
-        fresh = np.isnan(held) & (values == values)
-        if count := int(np.count_nonzero(fresh)):
-            if count == fresh.size:
-                sheet.values[where], sheet.edges[where] = values, edge
-            else:
-                sheet.values[where] = np.where(fresh, values, held)
-                sheet.edges[where] = np.where(fresh, edge, sheet.edges[where])
-            self._note(window, sheet, count, now_s)
+        held = sheet.values.item(row, column)
+        taken = math.isfinite(held)
+        if value == math.inf:
+            if held == held:
+                return
+        elif taken or row in sheet.extra or self._may_straddle(stamp):
+            if self._is_copy(sheet, row, window, stamp, value):
+                return
+            if self._is_early_tick(sheet, row, window, stamp):
+                self.file(row, window + 1, stamp - self._window_ms, value, now_s, simulated)
+                return
+            if not self._has_room(sheet, row):
+                return
+        if taken:
+            sheet.extra.setdefault(row, {})[stamp] = value
+            self._extras += 1
+        else:
+            sheet.values[row, column], sheet.stamps[row, column] = value, stamp
+        self._note(window, sheet, row, stamp, value < math.inf, now_s, simulated)
 
-    def _file_one(self, row: int, slot: int, value: float, edge: int, now_s: float) -> None:
-        """As `_file`, without the cost of arrays. It also knows a copy stamped just across a boundary."""
-        if edge == ENDING and self._edge_at(row, slot) == OPENING:
-            # The sensor ticks on the boundary, and this is its next reading, a little early.
-            slot, edge = slot + 1, OPENING
-        across, twin = (slot + 1, OPENING) if edge == ENDING else (slot - 1, ENDING)
-        if edge != MIDDLE and self._edge_at(row, across) == twin:
-            return
-        window, column = divmod(slot, self._timing.readings)
-        sheet = self._sheet(window)
-        if sheet and math.isnan(sheet.values.item(row, column)):
-            sheet.values[row, column], sheet.edges[row, column] = value, edge
-            self._note(window, sheet, 1, now_s)
+    def _may_straddle(self, stamp: int) -> bool:
+        """Whether a copy of a reading with this stamp could be in the period before or after."""
+        phase = stamp % self._period_ms
+        if phase >= self._period_ms - COPY_MS:
+            self._endings_seen = True
+            return True
+        return phase < COPY_MS and self._endings_seen
+
+    def _is_fast(self, sheet: Sheet | None, row: int) -> bool:
+        return sheet is not None and len(sheet.extra.get(row, ())) > self._timing.readings
+
+    def _is_copy(self, sheet: Sheet, row: int, window: int, stamp: int, value: float) -> bool:
+        """Two values under one stamp cannot both be right, so then the sensor's window is not exact."""
+        fast = self._is_fast(sheet, row) or self._is_fast(self.sheets.get(window - 1), row)
+        within_ms = 0 if fast else COPY_MS
+        near = list(sheet.near(row, stamp, within_ms, self._period_ms))
+        side = -1 if stamp < COPY_MS else 1
+        if not COPY_MS <= stamp < self._window_ms - COPY_MS and (other := self.sheets.get(window + side)):
+            near += other.near(row, stamp - side * self._window_ms, within_ms, self._period_ms)
+        if any(held == value for _, held in near):
+            self._tally.add("repeats")
+            return True
+        if any(distance == 0 for distance, _ in near):
+            self._tally.add("conflicts", self.names[row])
+            sheet.doubtful.add(row)
+            return True
+        return False
+
+    def _is_early_tick(self, sheet: Sheet, row: int, window: int, stamp: int) -> bool:
+        """Whether the sensor ticks on the boundary, and this is the next window's first reading."""
+        size, before = self._timing.readings, self.sheets.get(window - 1)
+        return (
+            stamp >= self._window_ms - self._early_ms
+            and sheet.count(row) == size
+            and (before is None or before.count(row) <= size)
+            and window + 1 in self.windows
+        )
+
+    def _has_room(self, sheet: Sheet, row: int) -> bool:
+        if sheet.final is not None and sheet.final[row]:
+            self._tally.add("surplus", self.names[row])
+            return False
+        if len(sheet.extra.get(row, ())) >= READINGS_PER_S_MAX * self._timing.window_s:
+            self._tally.add("flood", self.names[row])
+            sheet.doubtful.add(row)
+            return False
+        return True
 
     def _sheet(self, window: int) -> Sheet | None:
-        return (self.sheets.get(window) or self._recall(window)) if window in self.windows else None
+        return self.sheets.get(window) or self._recall(window)
 
-    def _note(self, window: int, sheet: Sheet, count: int, now_s: float) -> None:
-        self.sheets[window] = sheet
+    def _note(
+        self,
+        window: int,
+        sheet: Sheet,
+        rows: Ints | slice | int,
+        stamp: int,
+        count: int,
+        now_s: float,
+        simulated: bool,
+    ) -> None:
+        self.sheets[window], sheet.touched_s = sheet, now_s
+        sheet.simulated |= simulated
+        if sheet.lags_s is not None:
+            sheet.lags_s[rows] = now_s - self._timing.start_s(window) - stamp / 1000
         self.changed.setdefault(window, now_s)
-        self._counters["readings"] += count
-
-    def _place(self, time_s: float) -> tuple[int, int]:
-        """The number of the period since the epoch, and where in it the stamp lies."""
-        slot, phase_s = divmod(time_s, self._timing.period_s)
-        edge = OPENING if phase_s < EDGE_S else ENDING if phase_s > self._timing.period_s - EDGE_S else MIDDLE
-        self._endings_seen |= edge == ENDING
-        return int(slot), edge
-
-    def _edge_at(self, row: int, slot: int) -> int:
-        window, column = divmod(slot, self._timing.readings)
-        sheet = self.sheets.get(window)
-        return MIDDLE if sheet is None else int(sheet.edges[row, column])
+        self._tally.counts["readings"] += count

@@ -1,69 +1,117 @@
 """The open windows of one list of sensors, and their way into the spool."""
 
-from collections import Counter
-
 import numpy as np
 
-from vicinal.core.kinds import Kinds
 from vicinal.core.report import decode_report
 from vicinal.core.roster import Roster
-from vicinal.core.timing import Timing
+from vicinal.gateway.clock import Clock
+from vicinal.gateway.notices import Tally
 from vicinal.gateway.spool.spool import Entry, Spool
 from vicinal.gateway.windowing.aggregate import Closer
-from vicinal.gateway.windowing.buffer import Intake, Sheet
+from vicinal.gateway.windowing.buffer import ReadingBuffer
+from vicinal.gateway.windowing.sheet import UNDATED, Sheet, complete_rows
+from vicinal.site.gateway_file import GatewayFile
+
+LATE_GATHER_S = 1.0
+"""Late readings of one window are gathered for this long, to make one report and not many."""
+DELAYED_GATHER_S = 10.0
+"""For this long instead if sensors are steadily late, since the rest of the window is then on its way."""
+LATE_AT_ONCE_MAX = 16
 
 
-class Book:
-    """Everything in it is filed under one clock `origin`. It leaves the reports that it spools in `made`."""
+class OpenWindows:
+    """Everything in it is filed under one clock. It leaves the reports that it spools in `made`."""
 
     def __init__(
-        self,
-        roster: Roster,
-        timing: Timing,
-        kind_table: Kinds,
-        spool: Spool,
-        origin: int,
-        counters: Counter[str],
-        made: list[Entry],
-        site: str,
+        self, roster: Roster, file: GatewayFile, spool: Spool, clock: Clock, tally: Tally, made: list[Entry]
     ) -> None:
-        self.roster, self.kind_table = roster, kind_table
-        self.intake = Intake(roster, timing, kind_table, self._recall, counters)
-        self._closer = Closer(roster, timing, kind_table, site)
-        self._spool, self._origin, self._counters, self._made = spool, origin, counters, made
-        self._shape, self._digest = (len(roster.sensors), timing.readings), roster.digest()
+        self.roster, self.kind_table, self.digest = roster, file.kind_table, roster.digest()
+        self.buffer = ReadingBuffer(roster, file.timing, self.kind_table, self._recall, tally)
+        self.shape = len(roster.sensors), file.timing.readings
+        self._closer = Closer(roster, file.timing, self.kind_table, file.site)
+        self._timing, self._spool, self._clock, self._tally, self._made = (
+            file.timing,
+            spool,
+            clock,
+            tally,
+            made,
+        )
+        self._simulated = False
 
-    def close(self, window: int) -> None:
-        if window in self.intake.changed:
-            self.report(window)
-        elif window - 1 in self.intake.sheets and not self._spool.newest(window, self._origin):
-            # The sensors have just fallen silent. Saying so spares the centre its wait for this gateway.
-            self._file(window, self._closer.silence(window), Sheet.blank(self._shape).to_bytes())
+    def close(self, window: int, now_s: float) -> None:
+        sheet, arrivals = self.buffer.sheets.get(window), self.buffer.arrivals
+        if window in self.buffer.changed:
+            self.report(window, now_s)
+        arrivals.close(window, (sheet.values == sheet.values).sum(axis=1) > 1 if sheet else None, now_s)
+        if not sheet and arrivals.any_in_touch(window) and not self._spool.newest(window, self._clock.origin):
+            # It spares the centre its wait, and shows that the sensors are only slow or late.
+            self._file(
+                window, self._closer.silence(window, self._simulated), b""
+            )
 
-    def report(self, window: int) -> None:
-        sheet = self.intake.sheets[window]
-        del self.intake.changed[window]
-        if report := self._closer.close(window, sheet.values):
-            self._file(window, report, sheet.to_bytes() if np.isnan(sheet.values).any() else b"")
+    def report_late(self, current: int, now_s: float) -> list[float]:
+        """Reports the other windows that have changed and are due. Returns when each of the rest is."""
+        buffer = self.buffer
+        late = {w: since_s for w, since_s in buffer.changed.items() if not current <= w <= current + 1}
+        delayed = bool(late) and buffer.arrivals.offset(now_s).any()
+        gather_s = 0.0 if buffer.crowded() else DELAYED_GATHER_S if delayed else LATE_GATHER_S
+        newest = sorted(late)[-2:] if delayed else [current - 1]
+        ripe = [w for w in late if late[w] + gather_s <= now_s or (w in newest and not buffer.awaited(w))]
+        for window in sorted(ripe)[:LATE_AT_ONCE_MAX]:
+            self.report(window, now_s)
+            del late[window]
+        buffer.forget(current - 2, now_s)
+        return [since_s + gather_s for since_s in late.values()]
 
-    def flush(self) -> None:
-        for window in sorted(self.intake.changed):
-            self.report(window)
+    def report(self, window: int, now_s: float) -> None:
+        sheet = self.buffer.sheets[window]
+        del self.buffer.changed[window]
+        values, self._simulated = sheet.by_period(self._timing), sheet.simulated
+        if not (report := self._closer.close(window, values, sheet.simulated)):
+            return
+        complete = complete_rows(values)
+        crowded = {row: [value for _, value in sheet.readings(row)] for row in sheet.extra if complete[row]}
+        misdated = self.buffer.arrivals.misdated(now_s)
+        if crowded or misdated.any():
+            report = self._closer.amended(report, crowded, misdated)
+        for row in crowded:
+            if len(crowded[row]) > self._timing.readings + 1:
+                self._tally.add("fast", self.buffer.names[row])
+        sheet.final = complete
+        self._file(window, report, b"" if complete.all() and sheet.lags_s is None else sheet.to_bytes())
 
-    def make_room(self, keep_from: int) -> None:
-        """When a long backlog of readings has opened too many windows, reports the oldest at once."""
-        if len(self.intake.sheets) > self.intake.windows_max:
-            for window in sorted(self.intake.changed)[: -self.intake.windows_max // 2]:
-                self.report(window)
-            self.intake.forget(keep_from)
+    def flush(self, now_s: float) -> None:
+        for window in sorted(self.buffer.changed):
+            self.report(window, now_s)
+
+    def refile(self, window: int, sheet: Sheet, shifts_s: dict[int, float], now_s: float) -> set[int]:
+        """Files these rows of a stored sheet again, each moved in time. Returns their windows."""
+        window_ms, windows = 1000 * self._timing.window_s, set()
+        for row, shift_s in shifts_s.items():
+            for stamp, value in sheet.readings(row):
+                onward, moved = divmod(stamp + round(1000 * shift_s), window_ms) if shift_s else (0, stamp)
+                if stamp != UNDATED:
+                    self.buffer.file(row, window + onward, moved, value, now_s, sheet.simulated)
+                    windows.add(window + onward)
+        return windows
 
     def _file(self, window: int, report: bytes, sheet: bytes) -> None:
-        self._made.append(self._spool.add(window, self._origin, report, sheet))
-        self._counters["reports"] += 1
+        self._made.append(self._spool.add(window, self._clock.origin, report, sheet, self._clock.basis))
+        self._tally.counts["reports"] += 1
 
     def _recall(self, window: int) -> Sheet | None:
         """Without a record, the report will hold only the new readings. The centre keeps the fuller."""
-        record = self._spool.newest(window, self._origin)
-        if record is None or decode_report(record.report).roster != self._digest:
-            return Sheet.blank(self._shape)
-        return Sheet.from_bytes(record.sheet, self._shape) if record.sheet else None
+        origin, verified = self._clock.origin, self._spool.trusts(self._clock.origin)
+        record = self._spool.newest(window, origin, own_only=bool(self._clock.error_s))
+        report = record and decode_report(record.report)
+        if not (record and report and report.roster == self.digest and (record.sheet or any(report.counts))):
+            sheet = Sheet.blank(self.shape)
+            sheet.lags_s = None if verified else np.full(self.shape[0], np.nan)
+            return sheet
+        if not record.sheet:
+            return None
+        sheet = Sheet.from_bytes(record.sheet, self.shape)
+        sheet.final = complete_rows(sheet.by_period(self._timing))
+        if verified or record.origin != origin:
+            sheet.lags_s = None
+        return sheet

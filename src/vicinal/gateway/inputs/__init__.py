@@ -1,0 +1,1 @@
+"""The ways by which readings reach a gateway, besides datagrams: MQTT and HTTP, with JSON payloads."""

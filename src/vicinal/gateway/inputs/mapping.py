@@ -1,0 +1,188 @@
+"""Reads one device's JSON message by a mapping of its fields, with presets for LoRaWAN network servers."""
+
+import re
+from collections import OrderedDict
+from contextlib import suppress
+from dataclasses import dataclass, replace
+from datetime import datetime
+from typing import Any
+
+from vicinal.core.errors import InputError
+from vicinal.core.kinds import Kinds
+from vicinal.gateway.datagram import TIME_S_MAX
+from vicinal.gateway.inputs.readings import Message, Parsed, Reading, Sensors, is_number
+from vicinal.gateway.inputs.settings import Field, PayloadSettings
+
+FRAME_MEMORY_S = 3600.0
+FRAMES_MAX = 10_000
+_TOPIC_LEVEL = re.compile(r"topic\[(-?\d+)\]")
+_ALIASES = {"pm2_5": "pm25", "pm2.5": "pm25", "o3": "ozone"}
+
+
+@dataclass(frozen=True)
+class _Paths:
+    ids: tuple[str, ...] = ("id",)
+    """The first that is on the gateway's list names the device."""
+    time: str = "time"
+    values: str = ""
+    history: str = "history"
+    history_time: str = "timestamp"
+    port: str = ""
+    """Where it is given, a message without it is the network's own business, and not an uplink."""
+    frame: tuple[str, str] | None = None
+    """The counter and the bytes, by which a frame that returns under a new stamp is known."""
+
+
+_PRESETS = {
+    "json": _Paths(),
+    "chirpstack": _Paths(
+        ("deviceInfo.devEui", "deviceInfo.deviceName"), "time", "object", port="fPort", frame=("fCnt", "data")
+    ),
+    "tts": _Paths(
+        ("end_device_ids.device_id", "end_device_ids.dev_eui"),
+        "uplink_message.received_at",
+        "uplink_message.decoded_payload",
+        port="uplink_message.f_port",
+        frame=("uplink_message.f_cnt", "uplink_message.frm_payload"),
+    ),
+}
+
+
+class MappedParser:
+    def __init__(self, settings: PayloadSettings, kind_table: Kinds) -> None:
+        names = "time", "values", "history", "history_time"
+        given: dict[str, Any] = {
+            name: path for name in names if (path := getattr(settings, name)) is not None
+        }
+        if settings.id:
+            given["ids"] = (settings.id,)
+        self._paths = replace(_PRESETS[settings.format], **given)
+        self._needs_time = settings.format != "json" or bool(settings.time)
+        self._fields = {
+            path: Field(each) if isinstance(each, str) else each
+            for path, each in (settings.fields or {}).items()
+        }
+        for each in self._fields.values():
+            kind_table.named(each.kind)
+        self._frames: OrderedDict[tuple[str, str, str], float] = OrderedDict()
+
+    def __call__(self, message: Message, sensors: Sensors) -> Parsed:
+        """Raises `InputError` if the message as a whole is wrong."""
+        document, parsed = message.json(), Parsed()
+        for each in document if isinstance(document, list) else [document]:
+            try:
+                self._add_device(parsed, each, message, sensors)
+            except InputError as error:
+                parsed.problems.append(str(error))
+        return parsed
+
+    def _add_device(self, parsed: Parsed, document: Any, message: Message, sensors: Sensors) -> None:
+        paths = self._paths
+        names = [
+            str(name) for path in paths.ids if (name := _id_at(document, path, message.topic)) is not None
+        ]
+        if not names:
+            raise InputError(f"the message has no {paths.ids[0]!r} to name its device")
+        if paths.port and not _at(document, paths.port):
+            return
+        if (device := next(filter(None, map(sensors.device, names)), None)) is None:
+            parsed.unknown.append(names[0])
+            return
+        if _at(document, "simulated") is True:
+            raise InputError(f"{device!r} sent a simulated message")
+        if not isinstance(values := _at(document, paths.values), dict):
+            raise InputError(f"{device!r} sent no {paths.values!r}: its decoder is missing, or failed")
+        if not self._is_repeat(device, document, message.received_s):
+            self._add_values(parsed, device, values, _at(document, paths.time), message, sensors)
+
+    def _add_values(
+        self,
+        parsed: Parsed,
+        device: str,
+        values: dict[str, Any],
+        stamp: Any,
+        message: Message,
+        sensors: Sensors,
+    ) -> None:
+        paths, history = self._paths, _at(values, self._paths.history) if self._paths.history else None
+        kinds = sensors.kinds[device]
+        fields = self._fields or {
+            path: Field(kind) for path, kind in (_ALIASES | {k: k for k in kinds}).items()
+        }
+        entries = [(values, stamp, paths.time, self._needs_time)]
+        if isinstance(history, list):
+            entries += [(each, _at(each, paths.history_time), paths.history_time, True) for each in history]
+        found = False
+        for entry, stamp, time_path, needs_time in entries:
+            for path, field in fields.items():
+                if field.kind not in kinds or (value := _at(entry, path)) is None:
+                    continue
+                found = True
+                if (number := _number(value)) is None:
+                    parsed.problems.append(
+                        f"{device!r} sent {path!r} as {value!r:.40}, which is not a number"
+                    )
+                elif stamp is None and not needs_time and message.replayed:
+                    parsed.undated += 1
+                else:
+                    time_s = (
+                        _time_s(stamp, device, time_path)
+                        if needs_time or stamp is not None
+                        else message.received_s
+                    )
+                    parsed.readings.append(
+                        Reading(device, field.kind, time_s, number * field.scale + field.offset)
+                    )
+        if not found and not values.keys() & fields.keys():
+            raise InputError(
+                f"{device!r} sent none of its kinds ({', '.join(kinds)}), only {', '.join(values):.80}"
+            )
+
+    def _is_repeat(self, device: str, document: Any, now_s: float) -> bool:
+        if self._paths.frame is None or (data := _at(document, self._paths.frame[1])) is None:
+            return False
+        key, frames = (device, str(_at(document, self._paths.frame[0])), str(data)[:400]), self._frames
+        while frames and (len(frames) >= FRAMES_MAX or next(iter(frames.values())) < now_s - FRAME_MEMORY_S):
+            frames.popitem(last=False)
+        repeat = key in frames
+        frames.setdefault(key, now_s)
+        return repeat
+
+
+def _at(document: Any, path: str) -> Any:
+    """None where there is nothing. A key may itself hold a dot, and a number picks from an array."""
+    if not path:
+        return document
+    if isinstance(document, dict) and path in document:
+        return document[path]
+    key, _, rest = path.partition(".")
+    if isinstance(document, list) and key.isdecimal() and int(key) < len(document):
+        return _at(document[int(key)], rest)
+    return _at(document[key], rest) if isinstance(document, dict) and key in document else None
+
+
+def _id_at(document: Any, path: str, topic: str) -> str | int | None:
+    if level := _TOPIC_LEVEL.fullmatch(path):
+        with suppress(IndexError):
+            return topic.split("/")[int(level[1])]
+    name = _at(document, path)
+    return name if isinstance(name, str | int) else None
+
+
+def _number(value: Any) -> float | None:
+    """Many devices send their numbers as text."""
+    with suppress(ValueError):
+        value = float(value) if isinstance(value, str) else value
+    return float(value) if is_number(value) else None
+
+
+def _time_s(stamp: Any, device: str, path: str) -> float:
+    """From Unix seconds or milliseconds, whose ranges do not overlap, or from ISO 8601 with a zone."""
+    if (number := _number(stamp)) is not None and 0 < number < 1000 * TIME_S_MAX:
+        return number if number < TIME_S_MAX else number / 1000
+    with suppress(ValueError, TypeError, OverflowError):
+        if (moment := datetime.fromisoformat(stamp)).tzinfo:
+            return moment.timestamp()
+    raise InputError(
+        f"{device!r} sent {path!r} as {stamp!r:.40}, and not a Unix time or ISO 8601 with a zone"
+    )

@@ -1,0 +1,93 @@
+"""When each sensor's readings arrive: its cadence, its delay, and how long a closing window need wait."""
+
+from collections import deque
+
+import numpy as np
+
+from vicinal.core.arrays import Bools, Ints
+from vicinal.core.timing import Timing
+
+WAIT_S_MAX = 0.15
+WAIT_MARGIN_S = 0.02
+WAIT_WINDOWS = 6
+"""A close waits as long as any reading of this many windows needed after the end of its period."""
+SLACK_S = 3.0
+"""A reading is on time from this long before its stamp until this long after its period's length."""
+STEADY_S = 5.0
+MISDATED_S = 30.0
+"""A sensor that is steadily this late, or any early, while most are on time, has a wrong clock."""
+CADENCE_S_MAX = 900.0
+"""The gap that is allowed to a sensor which has been heard only once."""
+OVERDUE_GAPS = 2.5
+"""So that one lost message does not make a slow sensor silent."""
+
+
+class Arrivals:
+    """Every array has an entry for each sensor. Times are those of arrival."""
+
+    def __init__(self, sensors: int, timing: Timing) -> None:
+        self._timing = timing
+        self._prompt_s, self._off_s, self._since_s = np.full((3, sensors), -np.inf)
+        """When it was last on time, when it last was not, and since when it has had `lag_s`."""
+        self.lag_s = np.zeros(sensors)
+        self._overruns_s = deque([WAIT_S_MAX] * (WAIT_WINDOWS - 3) + [-np.inf], WAIT_WINDOWS)
+        self._closed_s = -np.inf
+        self._heard = np.full(sensors, -np.inf)
+        """The last window in which it was heard."""
+        self._gaps = np.full((sensors, 3), np.nan)
+        """The last three between such windows. Their median is its cadence, so an outage changes nothing."""
+
+    def note(self, rows: Ints | slice | int, first_s: float, last_s: float, now_s: float) -> None:
+        """A message came with readings of these sensors, stamped from `first_s` to `last_s`."""
+        period_s = self._timing.period_s
+        if first_s - SLACK_S <= now_s <= last_s + period_s + SLACK_S:
+            self._prompt_s[rows] = now_s
+            if (
+                self._overruns_s[-1]
+                < (overrun_s := now_s - last_s + last_s % period_s - period_s)
+                <= WAIT_S_MAX
+            ):
+                self._overruns_s[-1] = overrun_s
+            return
+        lag_s = now_s - (last_s if now_s > last_s else first_s)
+        steady = (np.abs(self.lag_s[rows] - lag_s) <= period_s + SLACK_S) & (
+            self._since_s[rows] > self._prompt_s[rows]
+        )
+        self._since_s[rows] = np.where(steady, self._since_s[rows], now_s)
+        self.lag_s[rows] = np.where(steady, self.lag_s[rows], lag_s)
+        self._off_s[rows] = now_s
+
+    def wait_s(self) -> float:
+        """How long after its end a window's missing readings may still be on their way."""
+        return min(max(max(self._overruns_s) + WAIT_MARGIN_S, 0.0), WAIT_S_MAX)
+
+    def close(self, window: int, several: Bools | None, now_s: float) -> None:
+        """Learns the cadences. `several` marks the sensors with more than one reading in the window."""
+        heard = np.maximum(self._prompt_s, self._off_s) > self._closed_s
+        gaps = window - self._heard
+        if several is not None:
+            gaps[several & np.isinf(gaps)] = 1
+        known = heard & np.isfinite(gaps)
+        latest = np.column_stack([self._gaps[:, 1:], gaps])
+        self._gaps[known] = np.where(np.isnan(latest), gaps[:, None], latest)[known]
+        self._heard[heard], self._closed_s = window, now_s
+        self._overruns_s.append(-np.inf)
+
+    def any_in_touch(self, window: int) -> bool:
+        """Whether any sensor is not yet overdue in this window, by its own cadence."""
+        gaps = np.sort(self._gaps, axis=1)[:, 1]
+        allowed = np.where(gaps == 1, 1, OVERDUE_GAPS * gaps)
+        allowed[np.isnan(gaps)] = max(CADENCE_S_MAX / self._timing.window_s, 1)
+        return bool((window - self._heard <= allowed).any())
+
+    def offset(self, now_s: float) -> Bools:
+        """The sensors whose readings keep coming at one distance from their stamps."""
+        lately = self._off_s >= now_s - CADENCE_S_MAX
+        steady = (self._since_s > self._prompt_s) & (self._off_s >= self._since_s + STEADY_S)
+        return np.asarray(lately & steady)
+
+    def misdated(self, now_s: float) -> Bools:
+        """Those of them whose own clock is the likely cause, since most of the others are on time."""
+        wrong = self.offset(now_s) & ((self.lag_s < 0) | (self.lag_s >= MISDATED_S + self._timing.period_s))
+        prompt = (self._prompt_s > self._off_s) & (self._prompt_s >= now_s - CADENCE_S_MAX)
+        return np.asarray(wrong & (np.count_nonzero(prompt) > np.count_nonzero(wrong)))
