@@ -11,7 +11,7 @@ from typing import Any
 import msgspec
 
 from vicinal.core.errors import InputError, Unavailable
-from vicinal.node.messages.cluster import AskNews, Grants, News, SiteReply, SiteRequest
+from vicinal.node.messages.cluster import AskNews, Grants, News, Release, SiteReply, SiteRequest
 from vicinal.replication.messages import Done
 from vicinal.rpc.connection import Channel
 from vicinal.site import paths
@@ -41,7 +41,7 @@ class AdminClient:
         return sorted(name for name, shown in self._certificates.items() if self.access.peer(shown) != name)
 
     async def call(
-        self, name: str, request: SiteRequest, timeout_s: float = ASK_S, anyone: bool = False
+        self, name: str, request: SiteRequest | Release, timeout_s: float = ASK_S, anyone: bool = False
     ) -> Any:
         if name not in self._channels or self._channels[name].closed.is_set():
             node = self.site.node(name)
@@ -62,7 +62,7 @@ class AdminClient:
         return await self._channels[name].call(request, timeout_s)
 
     async def call_all(
-        self, request: SiteRequest, names: list[str] | None = None, anyone: bool = False
+        self, request: SiteRequest | Release, names: list[str] | None = None, anyone: bool = False
     ) -> dict[str, Any]:
         """The answers of those that give one."""
 

@@ -67,7 +67,9 @@ class GatewayCore:
         self.lists = []
         for roster, windows in spans.items():
             kept = old.pop((roster, file.kind_table), None)
-            self.lists.append(kept or OpenWindows(roster, file, self.spool, self.clock, self.tally, self._made))
+            self.lists.append(
+                kept or OpenWindows(roster, file, self.spool, self.clock, self.tally, self._made)
+            )
             self.lists[-1].buffer.windows = windows
         for each in old.values():
             each.flush(now_s)
@@ -81,7 +83,11 @@ class GatewayCore:
             self.notices.tell("malformed", f"dropped a datagram: {error}")
             return False
         sensors, instants = readings.values.shape
-        if instants > 1 or sensors > len(self.file.roster.sensors) or readings.time_s < now_s - self.timing.window_s:
+        if (
+            instants > 1
+            or sensors > len(self.file.roster.sensors)
+            or readings.time_s < now_s - self.timing.window_s
+        ):
             return self.take(readings.sensors[0], readings.pieces(self.timing), len(data), now_s)
         jumped = self._follow_clock(now_s)
         self._file_piece(readings, now_s)
@@ -161,7 +167,9 @@ class GatewayCore:
             lag_s = max(buffer.arrivals.lag_s[rows].tolist(), key=abs)
             when = f"up to {abs(lag_s):,.0f} s {'after' if lag_s > 0 else 'before'} their stamps"
             names = listed([buffer.names[row] for row in rows])
-            self.notices.tell("lag", f"readings keep coming {when}, through a delay or a wrong clock: {names}")
+            self.notices.tell(
+                "lag", f"readings keep coming {when}, through a delay or a wrong clock: {names}"
+            )
         else:
             self.notices.withdraw("lag")
         if self.clock_verified and (count := self.withheld()):

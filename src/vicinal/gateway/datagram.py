@@ -52,7 +52,9 @@ class Datagram:
             rows = max(PIECE_READINGS // (end - first), 1)
             for row in range(0, len(self.sensors), rows):
                 values = self.values[row : row + rows, first:end]
-                yield Datagram(self.sensors[row : row + rows], time_s, self.step_s, values, self.simulated, span_s)
+                yield Datagram(
+                    self.sensors[row : row + rows], time_s, self.step_s, values, self.simulated, span_s
+                )
             first = end
 
 

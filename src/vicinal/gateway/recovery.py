@@ -41,7 +41,9 @@ def place_withheld(core: GatewayCore) -> Iterator[Entry | None]:
         rows = np.flatnonzero(np.isfinite(sheet.values).any(axis=1)).tolist()
         lags_s = np.full(windows.shape[0], np.nan) if sheet.lags_s is None else sheet.lags_s
         shifts_s = {row: s for row in rows if (s := correction_s(lags_s[row], ahead_s)) is not None}
-        for window in sorted(windows.refile(record.window, sheet, shifts_s, now_s) & windows.buffer.changed.keys()):
+        for window in sorted(
+            windows.refile(record.window, sheet, shifts_s, now_s) & windows.buffer.changed.keys()
+        ):
             windows.report(window, now_s)
         yield entry if len(shifts_s) == len(rows) else None
 
@@ -72,7 +74,9 @@ def restore_draft(core: GatewayCore, path: Path, now_s: float) -> None:
     except (VicinalError, OSError) as error:
         core.notices.tell("draft", f"the open window's readings from before the restart are lost: {error}")
         return
-    if draft.site == core.site and (core.spool.trusts(draft.origin) or abs(draft.origin - core.clock.origin) <= 1):
+    if draft.site == core.site and (
+        core.spool.trusts(draft.origin) or abs(draft.origin - core.clock.origin) <= 1
+    ):
         for digest, window, data in draft.sheets:
             for each in core.lists:
                 if each.digest == digest:

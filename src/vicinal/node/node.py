@@ -22,6 +22,7 @@ from vicinal.node.cluster.config_repair import Mender
 from vicinal.node.cluster.config_state import Registry
 from vicinal.node.ingest.forwarder import Courier
 from vicinal.node.ingest.handler import Ingest
+from vicinal.node.ingest.orders import GatewayOrders
 from vicinal.node.ingest.routing_table import Routes
 from vicinal.node.messages import reader
 from vicinal.node.messages.cluster import SiteRequest
@@ -69,7 +70,9 @@ class Node:
         )
         mesh.edit_in_use = lambda: registry.edit_in_use
         courier = Courier(site, self._cells, mesh, background)
-        self._ingest = Ingest(site, access, self._clock, courier, self._routes, registry)
+        self._ingest = Ingest(
+            site, access, self._clock, courier, self._routes, registry, GatewayOrders(data_dir)
+        )
         self._link = Link(access, self._ingest, registry, self._from_peer)
         self._reads = ReadProcess(
             [str(site.path), name, str(data_dir)],

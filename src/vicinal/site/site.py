@@ -432,7 +432,7 @@ def new_gateway(
         token=token,
         ca_pem=ca_pem,
         links=gateway_file.links_to(replicas, settings),
-        udp_host=port_allocation.LOOPBACK if is_local(settings.nodes) else "0.0.0.0",
+        udp_host=port_allocation.LOOPBACK,
         udp_port=udp_port,
         timing=settings.timing,
         ranges=settings.ranges,

@@ -23,6 +23,7 @@ from vicinal.storage.database import Database, File, connect, explained
 from vicinal.storage.datadir import TIMELINE, Stamp, check_stamp, read_stamp, write_stamp
 from vicinal.storage.disk import Disk
 from vicinal.storage.files import CellFiles
+from vicinal.storage.restoration import note_restoration
 from vicinal.storage.serials import Span
 
 FORMAT = 2
@@ -129,6 +130,7 @@ def restore(site: Site, node: str, backup: Path, data_dir: Path, progress: Progr
             shutil.rmtree(target.folder / damage.FOLDER, ignore_errors=True)  # The backup keeps them.
         keep_plans(site.configurations, draft)
         _copy_timeline(backup, draft)
+        note_restoration(draft, manifest.taken_s)
         if manifest.credentials:
             Access(site.path, draft).adopt(manifest.credentials)
     return Restored(manifest.taken_s or None, windows, losses)

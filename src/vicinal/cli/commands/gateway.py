@@ -17,10 +17,16 @@ def command(
     gateway_id: Annotated[str, typer.Option("--id", metavar="ID", help="The gateway's id in sensors.csv.")],
     data: Annotated[Path | None, typer.Option(metavar="DIR", help="Its spool. Default: inside SITE.")] = None,
     mqtt: Annotated[
-        str, typer.Option(metavar="mqtt://HOST:PORT/TOPIC", help="Also take readings from this broker.", show_default=False)
+        str,
+        typer.Option(
+            metavar="mqtt://HOST:PORT/TOPIC", help="Also take readings from this broker.", show_default=False
+        ),
     ] = "",
     listen: Annotated[
-        str, typer.Option(metavar="HOST", help="Take datagrams on this address. New sites use loopback.", show_default=False)
+        str,
+        typer.Option(
+            metavar="HOST", help="Take datagrams on this address. New sites use loopback.", show_default=False
+        ),
     ] = "",
     hold: Annotated[bool, typer.Option("--hold", help="Make it stop sending, but go on spooling.")] = False,
     resume: Annotated[bool, typer.Option("--resume", help="Make it send again.")] = False,

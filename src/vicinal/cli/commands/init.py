@@ -31,11 +31,16 @@ def command(
     cell_sensors: Annotated[
         int, typer.Option(min=1, help="About how many sensors a cell may hold.")
     ] = 65_000,
+    window: Annotated[int, typer.Option(metavar="SECONDS", min=1, help="The length of a window.")] = 10,
+    period: Annotated[
+        int, typer.Option(metavar="SECONDS", min=1, help="The time between one sensor's readings.")
+    ] = 1,
 ) -> None:
     """Write a deployment's settings and credentials."""
     from msgspec.structs import replace
 
     from vicinal.core.kinds import DEFAULT_KINDS
+    from vicinal.core.timing import Timing
     from vicinal.site import paths
     from vicinal.site.boundaries import read_districts
     from vicinal.site.settings import read_kinds
@@ -48,7 +53,9 @@ def command(
             contents, districts=read_districts(districts, district_id_property, district_name_property)
         )
     addresses = None if nodes is None else nodes.split(",")
-    made = create_site(site, contents, addresses, sensors_max=cell_sensors, kinds=own_kinds)
+    made = create_site(
+        site, contents, addresses, sensors_max=cell_sensors, timing=Timing(window, period), kinds=own_kinds
+    )
     city = made.newest.city
     print(
         f"Wrote {site}. Sensors: {len(city):,}. Gateways: {len(city.gateway_ids):,}. "

@@ -27,7 +27,9 @@ async def serving(settings: HttpSettings, receiver: Receiver) -> AsyncIterator[N
         if not hmac.compare_digest(shown, expected):
             receiver.core.counters["unauthorized"] += 1
             problem = "send the token of inputs.toml as `Authorization: Bearer TOKEN`"
-            return web.json_response({"problems": [problem]}, status=401, headers={"WWW-Authenticate": "Bearer"})
+            return web.json_response(
+                {"problems": [problem]}, status=401, headers={"WWW-Authenticate": "Bearer"}
+            )
         parsed = receiver.receive(Message(await request.read(), time.time()))
         problems = parsed.problems + [f"{name!r} is not on this gateway's list" for name in parsed.unknown]
         answer = {"readings": len(parsed.readings), "problems": problems[:PROBLEMS_SHOWN]}

@@ -19,11 +19,13 @@ class Receiver:
         self.core = core
         self._nudge = nudge
         self._file, self._sensors = core.file, Sensors(core.file)
-        self._parse = parse_senml if settings.format == "senml" else MappedParser(settings, core.file.kind_table)
+        self._parse = (
+            parse_senml if settings.format == "senml" else MappedParser(settings, core.file.kind_table)
+        )
         self._heard_own = False
 
     def receive(self, message: Message, shared: bool = False) -> Parsed:
-        """A `shared` topic carries other gateways' sensors too, so once ours are heard they are no trouble."""
+        """A `shared` topic has other gateways' sensors too. Once ours are heard, they are no trouble."""
         core = self.core
         if core.file is not self._file:
             self._file, self._sensors = core.file, Sensors(core.file)

@@ -26,7 +26,9 @@ def parse_senml(message: Message, sensors: Sensors) -> Parsed:
     """Raises `InputError` if the pack as a whole is wrong."""
     pack, parsed = message.json(), Parsed()
     if not (isinstance(pack, list) and all(isinstance(record, dict) for record in pack)):
-        raise InputError("not SenML, which is an array of objects; for other JSON, set a format in inputs.toml")
+        raise InputError(
+            "not SenML, which is an array of objects; for other JSON, set a format in inputs.toml"
+        )
     bases: dict[str, Any] = {"bn": "", "bt": 0, "bv": 0, "bu": None}
     for record in pack:
         _check_labels(record)
@@ -63,7 +65,9 @@ def _add_record(parsed: Parsed, record: dict[str, Any], message: Message, sensor
     if time_s < RELATIVE_S and message.replayed:
         parsed.undated += 1
     else:
-        parsed.readings.append(Reading(sensor, kind.name, time_s + message.received_s * (time_s < RELATIVE_S), value))
+        parsed.readings.append(
+            Reading(sensor, kind.name, time_s + message.received_s * (time_s < RELATIVE_S), value)
+        )
 
 
 def _converted(value: float, unit: str | None, name: str, kind: KindSpec) -> float:

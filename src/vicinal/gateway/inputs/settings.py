@@ -67,7 +67,9 @@ class HttpSettings(PayloadSettings, frozen=True):
         if len(self.token) < 16:
             raise InputError("[http] needs a token of 16 characters or more")
         if not (self.cert_file or is_loopback(self.host)):
-            raise InputError(f"[http] needs a cert_file on {self.host}, or its token would travel in the clear")
+            raise InputError(
+                f"[http] needs a cert_file on {self.host}, or its token would travel in the clear"
+            )
 
 
 class UdpSettings(_Table, frozen=True):
@@ -99,7 +101,9 @@ def broker_of(settings: MqttSettings, gateway: str) -> Broker:
     except ValueError:
         host = None
     if scheme not in ("mqtt", "mqtts") or not host or not topic:
-        raise InputError("a broker is given as mqtt://HOST:PORT/TOPIC, or with TLS as mqtts://HOST:PORT/TOPIC")
+        raise InputError(
+            "a broker is given as mqtt://HOST:PORT/TOPIC, or with TLS as mqtts://HOST:PORT/TOPIC"
+        )
     if scheme == "mqtt" and (settings.ca_file or settings.cert_file):
         raise InputError("the broker has certificates, so its address must begin with mqtts://")
     topic = topic.replace(GATEWAY, gateway)
@@ -108,7 +112,9 @@ def broker_of(settings: MqttSettings, gateway: str) -> Broker:
         raise InputError(f"in the topic {topic!r}, + and # must each be a whole level, and # the last")
     username = unquote(parts.username) if parts.username else settings.username
     password = unquote(parts.password) if parts.password else settings.password
-    return Broker(host, port or (8883 if scheme == "mqtts" else 1883), scheme == "mqtts", topic, username, password)
+    return Broker(
+        host, port or (8883 if scheme == "mqtts" else 1883), scheme == "mqtts", topic, username, password
+    )
 
 
 def read_inputs(site_path: Path, mqtt_url: str = "", udp_host: str = "") -> Inputs:

@@ -7,8 +7,8 @@ from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-from vicinal.core.report import Outcome, decode_report
 from vicinal.core.errors import InputError
+from vicinal.core.report import Outcome, decode_report
 from vicinal.gateway.spool.records import Filed, Record, Refiled, Settled, Vouched, pack, unpack
 
 

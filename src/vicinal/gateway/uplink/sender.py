@@ -6,12 +6,12 @@ import time
 from collections.abc import Callable
 from functools import partial
 
+from vicinal.aio import Background, first_good
 from vicinal.core.errors import Unavailable
 from vicinal.core.report import BATCH_REPORTS_MAX, FORMAT, Batch, Outcome
 from vicinal.gateway.clock import error_s
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.spool.spool import Entry
-from vicinal.aio import Background, first_good
 from vicinal.gateway.uplink.http import REQUEST_S_MAX, Link
 from vicinal.gateway.uplink.replica_selection import RETRY_S_MAX, Router, retry_s, until_quiet_s
 

@@ -60,7 +60,9 @@ class Closer:
     def silence(self, window: int, simulated: bool = False) -> bytes:
         """The report of a window in which nothing was heard."""
         nothing, size = np.array([np.nan], "<f4").tobytes(), len(self._roster.sensors)
-        return self._report(window, bytes(2 * size), nothing * size, nothing * len(self._with_leq), simulated=simulated)
+        return self._report(
+            window, bytes(2 * size), nothing * size, nothing * len(self._with_leq), simulated=simulated
+        )
 
     def amended(self, body: bytes, crowded: dict[int, list[float]], suspect: Bools) -> bytes:
         """The report with more suspects, and with the `crowded` sensors averaged over all their readings."""
@@ -69,11 +71,15 @@ class Closer:
         for row, values in crowded.items():
             means[row] = np.mean(values)
             if row in self._with_leq:
-                leqs[self._with_leq == row] = np.log(np.exp(np.array(values) * NEPERS_PER_DB).mean()) / NEPERS_PER_DB
+                leqs[self._with_leq == row] = (
+                    np.log(np.exp(np.array(values) * NEPERS_PER_DB).mean()) / NEPERS_PER_DB
+                )
         suspect = suspect & (np.frombuffer(report.counts, "<u2") > 0)
         suspect[np.frombuffer(report.suspects, "<u2")] = True
         places = suspect.nonzero()[0].astype("<u2").tobytes()
-        return _encode(msgspec.structs.replace(report, means=means.tobytes(), leqs=leqs.tobytes(), suspects=places))
+        return _encode(
+            msgspec.structs.replace(report, means=means.tobytes(), leqs=leqs.tobytes(), suspects=places)
+        )
 
     def _report(self, window: int, *arrays: bytes, simulated: bool = False) -> bytes:
         arrays += (b"",) * (7 - len(arrays))

@@ -54,7 +54,9 @@ class ReadingBuffer:
         self._period_ms, self._window_ms = 1000 * timing.period_s, 1000 * timing.window_s
         self._early_ms = min(3 * self._period_ms // 10, 3 * self._window_ms // 100)
         """How much too early the first reading of a window may be stamped."""
-        self._windows_max = min(max(OPEN_BYTES_MAX // (8 * len(self.names) * timing.readings), 6), OPEN_WINDOWS_MAX)
+        self._windows_max = min(
+            max(OPEN_BYTES_MAX // (8 * len(self.names) * timing.readings), 6), OPEN_WINDOWS_MAX
+        )
         self._extras = 0
         self._endings_seen = False
 
@@ -131,7 +133,7 @@ class ReadingBuffer:
                 self.file(numbers[i], window, stamps.item(k), values.item(i, k), now_s, piece.simulated)
 
     def _screened(self, piece: Datagram) -> tuple[Ints | slice, Floats, bool]:
-        """The rows that have readings, those with the impossible ones infinite, and whether the rows differ."""
+        """The rows with readings, their values (infinite if impossible), and whether no row repeats."""
         rows: Ints | slice = slice(None)
         values, distinct = piece.values, True
         if piece.sensors != self.names:

@@ -35,7 +35,9 @@ class FairQueue:
     def __bool__(self) -> bool:
         return bool(self._waiting)
 
-    def add(self, sender: str, pieces: Iterator[Datagram], size: int, now_s: float, at_once: bool) -> str | None:
+    def add(
+        self, sender: str, pieces: Iterator[Datagram], size: int, now_s: float, at_once: bool
+    ) -> str | None:
         """Files what the sender's allowance covers, and keeps the rest. Names a sender who lost a message."""
         if int(now_s) != self._second:
             self._second, self._spent = int(now_s), Counter()

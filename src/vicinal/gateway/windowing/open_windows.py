@@ -45,9 +45,7 @@ class OpenWindows:
         arrivals.close(window, (sheet.values == sheet.values).sum(axis=1) > 1 if sheet else None, now_s)
         if not sheet and arrivals.any_in_touch(window) and not self._spool.newest(window, self._clock.origin):
             # It spares the centre its wait, and shows that the sensors are only slow or late.
-            self._file(
-                window, self._closer.silence(window, self._simulated), b""
-            )
+            self._file(window, self._closer.silence(window, self._simulated), b"")
 
     def report_late(self, current: int, now_s: float) -> list[float]:
         """Reports the other windows that have changed and are due. Returns when each of the rest is."""

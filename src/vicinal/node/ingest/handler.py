@@ -24,6 +24,7 @@ from vicinal.core.report import (
 from vicinal.core.reportcheck import check_report
 from vicinal.node.cluster.config_state import Registry
 from vicinal.node.ingest.forwarder import Courier
+from vicinal.node.ingest.orders import GatewayOrders
 from vicinal.node.ingest.routing_table import Routes
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.store import Filed
@@ -68,6 +69,7 @@ class Ingest:
         courier: Courier,
         routes: Routes,
         registry: Registry,
+        orders: GatewayOrders,
     ) -> None:
         self._site = site
         self._access = access
@@ -75,6 +77,7 @@ class Ingest:
         self._courier = courier
         self._routes = routes
         self._registry = registry
+        self.orders = orders
         self._statuses: dict[str, GatewayStatus] = {}
         self._outcomes = Counter(dict.fromkeys(Outcome, 0))
 
@@ -204,6 +207,5 @@ class Ingest:
             status = HTTPStatus.UNPROCESSABLE_ENTITY
         now_s = self._clock.now_s(monotonic_s()) or 0.0
         plan = self._site.newest.number
-        return status, _encode(
-            Receipt(now_s, outcomes, detail, retry_s, plan, self._routes.assignment(batch))
-        )
+        orders = self._routes.assignment(batch), self.orders.releases(batch), self.orders.resend
+        return status, _encode(Receipt(now_s, outcomes, detail, retry_s, plan, *orders))

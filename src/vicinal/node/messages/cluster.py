@@ -44,5 +44,18 @@ class Propose(Message, frozen=True, tag="Propose"):
     plan: bytes
 
 
+class Release(Message, frozen=True, tag="Release"):
+    """From the operator: this gateway is to send what it withholds. Answered by `Released`."""
+
+    gateway: str
+
+
+class Released(Message, frozen=True, tag="Released"):
+    format: int = 0
+    """The gateway's, or zero if it has not been in touch since the order."""
+    reports: int = 0
+    done: bool = False
+
+
 SiteRequest = Request | AskNews | Grants | Propose
-SiteReply = Reply | News | Stranger
+SiteReply = Reply | News | Stranger | Released

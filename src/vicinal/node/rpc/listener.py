@@ -18,7 +18,7 @@ from vicinal.node.cluster.config_state import Registry
 from vicinal.node.ingest.handler import Ingest
 from vicinal.node.ingest.http import Inlet
 from vicinal.node.ingest.server import GatewayServer
-from vicinal.node.messages.cluster import AskNews, Grants, Propose, SiteRequest, Stranger
+from vicinal.node.messages.cluster import AskNews, Grants, Propose, Release, SiteRequest, Stranger
 from vicinal.node.rpc.peers import REQUESTS, ToCell
 from vicinal.replication.messages import Done
 from vicinal.rpc.connection import Channel, Handler
@@ -33,7 +33,7 @@ CONNECTIONS_MAX = 4
 """From one node: its replicas' and its read process's, and one of each that it may have given up."""
 STRANGER_BYTES_MAX = 32 << 20
 """Room for the credentials of 200,000 gateways."""
-_ORDERS: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(SiteRequest)
+_ORDERS: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(SiteRequest | Release)
 
 
 class _Switch(asyncio.Protocol):
@@ -82,9 +82,14 @@ class Link:
         self._shaking[task] = None
         task.add_done_callback(self._shaking.pop)
 
+    async def _from_operator(self, request: SiteRequest | Release) -> object:
+        if isinstance(request, Release):
+            return self._ingest.orders.order_release(request.gateway)
+        return await self._registry.handle(request)
+
     def protocol_for(self, certificate: dict[str, Any]) -> asyncio.Protocol:
         if tls.peer_name(certificate) == tls.OPERATOR:
-            return Channel(tls.OPERATOR, _ORDERS, self._registry.handle)
+            return Channel(tls.OPERATOR, _ORDERS, self._from_operator)
         peer = self._access.peer(certificate)
         if peer is None:
             serial, handler = certificate["serialNumber"], partial(self._from_stranger, certificate)

@@ -1,0 +1,19 @@
+"""`vicinal release`"""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+
+def command(
+    site: Annotated[Path, typer.Argument(metavar="SITE", help="The site's folder, with its `ca.key`.")],
+    gateway: Annotated[str, typer.Option(metavar="ID", help="The gateway that withholds reports.")],
+) -> None:
+    """Have a gateway send its withheld reports, on your word that its clock was right."""
+    import asyncio
+
+    from vicinal.admin.release import release
+    from vicinal.site.site import Site
+
+    print(f"Gateway {gateway} released {asyncio.run(release(Site.open(site), gateway)):,} reports.")

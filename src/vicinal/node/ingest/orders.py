@@ -1,0 +1,39 @@
+"""What a node tells gateways to do, in its receipts: send withheld reports, or acknowledged ones again."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+from vicinal.aio import monotonic_s
+from vicinal.core.report import Batch
+from vicinal.node.messages.cluster import Released
+from vicinal.storage.restoration import read_restoration
+
+ORDER_S = 60.0
+"""An order lapses, so that it cannot release what a later wrong clock files."""
+
+
+@dataclass
+class _Order:
+    until_s: float
+    answer: Released
+
+
+class GatewayOrders:
+    def __init__(self, data_dir: Path) -> None:
+        self.resend = read_restoration(data_dir)
+        self._orders: dict[str, _Order] = {}
+
+    def order_release(self, gateway: str) -> Released:
+        """The operator repeats it to learn how it is going."""
+        now_s = monotonic_s()
+        self._orders = {name: order for name, order in self._orders.items() if order.until_s > now_s}
+        return self._orders.setdefault(gateway, _Order(now_s + ORDER_S, Released())).answer
+
+    def releases(self, batch: Batch) -> bool:
+        """Whether the receipt for this batch carries the order."""
+        order = self._orders.get(batch.gateway)
+        if order is None or order.answer.done or order.until_s < monotonic_s():
+            return False
+        done = batch.format > 1 and not batch.withheld
+        order.answer = Released(batch.format, max(order.answer.reports, batch.withheld), done)
+        return not done
