@@ -150,7 +150,9 @@ class History:
         """(rows, clusters). NaN where a cluster has heard far fewer of its sensors than the others have."""
         known = self.sightings > 0
         (members,) = self._by_cluster(known[None])
-        used = ~np.isnan(values) & (known | (members == 0)[self._geometry.cluster])
+        seen = ~np.isnan(values)
+        # Newcomers have no offset yet, so they count only where they are all that was heard.
+        used = seen & (known | (self._by_cluster(seen & known) == 0).take(self._geometry.cluster, axis=1))
         count, total = self._by_cluster(used), self._by_cluster(np.where(used, values - self.offset, 0))
         if not self.rows:
             members = self._geometry.cluster_size

@@ -34,9 +34,14 @@ SPREAD = 0.14
 """Metres of width gained for each metre travelled."""
 POOLS, CALM_M_S = 0.2, 0.3
 """This share of sources stays where it began."""
+ASTRAY = 0.0
 DEPTH_MAX_M, DEPTH_MORE_M = 870, 30
 """Places are drawn by their depth, since a shallow source is soon seen."""
 CELL_M, BAND_M, CELLS_MIN, CELLS_MAX = 150, 800, 8, 400
+QUANTILES, QUANTILE_Z = np.array([[0.5, 0.8], [0.674, 1.28]])
+"""Of the rises' sizes, and of a normal one's. The second counts where most sensors sit at their floor."""
+SD_MIN = 0.0005
+"""As a share of the source."""
 TRUST, LOG_ODDS_MAX = 0.5, 12
 """The plumes are crude, so their likelihoods are tempered."""
 
@@ -125,7 +130,15 @@ class Watch:
             before = self.history.before(window, targets).means(first[-1:], end[-1:], 0)[0]
             lift = np.nan_to_num(estimate - self.scale.backward(before) - usual[-1])
             rises = np.nan_to_num(rises - usual[:, None])
-            fit, size = _match(plumes, ages_s, self.xy_m[band], away_m, rises, _steps(past, first[-1]))
+            fit, size = _match(
+                plumes,
+                ages_s,
+                self.xy_m[band],
+                away_m,
+                rises,
+                _steps(past, first[-1]),
+                SD_MIN * self.spec.source,
+            )
 
         log_odds = TRUST * (peaks * fit - peaks**2 * size / 2)
         shown = log_odds.clip(0)
@@ -152,10 +165,11 @@ class Watch:
 
     def _plumes(self, start: Ints, wind_m_s: complex) -> Plumes:
         """Until the wind is known, it may blow any way."""
+        winds = (1 + 4 * PACE) * np.exp(2j * np.pi * TURN)
         if abs(wind_m_s) > CALM_M_S:
-            winds = wind_m_s * np.exp(0.8 * (PACE - 0.5) + 0.8j * (TURN - 0.5))
-        else:
-            winds = (1 + 4 * PACE) * np.exp(2j * np.pi * TURN)
+            winds = np.where(
+                POOL > 1 - ASTRAY, winds, wind_m_s * np.exp(0.8 * (PACE - 0.5) + 0.8j * (TURN - 0.5))
+            )
         return Plumes(
             (self.xy_m[start] @ (1, 1j)).astype(np.complex64),
             np.where(POOL < POOLS, 0.01, winds).astype(np.complex64),
@@ -174,7 +188,7 @@ def _steps(past: Past, first: int) -> Floats:
 
 
 def _match(
-    plumes: Plumes, ages_s: Floats, xy_m: Floats, away_m: Floats, rises: Floats, steps: Floats
+    plumes: Plumes, ages_s: Floats, xy_m: Floats, away_m: Floats, rises: Floats, steps: Floats, least: float
 ) -> tuple[Floats, Floats]:
     """Σ f·r/σ² and Σ f²/σ² by age and place, over the rim's cells, with f a plume's trace and r the rise.
 
@@ -206,7 +220,7 @@ def _match(
         around = outer @ rise
         pull = np.float32(np.clip((around / unit**2) @ rise / ((around / unit**2) @ around + 1e-12), 0, 0.95))
         news = rise - pull * around
-        sd = unit * (1.48 * _median(np.abs(news / unit), used) + 1e-3)
+        sd = unit * np.hypot((np.quantile(np.abs(news / unit)[used], QUANTILES) / QUANTILE_Z).max(), least)
         trace = _grown(*shape, age_s)
         trace = (trace - pull * (outer @ trace)) * (used / sd).astype(np.float32)[:, None]
         fit[rung], size[rung] = (news / sd).astype(np.float32) @ trace, np.einsum("cp,cp->p", trace, trace)

@@ -67,16 +67,32 @@ def interval_means(past: Past, cuts: Ints, home: Ints, beside: Ints) -> tuple[Fl
 
 def _course(clusters: Past, wanted: Ints, beside: Ints) -> Floats:
     """(blocks, wanted): how each moved, by its own steps, or else its neighbours', or else everyone's."""
-    steps = np.diff(clusters.total / np.where(clusters.count > 0, clusters.count, np.nan), axis=0)
+    means = clusters.total / np.where(clusters.count > 0, clusters.count, np.nan)
+    steps = np.diff(means, axis=0)
     known = ~np.isnan(steps)
     steps = np.where(known, steps, 0)
     everyone = steps.sum(axis=1, keepdims=True) / known.sum(axis=1, keepdims=True).clip(1)
+    if not known.any(axis=1).all():
+        everyone = np.where(
+            known.any(axis=1, keepdims=True), everyone, np.diff(_block_effects(means))[:, None]
+        )
     around = (steps[:, beside[wanted]].sum(axis=2) + 0.1 * everyone) / (
         known[:, beside[wanted]].sum(axis=2) + 0.1
     )
     return np.vstack(
         [np.zeros(len(wanted)), np.where(known[:, wanted], steps[:, wanted], around).cumsum(axis=0)]
     )
+
+
+def _block_effects(means: Floats) -> Floats:
+    """(blocks,): t in means[b, c] ≈ t[b] + a[c], by alternating least squares. It joins blocks that share no
+    cluster, as when sensors report less often than once a window. Empty blocks are interpolated."""
+    seen, effect = ~np.isnan(means), np.zeros(len(means))
+    blocks, values, own = np.flatnonzero(seen.any(axis=1)), np.nan_to_num(means), np.zeros(means.shape[1])
+    for _ in range(3):
+        effect = (seen * (values - own)).sum(axis=1) / seen.sum(axis=1).clip(1)
+        own = (seen * (values - effect[:, None])).sum(axis=0) / seen.sum(axis=0).clip(1)
+    return np.interp(np.arange(len(means)), blocks, effect[blocks]) if len(blocks) else effect
 
 
 def common_course(means: Floats, held: Bools) -> Floats:

@@ -34,6 +34,7 @@ def totals(members: Members, geometry: Geometry, field: Field) -> list[Total]:
     mean, weights = scale.backward(field.mean), scale.weight(field.mean)
     district = members.district[field.targets]
     own, sd = _own(field, district, weights), np.sqrt(field.variance - field.falling)
+    common = weights * field.common
     for which in by_label(district):
         targets, weight = field.targets[which], weights[which]
         gateways, gateway = np.unique(members.gateway[targets], return_inverse=True)
@@ -43,6 +44,8 @@ def totals(members: Members, geometry: Geometry, field: Field) -> list[Total]:
         )
         covariance = share @ field.covariance[np.ix_(homes, homes)] @ share.T
         covariance += np.diag(np.bincount(gateway, own[which]).clip(0))
+        shared = np.bincount(gateway, common[which])
+        covariance += np.outer(shared, shared)
         depth, age = field.depth[which].mean(), float(np.minimum(field.age[which], 1e6).mean())
         found.append(
             Total(

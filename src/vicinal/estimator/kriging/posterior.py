@@ -23,6 +23,8 @@ from vicinal.estimator.variance import cold_start, local_scale
 PRIVATE = 5
 """Neighbours supply most of the fine grain too, so a baseline is chosen mainly for a sensor's own noise."""
 PEERS = 200
+BRIDGED = 0.8
+"""The error of a baseline that was all bridged, in deviations of a sensor's own."""
 LACKING = 0.2
 """The share of its sensors that a live cluster may lack."""
 
@@ -62,6 +64,8 @@ class Field:
     """the covariance of its own error with each of theirs."""
     falling: Floats | float = 0.0
     """The part of its variance that is there because its baseline may be too high."""
+    common: Floats | float = 0.0
+    """The deviation of a part of its error that all targets share, wherever they are."""
 
     def widened(self, factor: float) -> "Field":
         """With every variance times `factor`."""
@@ -70,6 +74,7 @@ class Field:
             variance=factor * self.variance,
             own=factor * self.own,
             covariance=factor * self.covariance,
+            common=factor**0.5 * self.common,
             mutual=None if self.mutual is None else factor * self.mutual,
         )
 
@@ -86,6 +91,8 @@ class _Problem:
     level: float
     means: Floats
     """(columns, intervals), less the level, with gaps bridged."""
+    share: Floats
+    """(columns, intervals): how much of each was really heard."""
     spans: Spans
     weights: Floats
     """(targets, intervals): each one's change."""
@@ -158,7 +165,9 @@ def _pose(
     known = np.where(held[:count], means[:count], np.nan)
     coarse = estimate_clusters(geometry, spans, known, dark, geometry.cluster[targets], weights)
     age = np.append(past.edges[:-1], np.inf)[last]
-    return _Problem(targets, groups, rim, past, age, level, means, spans, weights, coarse, passing.doubt)
+    return _Problem(
+        targets, groups, rim, past, age, level, means, share, spans, weights, coarse, passing.doubt
+    )
 
 
 def _peers(live: Bools) -> Ints:
@@ -224,6 +233,10 @@ def _to_sensors(geometry: Geometry, problem: _Problem, groups: Groups) -> Field:
     doubted, first = np.unique(cluster[passing > 0], return_index=True)
     places = np.ix_(coarse.place[doubted], coarse.place[doubted])
     covariance[places] += cold_start.covariance(geometry, doubted, passing[passing > 0][first])
+    # Where the rim's past had gaps, they were bridged by a course that is the same for all.
+    missed = 1 - problem.share[count + np.searchsorted(problem.rim, groups.rim)]
+    bridged = (missed[:, :, 1:].sum(axis=1) * np.abs(typical[:, 1:])).sum(axis=1) / max(missed.shape[1], 1)
+    common = BRIDGED * bridged[group] * np.sqrt(own)
     own += passing**2
 
     sets = [(np.isin(cluster, patch.dark), np.r_[patch.near, patch.far]) for patch in coarse.patches]
@@ -233,7 +246,7 @@ def _to_sensors(geometry: Geometry, problem: _Problem, groups: Groups) -> Field:
     return Field(
         targets,
         problem.level + baseline + fine.change,
-        own + fine.shared * of_shared + passing**2,
+        own + fine.shared * of_shared + passing**2 + common**2,
         own,
         depth,
         coarse.openness[cluster],
@@ -248,6 +261,7 @@ def _to_sensors(geometry: Geometry, problem: _Problem, groups: Groups) -> Field:
         mates,
         fine.mutual * stretch[:, None] * stretch[mates],
         2 * passing**2,
+        common,
     )
 
 
