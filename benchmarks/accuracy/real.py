@@ -1,9 +1,12 @@
-"""Coverage on real recordings under gateway outages, and the error on AQI-36's standard mask.
+"""Coverage and sharpness on real recordings under gateway outages, and the error on AQI-36's standard mask.
 
 python -m benchmarks.accuracy.real FOLDER [--seed 12000] [--runs 2]
 
 FOLDER holds the recordings `aqi36`, `intel-lab` and `dublin-noise`, which are replayed with the defaults.
 About every 200 windows, up to a third of the gateways, all adjacent, go dark for 3 to 72 windows.
+
+The score is compared with that of inverse squared distance, on the live sensors' values and on their changes
+since the target was last heard. Each gets the one half-width that scores best, with hindsight.
 """
 
 import argparse
@@ -12,17 +15,25 @@ from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
+from scipy.spatial.distance import cdist
 
 from benchmarks.accuracy.cases import in_parallel
 from benchmarks.accuracy.tables import show
-from benchmarks.accuracy.tape import CONFIDENCES, play
+from benchmarks.accuracy.tape import CONFIDENCES, KEPT_CONFIDENCE, play
+from benchmarks.estimator.runs import Run, reduce
 from vicinal.core.timing import Timing
 from vicinal.recording.folder import Recording
 from vicinal.recording.periods import Outage
 from vicinal.recording.source import window_range
+from vicinal.replay.scoreboard import interval_score
 from vicinal.replay.verdict import falls_short
 
-PERIOD_S = {"dublin-noise": 3600, "intel-lab": 30, "aqi36": 3600}
+TRIALS = [
+    ("dublin-noise", Timing(3600, 3600)),
+    ("intel-lab", Timing(30, 30)),
+    ("intel-lab", Timing(300, 30)),
+    ("aqi36", Timing(3600, 3600)),
+]
 TEST_MONTHS = np.array(["2014-06", "2014-09", "2014-12", "2015-03"], "datetime64[M]")
 BEIJING_S = 8 * 3600
 
@@ -41,21 +52,56 @@ def outages(recording: Recording, timing: Timing, seed: int) -> list[Outage]:
     return found
 
 
-def trial(path: Path, seed: int | None) -> tuple[list[list], str]:
+def inverse_distance(run: Run, of_changes: bool) -> np.ndarray:
+    """(windows, sensors): the error of each silent sensor's estimate, and zero for a live one."""
+    heard, xy_m = np.where(run.silent, np.nan, run.mean), run.layout.city.xy_m
+    weights, errors = 1 / (cdist(xy_m, xy_m, "sqeuclidean") + 1), np.zeros(heard.shape)
+    before = np.zeros(weights.shape)  # For each sensor, what all had last read when it was last heard.
+    last = np.zeros(len(xy_m))
+    for step, now in enumerate(heard):
+        live = ~np.isnan(now)
+        last[live] = now[live]
+        before[live] = last * of_changes
+        moved = (weights * (last - before))[:, live].sum(axis=1) / (weights[:, live].sum(axis=1) + 1e-300)
+        errors[step, ~live] = (before.diagonal() + moved - run.mean[step])[~live]
+    return errors
+
+
+def peer_scores(run: Run, kept: dict[str, np.ndarray], scope: int, of_changes: bool) -> float:
+    """On the results that we were scored on. A district's half-width follows its silent share."""
+    errors, units, district = inverse_distance(run, of_changes), run.silent * 1.0, run.layout.city.district
+    if scope:
+        errors, units = (
+            np.column_stack([each[:, district == one].mean(axis=1) for one in np.unique(district)])
+            for each in (errors, units)
+        )
+    steps = np.unique(kept["window"][(kept["scope"] == scope) & np.isfinite(kept["truth"])]) - run.first
+    scored = (units[steps] > 0) & np.isfinite(errors[steps])
+    errors, units = errors[steps][scored], units[steps][scored]
+    half = units * np.quantile(np.abs(errors) / units, KEPT_CONFIDENCE, weights=units, method="inverted_cdf")
+    return float(interval_score(-half, half, errors, KEPT_CONFIDENCE).mean())
+
+
+def trial(path: Path, timing: Timing, seed: int | None) -> tuple[list[list], str]:
     """With no seed, only the recording's own drops are hidden."""
-    recording, timing = Recording.open(path), Timing(PERIOD_S[path.name], PERIOD_S[path.name])
+    recording = Recording.open(path)
     if seed is not None:
         recording = replace(recording, outages=outages(recording, timing, seed), drops_file=None)
-    tape, errors = play(recording, timing, window_range(recording, timing) if seed is None else ())
-    scores, rows = [each for each in tape.scores() if (each.subset, each.stat) == ("all", "avg")], []
-    for scope in ("sensor", "district"):
+    tape, errors = play(recording, timing, window_range(recording, timing))
+    scores = [each for each in tape.scores() if (each.subset, each.stat) == ("all", "avg")]
+    run, kept, rows = reduce(recording, timing), tape.kept(), []
+    for number, scope in enumerate(("sensor", "district")):
         some = [each for each in scores if each.scope == scope and each.estimates]
         cells = [f"{each.coverage:.1%}" + " missed" * falls_short(each) for each in some]
         if some:
-            usual = some[CONFIDENCES.index(0.95)]
+            usual = some[CONFIDENCES.index(KEPT_CONFIDENCE)]
             figures = f"{usual.unknown_share:.1%}", f"{usual.mae:.3g}", f"{usual.interval_score:.3g}"
-            rows.append([path.name, seed or "mask", scope, usual.estimates, *cells, *figures, errors])
-    return rows, "" if seed is not None else standard_error(recording, timing, tape.kept())
+            ratios = (
+                f"{usual.interval_score / peer_scores(run, kept, number, x):.2f}" for x in (False, True)
+            )
+            name = f"{path.name}, {timing.window_s} s"
+            rows.append([name, seed or "mask", scope, usual.estimates, *cells, *figures, *ratios, errors])
+    return rows, "" if seed is not None else standard_error(recording, timing, kept)
 
 
 def standard_error(recording: Recording, timing: Timing, kept: dict[str, np.ndarray]) -> str:
@@ -83,11 +129,11 @@ def main() -> None:
     parser.add_argument("--runs", type=int, default=2)
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     arguments = parser.parse_args()
-    plan = [
-        (arguments.folder / name, arguments.seed + run) for name in PERIOD_S for run in range(arguments.runs)
-    ]
-    found = in_parallel(trial, [*plan, (arguments.folder / "aqi36", None)], arguments.jobs)
-    head = ["Recording", "Seed", "Scope", "Estimates", *CONFIDENCES, "Unknown", "MAE", "Score", "Errors"]
+    seeds = range(arguments.seed, arguments.seed + arguments.runs)
+    plan = [(arguments.folder / name, timing, seed) for name, timing in TRIALS for seed in seeds]
+    found = in_parallel(trial, [*plan, (*plan[-1][:2], None)], arguments.jobs)
+    head = ["Recording", "Seed", "Scope", "Estimates", *CONFIDENCES, "Unknown", "MAE", "Score"]
+    head += ["Over values'", "Over changes'", "Errors"]
     show("Real data", head, [row for rows, _ in found for row in rows])
     print(found[-1][1])
 
