@@ -4,6 +4,7 @@ import argparse
 import multiprocessing
 import os
 from collections.abc import Callable, Iterable
+from dataclasses import replace
 from pathlib import Path
 from typing import NamedTuple
 
@@ -24,6 +25,11 @@ SCENARIOS = {
 BUILDERS = {"synth": synth.build, "heldout": heldout.build, "varied": varied.build}
 ROUND_GATEWAYS = (200, 200, 400, 800, 100, 100, 400, 100, 60, 100, 60, 200, 100, 60, 100)
 """A round runs every scenario once, on a city of this size."""
+ROUNDS = 10
+FIRES = ("inside", "plume", "upwind")
+STRENGTHS = (3, 1, 1 / 3, 1)
+"""Each fire is run again for each round, at these strengths in turn."""
+FIRE_SEEDS = 5000
 CUT_ROUND = 6
 """Its cities are cut into cells, which see each other only through their halos."""
 COMPARED_ROUNDS = 4
@@ -41,13 +47,30 @@ class Case(NamedTuple):
     compared: bool = False
     """Whether the peers run on it too."""
     cut: bool = False
+    strength: float = 1.0
+    """Of its fire, over the generator's own."""
 
     @property
     def name(self) -> str:
         return "-".join(map(str, self[:5]))
 
     def source(self) -> Source:
-        return BUILDERS[self.generator](self.scenario, self.gateways, self.minutes, self.seed)
+        source = BUILDERS[self.generator](self.scenario, self.gateways, self.minutes, self.seed)
+        return source if self.strength == 1 else _stronger(self.generator, source, self.strength)
+
+
+def _stronger(generator: str, source: Source, factor: float) -> Source:
+    if generator == "heldout":
+        fire = source.fire
+        return replace(source, fire=fire._replace(smoke=factor * fire.smoke, heat=factor * fire.heat))
+    if generator == "varied":
+        physics = [
+            replace(each, releases=tuple(replace(one, peak=factor * one.peak) for one in each.releases))
+            for each in source.physics
+        ]
+        return replace(source, physics=physics)
+    source.world.sources = [each._replace(peak=factor * each.peak) for each in source.world.sources]
+    return source
 
 
 def plan(generator: str, first_seed: int, rounds: int) -> list[Case]:
@@ -60,6 +83,10 @@ def plan(generator: str, first_seed: int, rounds: int) -> list[Case]:
             cases.append(
                 Case(generator, name, gateways, MINUTES.get(name, 30), seed, compared, number == CUT_ROUND)
             )
+    fires = [case for case in cases if case.scenario in FIRES]
+    for place, case in enumerate(fires):
+        strength = STRENGTHS[place * rounds // len(fires) % len(STRENGTHS)]
+        cases.append(case._replace(seed=case.seed + FIRE_SEEDS, compared=False, strength=strength))
     return cases
 
 
@@ -74,9 +101,9 @@ def compared_windows(case: Case, source: Source) -> list[int]:
 def parser(description: str) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("folder", type=Path, help="one file a run; runs already there are skipped")
-    parser.add_argument("--generator", choices=SCENARIOS, default="synth")
+    parser.add_argument("--generator", choices=SCENARIOS, help="only this one")
     parser.add_argument("--seed", type=int, default=10_000, help="of the first run")
-    parser.add_argument("--rounds", type=int, default=len(ROUND_GATEWAYS), help="runs of each scenario")
+    parser.add_argument("--rounds", type=int, default=ROUNDS, help="runs of each scenario")
     parser.add_argument("--scenarios", help="only these, separated by commas")
     parser.add_argument("--shard", default="1/1", help="K/N: only the Kth of N equal shares")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
@@ -85,7 +112,8 @@ def parser(description: str) -> argparse.ArgumentParser:
 
 def chosen(arguments: argparse.Namespace, suffix: str) -> list[tuple[Case, Path]]:
     """This shard's runs that have no file yet, the longest first."""
-    cases = plan(arguments.generator, arguments.seed, arguments.rounds)
+    generators = [arguments.generator] if arguments.generator else SCENARIOS
+    cases = [case for generator in generators for case in plan(generator, arguments.seed, arguments.rounds)]
     if arguments.scenarios:
         cases = [case for case in cases if case.scenario in arguments.scenarios.split(",")]
     cases.sort(key=lambda case: -(case.gateways + 100) * case.minutes)

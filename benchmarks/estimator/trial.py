@@ -11,7 +11,6 @@ import time
 from ast import literal_eval
 from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
@@ -96,7 +95,7 @@ def trial(name: str, cache: Path, settings: list[str], kinds: list[int]) -> dict
         seen, started = run.observations(step), time.process_time()
         estimates = estimator.estimate(run.first + step, seen)
         estimated = time.process_time()
-        estimator.observe(run.first + step, replace(seen, suspect=estimates.suspect))
+        estimator.observe(run.first + step, seen)
         estimator.learn()
         if len(estimates.rows):
             spent.append((estimated - started, time.process_time() - started))

@@ -70,7 +70,7 @@ class KnownErrors:
         live = np.flatnonzero(seen.count)[:4]
         evidence = [Evidence(np.unique(sensors[gateway == g]), live, live[:0]) for g in np.unique(gateway)]
         sd, shape = np.ones(len(rows)), np.zeros(len(rows), int)
-        return Estimates(rows, mean, sd, shape, reason, NORMAL_CURVE[None], holes, evidence, seen.suspect)
+        return Estimates(rows, mean, sd, shape, reason, NORMAL_CURVE[None], holes, evidence)
 
     def forget(self, sensors, windows):
         pass

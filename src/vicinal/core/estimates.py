@@ -90,5 +90,3 @@ class Estimates:
     holes: list[Hole]
     """One for each district row that has silent sensors."""
     evidence: list[Evidence]
-    suspect: Bools
-    """For each sensor of the layout: flagged by its gateway or by the estimator."""

@@ -26,12 +26,9 @@ class Estimator:
         wind_m_s = prevailing([drift for model in self._models for drift in model.drifts_m_s])
         found = [model.estimate(window, seen, wind_m_s) for model in self._models]
         answers = [answer for some in found for answer in some.answers]
-        suspect = seen.suspect.copy()
-        for some in found:
-            suspect[some.suspects] = True
         if not answers:
             none = np.zeros(0, np.int64)
-            return Estimates(none, none + 0.0, none + 0.0, none, none, NORMAL_CURVE[None], [], [], suspect)
+            return Estimates(none, none + 0.0, none + 0.0, none, none, NORMAL_CURVE[None], [], [])
         firsts = np.cumsum([0] + [len(answer.curves) for answer in answers[:-1]]).tolist()
         shifted = list(zip(answers, firsts, strict=True))
         rows = np.concatenate([answer.rows for answer in answers])
@@ -48,7 +45,6 @@ class Estimator:
             np.concatenate([answer.curves for answer in answers]),
             sorted(holes, key=lambda hole: hole.total),
             [evidence for some in found for evidence in some.evidence],
-            suspect,
         )
 
     def observe(self, window: int, seen: Observations) -> None:

@@ -51,7 +51,7 @@ def estimate_clusters(
     place[order] = np.arange(len(dark))
     completed, doubt, surprise = means.copy(), np.zeros((len(dark) + 1,) * 2), np.ones(len(dark) + 1)
     changes = [weights[np.isin(home, patch.dark)].mean(axis=0) for patch in patches]
-    solvers = solvers_for(geometry, spans, patches, ~np.isnan(means), changes)
+    solvers = solvers_for(geometry, spans, patches, ~np.isnan(means))
     for patch, change, solver in zip(patches, changes, solvers, strict=True):
         found, own = (
             solver.condition(means, change, depth[patch.dark] + geometry.cluster_spacing),

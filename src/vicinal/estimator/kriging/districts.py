@@ -33,7 +33,7 @@ def totals(members: Members, geometry: Geometry, field: Field) -> list[Total]:
     scale = members.scale
     mean, weights = scale.backward(field.mean), scale.weight(field.mean)
     district = members.district[field.targets]
-    own, sd = _own(field, district, weights), np.sqrt(field.variance - field.falling)
+    own, sd = _own(field, district, weights), np.sqrt(field.variance)
     common = weights * field.common
     for which in by_label(district):
         targets, weight = field.targets[which], weights[which]

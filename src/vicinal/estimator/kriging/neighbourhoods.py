@@ -4,7 +4,6 @@ from dataclasses import dataclass
 
 import numpy as np
 from scipy.spatial import KDTree
-from scipy.spatial.distance import cdist
 
 from vicinal.core.arrays import Floats, Ints
 from vicinal.estimator.covariance.geometry import Geometry, halve
@@ -13,8 +12,6 @@ NEAR_EACH = 5
 CLUSTERS_MAX = 140
 LOOSE_MAX = 36
 """Dark clusters that hardly share neighbours are cheaper in patches of this size."""
-SECTORS = 8
-FAR_RANKS = (0, 1, 3, 7)
 
 
 @dataclass(frozen=True)
@@ -22,20 +19,18 @@ class Patch:
     dark: Ints
     """The clusters to estimate."""
     near: Ints
-    """Live clusters around them, whose whole past is used."""
-    far: Ints
-    """Live clusters further out, which give only their change."""
+    """Live clusters around them."""
 
     @property
     def clusters(self) -> Ints:
-        return np.concatenate([self.dark, self.near, self.far])
+        return np.concatenate([self.dark, self.near])
 
 
 def cut_patches(geometry: Geometry, dark: Ints, live: Ints, around: Ints) -> list[Patch]:
     """`dark` is in rising order, and `around` has each one's nearest live clusters."""
     xy = geometry.clusters.xy
     if len(xy) <= LOOSE_MAX:
-        return [Patch(dark, live, live[:0])]
+        return [Patch(dark, live)]
     patches, pending = [], [dark]
     while pending:
         part = pending.pop()
@@ -44,8 +39,7 @@ def cut_patches(geometry: Geometry, dark: Ints, live: Ints, around: Ints) -> lis
         if size > (LOOSE_MAX if len(near) > 3 * len(part) else CLUSTERS_MAX):
             pending += halve(xy, part, len(part) - 1)
         else:
-            ranks = FAR_RANKS if size > LOOSE_MAX else FAR_RANKS[:1]
-            patches.append(Patch(part, near, _far(xy, np.setdiff1d(live, near, True), part, ranks)))
+            patches.append(Patch(part, near))
     return patches
 
 
@@ -56,12 +50,3 @@ def nearest(xy: Floats, among: Ints, places: Floats, count: int) -> tuple[Floats
     tree = KDTree(xy[among], balanced_tree=False, compact_nodes=False)
     distance, index = tree.query(places, range(1, min(count, len(among)) + 1))
     return distance, among[index]
-
-
-def _far(xy: Floats, candidates: Ints, part: Ints, ranks: tuple[int, ...]) -> Ints:
-    """A few clusters in each direction, ever more thinly with distance."""
-    east, north = (xy[candidates] - xy[part].mean(axis=0)).T
-    sector = ((np.arctan2(north, east) / np.pi + 1) * SECTORS / 2).astype(np.int64) % SECTORS
-    order = np.lexsort((cdist(xy[candidates], xy[part], "sqeuclidean").min(axis=1), sector))
-    rank = np.arange(len(order)) - np.searchsorted(sector[order], sector[order])
-    return candidates[order[np.isin(rank, ranks)]]

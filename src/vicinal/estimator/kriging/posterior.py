@@ -18,7 +18,7 @@ from vicinal.estimator.kriging.baselines import (
 )
 from vicinal.estimator.kriging.clusters import Coarse, estimate_clusters
 from vicinal.estimator.kriging.sensors import Groups, Inputs, downscale, gather
-from vicinal.estimator.variance import cold_start, local_scale
+from vicinal.estimator.variance import local_scale
 
 PRIVATE = 5
 """Neighbours supply most of the fine grain too, so a baseline is chosen mainly for a sensor's own noise."""
@@ -62,8 +62,6 @@ class Field:
     """(targets, n): the places of the targets that it was estimated with, and"""
     mutual: Floats | None = None
     """the covariance of its own error with each of theirs."""
-    falling: Floats | float = 0.0
-    """The part of its variance that is there because its baseline may be too high."""
     common: Floats | float = 0.0
     """The deviation of a part of its error that all targets share, wherever they are."""
 
@@ -97,8 +95,6 @@ class _Problem:
     weights: Floats
     """(targets, intervals): each one's change."""
     coarse: Coarse
-    passing: Floats
-    """For each cluster, the deviation of an event that its baseline may hold."""
 
 
 def solve(
@@ -157,17 +153,13 @@ def _pose(
     if groups:
         course = common_course(means[:count], held[:count])
         means, level = means - course, level + course[0]
-    passing = cold_start.find(geometry, past, cuts, means[:count], held[:count], dark)
-    means -= passing.size[home]
     spans = kernel.over(past.edges[cuts])
     spans.still[-1] += 10 * (means[held] ** 2).max()  # The level is unknown, so only differences count.
     weights = change_weights(held[own], np.tensordot(geometry.peculiar**PRIVATE, spans.still, 1))
     known = np.where(held[:count], means[:count], np.nan)
     coarse = estimate_clusters(geometry, spans, known, dark, geometry.cluster[targets], weights)
     age = np.append(past.edges[:-1], np.inf)[last]
-    return _Problem(
-        targets, groups, rim, past, age, level, means, share, spans, weights, coarse, passing.doubt
-    )
+    return _Problem(targets, groups, rim, past, age, level, means, share, spans, weights, coarse)
 
 
 def _peers(live: Bools) -> Ints:
@@ -193,7 +185,7 @@ def _as_clusters(geometry: Geometry, problem: _Problem) -> Field:
         np.ones(len(targets)),
         home,
         covariance,
-        [Neighbours(patch.dark, targets[:0], np.r_[patch.near, patch.far]) for patch in coarse.patches],
+        [Neighbours(patch.dark, targets[:0], patch.near) for patch in coarse.patches],
     )
 
 
@@ -229,24 +221,19 @@ def _to_sensors(geometry: Geometry, problem: _Problem, groups: Groups) -> Field:
     kept[home] = together**2 / coarse.surprise[home]
     covariance = coarse.covariance(kept)
 
-    passing = problem.passing[cluster] * fine.kept
-    doubted, first = np.unique(cluster[passing > 0], return_index=True)
-    places = np.ix_(coarse.place[doubted], coarse.place[doubted])
-    covariance[places] += cold_start.covariance(geometry, doubted, passing[passing > 0][first])
     # Where the rim's past had gaps, they were bridged by a course that is the same for all.
     missed = 1 - problem.share[count + np.searchsorted(problem.rim, groups.rim)]
     bridged = (missed[:, :, 1:].sum(axis=1) * np.abs(typical[:, 1:])).sum(axis=1) / max(missed.shape[1], 1)
     common = BRIDGED * bridged[group] * np.sqrt(own)
-    own += passing**2
 
-    sets = [(np.isin(cluster, patch.dark), np.r_[patch.near, patch.far]) for patch in coarse.patches]
+    sets = [(np.isin(cluster, patch.dark), patch.near) for patch in coarse.patches]
     if (alone := home == len(kept) - 1).any():
         around = np.unique(groups.clusters[group[alone]])
         sets.append((alone, around[coarse.place[around] == len(kept) - 1]))
     return Field(
         targets,
         problem.level + baseline + fine.change,
-        own + fine.shared * of_shared + passing**2 + common**2,
+        own + fine.shared * of_shared + common**2,
         own,
         depth,
         coarse.openness[cluster],
@@ -260,7 +247,6 @@ def _to_sensors(geometry: Geometry, problem: _Problem, groups: Groups) -> Field:
         ],
         mates,
         fine.mutual * stretch[:, None] * stretch[mates],
-        2 * passing**2,
         common,
     )
 

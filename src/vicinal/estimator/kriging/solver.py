@@ -37,20 +37,18 @@ class Conditioned:
     """(dark,): the factor on that which the neighbours' changes call for."""
 
 
-def solvers_for(
-    geometry: Geometry, spans: Spans, patches: list[Patch], held: Bools, changes: list[Floats]
-) -> list["Solver"]:
-    """`held` is (clusters, intervals). Each patch's change weighs the intervals, as its targets do.
+def solvers_for(geometry: Geometry, spans: Spans, patches: list[Patch], held: Bools) -> list["Solver"]:
+    """`held` is (clusters, intervals).
 
     The kernel keeps these solvers in place of its last ones, of which any that nearly fits is used again.
     """
     kept, solvers = spans.kernel.solvers, {}
-    for patch, change in zip(patches, changes, strict=True):
+    for patch in patches:
         key = patch.dark.tobytes(), patch.clusters.tobytes(), held[patch.clusters].tobytes()
         if key in kept and _alike(kept[key].edges, spans.edges):
             solvers[key] = kept[key]
         else:
-            solvers[key] = Solver(geometry, spans, patch, _known(patch, held, change))
+            solvers[key] = Solver(geometry, spans, patch, held[patch.clusters].T)
     kept.clear()
     kept.update(solvers)
     return list(solvers.values())
@@ -60,13 +58,6 @@ def _alike(edges: Ints, others: Ints) -> bool:
     """Whether two sets of as many intervals have about the same lags and lengths."""
     lags, lengths = edges[1:] / others[1:], np.diff(edges) / np.diff(others)
     return bool(np.abs(np.log(lags)).max() <= LAGS_ALIKE and np.abs(np.log(lengths)).max() <= LENGTHS_ALIKE)
-
-
-def _known(patch: Patch, held: Bools, change: Floats) -> Bools:
-    """(intervals, clusters). Far clusters give the present, and the two intervals that weigh most."""
-    known = held[patch.clusters]
-    known[len(known) - len(patch.far) :] &= np.argsort(np.argsort(-np.abs(change))) < 3
-    return known.T
 
 
 class Solver:
@@ -90,7 +81,10 @@ class Solver:
         self._in_time, self._in_space = spans.still[:-1], in_space[:-1]
 
     def condition(self, means: Floats, change: Floats, radius: Floats) -> Conditioned:
-        """`means` is (all clusters, intervals), NaN where unknown. Surprise is judged within `radius`."""
+        """`means` is (all clusters, intervals), NaN where unknown.
+
+        Surprise is judged within `radius`, on the `change` that the targets' weights make of the intervals.
+        """
         values = means[self._clusters].T
         pull = self._root @ (values[self._known] @ self._root)
         values[self._wanted] = self._cross @ pull

@@ -1,3 +1,5 @@
+"""Lone leaps do not spread to estimates, and shared ones do."""
+
 import numpy as np
 import pytest
 
@@ -15,13 +17,11 @@ def beside_a_hole(kind):
 @pytest.mark.parametrize(
     ("kind", "wrong"), [(Kind.TEMPERATURE, 60.0), (Kind.PM25, 999.9), (Kind.NOISE, 130.0)]
 )
-def test_a_lone_spike_is_suspect_and_moves_no_estimate(kind, wrong):
+def test_a_lone_spike_moves_no_estimate(kind, wrong):
     layout, values, dark, faulty = beside_a_hole(kind)
     estimator, spiked = taught(layout, values[:39], dark_from(values, dark, 30)), values[39].copy()
     spiked[faulty] = wrong
     clean, estimates = (estimator.estimate(39, seen(now, dark)) for now in (values[39], spiked))
-    assert not clean.suspect.any()
-    assert np.flatnonzero(estimates.suspect).tolist() == [faulty]
     assert (np.abs(estimates.mean - clean.mean) < clean.sd).all()
 
 
@@ -31,22 +31,4 @@ def test_a_plume_that_several_sensors_see_is_kept():
     plume = 300 * np.exp(-((distance / 250) ** 2))
     estimator = taught(layout, values[:39], dark_from(values, dark, 30))
     estimates = estimator.estimate(39, seen(values[39] + plume, dark))
-    assert not estimates.suspect.any()
     assert estimates.mean[plume[dark].argmax()] > 80
-
-
-def test_a_stuck_sensor_is_suspect_until_it_moves_again():
-    layout, values, _, faulty = beside_a_hole(Kind.TEMPERATURE)
-    values[20:, faulty] = values[20, faulty]
-    estimator = taught(layout, values[:39], learn_every=0)
-    assert np.flatnonzero(estimator.estimate(39, seen(values[39])).suspect).tolist() == [faulty]
-    assert not estimator.estimate(39, seen(values[39] + 0.01)).suspect.any()
-
-
-def test_coarse_readings_that_often_repeat_are_not_stuck():
-    layout, values, _, _ = beside_a_hole(Kind.TEMPERATURE)
-    assert (
-        not taught(layout, values[:39].round(), learn_every=0)
-        .estimate(39, seen(values[39].round()))
-        .suspect.any()
-    )

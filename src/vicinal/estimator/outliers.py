@@ -1,0 +1,54 @@
+"""Cuts short a sensor's leap that none of its neighbours shares, so that it does not spread to estimates.
+
+Such a leap is too small or too brief to make the sensor suspect. It is still published as it was read.
+"""
+
+import numpy as np
+
+from vicinal.core.arrays import Bools, Floats
+from vicinal.estimator.covariance.geometry import Geometry
+
+ODD, WILD = 7.0, 70.0
+"""In usual leaps: a lone one is cut to the first, and left out beyond the second."""
+WITNESSES = 8
+ECHO = 0.15
+"""A neighbour shares a leap if it shows this much of it."""
+LIVE_MIN = 5
+FOLLOW = 0.3
+
+
+class Winsorizer:
+    def __init__(self, geometry: Geometry) -> None:
+        self._geometry = geometry
+        self._usual = np.full(geometry.sensors, np.nan)
+        """What each sensor has read lately."""
+
+    def evidence(self, values: Floats, remember: bool) -> Floats:
+        """With lone leaps cut short, and NaN for wild ones. Each new window is to be remembered once."""
+        clipped, wild = self._clipped(values)
+        if remember:
+            self._usual = np.where(
+                np.isnan(self._usual), clipped, self._usual + FOLLOW * (clipped - self._usual)
+            )
+        return np.where(wild, np.nan, clipped)
+
+    def _clipped(self, values: Floats) -> tuple[Floats, Bools]:
+        """A small network is left as it is, since its sensors are too far apart to share their leaps."""
+        wild = np.zeros(len(values), bool)
+        geometry, leap = self._geometry, values - self._usual
+        known = np.flatnonzero(~np.isnan(leap))
+        if len(known) < LIVE_MIN or not geometry.clustered:
+            return values, wild
+        sample = leap[known[:: len(known) // 500 + 1]]
+        leap -= (middle := np.median(sample))
+        limit = ODD * 1.48 * np.median(np.abs(sample - middle))
+        odd = np.flatnonzero(np.abs(leap) > limit)
+        if limit == 0 or not len(odd):
+            return values, wild
+        witnesses = geometry.tree.query(geometry.sites.xy[odd], min(WITNESSES + 1, geometry.sensors))[1]
+        echoes = leap[witnesses] / leap[odd, None]
+        lone = odd[((echoes > ECHO).sum(axis=1) <= 1) & ((~np.isnan(echoes)).sum(axis=1) > 2)]
+        clipped = values.copy()
+        clipped[lone] -= leap[lone] - limit * np.sign(leap[lone])
+        wild[lone] = np.abs(leap[lone]) > WILD / ODD * limit
+        return clipped, wild
