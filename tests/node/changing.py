@@ -10,6 +10,7 @@ from pathlib import Path
 
 import numpy as np
 import psutil
+import pytest
 
 from tests.node.tier import Tier, until
 from tests.site.cities import vicinal
@@ -54,6 +55,33 @@ def level(sensor, window):
     """What every sensor reads: a slow wave, its own offset, and a little noise."""
     code = sum(sensor.encode())
     return float(np.float32(25 + math.sin(window / 9) + code % 7 / 10 + math.sin(window * code) / 20))
+
+
+def now():
+    return int(time.time())
+
+
+def sleep_until(window):
+    time.sleep(max(0, window - time.time()))
+
+
+def history(client, sensor, first, end):
+    """{window: row}"""
+    with suppress(VicinalError):
+        rows = client.sensor_history(sensor, first, end, stat="avg").to_pylist()
+        return {int(row["window_start"].timestamp()): row for row in rows}
+    return {}
+
+
+def exact_throughout(client, sensor, first, end):
+    def exact():
+        rows = history(client, sensor, first, end)
+        return [row["status"] for row in rows.values()] == ["exact"] * (end - first) and rows
+
+    rows = until(exact)
+    assert {w: row["mean"] for w, row in rows.items()} == pytest.approx(
+        {w: level(sensor, w) for w in rows}, 1e-4
+    )
 
 
 class ChangingTier(Tier):

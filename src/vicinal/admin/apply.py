@@ -124,7 +124,7 @@ def _describe(site: Site, request: Request, news: dict[str, News], say: Say) -> 
         wanted = msgspec.structs.replace(in_force, mutes=request.mute(site, in_force.mutes))
     else:
         wanted = wanted_settings(site.path, site.settings, in_force)
-    change = work_out(site, request, in_force, wanted, now_s)
+    change = work_out(site, request, in_force, wanted)
     differences = change.differences + [
         f"On {name}, which has settings of its own: {line}"
         for name, theirs in held.items()
@@ -170,17 +170,8 @@ def _header(site: Site, change: Change, lead_s: int | None, now_s: float) -> Hea
         lead_s = RECUT_LEAD_S
     elif lead_s is None:
         lead_s = LIST_LEAD_WINDOWS * timing.window_s if change.contents.city else 0
-    return Header(
-        site.id,
-        timing,
-        site.newest.number + 1,
-        max(math.ceil((now_s + lead_s) / timing.window_s), site.newest.first_window),
-        change.cells,
-        tuple(change.nodes),
-        change.sensors_max,
-        edit=not change.recut_because,
-        settings=change.settings,
-    )
+    first_window = math.ceil((now_s + lead_s) / timing.window_s)
+    return change.header(site, max(first_window, site.newest.first_window))
 
 
 async def _catch_up(client: AdminClient, say: Say, names: list[str] | None = None) -> dict[str, Notes]:

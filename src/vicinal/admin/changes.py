@@ -1,7 +1,7 @@
 """Works out the configuration that an operator asks for: what differs, and whether an edit will do."""
 
 from collections.abc import Callable, Collection, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import Any
 
 import msgspec
@@ -13,7 +13,7 @@ from vicinal.core.kinds import Kinds
 from vicinal.core.rules import check_districts
 from vicinal.site import port_allocation
 from vicinal.site.cells import CELL_SENSORS, REPLICAS, NeedsRecut, cut_cells, edited_cells
-from vicinal.site.plan import Cell, Contents
+from vicinal.site.plan import Cell, Contents, Header
 from vicinal.site.settings import Node, is_loopback
 from vicinal.site.site import Site, check_city, check_contents, is_local
 
@@ -48,19 +48,30 @@ class Change:
     contents: Contents
     recut_because: str
     """Empty for an edit."""
-    differences: list[str] = field(default_factory=list)
+    differences: list[str]
     """A line for each kind. None if there is nothing to apply."""
 
+    def header(self, site: Site, first_window: int) -> Header:
+        return Header(
+            site.id,
+            site.settings.timing,
+            site.newest.number + 1,
+            first_window,
+            self.cells,
+            tuple(self.nodes),
+            self.sensors_max,
+            edit=not self.recut_because,
+            settings=self.settings,
+        )
 
-def work_out(
-    site: Site, request: Request, in_force: SharedSettings, settings: SharedSettings, now_s: float
-) -> Change:
+
+def work_out(site: Site, request: Request, in_force: SharedSettings, settings: SharedSettings) -> Change:
     """The change from the site's newest configuration. Raises `InputError` if it cannot be made."""
     old = site.newest
     sensors_max = request.sensors_max or old.sensors_max or CELL_SENSORS
     given = request.sensors(settings.kinds) if request.sensors else Contents(old.city, None, old.corrections)
     city = given.city or old.city
-    corrections = _still_needed(old.corrections, given.corrections or (), now_s)
+    corrections = _with_earlier(old.corrections, given.corrections or ())
     districts = old.districts if request.districts is None else request.districts
     if request.sensors:
         check_city(city, sensors_max)
@@ -156,14 +167,12 @@ def _check_kinds(old: Kinds, new: Kinds, city: City) -> None:
             )
 
 
-def _still_needed(
-    old: Sequence[Correction], new: Sequence[Correction], now_s: float
-) -> tuple[Correction, ...]:
-    """A sensor whose new corrections all lie ahead keeps those that come before them."""
+def _with_earlier(old: Sequence[Correction], new: Sequence[Correction]) -> tuple[Correction, ...]:
+    """A sensor keeps those that come before its new ones, since a new one may be dated ahead."""
     begins: dict[tuple[str, int], float] = {}
     for each in sorted(new):
         begins.setdefault((each.sensor, each.kind), each.from_s)
-    kept = [each for each in old if max(each.from_s, now_s) < begins.get((each.sensor, each.kind), 0)]
+    kept = [each for each in old if each.from_s < begins.get((each.sensor, each.kind), 0)]
     return tuple(sorted([*kept, *new]))
 
 

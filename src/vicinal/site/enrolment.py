@@ -41,10 +41,10 @@ def update_gateways(site: Site) -> list[str]:
             continue
         stored, links = GatewayFile.read(site.path, roster.gateway), links_to(replicas, settings)
         taken.add(stored.udp_port)
-        file = stored.with_kinds(kinds)
+        file = stored
         if (file.roster, {link.name for link in file.links}) != (roster, set(replicas)):
             file = file.assigned(newest.number, proof, newest.first_window, roster, links)
-        if file != stored:
+        if (file := file.with_kinds(kinds)) != stored:
             write_atomic(path, file.encode(), SECRET)
     if new:
         ca_pem = (site.path / paths.AUTHORITY).read_text(encoding="latin-1")

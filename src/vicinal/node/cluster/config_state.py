@@ -10,11 +10,12 @@ from random import SystemRandom
 from statistics import median_low
 from typing import Any, TypeVar
 
-from vicinal.aio import Background, Signal, monotonic_s
+from vicinal.aio import Background, Signal, monotonic_s, together
 from vicinal.core.configuration import SharedSettings
 from vicinal.core.errors import Damaged, InputError, Unavailable
 from vicinal.node.cell import HeldCell
 from vicinal.node.cluster.fence_file import read_notes, write_notes
+from vicinal.node.cluster.file_watch import file_problems, file_warnings
 from vicinal.node.messages.cluster import AskNews, Grants, News, Propose, SiteRequest, Stranger
 from vicinal.node.rpc.peers import SITE, Mesh
 from vicinal.replication.clock import GATEWAY_MEMORY_S, AgreedClock
@@ -35,6 +36,7 @@ log = logging.getLogger(__name__)
 T = TypeVar("T")
 WITNESS_S = 0.1
 FETCH_S = 2.0
+FILES_S = 5.0
 
 
 class Registry:
@@ -68,6 +70,8 @@ class Registry:
         """It runs from the operator's own folder, which every change rewrites, or has heard a gateway."""
         self._refused_by: set[str] = set()
         """Peers that do not accept this node's certificate."""
+        self._file_problems: list[str] = []
+        self.warnings: list[str] = []
         self._plan_refusal = ""
         self._adopting = asyncio.Lock()
         self._installed = Signal()
@@ -83,7 +87,13 @@ class Registry:
         except Unavailable as error:
             log.warning("%s", error)
         self._follow_nodes()
-        await self._succession.end_abandoned_turns()
+        await together(self._succession.end_abandoned_turns(), self._watch_files())
+
+    async def _watch_files(self) -> None:
+        while True:
+            self._file_problems = await asyncio.to_thread(file_problems, self._site)
+            self.warnings = await asyncio.to_thread(file_warnings, self._site, self._name)
+            await asyncio.sleep(FILES_S)
 
     async def handle(self, request: SiteRequest) -> object:
         match request:
@@ -182,7 +192,7 @@ class Registry:
             f"{peer} does not accept this node's certificate; run `vicinal apply`, or renew this bundle"
             for peer in sorted(self._refused_by)
         ]
-        found += self._access.damage.values()
+        found += [*self._access.damage.values(), *self._file_problems]
         found += [self._plan_refusal] if self._plan_refusal else []
         ours = self._founding()
         if differing := sorted(

@@ -3,16 +3,14 @@ import shutil
 import signal
 import threading
 import time
-from contextlib import suppress
 
 import msgspec
 import pytest
 
-from tests.node.changing import level
+from tests.node.changing import exact_throughout, history, now, sleep_until
 from tests.node.tier import until
 from tests.site.cities import vicinal
 from vicinal.admin.client import connected
-from vicinal.core.errors import VicinalError
 from vicinal.gateway import control
 from vicinal.node.cluster.fence_file import write_notes
 from vicinal.replication.reconfiguration.messages import Notes, Seal
@@ -22,33 +20,6 @@ from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.port_allocation import loopback_addresses
 
 pytestmark = pytest.mark.live
-
-
-def now():
-    return int(time.time())
-
-
-def sleep_until(window):
-    time.sleep(max(0, window - time.time()))
-
-
-def history(client, sensor, first, end):
-    """{window: row}"""
-    with suppress(VicinalError):
-        rows = client.sensor_history(sensor, first, end, stat="avg").to_pylist()
-        return {int(row["window_start"].timestamp()): row for row in rows}
-    return {}
-
-
-def exact_throughout(client, sensor, first, end):
-    def exact():
-        rows = history(client, sensor, first, end)
-        return [row["status"] for row in rows.values()] == ["exact"] * (end - first) and rows
-
-    rows = until(exact)
-    assert {w: row["mean"] for w, row in rows.items()} == pytest.approx(
-        {w: level(sensor, w) for w in rows}, 1e-4
-    )
 
 
 def sealed_at(path):

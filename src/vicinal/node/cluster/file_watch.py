@@ -1,0 +1,44 @@
+"""Tells the operator when the files in a node's site folder no longer say what the node goes by."""
+
+from vicinal.core.errors import InputError
+from vicinal.site import paths
+from vicinal.site.auth.ca import is_too_old
+from vicinal.site.settings import read_settings
+from vicinal.site.shared import wanted_settings
+from vicinal.site.site import Site
+
+
+def file_problems(site: Site) -> list[str]:
+    try:
+        read_settings(site.path)
+    except (InputError, OSError) as error:
+        return [f"{error}; this node goes by the settings that it started with, but could not start again"]
+    return []
+
+
+def file_warnings(site: Site, node: str) -> list[str]:
+    found = []
+    try:
+        if site.settings.reader_tls and is_too_old(paths.node_key(site.path, node)):
+            found.append(
+                "Firefox and rustls reject this node's certificate, which is dated 1969; run "
+                f"`vicinal credentials rotate SITE --node {node}`, and renew its bundle"
+            )
+        if (
+            _edited_since(site)
+            and wanted_settings(site.path, read_settings(site.path), site.shared) != site.shared
+        ):
+            found.append(
+                f"the rules or shared settings in {site.path} are not those in force; "
+                "change them in the operator's folder, and run `vicinal apply`"
+            )
+    except (InputError, OSError, ValueError):
+        pass  # A file that cannot be read is a problem, which is told elsewhere.
+    return found
+
+
+def _edited_since(site: Site) -> bool:
+    """Since the last `apply`. A bundle's files are expected to be older than that."""
+    files = [path for name in (paths.SETTINGS, paths.ALERTS) if (path := site.path / name).exists()]
+    edited_s = max(path.stat().st_mtime for path in files)
+    return not site.newest.signed_settings or edited_s > site.newest.path.stat().st_mtime

@@ -1,0 +1,23 @@
+"""Makes changes to a site's folder as `apply` does, but with no nodes."""
+
+from vicinal.admin.changes import Request, work_out
+from vicinal.site.auth.ca import Authority
+from vicinal.site.plan import Configuration, Contents, checked_header, pack_plan, write_packed_plan
+from vicinal.site.settings import read_settings
+from vicinal.site.shared import wanted_settings
+
+
+def proposed(site, city=None, corrections=(), **options):
+    listing = None if city is None else lambda _: Contents(city, corrections=corrections)
+    wanted = wanted_settings(site.path, read_settings(site.path), site.shared)
+    return work_out(site, Request(listing, **options), site.shared, wanted)
+
+
+def decide(site, first_window, city=None, folder=None, **options):
+    """Adds the change to `site`, and its files to `folder`. Returns the change."""
+    change = proposed(site, city, **options)
+    header = change.header(site, first_window)
+    packed = pack_plan(header, change.contents, Authority.load(site.path).sign)
+    checked_header(packed, site.newest, site.path)
+    site.extend([Configuration.read(write_packed_plan(folder or site.path, packed), site.newest)])
+    return change

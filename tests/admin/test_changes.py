@@ -1,0 +1,162 @@
+from random import Random
+
+import numpy as np
+import pytest
+
+from tests.admin.editing import decide, proposed
+from tests.node.changing import city_of, rows_of
+from tests.site.cities import files_in, grid_city, vicinal
+from vicinal.core.configuration import Correction, District
+from vicinal.core.errors import InputError, Unavailable
+from vicinal.core.kinds import Kind
+from vicinal.recording.sensors import write_sensors
+from vicinal.site import enrolment
+from vicinal.site.gateway_file import GatewayFile
+from vicinal.site.site import Site, create_site
+
+
+@pytest.fixture
+def site(tmp_path):
+    """Several cells."""
+    made = create_site(tmp_path / "site", grid_city(64), sensors_max=130)
+    assert made.founding and len(made.newest.cells) == 3
+    return made
+
+
+def rows(site):
+    return rows_of(site.newest.city)
+
+
+def append(path, text):
+    path.write_text((path.read_text() if path.exists() else "") + text)
+
+
+def owner_of(site, configuration):
+    owners = {}
+    for cell in configuration.cells:
+        layout = site.layout(cell.id, configuration.name)
+        for sensor in layout.city.sensor_ids[: layout.owned]:
+            assert owners.setdefault(sensor, cell.id) == cell.id
+    return owners
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_through_any_run_of_changes_a_sensor_has_one_row_and_one_cell_until_a_recut(site, seed):
+    random, every, homes, edits = Random(seed), rows(site), {}, 0
+    for window in range(1, 25):
+        listed = rows(site)
+        sensor, other = random.sample(sorted(every), 2)
+        match random.randrange(4):
+            case 0:
+                listed.pop(sensor, None)
+                listed.pop(next(iter(listed)))
+            case 1:
+                listed[random.choice(sorted(every.keys() - listed.keys()) or [sensor])] = list(every[other])
+            case 2:
+                listed[f"new {window}"] = [f"new {window}", f"new {window}", *every[other][2:]]
+            case 3:
+                listed[sensor] = [*every[other][:2], *every[sensor][2:]]
+        homes |= owner_of(site, site.newest)
+        change = decide(site, window, city_of(listed))
+        homes, edits = ({}, edits) if change.recut_because else (homes, edits + 1)
+        owners = owner_of(site, site.newest)
+        assert owners.keys() == listed.keys()
+        assert all(homes.get(name, cell) == cell for name, cell in owners.items())
+        assert all(site.homes("sensor", name)[0] == cell for name, cell in (homes | owners).items())
+    assert 8 < edits < 24
+    reopened = Site.open(site.path)
+    assert [owner_of(reopened, each) for each in reopened.configurations] == [
+        owner_of(site, each) for each in site.configurations
+    ]
+
+
+def test_a_retired_sensor_that_returns_to_another_cell_needs_a_recut(site):
+    listed = rows(site)
+    sensor, row = listed.popitem()
+    elsewhere = next(cell for cell in site.newest.cells if row[1] not in cell.districts).districts[0]
+    assert not decide(site, 1, city_of(listed)).recut_because
+    assert not proposed(site, city_of(listed | {sensor: row})).recut_because
+    moved = city_of(listed | {sensor: [row[0], elsewhere, *row[2:]]})
+    assert "goes to a district of another cell" in proposed(site, moved).recut_because
+
+
+def test_a_cell_that_outgrows_its_size_is_cut_again(site):
+    listed = rows(site)
+    more = {f"more {at}": listed["s0"] for at in range(60)}
+    assert "would have" in proposed(site, city_of(listed | more)).recut_because
+
+
+def test_an_edit_stores_and_lays_out_only_what_it_changes(site):
+    first, second, _ = (cell.id for cell in site.newest.cells)
+    before = {cell: site.layout(cell, None) for cell in (first, second)}
+    append(site.path / "alerts.toml", "default_rules = ['smoke']")
+    assert decide(site, 5).differences == ["Rules removed: 3 (dense-smoke, extreme-heat, heat)"]
+    assert files_in(site.path / "plans") == {"000001.plan", "000001.city", "000002.plan"}
+    assert all(site.layout(cell, site.newest.name) is layout for cell, layout in before.items())
+    assert [site.due(window).number for window in (4, 5)] == [1, 2]
+    assert site.listing.number == 1
+
+
+def test_a_block_that_names_an_unknown_configuration_is_not_read(site):
+    decide(site, 5, city_of(dict(list(rows(site).items())[1:])))
+    for name in [(3, site.newest.name[1]), (2, b"another"), (0, b"")]:
+        with pytest.raises(Unavailable, match="lacks configuration"):
+            site.layout(site.newest.cells[0].id, name)
+
+
+def test_a_change_cannot_begin_before_the_last(site):
+    append(site.path / "alerts.toml", "default_rules = false")
+    decide(site, 5)
+    with pytest.raises(InputError, match="begins before"):
+        decide(site, 4, recut=True)
+
+
+def test_kinds_keep_their_codes_and_reach_the_gateways_that_need_them(site):
+    append(site.path / "site.toml", "\n[kinds.wind]\nunit = 'm/s'\nrange = [0, 80]\n")
+    wind = proposed(site).settings.kinds.named("wind").code
+    listed = rows(site) | {"vane": ["g0", rows(site)["s0"][1], wind, 50.0, 4.0]}
+    decide(site, 1, city_of(listed))
+    append(site.path / "site.toml", "\n[kinds.argon]\nunit = '%'\nrange = [0, 100]\n")
+    assert decide(site, 2).differences == ["Kinds added: 1 (argon)"]
+    assert (site.shared.kinds[wind].name, site.shared.kinds[wind + 1].name) == ("wind", "argon")
+    enrolment.update_gateways(site)
+    assert GatewayFile.load(site.path, "g0").kind_table[wind].name == "wind"
+    assert GatewayFile.read(site.path, "g1").format == 1
+
+    (site.path / "site.toml").write_text((site.path / "site.toml").read_text().replace("m/s", "knots"))
+    with pytest.raises(InputError, match="unit and averaging of wind cannot change"):
+        proposed(site)
+
+
+def test_a_correction_holds_until_the_date_of_the_next(site):
+    cell = site.homes("sensor", "s1")[0]
+    city = city_of(rows(site) | {"s1": [*rows(site)["s1"][:2], Kind.PM25, *rows(site)["s1"][3:]]})
+    decide(site, 1, city, corrections=(Correction("s1", Kind.PM25, 0, 0.5, 1),))
+    decide(site, 2, city, corrections=(Correction("s1", Kind.PM25, 1000, 0.7, 2),))
+    configuration = site.of_cell(cell, site.newest.name)
+    (at,) = configuration.layout.city.places("s1")
+    assert [[each[at] for each in configuration.correction(w)] for w in (99, 100)] == [[0.5, 1], [0.7, 2]]
+    assert np.count_nonzero(configuration.correction(100)[1]) == 1
+    assert site.of_cell(cell, None).correction(100) is None
+    assert proposed(site, city, (Correction("s1", Kind.PM25, 1000, 0.7, 2),)).differences == []
+    with pytest.raises(InputError, match="no gain"):
+        proposed(site, city, (Correction("s1", Kind.NOISE, 0, 2),))
+
+
+def test_boundaries_must_name_the_lists_districts(site):
+    with pytest.raises(InputError, match="--district-id-property"):
+        proposed(site, districts={"7": District("Docks")})
+    decide(site, 1, districts={"d0-0": District("Docks")})
+    decide(site, 2, recut=True)
+    assert Site.open(site.path).newest.districts["d0-0"].name == "Docks"
+
+
+def test_a_dry_run_writes_nothing_and_says_what_it_needs(site, tmp_path):
+    write_sensors(city_of(dict(list(rows(site).items())[1:])), tmp_path / "list.csv")
+    before = {path: path.stat().st_mtime_ns for path in site.path.rglob("*")}
+    printed = vicinal("apply", site.path, "--sensors", tmp_path / "list.csv", "--dry-run")
+    assert "Sensors retired: 1 (s0)" in printed and "This is an edit" in printed
+    assert "It needs a majority of" in printed and "no answer from" in printed
+    printed = vicinal("apply", site.path, "--cell-sensors", 1000, "--dry-run")
+    assert "This is a recut" in printed and "every node that holds a cell" in printed
+    assert {path: path.stat().st_mtime_ns for path in site.path.rglob("*")} == before

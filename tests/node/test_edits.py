@@ -1,0 +1,173 @@
+"""Edits to a running site, with real nodes and gateways."""
+
+import csv
+import json
+import shutil
+import signal
+
+import psutil
+import pytest
+
+from tests.node.changing import RULES, exact_throughout, history, level, now, sleep_until
+from tests.node.tier import until
+from tests.site.cities import vicinal
+from vicinal.gateway import control
+from vicinal.site.site import Site
+
+pytestmark = pytest.mark.live
+
+
+@pytest.fixture
+def tier(make_tier):
+    tier = make_tier()
+    tier.always = ()
+    return tier
+
+
+def children(tier):
+    return {child.pid for each in tier.processes.values() for child in psutil.Process(each.pid).children()}
+
+
+def open_rules(client):
+    return {alert["rule"] for alert in client.alerts()["open"]}
+
+
+def test_sensors_are_added_moved_and_retired_with_a_node_down(tier):
+    client, began = tier.client(), now() + 1
+    first, second, offline, leaving = list(tier.files)[:4]
+    retired, moved, kept, gone = map(tier.temperature_sensor, (first, second, offline, leaving))
+    rows = {name: list(row) for name, row in tier.rows.items() if row[0] != leaving and name != retired}
+    rows[moved][0] = first
+    rows["added"] = [first, "new district", *tier.rows[retired][2:]]
+    rows["lone"] = ["new gateway", *tier.rows[gone][1:]]
+    rows["unheard"] = [offline, *tier.rows[kept][1:]]
+    sleep_until(began + 12)
+    alerts = until(lambda: {alert["id"] for alert in client.alerts()["open"] if alert["rule"] == "warm"})
+    announced = tier.subscribe(began)
+    control.hold(tier.root / "gateways" / offline)
+    tier.kill("n1")
+    tier.watch()
+    processes = children(tier)
+
+    assert "This is an edit" in tier.apply(rows, "--dry-run")
+    assert "Not yet on n1" in tier.apply(rows)
+    switch = tier.site.newest.first_window
+    tier.radio |= {first: [*tier.radio[first], moved, "added"], "new gateway": ["lone"]}
+    tier.start_gateways(["new gateway"])
+    sleep_until(end := switch + 6)
+    assert (len(tier.site.plans), children(tier)) == (1, processes)
+
+    control.resume(tier.root / "gateways" / offline)
+    tier.start("n1")
+    tier.ready()
+    for node in tier.processes:
+        reader = tier.client(node)
+        for sensor in ("added", "lone"):
+            exact_throughout(reader, sensor, switch, end)
+            assert not history(reader, sensor, began, switch)
+        for sensor in (retired, gone):
+            exact_throughout(reader, sensor, began, switch)
+            assert not history(reader, sensor, switch, end)
+            assert reader.sensor(sensor, stat="avg")["window_start"][0].as_py().timestamp() == switch - 1
+        for sensor in (moved, kept):
+            exact_throughout(reader, sensor, began, end)
+    assert client.district("new district", stat="avg")["status"].to_pylist() == ["exact"]
+    staying = {row[1] for row in rows.values() if row[2] == 0}
+    assert {a["id"] for a in client.alerts()["open"] if a["rule"] == "warm"} >= {
+        a["id"] for a in client.alerts()["open"] if a["id"] in alerts and a["district"] in staying
+    }
+    assert alerts & {alert["id"] for alert in client.alerts()["open"]}
+    assert (tier.refusals, tier.seen) == ([], sorted(tier.seen))
+    until(lambda: announced >= set(range(began, end)))
+    assert "Nothing to change" in tier.apply(rows)
+
+    vicinal("export", tier.site.path, "--out", tier.root / "all.csv", "--from", began, "--to", end)
+    with (tier.root / "all.csv").open() as file:
+        exported = [row for row in csv.DictReader(file) if (row["scope"], row["stat"]) == ("sensor", "avg")]
+    for sensor, windows in [
+        (retired, range(began, switch)),
+        ("added", range(switch, end)),
+        (kept, range(began, end)),
+    ]:
+        means = [float(row["mean"]) for row in exported if row["id"] == sensor]
+        assert means == pytest.approx([level(sensor, window) for window in windows], 1e-4)
+
+
+def test_rules_and_settings_change_with_no_restart(tier):
+    client = tier.client()
+    until(lambda: open_rules(client) == {"warm"})
+    processes = children(tier)
+    (tier.site.path / "alerts.toml").write_text(RULES.replace("warm", "mild"))
+    settings = tier.site.path / "site.toml"
+    settings.write_text(settings.read_text().replace("lateness_days = 35", "lateness_days = 1"))
+    printed = vicinal("apply", tier.site.path)
+    assert "Rules added: 1 (mild)" in printed and "lateness_days: 1, in place of 35" in printed
+    until(lambda: open_rules(client) == {"mild"})
+    gateway = next(iter(tier.files))
+    assert "accepted for 1 days" in tier.post("n2", gateway, [tier.report(gateway, now() - 90_000)])[1].detail
+    assert children(tier) == processes
+
+
+def test_a_mute_is_listed_and_marks_its_sensor_until_it_is_removed(tier):
+    client, sensor = tier.client(), next(iter(tier.rows))
+
+    def suspect():
+        return client.sensor(sensor, stat="avg")["suspect"][0].as_py()
+
+    assert "has no sensor" in vicinal(
+        "mute", "add", tier.site.path, "--sensor", "?", "--hours", 1, "--reason", "x", code=2
+    )
+    vicinal(
+        "mute", "add", tier.site.path, "--sensor", sensor, "--hours", 1, "--reason", "spider in the inlet"
+    )
+    assert "spider in the inlet" in vicinal("mute", "list", tier.site.path)
+    until(suspect)
+    assert "Nothing to change" in vicinal("apply", tier.site.path)
+    vicinal("mute", "remove", tier.site.path, "--sensor", sensor)
+    assert "Nothing is muted" in vicinal("mute", "list", tier.site.path)
+    until(lambda: not suspect())
+
+
+def test_two_nodes_publish_after_a_blackout_although_only_the_third_has_the_edit(tier):
+    began, kept = now() + 1, tier.temperature_sensor(list(tier.files)[-1])
+    for node in ("n2", "n3"):
+        shutil.copytree(tier.data(node) / "site", tier.root / f"{node}-before")
+    tier.apply(dict(list(tier.rows.items())[1:]))
+    until(lambda: all(gateway.file.plan == 2 for gateway in tier.gateways.values()))
+    tier.kill()
+    for node in ("n2", "n3"):
+        shutil.rmtree(tier.data(node) / "site")
+        shutil.copytree(tier.root / f"{node}-before", tier.data(node) / "site")
+    sleep_until(tier.site.newest.first_window + 2)
+    tier.start("n2", "n3")
+    until(lambda: history(tier.client("n2"), kept, now() - 3, now()), 30)
+    tier.start("n1")
+    for sensor in (kept, list(tier.rows)[1]):
+        exact_throughout(tier.client("n3"), sensor, began, now())
+
+
+def test_a_typo_in_the_files_stops_no_child_and_shows_in_status(tier):
+    client = tier.client("n2")
+    for name in ("site.toml", "alerts.toml"):
+        (tier.root / "n2" / name).write_text("[[rules")
+    for child in psutil.Process(tier.processes["n2"].pid).children():
+        child.send_signal(signal.SIGKILL)
+    tier.kill("n1")
+    exact_throughout(client, next(iter(tier.rows)), start := now() + 3, start + 3)
+    assert open_rules(client) == {"warm"}
+    until(lambda: "site.toml" in json.dumps(client.status()["problems"]))
+
+
+def test_nodes_that_started_with_other_rules_say_so_until_apply(tier):
+    tier.kill("n3")
+    shutil.rmtree(tier.data("n3"))
+    (tier.root / "n3" / "alerts.toml").write_text("")
+    tier.start("n3")
+
+    def complaints():
+        return [each for each in tier.client("n1").status()["problems"] if "other rules" in each]
+
+    assert "n3" in until(complaints)[0]
+    assert "On n3, which has settings of its own: Rules added: 1 (warm)" in vicinal("apply", tier.site.path)
+    until(lambda: not complaints())
+    assert {rule.name for rule in Site.open(tier.root / "n3", tier.data("n3")).shared.rules} > {"warm"}
