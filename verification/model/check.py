@@ -19,8 +19,35 @@ RULES = {
     92: "catch up on votes",
     93: "fetch votes and reports before blocks",
     11: "no vote before the close",
+    111: "edits are numbered by Paxos",
+    112: "a registrar hears both peers before it votes",
+    113: "an edit takes no seals",
+    114: "a node goes on although gateways know a newer edit",
+    121: "an edit takes no sensor to another cell",
+    122: "a retired sensor's cell is remembered",
+    123: "a revision keeps its block's list",
+    124: "reports are stored as sent",
+    125: "a report with an unknown roster stays unused",
+    126: "any gateway that was given a sensor may speak for it",
+    127: "the fullest report wins",
+    128: "a retired sensor's reports still go to its cell",
+    131: "a node fetches a sender's edit before it answers",
+    132: "a node answers only a sender that has its edit",
+    133: "an heir catches up from both peers",
+    134: "a seat is handed over only when the other replicas have caught up",
+    141: "'no such sensor' is confirmed",
+    142: "a block is read under the list that it names",
+    143: "the newest row is searched for in older blocks",
 }
-MODELS = {"register": (1, 2, 3, 7, 9, 91, 92, 93, 11), "reports": (1, 5, 7, 91, 93), "reads": (8, 81, 9, 91)}
+MODELS = {
+    "register": (1, 2, 3, 7, 9, 91, 92, 93, 11),
+    "reports": (1, 5, 7, 91, 93),
+    "reads": (8, 81, 9, 91),
+    "chain": (111, 112, 113, 114),
+    "edits": (121, 122, 123, 124, 125, 126, 127, 128),
+    "level": (131, 132, 133, 134),
+    "newest": (141, 142, 143),
+}
 """Each model, and the rules that it can do without."""
 
 
