@@ -162,6 +162,11 @@ class Batcher(Generic[T]):
             self._batch = self._background.spawn(self._flush())
         return self._batch
 
+    async def flushed(self) -> None:
+        """Returns once the handling of every item added so far has begun."""
+        if self._batch is not None:
+            await asyncio.sleep(self._linger_s + 0.001)
+
     async def _flush(self) -> None:
         await asyncio.sleep(self._linger_s)
         items, self._items, self._batch = self._items, [], None

@@ -57,7 +57,7 @@ async def n2_calls_n1(callee, caller):
         reached.append(routed.request)
         return Done()
 
-    server = await Link(access, None, registry, from_peer).listen(callee, "n1", "127.0.0.1")
+    server = Link(access, None, registry, from_peer).listen(callee, "n1", "127.0.0.1")
     mesh = Mesh(caller, "n2", Access(caller.path), background)
     try:
         yield lambda request, cell=SITE: mesh.call("n1", cell, request, 30), access, reached

@@ -10,14 +10,17 @@ GATEWAYS = [f"g{number}" for number in range(800)]
 def play(arrivals, window, delays_s):
     """When the window falls due, and how many of its reports come after that."""
     close_s = TIMING.close_s(window)
-    arrivals.begin(window)
+    arrivals.begin(window, frozenset(GATEWAYS))
     due_s, missed = None, 0
     for gateway, delay_s in sorted(delays_s.items(), key=lambda item: item[1]):
-        if due_s is None and (wait_s := arrivals.wait_s(window, close_s + delay_s, False)) <= 0:
-            due_s = delay_s + wait_s
+        if due_s is None and arrivals.due_s(window, False) <= delay_s:
+            due_s = arrivals.due_s(window, False)
         missed += due_s is not None
-        arrivals.note(window, gateway, close_s + delay_s)
-    return due_s or delay_s + max(0.0, arrivals.wait_s(window, close_s + delay_s, False)), missed
+        arrivals.note(window, [gateway], close_s + delay_s)
+    arrivals.concluded.add(window)
+    return due_s or (
+        max(delay_s, arrivals.due_s(window, False)) if arrivals.missing(window) else delay_s
+    ), missed
 
 
 def settled():
@@ -60,3 +63,12 @@ def test_a_run_of_incidents_does_not_slow_the_next_outage():
 def test_a_few_gateways_on_slow_links_are_waited_for():
     arrivals, delays_s = Arrivals(TIMING), dict.fromkeys(GATEWAYS, 0.05) | dict.fromkeys(GATEWAYS[:8], 1.5)
     assert [play(arrivals, window, delays_s)[1] for window in range(20)] == [0] * 20
+
+
+def test_gateways_stay_expected_through_windows_that_were_not_concluded():
+    arrivals = settled()
+    play(arrivals, 10, dict.fromkeys(GATEWAYS[60:], 0.05))
+    for window in (11, 14, 15):
+        arrivals.begin(window, frozenset(GATEWAYS))
+        arrivals.note(window, GATEWAYS[60:70], TIMING.close_s(window))
+    assert arrivals.missing(15) == set(GATEWAYS[70:])

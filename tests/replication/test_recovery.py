@@ -129,7 +129,7 @@ async def miss_windows(world, count):
 @pytest.mark.parametrize("seed", range(2))
 def test_missed_windows_are_built_once_however_long_they_take(seed):
     async def story(world, *hosts):
-        builds, missed = count_builds(world, 0.3), await miss_windows(world, 200)
+        builds, missed = count_builds(world, 0.3), await miss_windows(world, 300)
         await asyncio.sleep(2 * STARVED_S)
         assert not hosts[0].platter.values.keys() >= set(missed)
         await asyncio.sleep(3 * STARVED_S)

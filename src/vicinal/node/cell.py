@@ -12,7 +12,7 @@ from random import SystemRandom
 from vicinal.aio import Signal, monotonic_s, outcome, together
 from vicinal.core.errors import Damaged, Unavailable
 from vicinal.node.messages.worker import Fit
-from vicinal.node.rpc.peers import AskLegacy, AskModel, CellRequest, Forward, Halo, Legacy, Mesh, Model
+from vicinal.node.rpc.peers import AskLegacy, AskModel, CellRequest, Forward, Legacy, Mesh, Model
 from vicinal.node.upkeep import keep_history
 from vicinal.node.workers.handover import IDLE_WINDOWS, Ask, LifelongBuilder
 from vicinal.node.workers.pool import Pool, Urgency
@@ -125,10 +125,6 @@ class HeldCell:
         match request:
             case Forward(share):
                 await outcome(self.awake().take(list(zip(share.reports, share.gateways, strict=True))))
-            case Halo(reports):
-                for window, gateway, report in reports:
-                    builder.worker.hear_halo(window, gateway, report)
-                    replica.expect(window, gateway)
             case AskModel():
                 return Model(await builder.worker.snapshot())
             case Fit():
@@ -142,6 +138,11 @@ class HeldCell:
                     self.awake()
                 return reply
         return Done()
+
+    def hear_halo(self, window: int, reports: dict[str, bytes]) -> None:
+        _, replica, builder = self._booted()
+        builder.worker.hear_halo(window, reports)
+        replica.hear_halo(window, reports)
 
     async def verify(self, window: int) -> None:
         """If the window is damaged, it is set aside and fetched again."""

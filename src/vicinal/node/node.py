@@ -20,18 +20,19 @@ from vicinal.core.logs import start_logging
 from vicinal.node.cell import HeldCell, seat_of
 from vicinal.node.cluster.config_repair import Mender
 from vicinal.node.cluster.config_state import Registry
-from vicinal.node.ingest.forwarder import Courier
+from vicinal.node.ingest.forwarder import Forwarder
 from vicinal.node.ingest.handler import Ingest
+from vicinal.node.ingest.intake import CellIntake
 from vicinal.node.ingest.orders import GatewayOrders
 from vicinal.node.ingest.routing_table import Routes
 from vicinal.node.messages import reader
 from vicinal.node.messages.cluster import SiteRequest
 from vicinal.node.reads import ReadProcess
 from vicinal.node.rpc.listener import Link
-from vicinal.node.rpc.peers import SITE, CellRequest, Mesh, ToCell
+from vicinal.node.rpc.peers import SITE, CellRequest, Halo, Mesh, ToCell
 from vicinal.node.timekeeper import Restart, Timekeeper
 from vicinal.node.workers.pool import Pool
-from vicinal.replication.messages import Check
+from vicinal.replication.messages import Check, Done
 from vicinal.replication.store import Value
 from vicinal.schema.upstream import NodeStatus
 from vicinal.site.auth.tokens import Access
@@ -69,9 +70,9 @@ class Node:
             site, name, data_dir, access, mesh, self._clock, background, self._cells, self._take_up
         )
         mesh.edit_in_use = lambda: registry.edit_in_use
-        courier = Courier(site, self._cells, mesh, background)
+        self._forwarder = Forwarder(site, name, self._cells, mesh, background)
         self._ingest = Ingest(
-            site, access, self._clock, courier, self._routes, registry, GatewayOrders(data_dir)
+            site, access, self._clock, self._forwarder, self._routes, registry, GatewayOrders(data_dir)
         )
         self._link = Link(access, self._ingest, registry, self._from_peer)
         self._reads = ReadProcess(
@@ -86,7 +87,7 @@ class Node:
 
     async def run(self) -> None:
         """Until cancelled."""
-        server = await self._link.listen(self._site, self._name, self._site.node(self._name).listen_host)
+        self._server = self._link.listen(self._site, self._name, self._site.node(self._name).listen_host)
         try:
             self._hold_cells()
             log.info("holding cells %s in %s", ", ".join(self._cells) or "(none)", self._data_dir)
@@ -98,7 +99,7 @@ class Node:
                 self._until_a_cell_fails(),
             )
         finally:
-            server.close()
+            self._server.close()
             self._mesh.close()
             await self._background.stop()
 
@@ -115,6 +116,7 @@ class Node:
         for name in [cell.id for cell in site.cells_of(self._name) if cell.id not in self._cells]:
             seat = seat_of(site, name, self._name)
             seat.admit = registry.admit
+            seat.intake = CellIntake(site, seat, self._server, self._forwarder, self._mesh)
             self._cells[name] = cell = HeldCell(
                 site,
                 seat,
@@ -146,6 +148,9 @@ class Node:
         self._registry.hear_peer(routed.plan)
         if isinstance(request, reader.PeerRequest):
             return await self._reads.answer_peer(request, routed.plan)
+        if isinstance(request, Halo):
+            self._forwarder.hear_halo(request.share)
+            return Done()
         if routed.cell == SITE:
             return await self._registry.handle(cast(SiteRequest, request))
         if isinstance(request, Check):
@@ -166,7 +171,7 @@ class Node:
         problems = [problem for cell in self._cells.values() for problem in cell.problems()]
         problems += [*self._registry.problems(), *self._mender.problems.values()]
         awake = [cell for cell in self._cells.values() if not cell.resting]
-        problems += self._timekeeper.problems()
+        problems += [*self._timekeeper.problems(), *self._server.problems()]
         peers = {peer: False for cell in awake for peer in cell.seat.peers}
         for cell in awake:
             with suppress(Unavailable):

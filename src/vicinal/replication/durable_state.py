@@ -14,7 +14,7 @@ from vicinal.aio import Signal, monotonic_s
 from vicinal.core.errors import Damaged, Unavailable
 from vicinal.replication import acceptor
 from vicinal.replication.messages import Accept, Commit, Decided, Done, Outbid, Prepare, Promise
-from vicinal.replication.store import Filed, Mended, Store, Value, Vote
+from vicinal.replication.store import ID_BYTES, Filed, Mended, Store, Value, Vote
 
 T = TypeVar("T")
 WRITE_FAILURE_MEMORY_S = 15.0
@@ -43,6 +43,8 @@ class Ledger:
         self.waiting: dict[int, Waiting] = {}
         self.waiting_reports = 0
         self.newest_window = -1
+        self.newest_reports = 0
+        """How many the newest window's value has absorbed, if it was committed since the boot."""
         self.changed = Signal()
         """Fires after each commit."""
         self._damage: asyncio.Future[Damaged] = asyncio.get_running_loop().create_future()
@@ -125,7 +127,8 @@ class Ledger:
         values = [value for value in values if value.serial > self.void_serials(value.window)]
         await self._write(self.store.commit(values))
         for value in values:
-            self.newest_window = max(self.newest_window, value.window)
+            if value.window >= self.newest_window:
+                self.newest_window, self.newest_reports = value.window, len(value.used) // ID_BYTES
             self._on_commit(value)
         self.changed.fire()
         for value in values:

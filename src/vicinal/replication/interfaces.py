@@ -1,13 +1,38 @@
 """The world outside a replica, besides its `Store`. Timers and monotonic time come from the event loop."""
 
-from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
+from collections.abc import Awaitable, Callable, Set
+from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Protocol
 
 from vicinal.core.timing import Timing
-from vicinal.replication.messages import Reply, Request
+from vicinal.replication.messages import Reply, Request, Share
 from vicinal.replication.store import FOREVER, Value
+
+
+class Intake:
+    """What the rest of the node knows of one cell's reports. As it stands here, it knows nothing."""
+
+    linger_s = 0.025
+    """Reports that arrive this close together share their syncs and messages."""
+
+    def gateways(self, window: int) -> tuple[Set[str], Set[str]]:
+        """Those that have sensors in the cell, and the same together with its halo."""
+        return frozenset(), frozenset()
+
+    async def drained(self) -> None:
+        """Returns once the replica has been given every report that had reached this machine."""
+
+    def idle(self) -> bool:
+        """Whether the node has no reports waiting to be read."""
+        return True
+
+    def neighbour_cut_off(self) -> bool:
+        """Whether a cell that shares gateways with this one cannot be reached."""
+        return False
+
+    def heard(self, share: Share) -> None:
+        """Told of live reports as they arrive."""
 
 
 @dataclass
@@ -30,6 +55,7 @@ class Seat:
     """Tells two processes of one node apart."""
     raise_versions: Callable[[bytes, bytes, int], tuple[bytes, bytes]] = lambda *parts: parts[:2]
     """Adds to every version in a first block's summary and detail."""
+    intake: Intake = field(default_factory=Intake)
 
     @cached_property
     def peers(self) -> tuple[str, ...]:

@@ -31,8 +31,8 @@ class Standing(Message, frozen=True, tag="Standing"):
     """Fit to publish the next window."""
     busy: bool
     """Getting on with late windows."""
-    building: int
-    """The newest window whose block it is building, or -1."""
+    attending: list[int]
+    """The live windows that it is seeing to."""
     kept_s: float | None = None
     """`AgreedClock.kept_s`"""
     witnessed_s: float | None = None
@@ -41,6 +41,9 @@ class Standing(Message, frozen=True, tag="Standing"):
     """Tells two processes of one node apart."""
     yours: str = ""
     """The process that answers it at the asker's address, if one does."""
+    pace_s: float = 0.0
+    """How long it would take over a window."""
+    slow: bool = False
 
 
 class Share(Message, frozen=True, tag="Share"):
@@ -52,6 +55,17 @@ class Share(Message, frozen=True, tag="Share"):
     @classmethod
     def of(cls, reports: list[tuple[Filed, str]]) -> "Share":
         return cls([report for report, _ in reports], [gateway for _, gateway in reports])
+
+
+class AskMissing(Message, frozen=True, tag="AskMissing"):
+    """Read all that gateways have sent, then send these gateways' live reports. Answered by `Found`."""
+
+    window: int
+    gateways: list[str]
+
+
+class Found(Message, frozen=True, tag="Found"):
+    share: Share
 
 
 class Prepare(Message, frozen=True, tag="Prepare"):
@@ -160,6 +174,7 @@ class Values(Message, frozen=True, tag="Values"):
 Request = (
     Hello
     | Share
+    | AskMissing
     | Prepare
     | Accept
     | Commit
@@ -172,4 +187,4 @@ Request = (
     | AskValues
     | AskChecksums
 )
-Reply = Done | Standing | Promise | Outbid | Decided | Checked | OpenWindow | Spans | Numbers | Values
+Reply = Done | Found | Standing | Promise | Outbid | Decided | Checked | OpenWindow | Spans | Numbers | Values

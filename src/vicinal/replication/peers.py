@@ -1,5 +1,6 @@
 """A replica's peers: asking them, and what they last said of themselves."""
 
+from collections import deque
 from collections.abc import Callable, Sequence
 from functools import partial
 from typing import TypeVar
@@ -13,8 +14,11 @@ from vicinal.replication.timeline import Retraction
 
 R = TypeVar("R")
 TIMEOUT_S = 5.0
-PROMPT_S = 0.35
-"""A peer that leaves a heartbeat unanswered for this long loses its turn."""
+PROMPT_S = 0.25
+PROMPT_ROUND_TRIPS = 4
+"""A peer that leaves a heartbeat unanswered for longer than both loses its turn."""
+BREAK_S = 2.5
+"""With no peer heard for this long, gateways may have been turned away."""
 REACHABLE_S = 4.0
 """With no peer heard for this long, requests are refused at once."""
 
@@ -31,6 +35,8 @@ class Peers:
         self._background = background
         self._heard: dict[str, tuple[float, Standing]] = {}
         self._greeted_s: dict[str, float] = {}
+        self._round_trips_s = {peer: deque([0.0], maxlen=12) for peer in seat.peers}
+        self._answered_s = self._since_s = float("-inf")
 
     async def ask(self, peer: str, request: Request, expected: type[R], timeout_s: float = TIMEOUT_S) -> R:
         reply = await self._network.call(peer, self._seat.cell, request, timeout_s)
@@ -56,7 +62,7 @@ class Peers:
 
     async def greet(self, peer: str) -> Standing:
         """One heartbeat."""
-        self._greeted_s[peer] = monotonic_s()
+        self._greeted_s[peer] = asked_s = monotonic_s()
         try:
             standing = await self.ask(peer, Hello(self._seat.node, self._seat.process), Standing, REACHABLE_S)
             self._check_fit(peer, standing)
@@ -65,8 +71,19 @@ class Peers:
             raise
         finally:
             del self._greeted_s[peer]
-        self._heard[peer] = (monotonic_s(), standing)
+        self._since_s, self._answered_s = self.reachable_since_s(), monotonic_s()
+        self._heard[peer] = (self._answered_s, standing)
+        self._round_trips_s[peer].append(self._answered_s - asked_s)
         return standing
+
+    def round_trip_s(self, peer: str) -> float:
+        """A mean, since a narrow link delays only the few heartbeats that follow a close."""
+        return sum(self._round_trips_s[peer]) / len(self._round_trips_s[peer])
+
+    def reachable_since_s(self) -> float:
+        """Since when some peer has answered without a break. During a break, it is now."""
+        broken = self._seat.peers and monotonic_s() - self._answered_s > BREAK_S
+        return monotonic_s() if broken else self._since_s
 
     def greeted_by(self, hello: Hello) -> str:
         """The process that answers at the greeter's address. A greeter that is another one is noted."""
@@ -102,8 +119,12 @@ class Peers:
 
     def prompt(self) -> dict[str, Standing]:
         now_s = monotonic_s()
-        heard = self.heard().items()
-        return {peer: said for peer, said in heard if now_s - self._greeted_s.get(peer, now_s) < PROMPT_S}
+        return {
+            peer: said
+            for peer, said in self.heard().items()
+            if (waited_s := now_s - self._greeted_s.get(peer, now_s)) < PROMPT_S
+            or waited_s < PROMPT_ROUND_TRIPS * self.round_trip_s(peer)
+        }
 
     def check_reachable(self) -> None:
         if self._seat.peers and not self.heard():

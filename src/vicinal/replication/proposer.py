@@ -1,6 +1,7 @@
 """Takes one window to its next serial."""
 
 import asyncio
+from collections.abc import Awaitable, Callable, Sequence
 from random import Random
 
 from vicinal.aio import Background, monotonic_s
@@ -11,7 +12,7 @@ from vicinal.replication.interfaces import Builder, Seat
 from vicinal.replication.messages import Accept, Commit, Decided, Done, Outbid, Prepare, Promise, Reply
 from vicinal.replication.peers import Peers
 from vicinal.replication.recovery.voting_floor import Trust
-from vicinal.replication.store import Ballot, Value
+from vicinal.replication.store import Ballot, Filed, Value
 
 TRIES = 6
 BACKOFF_S = 0.03
@@ -41,23 +42,33 @@ class Proposer:
         self._random = random
         self._boot = f"{seat.node}.{random.getrandbits(64):x}"
         self._round = 0
-        self.building: list[int] = []
 
-    async def advance(self, window: int) -> None:
-        """Returns once the window has a newer value, ours or a rival's, or turns out to need none."""
-        ledger = self._ledger
+    def check(self, window: int) -> None:
+        """Raises `Unavailable` if this replica may not vote on the window."""
         self._trust.check_vote(window, monotonic_s())
+
+    async def advance(
+        self, window: int, arrived: Sequence[Filed] = (), stands: Callable[[], Awaitable[bool]] | None = None
+    ) -> None:
+        """Returns once the window has a newer value, ours or a rival's, or turns out to need none.
+
+        The block absorbs the stored reports, and those that have `arrived` and may not be on disk yet.
+        Once it is built, `stands` may withdraw it.
+        """
+        ledger = self._ledger
+        self.check(window)
         previous = await ledger.read(ledger.store.value(window))
         used = previous.used_ids() if previous else set()
-        reports = [one for one in await ledger.read(ledger.store.reports(window)) if one.id not in used]
+        by_id = {one.id: one for one in arrived}
+        if (waiting := ledger.waiting.get(window)) and not waiting.ids <= by_id.keys() | used:
+            by_id |= {one.id: one for one in await ledger.read(ledger.store.reports(window))}
+        reports = [one for one in by_id.values() if one.id not in used]
         if previous and not reports and previous.serial + 1 not in ledger.votes.get(window, ()):
             await ledger.settle(previous)
             return
-        self.building.append(window)
-        try:
-            summary, detail = await self._builder.build(window, previous, [one.body for one in reports])
-        finally:
-            self.building.remove(window)
+        summary, detail = await self._builder.build(window, previous, [one.body for one in reports])
+        if stands and not await stands():
+            return
         ids = (previous.used if previous else b"") + b"".join(report.id for report in reports)
         last = previous.serial if previous else ledger.void_serials(window)
         if last and not previous:

@@ -1,7 +1,7 @@
 """One boot of one replica of one cell."""
 
 import asyncio
-from collections.abc import Coroutine, Sequence
+from collections.abc import Coroutine, Iterable, Sequence
 from contextlib import suppress
 from random import Random
 from typing import Any
@@ -14,6 +14,7 @@ from vicinal.replication.interfaces import Builder, Network, Seat
 from vicinal.replication.messages import (
     Accept,
     AskLate,
+    AskMissing,
     Check,
     Checked,
     Commit,
@@ -32,18 +33,20 @@ from vicinal.replication.recovery import anti_entropy
 from vicinal.replication.recovery.voting_floor import Trust
 from vicinal.replication.scheduling.backfill import LateWork
 from vicinal.replication.scheduling.live import Turns
-from vicinal.replication.store import Claim, Filed, Store
+from vicinal.replication.scheduling.pace import Pace
+from vicinal.replication.store import FOREVER, Claim, Filed, Store
 
-HEARTBEAT_S = 0.25
+HEARTBEAT_S = 0.15
 CALM_HEARTBEAT_S = 1.0
 """Between windows, nothing depends on noticing a dead peer quickly."""
-LINGER_S = 0.025
-"""Reports that arrive this close together share their syncs and messages."""
 CHECK_HEDGE_S = 0.06
 CHECK_PATIENCE_S = 0.04
 """A claim often runs just ahead of the commit that makes it true, so a peer waits this long for one."""
 CHECK_TIMEOUT_S = 2.0
-WAITING_REPORTS_MAX = 60_000
+WAITING_REPORTS_MAX = 600_000
+"""Room for a day of 60 gateways, so that each window is revised once and not for each few of them."""
+UNSYNCED_REPORTS_MAX = 50_000
+"""A disk that is further behind than this gets no more, and catches up from the committed values."""
 
 
 class Replica:
@@ -67,12 +70,14 @@ class Replica:
         self.ledger = ledger = Ledger(store, builder.committed, lambda w: clock.timeline.void_serials(w))
         self._retractions = clock.timeline.retractions
         self.peers = peers = Peers(seat, network, background, self._retractions)
+        self.pace = Pace(peers)
         self.trust = trust = Trust(seat, clock, monotonic_s() if booted_s is None else booted_s)
         self.proposer = proposer = Proposer(seat, ledger, peers, trust, builder, background, random)
-        self.turns = turns = Turns(seat, clock, ledger, peers, proposer, background, self.able)
+        self.turns = turns = Turns(seat, clock, ledger, peers, proposer, background, self.able, self._drained)
         self.repair = anti_entropy.Repair(seat, ledger, peers, trust, turns.give_way)
         self._late = LateWork(seat, clock, ledger, peers, trust, proposer, turns, self.able)
-        self._intake: Batcher[tuple[Filed, str]] = Batcher(background, self._replicate, LINGER_S)
+        self._intake: Batcher[tuple[Filed, str]] = Batcher(background, self._replicate, seat.intake.linger_s)
+        self._unsynced = 0
 
     async def load(self) -> None:
         await self.ledger.load()
@@ -107,7 +112,7 @@ class Replica:
         return now_s is not None and first <= self.seat.timing.window_at(now_s)
 
     def able(self) -> bool:
-        return self.majority() and self._builder.ready and not self.ledger.write_failure
+        return self.majority() and self._builder.ready and not (self.ledger.write_failure or self.pace.slow)
 
     def wants_backlog(self) -> bool:
         """Whether to take reports for old windows now. If not, their gateways keep them and try again."""
@@ -121,10 +126,10 @@ class Replica:
         self.peers.check_reachable()
         return self._intake.add(reports)
 
-    def expect(self, window: int, gateway: str) -> None:
-        """Notes a report's arrival, so that publishing waits for that gateway and no longer than it must."""
+    def hear_halo(self, window: int, gateways: Iterable[str]) -> None:
+        """Publishing waits for a neighbouring cell's gateways as it does for this cell's."""
         if (now_s := self._clock.now_s(monotonic_s())) is not None:
-            self.turns.arrivals.note(window, gateway, now_s)
+            self.turns.arrivals.note(window, gateways, now_s)
 
     async def confirm(self, claims: list[Claim]) -> list[bool]:
         """Whether this replica and one peer both hold exactly what each claim says.
@@ -155,6 +160,8 @@ class Replica:
             case Share():
                 await self._store(request)
                 return Done()
+            case AskMissing():
+                return await self.turns.find(request)
             case Prepare() | Accept():
                 window = request.window if isinstance(request, Prepare) else request.value.window
                 self.trust.check_vote(window, monotonic_s())
@@ -172,27 +179,33 @@ class Replica:
             f"window {window} has other contents on a peer; replace the node that was given foreign files"
             for window in self.repair.disputed.values()
         ]
-        return [self.ledger.write_failure, *self.peers.problems(), *disputes]
+        return [self.ledger.write_failure, self.pace.problem(), *self.peers.problems(), *disputes]
 
     def _standing(self, hello: Hello) -> Standing:
-        clock, at_s = self._clock, monotonic_s()
+        clock, at_s, pace_s = self._clock, monotonic_s(), self.pace.measure()
         return Standing(
             wall_s=clock.wall_s(),
             newest_window=max([self.ledger.newest_window, *self.ledger.votes]),
             trusted_from=self.trust.first,
             able=self.able(),
             busy=self._late.busy,
-            building=max(self.proposer.building, default=-1),
+            attending=[window for window, attending in self.turns.live.items() if attending],
             kept_s=clock.kept_s(at_s),
             witnessed_s=clock.witnessed_s(at_s),
             timeline=clock.timeline,
             process=self.seat.process,
             yours=self.peers.greeted_by(hello),
+            pace_s=pace_s,
+            slow=self.pace.slow,
         )
 
     def _check_retractions(self) -> None:
         if self._clock.timeline.retractions != self._retractions:
             raise Unavailable(f"{self.seat.node} is about to start again, to retract windows")
+
+    async def _drained(self) -> None:
+        await self.seat.intake.drained()
+        await self._intake.flushed()
 
     async def _replicate(self, reports: list[tuple[Filed, str]]) -> None:
         """Our copy first. A peer that confirms, loses its disk and catches up then finds it again here."""
@@ -207,9 +220,16 @@ class Replica:
             raise Unavailable(f"cell {self.seat.cell} has ended; a later plan has that window")
         self._check_retractions()
         self.seat.admit(newest)
-        await self.ledger.add_reports(share.reports)
-        for report, gateway in zip(share.reports, share.gateways, strict=True):
-            self.expect(report.window, gateway)
+        if self.turns.hear(share):
+            self.seat.intake.heard(share)
+        if self._unsynced > UNSYNCED_REPORTS_MAX:
+            raise Unavailable(f"the disk of {self.seat.node} is behind")
+        self._unsynced += len(share.reports)
+        try:
+            with self.pace.syncing():
+                await self.ledger.add_reports(share.reports)
+        finally:
+            self._unsynced -= len(share.reports)
 
     async def _learn(self, commit: Commit) -> None:
         if value := await self.ledger.chosen(commit):
@@ -253,9 +273,10 @@ class Replica:
                 self._clock.hear_timeline(peer, standing.timeline)
                 self._clock.hear_peer(peer, standing.wall_s, asked_s, monotonic_s(), standing.witnessed_s)
                 self.trust.hear_peer(standing, asked_s, newest, monotonic_s())
-            settled = self.trust.caught_up and peer in self.peers.heard() and not self.turns.live
-            calm_s = min(self.turns.calm_s(), CALM_HEARTBEAT_S) if settled else 0.0
-            await asyncio.sleep(max(calm_s, asked_s + HEARTBEAT_S - monotonic_s()))
+            urgent = self.turns.live or not (self.trust.first < FOREVER and self.peers.heard())
+            gap_s = HEARTBEAT_S if urgent or self.turns.calm_s() < HEARTBEAT_S else CALM_HEARTBEAT_S
+            # On a grid, so that the heartbeats of a node's cells share their packets.
+            await asyncio.sleep(min(gap_s - monotonic_s() % gap_s, max(self.turns.calm_s(), HEARTBEAT_S)))
 
 
 def _all_hold(reply: Reply) -> bool:

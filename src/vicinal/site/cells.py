@@ -1,8 +1,9 @@
 """Cuts a city into cells, and places them on nodes."""
 
 import math
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Sequence
+from itertools import cycle
 
 import msgspec
 import numpy as np
@@ -37,12 +38,24 @@ def cut_cells(
     groups = _bisect(np.arange(len(sizes)), _centres(city, city.district), sizes, count)
     cells = []
     for index, districts in enumerate(groups):
-        first = index * nodes // count
-        replicas = tuple(node_names[(first + turn) % nodes] for turn in range(min(REPLICAS, nodes)))
+        replicas = tuple(node_names[at] for at in _placement(index, count, nodes))
         cells.append(
             Cell(f"p{number}-c{index + 1}", _names(city.district_ids, np.sort(districts)), replicas, (), ())
         )
     return _with_gateways(city, cells)
+
+
+def _placement(index: int, cells: int, nodes: int) -> list[int]:
+    """A cell's nodes, in the order of their turns. A node's cells fall to two others in equal shares.
+
+    Where they can, nodes form groups of three that hold neighbouring cells, so few halos cross the network.
+    """
+    first = index * nodes // cells
+    if nodes == 1:
+        return [first]
+    ring, start = (REPLICAS, first - first % REPLICAS) if nodes % REPLICAS == 0 else (nodes, 0)
+    earlier = sum(each * nodes // cells == first for each in range(index))
+    return [start + (first + step) % ring for step in ((0, 2, 1) if earlier % 2 else (0, 1, 2))]
 
 
 class NeedsRecut(Exception):
@@ -124,14 +137,24 @@ def home_cells(city: City, cells: Sequence[Cell]) -> list[Cell]:
 
 
 def gateway_replicas(city: City, cells: Sequence[Cell]) -> list[tuple[str, ...]]:
-    """For each gateway, the nodes to report to, in an order that spreads the gateways evenly."""
-    placed: Counter[str] = Counter()
-    orders = []
-    for cell in home_cells(city, cells):
-        turn = placed[cell.id] % len(cell.replicas)
-        placed[cell.id] += 1
-        orders.append(cell.replicas[turn:] + cell.replicas[:turn])
-    return orders
+    """For each gateway, the nodes to report to, in an order that spreads the gateways evenly.
+
+    Its home cell's come first. Those of its other cells follow, for when they are cut off from the first.
+    """
+    others: defaultdict[str, list[str]] = defaultdict(list)
+    for cell in cells:
+        for gateway in cell.gateways:
+            others[gateway] += cell.replicas
+    turns = {cell.id: cycle(_orders(cell.replicas)) for cell in cells}
+    return [
+        tuple(dict.fromkeys([*next(turns[cell.id]), *others[gateway]]))
+        for gateway, cell in zip(city.gateway_ids, home_cells(city, cells), strict=True)
+    ]
+
+
+def _orders(nodes: tuple[str, ...]) -> list[tuple[str, ...]]:
+    """Every rotation, both ways round."""
+    return [way[at:] + way[:at] for way in (nodes, nodes[:1] + nodes[:0:-1]) for at in range(len(nodes))]
 
 
 def _cell_count(sensors: int, sensors_max: int, nodes: int) -> int:

@@ -1,14 +1,19 @@
 """Carries checked reports to the cells that need them, on this node or on others."""
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Mapping
+from contextlib import suppress
 from functools import partial
 
 from vicinal.aio import Background, Batcher, first_good
+from vicinal.core.errors import Unavailable
 from vicinal.node.cell import HeldCell
-from vicinal.node.rpc.peers import Forward, Halo, Mesh
+from vicinal.node.ingest.halo import HaloTable
+from vicinal.node.rpc.peers import SITE, Forward, Halo, Mesh
 from vicinal.replication.messages import Share
 from vicinal.replication.store import Filed
+from vicinal.site.plan import Configuration
 from vicinal.site.site import Site
 
 FORWARD_LINGER_S = 0.02
@@ -16,47 +21,95 @@ FORWARD_HEDGE_S = 0.15
 FORWARD_S = 6.0
 HALO_LINGER_S = 0.05
 HALO_S = 2.0
+TABLES_KEPT = 4
 
 
-class Courier:
-    def __init__(self, site: Site, cells: Mapping[str, HeldCell], mesh: Mesh, background: Background) -> None:
+class Forwarder:
+    def __init__(
+        self, site: Site, node: str, cells: Mapping[str, HeldCell], mesh: Mesh, background: Background
+    ) -> None:
         self._site = site
+        self._node = node
         self._cells = cells
         self._mesh = mesh
         self._background = background
         self._forwards: dict[str, Batcher[tuple[Filed, str]]] = {}
-        self._halos: dict[str, Batcher[tuple[int, str, bytes]]] = {}
+        self._halos: dict[str, Batcher[tuple[Filed, str]]] = {}
+        self._tables: dict[tuple[int, bool], HaloTable] = {}
+        self._current: tuple[tuple[int, int], list[HaloTable]] = ((-1, -1), [])
+        self._ranks = self._table(site.newest).rank
 
     def rank(self, gateway: str) -> int:
-        return 0
+        return self._ranks.get(gateway, 0)
 
     def wants_backlog(self, cell: str) -> bool:
         return cell not in self._cells or self._cells[cell].awake().wants_backlog()
 
     def store(self, cell: str, reports: list[tuple[Filed, str]]) -> asyncio.Task[None]:
-        """The task, which others share, ends once a majority of the cell's replicas have the reports."""
-        if cell in self._cells:
-            return self._cells[cell].awake().take(reports)
+        """The task, which others share, ends once a majority of the cell's replicas have the reports.
+
+        A slow replica leaves that to its peers.
+        """
+        if cell in self._cells and not (replica := self._cells[cell].awake()).pace.slow:
+            return replica.take(reports)
         if cell not in self._forwards:
             self._forwards[cell] = Batcher(self._background, partial(self._forward, cell), FORWARD_LINGER_S)
         return self._forwards[cell].add(reports)
 
-    def tell_neighbour(self, cell: str, report: Filed, gateway: str) -> None:
-        """Best effort: a cell that misses its halo only estimates with less."""
-        if cell not in self._halos:
-            self._halos[cell] = Batcher(self._background, partial(self._send_halo, cell), HALO_LINGER_S)
-        self._halos[cell].add([(report.window, gateway, report.body)])
+    def send_halo(self, report: Filed, gateway: str) -> None:
+        """For a live report. Best effort: a cell that misses its halo only estimates with less."""
+        for table in self._tables_of(report.window):
+            for node in table.nodes.get(gateway, ()):
+                if node not in self._halos:
+                    self._halos[node] = Batcher(
+                        self._background, partial(self._send_halo, node), HALO_LINGER_S
+                    )
+                self._halos[node].add([(report, gateway)])
+
+    def hear_halo(self, share: Share) -> None:
+        """Passes live reports of any cell to those of this node's cells that want them as evidence."""
+        wanted: defaultdict[tuple[str, int], dict[str, bytes]] = defaultdict(dict)
+        for report, gateway in zip(share.reports, share.gateways, strict=True):
+            for table in self._tables_of(report.window):
+                for cell in table.own_cells.get(gateway, ()):
+                    wanted[cell, report.window][gateway] = report.body
+        for (cell, window), reports in wanted.items():
+            if cell in self._cells:
+                with suppress(Unavailable):
+                    self._cells[cell].hear_halo(window, reports)
+
+    def _tables_of(self, window: int) -> list[HaloTable]:
+        """The window's own, and that of a plan which begins with the next."""
+        site = self._site
+        if self._current[0] != (key := (window, len(site.configurations))):
+            tables = [self._table(site.due(window))]
+            if site.plans[-1].first_window == window + 1:
+                tables.append(self._table(site.plans[-1], begun=False))
+            self._current, self._ranks = (key, tables), tables[0].rank
+        return self._current[1]
+
+    def _table(self, configuration: Configuration, begun: bool = True) -> HaloTable:
+        if (key := (configuration.number, begun)) not in self._tables:
+            if len(self._tables) >= TABLES_KEPT:
+                del self._tables[min(self._tables)]
+            self._tables[key] = HaloTable(configuration.cells, self._node, begun)
+        return self._tables[key]
 
     async def _forward(self, cell: str, reports: list[tuple[Filed, str]]) -> None:
+        """It fails at once for a cell that is cut off, so that the gateway moves on to that cell's nodes."""
         forward = Forward(Share.of(reports))
-        replicas = self._site.cell(cell).replicas
-        calls = [partial(self._mesh.call, node, cell, forward, FORWARD_S) for node in replicas]
+        nodes = [node for node in self._site.cell(cell).replicas if node != self._node]
+        calls = [
+            partial(self._mesh.call, node, cell, forward, FORWARD_S)
+            for node in nodes
+            if self._mesh.hears(node)
+        ]
+        if not calls:
+            raise Unavailable(f"{self._node} cannot reach any replica of cell {cell}")
         await first_good(self._background, calls, stagger_s=FORWARD_HEDGE_S)
 
-    async def _send_halo(self, cell: str, reports: list[tuple[int, str, bytes]]) -> None:
-        held = self._cells.get(cell)
-        for node in self._site.cell(cell).replicas:
-            if held and node == held.seat.node:
-                self._background.spawn(held.handle(Halo(reports)))
-            else:
-                self._background.spawn(self._mesh.call(node, cell, Halo(reports), HALO_S))
+    async def _send_halo(self, node: str, reports: list[tuple[Filed, str]]) -> None:
+        if node == self._node:
+            self.hear_halo(Share.of(reports))
+        else:
+            await self._mesh.call(node, SITE, Halo(Share.of(reports)), HALO_S)

@@ -4,7 +4,6 @@ import asyncio
 import math
 from collections import Counter
 from collections.abc import Callable
-from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from http import HTTPStatus
@@ -23,7 +22,7 @@ from vicinal.core.report import (
 )
 from vicinal.core.reportcheck import check_report
 from vicinal.node.cluster.config_state import Registry
-from vicinal.node.ingest.forwarder import Courier
+from vicinal.node.ingest.forwarder import Forwarder
 from vicinal.node.ingest.orders import GatewayOrders
 from vicinal.node.ingest.routing_table import Routes
 from vicinal.replication.clock import AgreedClock
@@ -66,7 +65,7 @@ class Ingest:
         site: Site,
         access: Access,
         clock: AgreedClock,
-        courier: Courier,
+        forwarder: Forwarder,
         routes: Routes,
         registry: Registry,
         orders: GatewayOrders,
@@ -74,7 +73,7 @@ class Ingest:
         self._site = site
         self._access = access
         self._clock = clock
-        self._courier = courier
+        self._forwarder = forwarder
         self._routes = routes
         self._registry = registry
         self.orders = orders
@@ -100,7 +99,7 @@ class Ingest:
     def identify(self, authorization: str) -> tuple[str, int] | None:
         """The gateway that the header proves, and its rank in the order of reading."""
         gateway = self._access.gateway(authorization)
-        return None if gateway is None else (gateway, self._courier.rank(gateway))
+        return None if gateway is None else (gateway, self._forwarder.rank(gateway))
 
     def take(self, gateway: str, body: bytes, reply: Reply) -> None:
         """Calls `reply` once: now, or when every report has been stored or has failed."""
@@ -160,7 +159,7 @@ class Ingest:
 
     def _dispatch(self, batch: Batch, body: bytes, now_s: float) -> list[asyncio.Task[None]]:
         """Raises `InputError` if the report can never be stored, and `Unavailable` if not now."""
-        settings, courier = self._site.shared, self._courier
+        settings, forwarder = self._site.shared, self._forwarder
         timing, gateway, decoded = self._site.settings.timing, batch.gateway, decode_report(body)
         window = decoded.window
         route = self._routes.of(batch, decoded)
@@ -171,22 +170,13 @@ class Ingest:
         if age_s > settings.lateness_days * 86_400:
             raise InputError(f"late data is accepted for {settings.lateness_days} days, and this is older")
         live = age_s < LIVE_WINDOWS * timing.window_s
-        if not live and not all(map(courier.wants_backlog, route.owners)):
+        if not live and not all(map(forwarder.wants_backlog, route.owners)):
             raise Unavailable("live windows go first; send the backlog again shortly")
         self._registry.admit(window)
         report = Filed.of(window, body)
-        for cell in (*route.neighbours, *self._heirs(gateway, window)) if live else ():
-            courier.tell_neighbour(cell, report, gateway)
-        return [courier.store(cell, [(report, gateway)]) for cell in route.owners]
-
-    def _heirs(self, gateway: str, window: int) -> list[str]:
-        """The cells that begin after this window. They learn from it which gateways to wait for."""
-        plan = self._site.plans[-1]
-        if plan.first_window == window + 1:
-            with suppress(Unavailable):
-                if route := self._routes.under(plan, gateway):
-                    return route.owners + route.neighbours
-        return []
+        if live:
+            forwarder.send_halo(report, gateway)
+        return [forwarder.store(cell, [(report, gateway)]) for cell in route.owners]
 
     def _note(self, batch: Batch, now_s: float, ours: str) -> None:
         notices = [

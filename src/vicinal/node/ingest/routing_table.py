@@ -38,8 +38,6 @@ class Route:
     packed_roster: bytes
     replicas: tuple[str, ...]
     owners: list[str] = field(default_factory=list)
-    neighbours: list[str] = field(default_factory=list)
-    """Cells that have it in their halo."""
 
     def roster(self) -> Roster:
         return msgspec.msgpack.decode(self.packed_roster, type=Roster)
@@ -57,8 +55,6 @@ def routes_of(plan: Configuration) -> dict[str, Route]:
     for cell in plan.cells:
         for gateway in cell.gateways:
             routes[gateway].owners.append(cell.id)
-        for gateway in cell.halo:
-            routes[gateway].neighbours.append(cell.id)
     plan.district_of("")  # Builds the index that `Routes` needs for reports under other rosters.
     return routes
 
@@ -90,7 +86,7 @@ class Routes:
         owners = [cell.id for cell in listed.cells if not districts.isdisjoint(cell.districts)]
         if not owners:
             raise InputError(f"gateway {batch.gateway!r} had no sensors in that window")
-        return Route(RosterFacts.of(roster, due.site), b"", (), owners, route.neighbours if route else [])
+        return Route(RosterFacts.of(roster, due.site), b"", (), owners)
 
     def assignment(self, batch: Batch) -> Assignment | None:
         """For a gateway that has yet to hear of the newest sensors or kinds, and can read them."""

@@ -155,6 +155,9 @@ class GatewayServer:
             self._schedule()
             await self._progress.wait(FIRST_REQUEST_S)
 
+    def idle(self) -> bool:
+        return not (self._readable or self._hellos)
+
     def problems(self) -> list[str]:
         if monotonic() - self._short_s > SHORTAGE_MEMORY_S:
             return []

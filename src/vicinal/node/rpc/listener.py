@@ -60,7 +60,7 @@ class Link:
         self._strangers: dict[str, Channel] = {}
         """By serial number, so that a revoked certificate cannot hang up on its successor."""
 
-    async def listen(self, site: Site, name: str, host: str) -> GatewayServer:
+    def listen(self, site: Site, name: str, host: str) -> GatewayServer:
         port, context = site.node(name).link_port, tls.link_server_context(site, name)
         try:
             return GatewayServer(

@@ -20,6 +20,8 @@ from vicinal.site.site import Site
 
 CONNECT_S = 3.0
 REDIAL_S = 0.1
+QUIET_S = 2.0
+"""Every node asks every other for news each second."""
 SITE = ""
 """In place of a cell, for a `SiteRequest`."""
 
@@ -31,9 +33,9 @@ class Forward(Message, frozen=True, tag="Forward"):
 
 
 class Halo(Message, frozen=True, tag="Halo"):
-    """A neighbouring cell's (window, gateway, report)s, as evidence. Never stored. Answered by `Done`."""
+    """Live reports of other nodes' cells, as evidence for this node's. Never stored. Answered by `Done`."""
 
-    reports: list[tuple[int, str, bytes]]
+    share: Share
 
 
 class AskModel(Message, frozen=True, tag="AskModel"):
@@ -59,12 +61,13 @@ class Legacy(Message, frozen=True, tag="Legacy"):
     caught_up: bool
 
 
-CellRequest = Request | Forward | Halo | AskModel | Fit | AskLegacy
+CellRequest = Request | Forward | AskModel | Fit | AskLegacy
+AnyRequest = CellRequest | SiteRequest | PeerRequest | Halo
 
 
 class ToCell(msgspec.Struct, array_like=True, frozen=True):
     cell: str
-    request: CellRequest | SiteRequest | PeerRequest
+    request: AnyRequest
     plan: int
     """How many recuts the sender knows."""
     holds: int = 0
@@ -100,7 +103,7 @@ class Mesh:
         self,
         peer: str,
         cell: str,
-        request: CellRequest | SiteRequest | PeerRequest,
+        request: AnyRequest,
         timeout_s: float,
         cancellable: bool = False,
     ) -> Any:
@@ -125,8 +128,15 @@ class Mesh:
                 channel.close()
             raise
 
-    def _addressed(self, cell: str, request: CellRequest | SiteRequest | PeerRequest) -> ToCell:
+    def _addressed(self, cell: str, request: AnyRequest) -> ToCell:
         return ToCell(cell, request, len(self._site.plans), self._site.newest.number, self.edit_in_use())
+
+    def hears(self, peer: str) -> bool:
+        """Whether the peer has answered lately."""
+        channel = self._channels.get(peer)
+        return (
+            channel is not None and not channel.closed.is_set() and monotonic_s() - channel.heard_s < QUIET_S
+        )
 
     def hang_up(self, peer: str) -> None:
         if peer in self._channels:

@@ -32,6 +32,8 @@ SETTLE_S = 1.0
 """The pause after a commit, which leaves the cores to its readers. At most a tenth of a window."""
 ESTIMATES_BY_S = 9.0
 """After its close. A live window whose estimates would be later than this goes without."""
+BUILD_ABSORBS = 8
+"""A build with estimates takes about as long as absorbing this many blocks, which every replica does."""
 OVERLOAD_MEMORY_S = 60.0
 SHIP_WINDOWS = 6
 """The learner sends its peers the fitted parameters this often, and each window while it is new."""
@@ -79,7 +81,8 @@ class WorkerBuilder:
             job = jobs.Build(window, (previous.summary, previous.detail), reports, [])
             built: jobs.Built = await self.do(job, Urgency.BACKLOG)
             return built.summary, built.detail
-        live = window in self._replica.turns.live
+        turns = self._replica.turns
+        live = window in turns.live
         with suppress(TimeoutError):
             async with asyncio.timeout(WARM_WAIT_S):
                 await self._warm.wait()
@@ -88,13 +91,14 @@ class WorkerBuilder:
         async with self._worker.queue.turn(Urgency.LIVE if live else Urgency.MISSED, jobs.Built):
             if await self._replica.ledger.serial(window):
                 raise Unavailable("a peer has published it meanwhile")
-            late = live and self._replica.turns.age_s(window) + self._build_s > ESTIMATES_BY_S
+            late = live and turns.age_s(window) + self._build_s > ESTIMATES_BY_S
+            late = late or turns.lacks(window, len(reports))
             overloaded, began_s = late or not self._warm.is_set(), monotonic_s()
             if window - 1 in self._unseen and self._warm.is_set():
                 await self._absorb(window - 1)
             built = await self._call(jobs.Build(window, None, reports, self._halo_of(window), overloaded))
         self._build_s = self._build_s / 2 if overloaded else monotonic_s() - began_s
-        self._overloaded_s = began_s if late else self._overloaded_s
+        self._overloaded_s = began_s if late and live else self._overloaded_s
         return built.summary, built.detail
 
     def problem(self) -> str:
@@ -109,8 +113,8 @@ class WorkerBuilder:
             self._unseen.add(value.window)
             self._fresh.fire()
 
-    def hear_halo(self, window: int, gateway: str, report: bytes) -> None:
-        self._halo.setdefault(window, {})[gateway] = report
+    def hear_halo(self, window: int, reports: dict[str, bytes]) -> None:
+        self._halo.setdefault(window, {}).update(reports)
         if len(self._halo) > HALO_WINDOWS:
             del self._halo[min(self._halo)]
 
@@ -211,7 +215,11 @@ class WorkerBuilder:
 
     async def _absorb(self, window: int) -> None:
         self._unseen.discard(window)
+        began_s = monotonic_s()
         self.health = (await self._call(jobs.Absorb(window, self._halo_of(window)))).health
+        if self._warm.is_set():
+            cells_led = max(len(self._worker.seats) / len(self._replica.seat.replicas), 1)
+            self._replica.pace.builds_s.append(cells_led * BUILD_ABSORBS * (monotonic_s() - began_s))
 
     async def _absorb_older(self) -> None:
         """The estimator looks back one span at most. The alerts look further, but only at summaries."""

@@ -2,10 +2,10 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 
-from vicinal.aio import monotonic_s
+from vicinal.aio import Background, monotonic_s
 from vicinal.core.errors import Unavailable
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.durable_state import Ledger
@@ -18,7 +18,7 @@ from vicinal.replication.scheduling.live import Turns
 from vicinal.replication.store import SPAN
 
 log = logging.getLogger(__name__)
-IDLE_S = 0.25
+IDLE_S, POLL_S = 1.0, 0.25
 GATHER_S = 0.3
 """Late reports wait this long for company, so that one revision absorbs many."""
 TURN_S = 2.0
@@ -28,6 +28,10 @@ SHIFT_S = 0.6
 REST_S = 0.1
 """A pause after each shift, in which readers can confirm an hour that is being revised."""
 BUSY_S = TURN_S + 2 * SHIFT_S
+LANES = 4
+"""Revisions in progress at once, so that one is built while others are voted on."""
+REDELIVERY_S = 6.0
+"""After a break, a missed window waits this long for the gateways to send their backlog."""
 GAP_SCAN_S = 3.0
 GAPS_MAX = 500
 
@@ -68,7 +72,7 @@ class LateWork:
         return list(self._gaps)
 
     def agenda(self) -> dict[int, int]:
-        """The windows that it is getting to, with their reports' counts. Reports can crowd out the gaps."""
+        """The windows that it is getting to, with their reports' counts. Gaps count while it fills some."""
         waiting = {window: len(each.ids) for window, each in self._ledger.waiting.items()}
         gaps = self._gaps if monotonic_s() - self._filled_s < BUSY_S else {}
         first = max(self._trust.first, self._peers.trusted_from())
@@ -80,7 +84,8 @@ class LateWork:
             worked = False
             with suppress(Unavailable):
                 worked = await self._shift()
-            await asyncio.sleep(REST_S if worked else IDLE_S)
+            idle = not self._gaps and self._ledger.waiting.keys() <= self._turns.live.keys()
+            await asyncio.sleep(REST_S if worked else IDLE_S if idle else POLL_S)
 
     async def _shift(self) -> bool:
         now_s = self._clock.now_s(monotonic_s())
@@ -92,20 +97,29 @@ class LateWork:
             await self._find_gaps(max(first, end - self._seat.lateness_windows), end)
         windows = await self._left_to_us(self._due(first, end))
         end_s = monotonic_s() + SHIFT_S
-        for window in windows:
-            if monotonic_s() > end_s:
-                break
-            await self._turns.give_way()
-            await self._advance(window)
+        missed = [window for window in windows if window in self._gaps]
+        late = iter([window for window in windows if window not in self._gaps])
+        lanes = [iter(missed), *[late] * LANES] if windows else []
+        async with Background() as background:
+            await asyncio.gather(*[background.spawn(self._work(lane, end_s)) for lane in lanes])
         return bool(windows)
 
+    async def _work(self, windows: Iterator[int], end_s: float) -> None:
+        """Missed windows have a lane of their own, so that no backlog can hold them up."""
+        for window in windows:
+            await self._turns.give_way()
+            await self._advance(window)
+            if monotonic_s() > end_s:
+                return
+
     def _due(self, first: int, end: int) -> list[int]:
-        """The last two windows, then the longest waiting, then gaps."""
+        """The last two windows, then those with reports, the longest waiting first."""
         ahead = self._peers.ahead(self._able())
         behind_busy = any(peer.busy for peer in ahead.values())
         patience_s = (STARVED_S if behind_busy else GATHER_S) + TURN_S * len(ahead)
         now_s = monotonic_s()
         self._failed = {window: at_s for window, at_s in self._failed.items() if now_s - at_s < TURN_S}
+        redelivered = self._turns.taking_s() > REDELIVERY_S
         since = self._gaps | {window: waiting.since_s for window, waiting in self._ledger.waiting.items()}
         due = [
             window
@@ -114,6 +128,7 @@ class LateWork:
             and now_s - since_s >= patience_s
             and window not in self._turns.live
             and window not in self._failed
+            and (redelivered or window not in self._gaps)
         ]
         return sorted(due, key=lambda w: (w < end - 2, w not in self._ledger.waiting, since[w], w))
 
@@ -127,8 +142,11 @@ class LateWork:
         return windows
 
     async def _advance(self, window: int) -> None:
-        gap = window not in self._ledger.waiting and not await self._ledger.serial(window)
+        gap = window in self._gaps
         try:
+            if not gap and not await self._ledger.serial(window):
+                self._gaps[window] = monotonic_s() - STARVED_S
+                return
             await self._proposer.advance(window)
         except Unavailable as error:
             log.debug("late window %d of cell %s waits: %s", window, self._seat.cell, error)
@@ -157,4 +175,7 @@ class LateWork:
         slots = {(window, serial) for window, votes in ledger.votes.items() for serial in votes}
         gaps += sorted(window for window, _ in slots & self._slots)
         self._slots = slots
+        gaps += [
+            window for window in self._gaps if window in ledger.waiting and not await ledger.serial(window)
+        ]
         self._gaps = {window: self._gaps.get(window, self._scanned_s) for window in gaps}

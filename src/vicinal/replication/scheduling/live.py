@@ -1,27 +1,47 @@
-"""When this replica proposes. Only speed depends on it: any replica may safely propose at any time."""
+"""When this replica proposes a live window. Any replica may safely propose at any time.
+
+A report that has not been seen may be from a silent gateway, or may wait in this node's sockets or on a
+peer. So before a gateway is given up on, this node reads all that has reached it, and has its peers do the
+same and send what they have.
+"""
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections import defaultdict
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from functools import partial
 
 from vicinal.aio import Background, monotonic_s
 from vicinal.core.errors import Unavailable
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.durable_state import Ledger
 from vicinal.replication.interfaces import Seat
+from vicinal.replication.messages import AskMissing, Found, Share
 from vicinal.replication.peers import Peers
 from vicinal.replication.proposer import Proposer
-from vicinal.replication.scheduling.watermark import Arrivals
+from vicinal.replication.scheduling.watermark import LIVE_S, Arrivals
+from vicinal.replication.store import Filed
 
 log = logging.getLogger(__name__)
 TURN_S = 0.9
-"""How long each prompt peer ahead of us gets to commit."""
-BUILD_S_MAX = 3.0
-"""How much longer it gets while it says that it is building. A second build would only slow both."""
+"""How long each prompt peer ahead of us gets, unless it says that it is seeing to the window."""
+TAKE_OVER_S = 12.0
+"""After a close. Past this, nobody waits for a peer's turn."""
+BEHIND_S = 6.0
+"""After a close. Past this, a replica that is behind builds from what it has."""
+RECONNECT_S = 3.3
+"""Gateways that could not deliver try again within this."""
+RECONNECT_UNTIL_S = 13.0
+"""After a close. The rest of the time is for a build without estimates."""
+CUT_OFF_S = 1.5
+"""Added while a neighbouring cell is cut off, for the gateways on its border to come to this one."""
+HELD_UP_S = 1.0
+"""A process that notices a close this late has been paused."""
+LACKING_SHARE, LACKING_MIN = 0.3, 50
+"""With more expected gateways than both missing, estimating them would put the node further behind."""
 POLL_S = 0.05
 RETRY_S = 0.2
-LIVE_S = 15.0
-"""After this a window is left to the late work."""
 RUSH_BEFORE_S = 0.2
 RUSH_AFTER_S = 3.0
 
@@ -38,6 +58,7 @@ class Turns:
         proposer: Proposer,
         background: Background,
         able: Callable[[], bool],
+        drained: Callable[[], Awaitable[None]],
     ) -> None:
         self._seat = seat
         self._clock = clock
@@ -46,9 +67,45 @@ class Turns:
         self._proposer = proposer
         self._background = background
         self._able = able
+        self._drained = drained
+        self._cut_short = -1
+        """The newest window whose reports could not be waited for."""
+        self._reports: defaultdict[int, dict[str, Filed]] = defaultdict(dict)
+        """Of recent windows, by gateway. They need not be on disk yet."""
+        self._resumed_s = monotonic_s()
         self.arrivals = Arrivals(seat.timing)
-        self.live: set[int] = set()
-        """Windows that have closed and are being seen to."""
+        self.live: dict[int, bool] = {}
+        """Windows that have closed and have no value yet, and whether this replica can see to each."""
+
+    def hear(self, share: Share) -> bool:
+        """Takes note of reports as they arrive. Returns whether any is recent."""
+        if (now_s := self._clock.now_s(monotonic_s())) is None:
+            return False
+        first = self._seat.timing.window_at(now_s - LIVE_S)
+        recent: defaultdict[int, dict[str, Filed]] = defaultdict(dict)
+        for report, gateway in zip(share.reports, share.gateways, strict=True):
+            if report.window >= first:
+                recent[report.window][gateway] = report
+        for window, reports in recent.items():
+            self._reports[window] |= reports
+            self.arrivals.note(window, reports, now_s)
+        return bool(recent)
+
+    async def find(self, asked: AskMissing) -> Found:
+        await self._drained()
+        reports = self._reports.get(asked.window, {})
+        return Found(Share.of([(reports[name], name) for name in asked.gateways if name in reports]))
+
+    def lacks(self, window: int, reports: int) -> bool:
+        """Whether a first block from so many reports would mostly estimate gateways that are alive."""
+        if window in self.arrivals.concluded:
+            return False
+        expected = len(self.arrivals.expected & self._seat.intake.gateways(window)[0])
+        return expected - reports > max(LACKING_SHARE * expected, LACKING_MIN)
+
+    def taking_s(self) -> float:
+        """For how long gateways have been able to deliver here without a break."""
+        return monotonic_s() - max(self._resumed_s, self._peers.reachable_since_s())
 
     def rush(self) -> bool:
         """Whether a window is about to close or is being published, so that other work should wait."""
@@ -85,45 +142,133 @@ class Turns:
 
     async def run(self) -> None:
         seat, timing = self._seat, self._seat.timing
-        begun = -1
+        begun = None
         while True:
             now_s = self._clock.now_s(monotonic_s())
             if now_s is None:
                 await asyncio.sleep(POLL_S)
                 continue
             closed = timing.window_at(now_s) - 1
-            if closed != begun and closed not in self.live and seat.first_window <= closed < seat.end_window:
+            if closed != begun:
+                first = closed if begun is None else max(begun + 1, timing.window_at(now_s - LIVE_S))
+                for window in range(min(first, closed), closed + 1):
+                    if window not in self.live and seat.first_window <= window < seat.end_window:
+                        self._begin(window)
                 begun = closed
-                self.arrivals.begin(closed)
-                self.live.add(closed)
-                self._background.spawn(self._see_to(closed))
-            await asyncio.sleep(min(timing.close_s(closed + 1) - now_s + 0.001, 1.0))
+            wake_s = monotonic_s() + min(timing.close_s(closed + 1) - now_s + 0.001, 1.0)
+            await asyncio.sleep(wake_s - monotonic_s())
+            if monotonic_s() - wake_s > HELD_UP_S:
+                self._resumed_s = monotonic_s()
+
+    def _begin(self, window: int) -> None:
+        # A new cell has been passed the reports of the window before its first.
+        if window == self._seat.first_window or self._saw_all_of(window - 1):
+            self.arrivals.concluded.add(window - 1)
+        self.arrivals.begin(window, self._seat.intake.gateways(window)[1])
+        for old in [each for each in self._reports if each < window and each not in self.live]:
+            del self._reports[old]
+        self.live[window] = True
+        self._background.spawn(self._see_to(window)).add_done_callback(lambda _: self.live.pop(window))
+
+    def _saw_all_of(self, window: int) -> bool:
+        """Whether it has heard as many reports as a peer's block took."""
+        ledger = self._ledger
+        if window != ledger.newest_window or window == self._cut_short:
+            return False
+        return 0 < ledger.newest_reports <= len(self._reports.get(window, ()))
 
     async def _see_to(self, window: int) -> None:
-        deadline_s = monotonic_s() + LIVE_S
-        try:
-            await self._await_reports(window)
-            due_s = since_s = monotonic_s()
-            while monotonic_s() < deadline_s and not await self._ledger.serial(window):
-                ahead = self._peers.ahead(self._able())
-                if any(peer.building == window for peer in ahead.values()):
-                    since_s = min(monotonic_s(), due_s + BUILD_S_MAX)
-                if monotonic_s() < since_s + TURN_S * len(ahead):
-                    await self._ledger.changed.wait(POLL_S)
-                    continue
-                try:
-                    self._peers.check_reachable()
-                    await self._proposer.advance(window)
-                except Unavailable as error:
-                    log.debug("window %d of cell %s waits: %s", window, self._seat.cell, error)
-                    await asyncio.sleep(RETRY_S)
-        finally:
-            self.live.discard(window)
-
-    async def _await_reports(self, window: int) -> None:
-        while self._ledger.newest_window < window:
-            peer_quiet = len(self._peers.prompt()) < len(self._seat.peers)
-            wait_s = self.arrivals.wait_s(window, self._clock.now_s(monotonic_s()) or 0.0, peer_quiet)
-            if wait_s <= 0:
+        awaited_s, early = monotonic_s(), True
+        deadline_s = awaited_s + max(LIVE_S - self.age_s(window), TURN_S)
+        while not await self._ledger.serial(window):
+            if monotonic_s() > deadline_s:
                 return
-            await self.arrivals.complete.wait(min(wait_s + 0.001, RETRY_S))
+            ahead = self._peers.ahead(self._able())
+            if any(window in peer.attending for peer in ahead.values()) and self.age_s(window) < TAKE_OVER_S:
+                awaited_s = monotonic_s()
+            if monotonic_s() < awaited_s + TURN_S * len(ahead):
+                await self._ledger.changed.wait(POLL_S)
+                continue
+            try:
+                self._proposer.check(window)
+                self._peers.check_reachable()
+                if early and await self._worth_drafting(window):
+                    early = False
+                    await self._propose(window, partial(self._draft_stands, window))
+                    continue
+                await self._gather(window)
+                still_ours = len(self._peers.ahead(self._able())) <= len(ahead)
+                if still_ours and not await self._ledger.serial(window):
+                    self._peers.check_reachable()
+                    await self._propose(window)
+            except Unavailable as error:
+                log.debug("window %d of cell %s waits: %s", window, self._seat.cell, error)
+                self.live[window] = False
+                await asyncio.sleep(RETRY_S)
+
+    async def _propose(self, window: int, stands: Callable[[int], Awaitable[bool]] | None = None) -> None:
+        reports = list(self._reports[window].values())
+        missing = len(self.arrivals.missing(window))
+        await self._proposer.advance(window, reports, stands and partial(stands, missing))
+
+    async def _worth_drafting(self, window: int) -> bool:
+        """Waits for a lull. If gateways are missing then, the block is built while the grace runs out."""
+        arrivals = self.arrivals
+        while arrivals.missing(window) and (left_s := arrivals.lull_s(window) - self.age_s(window)) > 0:
+            await arrivals.complete.wait(left_s + 0.001)
+        if (
+            not arrivals.missing(window)
+            or self._peer_quiet()
+            or self.lacks(window, len(self._reports[window]))
+        ):
+            return False
+        return self._due_s(window) - self.age_s(window) > POLL_S and self._seat.intake.idle()
+
+    async def _draft_stands(self, window: int, missing: int) -> bool:
+        await self._gather(window)
+        return len(self.arrivals.missing(window)) == missing and not await self._ledger.serial(window)
+
+    async def _gather(self, window: int) -> None:
+        """Waits until the window's reports are in, or their gateways are silent, or time has run out."""
+        arrivals = self.arrivals
+        while missing := len(arrivals.missing(window)):
+            if await self._ledger.serial(window):
+                return
+            age_s, due_s = self.age_s(window), self._due_s(window)
+            left_s = min(max(BEHIND_S, due_s + 0.5), RECONNECT_UNTIL_S) - age_s
+            if left_s <= 0:
+                self._cut_short = window
+                return
+            if age_s < due_s:
+                await arrivals.complete.wait(min(due_s - age_s + 0.001, RETRY_S))
+                continue
+            with suppress(TimeoutError):
+                async with asyncio.timeout(left_s):
+                    await self._search(window)
+                if len(arrivals.missing(window)) == missing and self._due_s(window) <= self.age_s(window):
+                    break
+        arrivals.concluded.add(window)
+
+    def _due_s(self, window: int) -> float:
+        due_s = self.arrivals.due_s(window, self._peer_quiet())
+        due_s += CUT_OFF_S * self._seat.intake.neighbour_cut_off()
+        return max(due_s, self.age_s(window) - self.taking_s() + RECONNECT_S)
+
+    def _peer_quiet(self) -> bool:
+        return sum(not peer.slow for peer in self._peers.prompt().values()) < len(self._seat.peers)
+
+    async def _search(self, window: int) -> None:
+        """One peer's answer shows every report that was acknowledged. Another is awaited if it is prompt."""
+        asked = AskMissing(window, list(self.arrivals.missing(window)))
+
+        async def ask(peer: str) -> None:
+            self.hear((await self._peers.ask(peer, asked, Found)).share)
+
+        async with Background() as background:
+            asks = {peer: background.spawn(ask(peer)) for peer in self._peers.heard()}
+            await self._drained()
+            while self.arrivals.missing(window) and (open_ := {p for p in asks if not asks[p].done()}):
+                prompt = self._peers.prompt()
+                if len(open_) < len(asks) and all(p not in prompt or prompt[p].slow for p in open_):
+                    return
+                await asyncio.wait([asks[p] for p in open_], timeout=POLL_S, return_when="FIRST_COMPLETED")

@@ -1,17 +1,20 @@
-"""Decides when a window has all the reports that are worth waiting for."""
+"""Which gateways a live window is still waiting for, and for how long that is worth it."""
 
-from collections import defaultdict, deque
+from collections import deque
+from collections.abc import Iterable, Set
 from statistics import median_low
 
 from vicinal.aio import Signal
 from vicinal.core.timing import Timing
 
+LIVE_S = 15.0
+"""From a window's close to its deadline."""
 GRACE_S_MIN = 0.45
 GRACE_S_FIRST = 2.0
 """Until a window has shown how long the links take."""
 GRACE_S_MAX = 5.0
 FAILOVER_S = 0.35
-"""Added while a peer is quiet, for its gateways to try another replica."""
+"""The least that is added while a peer is quiet, for its gateways to try another replica."""
 LULL_S = 0.1
 """Past the grace, keep waiting while expected reports are still coming in this quickly."""
 MEMORY_WINDOWS = 30
@@ -23,68 +26,89 @@ PATIENCE = 6.0
 
 
 class Arrivals:
-    """A gateway is expected if it reported the window before. Nobody waits for one that was silent.
+    """Every gateway is expected until a window has been `concluded` without it, and again once it reports.
 
-    The wait for the rest has two limits: how slow a window's slowest report has been lately, and a multiple
-    of the missing gateways' usual delay. A run of bad windows raises only the first.
+    So a replica that was paused, cut off or behind does not come to think that the gateways are silent.
+    The grace has two limits: how slow a window's slowest report has been lately, and a multiple of the
+    missing gateways' usual delay. A run of bad windows raises only the first.
     """
 
     def __init__(self, timing: Timing) -> None:
         self._timing = timing
-        self._heard: dict[int, set[str]] = {}
+        self._delays_s: dict[int, dict[str, float]] = {}
+        """By window and gateway, in the order of arrival."""
+        self._missing: dict[int, set[str]] = {}
         self._last_delay_s: dict[int, float] = {}
+        self._habits_s: deque[dict[str, float]] = deque(maxlen=HABIT_WINDOWS)
+        self._typical_s: deque[float] = deque(maxlen=HABIT_WINDOWS)
         self._slowest_s: deque[float] = deque(maxlen=MEMORY_WINDOWS)
-        self._delays_s: dict[str, deque[float]] = defaultdict(lambda: deque(maxlen=HABIT_WINDOWS))
-        self._usual_s: dict[str, float] = {}
-        self._typical_s = 0.0
         self._limit_s = min(GRACE_S_MAX, timing.window_s * 0.8)
-        self._window = -1
-        self._missing: set[str] | None = None
+        self.expected: Set[str] = frozenset()
+        self.concluded: set[int] = set()
+        """Recent windows whose missing gateways were found to be silent."""
         self.grace_s = min(GRACE_S_FIRST, self._limit_s)
         self.complete = Signal()
 
-    def note(self, window: int, gateway: str, now_s: float) -> None:
+    def note(self, window: int, gateways: Iterable[str], now_s: float) -> None:
         delay_s = now_s - self._timing.close_s(window)
-        if delay_s > self._timing.window_s:
+        if delay_s > LIVE_S:
             return
-        heard = self._heard.setdefault(window, set())
-        if gateway in heard:
-            return
-        heard.add(gateway)
-        if delay_s < self._limit_s and gateway in self._heard.get(window - 1, ()):
+        delays_s = self._delays_s.setdefault(window, {})
+        new = {gateway: delay_s for gateway in gateways if gateway not in delays_s}
+        delays_s |= new
+        if not self.expected.isdisjoint(new):
             self._last_delay_s[window] = delay_s
-            self._delays_s[gateway].append(delay_s)
-        if window == self._window and self._missing:
-            self._missing.discard(gateway)
-            if not self._missing:
+        if missing := self._missing.get(window):
+            missing.difference_update(new)
+            if not missing:
                 self.complete.fire()
 
-    def begin(self, window: int) -> None:
-        """Called at each window's close."""
-        expected = self._heard.get(window - 1)
-        self._window = window
-        self._missing = expected - self._heard.get(window, set()) if expected else None
-        if expected and window - 1 in self._last_delay_s:
-            self._learn(self._last_delay_s[window - 1], len(expected))
-        self._usual_s = {gateway: median_low(delays_s) for gateway, delays_s in self._delays_s.items()}
-        self._typical_s = median_low(self._usual_s.values() or [0.0])
-        self._heard = {kept: heard for kept, heard in self._heard.items() if kept >= window - 1}
-        self._last_delay_s = {kept: s for kept, s in self._last_delay_s.items() if kept >= window}
+    def begin(self, window: int, roster: Set[str]) -> None:
+        """Called at each window's close. `roster` has all the gateways that could report."""
+        before = self._delays_s.get(window - 1, {})
+        if window - 1 in self.concluded:
+            self._learn(before)
+            self.expected = frozenset(before) or roster
+        else:
+            self.expected = (self.expected or roster) | before.keys()
+        self._missing[window] = set(self.expected).difference(self._delays_s.get(window, ()))
+        kept = range(window - int(LIVE_S / self._timing.window_s) - 1, window + 4)
+        self.concluded.intersection_update(kept)
+        for by_window in (self._delays_s, self._missing, self._last_delay_s):
+            for old in [each for each in by_window if each not in kept]:
+                del by_window[old]
 
-    def wait_s(self, window: int, now_s: float, peer_quiet: bool) -> float:
-        """How much longer the window should wait. Zero or less means that it is due."""
-        if window != self._window or self._missing == set():
-            return 0.0
-        usual_s = max(self._usual_s.get(one, 0.0) for one in self._missing) if self._missing else 0.0
-        usual_s = max(usual_s, self._typical_s) if self._usual_s else GRACE_S_MAX
-        patience_s = max(PATIENCE * usual_s, GRACE_S_MIN)
-        grace_s = min(self.grace_s, patience_s) + (FAILOVER_S if peer_quiet else 0.0)
-        due_s = min(max(grace_s, self._last_delay_s.get(window, 0.0) + LULL_S), self._limit_s)
-        return self._timing.close_s(window) + due_s - now_s
+    def missing(self, window: int) -> Set[str]:
+        return self._missing.get(window, frozenset())
 
-    def _learn(self, slowest_s: float, gateways: int) -> None:
+    def lull_s(self, window: int) -> float:
+        """When, after the close, the window's reports are usually all in, and have stopped coming."""
+        usual_s = median_low(self._slowest_s or [self.grace_s])
+        return max(usual_s, self._last_delay_s.get(window, 0.0)) + LULL_S / 2
+
+    def due_s(self, window: int, peer_quiet: bool) -> float:
+        """When, after the close, to stop waiting for the missing gateways."""
+        grace_s = self.grace_s
+        if self._typical_s and grace_s > GRACE_S_MIN:
+            usual_s = max([median_low(self._typical_s), *map(self._usual_s, self.missing(window))])
+            grace_s = min(grace_s, max(PATIENCE * usual_s, GRACE_S_MIN))
+        if peer_quiet:
+            grace_s += max(FAILOVER_S, grace_s - GRACE_S_MIN)
+        return min(max(grace_s, self._last_delay_s.get(window, 0.0) + LULL_S), self._limit_s)
+
+    def _usual_s(self, gateway: str) -> float:
+        return median_low([habit[gateway] for habit in self._habits_s if gateway in habit] or [0.0])
+
+    def _learn(self, delays_s: dict[str, float]) -> None:
         """A quantile of each window's slowest report, so that one bad window does not slow the rest."""
-        self._slowest_s.append(slowest_s)
+        expected, limit_s = self.expected or delays_s.keys(), self._limit_s
+        habit = {gateway: s for gateway, s in delays_s.items() if s < limit_s and gateway in expected}
+        if not habit:
+            return
+        rising_s = list(habit.values())
+        self._habits_s.append(habit)
+        self._typical_s.append(rising_s[len(rising_s) // 2])
+        self._slowest_s.append(rising_s[-1])
         seen = len(self._slowest_s)
-        usual_s = sorted(self._slowest_s)[-1 - int(seen * min(0.25, MISSED_SHARE * gateways))]
-        self.grace_s = min(max(usual_s * (1.2 + 1 / seen) + 0.05, GRACE_S_MIN), self._limit_s)
+        usual_s = sorted(self._slowest_s)[-1 - int(seen * min(0.25, MISSED_SHARE * len(habit)))]
+        self.grace_s = min(max(usual_s * (1.2 + 1 / seen) + 0.05, GRACE_S_MIN), limit_s)

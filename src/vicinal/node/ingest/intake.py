@@ -1,0 +1,53 @@
+"""What a node's ingest tells one cell's replica."""
+
+import math
+from collections.abc import Set
+
+from vicinal.node.ingest.forwarder import Forwarder
+from vicinal.node.ingest.server import GatewayServer
+from vicinal.node.rpc.peers import Mesh
+from vicinal.replication.interfaces import Intake, Seat
+from vicinal.replication.messages import Share
+from vicinal.site.plan import Cell
+from vicinal.site.site import Site
+
+LINGER_S_MAX = 0.06
+
+
+class CellIntake(Intake):
+    def __init__(
+        self, site: Site, seat: Seat, server: GatewayServer, forwarder: Forwarder, mesh: Mesh
+    ) -> None:
+        self._site, self._seat = site, seat
+        self._server, self._forwarder, self._mesh = server, forwarder, mesh
+        self._cell: Cell | None = None
+        self._gateways: tuple[Set[str], Set[str]] = frozenset(), frozenset()
+        self._others: list[tuple[str, ...]] = []
+        """The replicas of each cell that shares gateways with this one, and is on other nodes."""
+        held = sum(seat.node in cell.replicas for cell in site.plan_at(seat.first_window).cells)
+        self.linger_s = min(Intake.linger_s * math.sqrt(held), LINGER_S_MAX)
+
+    def gateways(self, window: int) -> tuple[Set[str], Set[str]]:
+        cells = self._site.due(window).cells
+        cell = next((cell for cell in cells if cell.id == self._seat.cell), None)
+        if cell and cell is not self._cell:
+            own = frozenset(cell.gateways)
+            self._cell, self._gateways = cell, (own, own.union(cell.halo))
+            self._others = [
+                other.replicas
+                for other in cells
+                if self._seat.node not in other.replicas and not own.isdisjoint(other.gateways)
+            ]
+        return self._gateways
+
+    async def drained(self) -> None:
+        await self._server.drained()
+
+    def idle(self) -> bool:
+        return self._server.idle()
+
+    def neighbour_cut_off(self) -> bool:
+        return any(2 * sum(map(self._mesh.hears, nodes)) < len(nodes) for nodes in self._others)
+
+    def heard(self, share: Share) -> None:
+        self._forwarder.hear_halo(share)

@@ -1,0 +1,64 @@
+"""Whether this replica is much slower than its peers, in disk, network or CPU."""
+
+from collections import deque
+from collections.abc import Iterator
+from contextlib import contextmanager
+from statistics import median_low
+
+from vicinal.aio import monotonic_s
+from vicinal.replication.peers import Peers
+
+SYNCS, ROUND_TRIPS = 4, 3
+"""On the way from a report to its published window."""
+HICCUP_S = 0.4
+"""A write in progress counts only for as long as it has lasted beyond this."""
+SLOW_RATIO, SLOW_MARGIN_S = 2.5, 0.5
+LASTING_S = 5.0
+"""The operator is told once a replica has been slow for this long."""
+
+
+class Pace:
+    """Slowness is relative, so that a load which all replicas share makes none of them yield."""
+
+    def __init__(self, peers: Peers) -> None:
+        self._peers = peers
+        self.builds_s: deque[float] = deque([0.0] * 3, maxlen=3)
+        """How long a window's builds would have taken lately. The builder adds to it."""
+        self._syncs_s: deque[float] = deque([0.0], maxlen=5)
+        self._syncing_s: list[float] = []
+        self._slow_since_s = 0.0
+        self.slow = False
+
+    @contextmanager
+    def syncing(self) -> Iterator[None]:
+        self._syncing_s.append(began_s := monotonic_s())
+        try:
+            yield
+        finally:
+            self._syncing_s.remove(began_s)
+            self._syncs_s.append(monotonic_s() - began_s)
+
+    def measure(self) -> float:
+        """How long this replica would take over a window. It also updates `slow`."""
+        ours_s = sum(self._parts_s().values())
+        theirs_s = max((standing.pace_s for standing in self._peers.heard().values()), default=ours_s)
+        if not self.slow:
+            self._slow_since_s = monotonic_s()
+        self.slow = ours_s > SLOW_RATIO * theirs_s + SLOW_MARGIN_S
+        return ours_s
+
+    def problem(self) -> str:
+        if not self.slow or monotonic_s() - self._slow_since_s < LASTING_S:
+            return ""
+        parts_s = self._parts_s()
+        return (
+            f"this node's {max(parts_s, key=parts_s.__getitem__)} is slow, so its peers publish in its place"
+        )
+
+    def _parts_s(self) -> dict[str, float]:
+        stuck_s = monotonic_s() - self._syncing_s[0] - HICCUP_S if self._syncing_s else 0.0
+        return {
+            "disk": SYNCS * max(median_low(self._syncs_s), stuck_s),
+            "network": ROUND_TRIPS * min(map(self._peers.round_trip_s, self._peers.heard()), default=0.0),
+            "CPU": median_low(self.builds_s),
+        }
