@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import os
 import random
 import signal
@@ -13,11 +14,13 @@ import pytest
 import uvloop
 
 from tests.gateway.centre import Centre, true_time, until
-from tests.gateway.street import make_readings
-from vicinal.core.errors import InputError
-from vicinal.core.report import Outcome, decode_report
+from tests.gateway.street import make_file, make_readings, make_roster
+from tests.site.cities import vicinal
+from vicinal.core.errors import Damaged, InputError
+from vicinal.core.report import Assignment, Outcome, decode_report
 from vicinal.core.timing import Timing
 from vicinal.gateway import control, service
+from vicinal.gateway.config import Kept, read_kept
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.service import Gateway
 from vicinal.gateway.spool.spool import Spool, read_spool
@@ -277,3 +280,33 @@ def test_the_command_runs_light_and_stops_cleanly(play):
         assert not imported & {"scipy", "pyarrow", "cryptography", "rich", "aiohttp"}
 
     play(story)
+
+
+def test_no_flipped_bit_in_the_kept_plan_is_taken_for_a_plan(tmp_path):
+    file = make_file(make_roster(3))
+    Kept.of(Assignment(2, 5, make_roster(4), (("n1", "127.0.0.1", 9),)), file, 0).save(tmp_path)
+    good, whole = read_kept(tmp_path), (tmp_path / "plan.json").read_bytes()
+    for place, bit in itertools.product(range(len(whole)), (1, 2, 16)):
+        (tmp_path / "plan.json").write_bytes(whole[:place] + bytes([whole[place] ^ bit]) + whole[place + 1 :])
+        with contextlib.suppress(Damaged):
+            assert read_kept(tmp_path) == good
+
+
+def test_with_a_damaged_plan_it_says_so_and_reports_by_its_own_file(play):
+    async def story(centre):
+        centre.data.mkdir()
+        Kept.of(Assignment(2, 0, make_roster(9), ()), centre.file, 0).save(centre.data)
+        path = centre.data / "plan.json"
+        path.write_bytes(path.read_bytes().replace(b"s008", b"s009"))
+        async with gateway_of(centre):
+            await until(lambda: centre.windows() and "checksum" in centre.notices())
+        assert {batch.plan for replica in centre.replicas for _, batch in replica.batches} == {1}
+
+    play(story)
+
+
+def test_an_order_for_a_folder_where_no_gateway_has_run_is_refused(tmp_path):
+    centre = Centre(tmp_path, Timing())
+    for option in ("--hold", "--resume", "--trust-clock"):
+        assert "no gateway has run" in vicinal("gateway", centre.site.path, "--id", "g", option, code=2)
+    assert not centre.site.gateway_data_dir("g").exists()
