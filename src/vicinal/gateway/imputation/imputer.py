@@ -22,6 +22,8 @@ PRIOR_LEQ_DB = 4.0
 SCALE_MIN_PER_PRIOR = 0.005
 LONG_WINDOW_LEQ_SLACK = 1.25
 """A long window's gaps can hide whole loud events, too rare for rehearsals to find in time."""
+REJECTED_STEPS = 1.5
+"""The deviation of a rejected reading's bias, in usual changes from one reading to the next."""
 NEPERS_PER_DB = np.log(10) / 10
 
 
@@ -52,14 +54,23 @@ class Imputer:
         self._model = learn(history, self._distance_m, span, self._prior, self._scale_min)
         self._conditioner = Conditioner(self._model) if span <= SPAN_CONDITIONED_MAX else None
 
-    def impute(self, series: Floats, suspect: Bools) -> Imputed:
+    def impute(self, series: Floats, suspect: Bools, rejected: Ints | None = None) -> Imputed:
+        """`rejected` counts each sensor's readings that are missing because they were out of range."""
         wanted = np.isnan(series)
         wanted[:, :CONTEXT] = False
         wanted[wanted[:, CONTEXT:].all(axis=1)] = False
         raw = self._estimate(series, wanted, suspect)
         covariance = raw.covariance * self.calibration.factor**2
         leq_factor = self.leq_calibration.factor * (1 if self._conditioner else LONG_WINDOW_LEQ_SLACK)
-        return Imputed(raw.rows, raw.means, covariance, raw.leqs, raw.leq_sds * leq_factor)
+        leq_sds = raw.leq_sds * leq_factor
+        if rejected is not None and rejected[raw.rows].any():
+            # Those that got through are a biased sample, and all such sensors are biased the same way.
+            count, gaps = rejected[raw.rows], wanted[raw.rows].sum(axis=1)
+            step = REJECTED_STEPS * self._model.scale[raw.rows] * count / self._readings
+            bias = np.sqrt(step**2 + covariance.diagonal() * count / gaps)
+            covariance = covariance + bias * bias[:, None]
+            leq_sds = np.hypot(leq_sds, 2 * bias) if self._kind.has_leq else leq_sds
+        return Imputed(raw.rows, raw.means, covariance, raw.leqs, leq_sds)
 
     def rehearse(self, series: Floats, gaps: Bools, suspect: Bools) -> None:
         """Hides received readings where `gaps`, which has the shape of `series`, and scores the estimates."""

@@ -11,7 +11,7 @@ from vicinal.core.report import FORMAT, decode_report, lower_triangle
 from vicinal.core.roster import Roster
 from vicinal.core.timing import Timing
 from vicinal.gateway.imputation.history import History
-from vicinal.gateway.imputation.imputer import CONTEXT, NEPERS_PER_DB, Imputed, Imputer
+from vicinal.gateway.imputation.imputer import CONTEXT, NEPERS_PER_DB, Imputer
 from vicinal.gateway.imputation.outliers import inspect, least_leap
 from vicinal.gateway.imputation.refit import Trainer
 
@@ -95,8 +95,8 @@ class Closer:
         heard = (readings >= self._low) & (readings <= self._high)
         counts = heard.sum(axis=1)
         refused = (readings == readings) ^ heard
-        rejected = refused.sum(axis=1, dtype="<u2").tobytes() if np.count_nonzero(refused) else b""
-        if not (rejected or counts.any()):
+        rejected = refused.sum(axis=1, dtype="<u2") if np.count_nonzero(refused) else None
+        if rejected is None and not counts.any():
             return None
         readings = np.where(heard, readings, np.nan)
         series = np.concatenate([self._history.before(window, CONTEXT), readings], axis=1, dtype=np.float64)
@@ -108,7 +108,9 @@ class Closer:
         covariance, leq_sds = b"", np.empty(len(leqs), "<f4")
         for kind, rows in self._members.items():
             if part_filled[rows].any():
-                imputed = self._impute(kind, series[rows], suspect[rows])
+                imputed = self._imputer(kind, series[rows], suspect[rows]).impute(
+                    series[rows], suspect[rows], None if rejected is None else rejected[rows]
+                )
                 low, high = kind.low, kind.high
                 means[rows[imputed.rows]] = np.minimum(np.maximum(imputed.means, low), high)
                 covariance += _packed(imputed.covariance, high - low)
@@ -127,7 +129,7 @@ class Closer:
             *(array.tobytes() for array in arrays),
             covariance,
             leq_sds[part_filled[self._with_leq]].tobytes(),
-            rejected,
+            b"" if rejected is None else rejected.tobytes(),
             simulated=simulated,
         )
 
@@ -146,7 +148,8 @@ class Closer:
             self._plain_high = np.minimum(level + self._reach, self._high).repeat(size, axis=1)
         return suspect
 
-    def _impute(self, kind: KindSpec, series: Floats, suspect: Bools) -> Imputed:
+    def _imputer(self, kind: KindSpec, series: Floats, suspect: Bools) -> Imputer:
+        """The kind's, ready for this window."""
         if kind not in self._trainers:
             rows = self._members[kind]
             xy_m = project_m(np.array(self._roster.lat), np.array(self._roster.lon))[rows]
@@ -155,7 +158,7 @@ class Closer:
             self._trainers[kind] = Trainer(imputer, self._history, rows, self._digest)
         trainer = self._trainers[kind]
         trainer.prepare(series, suspect)
-        return trainer.imputer.impute(series, suspect)
+        return trainer.imputer
 
 
 def _packed(covariance: Floats, sd_max: float) -> bytes:
