@@ -14,8 +14,7 @@ from vicinal.estimator.fit.whittle import Fitter
 from vicinal.estimator.history import History
 from vicinal.estimator.intervals import abstain, holdout
 from vicinal.estimator.kriging.posterior import Field, Neighbours, solve
-from vicinal.estimator.small_network.kalman import SENSORS_MAX, Tracker
-from vicinal.estimator.small_network.var import MEMORY
+from vicinal.estimator.small_network.kalman import SENSORS_MAX, SPAN_S, WINDOW_MIN_S, Tracker
 
 WINDOWS_MIN = 3
 REFIT_S, HOLDOUT_S = 60, 40
@@ -25,8 +24,6 @@ GROWTH = 8
 LIFE_S, LIFE_MIN = 600, 4
 """A kernel is used for this long, or as long as the history that it saw, but for at least so many windows."""
 PAIRS_STEPS_MIN = 150
-PAIRS_SPAN_S = 7 * 86_400
-"""Learned pairs hold only over the conditions that they have met, so they must remember a week."""
 EPISODE_MIN, EPISODE_MAX = 4, 100
 BLACKOUT_CHANCE = 0.15
 
@@ -93,9 +90,9 @@ class PairsRoute:
     def __init__(self, geometry: Geometry, window_s: int) -> None:
         self.tracker: Tracker | None = None
         self._geometry, self._window_s = geometry, window_s
-        self._steps_min = max(PAIRS_STEPS_MIN, PAIRS_SPAN_S / window_s)
+        self._steps_min = max(PAIRS_STEPS_MIN, SPAN_S / window_s)
         self._held_out: int | None = None
-        self._suited = geometry.sensors <= SENSORS_MAX and self._steps_min <= MEMORY
+        self._suited = geometry.sensors <= SENSORS_MAX and window_s >= WINDOW_MIN_S
 
     def observe(self, window: int, values: Floats) -> None:
         if self.tracker:

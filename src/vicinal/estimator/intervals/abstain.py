@@ -24,12 +24,15 @@ FEW = 0.02
 
 
 def of_kernel(geometry: Geometry, field: Field, values: Floats) -> Ints:
-    """`values` are the window's. Knowing nothing is knowing only how the live sensors are spread."""
+    """`values` are the window's. Knowing nothing is knowing only how the live sensors are spread.
+
+    A small network falls back on that instead, in `variance.peers`.
+    """
     live = ~np.isnan(values)
     lit = np.bincount(geometry.island[geometry.cluster], live) > 0
     cut_off = ~lit[geometry.island[geometry.cluster[field.targets]]] & (field.depth > CUT_OFF_DEPTH)
     spread = np.full(len(field.mean), np.inf)
-    if live.sum() >= LIVE_MIN:
+    if live.sum() >= LIVE_MIN and geometry.clustered:
         spread = values[live].var() + (field.mean - values[live].mean()) ** 2 + (10 * RESOLUTION) ** 2
     lost = cut_off | ~live.any() | (field.variance > USELESS * spread)
     reason = np.where(field.depth > DEPTH_MAX, Reason.UNVOUCHED, Reason.KNOWN)

@@ -18,7 +18,7 @@ from vicinal.estimator.kriging.baselines import (
 )
 from vicinal.estimator.kriging.clusters import Coarse, estimate_clusters
 from vicinal.estimator.kriging.sensors import Groups, Inputs, downscale, gather
-from vicinal.estimator.variance import local_scale
+from vicinal.estimator.variance import local_scale, peers
 
 PRIVATE = 5
 """Neighbours supply most of the fine grain too, so a baseline is chosen mainly for a sensor's own noise."""
@@ -173,10 +173,13 @@ def _as_clusters(geometry: Geometry, problem: _Problem) -> Field:
     lively = local_scale.measure(geometry, problem.spans.kernel, problem.past, targets)
     home, kept = coarse.place[targets], np.ones(len(coarse.surprise))
     kept[home] = lively.clusters[targets] ** local_scale.ALONE_POWER
+    mean, variance = problem.level + coarse.means[targets, 0], coarse.covariance(kept).diagonal()[home]
+    mean, trust = peers.shrunk(problem.past.first(len(geometry.clusters)), mean, variance)
+    kept[home] *= trust
     covariance = coarse.covariance(kept)
     return Field(
         targets,
-        problem.level + coarse.means[targets, 0],
+        mean,
         covariance.diagonal()[home],
         np.zeros(len(targets)),
         coarse.depth[targets] / geometry.cluster_spacing,

@@ -6,9 +6,11 @@ import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
 from vicinal.estimator.covariance.kernel import RESOLUTION
-from vicinal.estimator.small_network.var import RATES, Dynamics, absorbed, clock
+from vicinal.estimator.small_network.var import MEMORY_MIN, RATES, Dynamics, absorbed, clock
 
-SENSORS_MAX = 80
+SENSORS_MAX, WINDOW_MIN_S = 80, 300
+SPAN_S = 7 * 86_400
+"""Learned pairs hold only over the conditions that they have met, so they must remember a week."""
 REFIT_EVERY = 16
 GAP_MAX = 400
 """After this many skipped windows, the state starts afresh."""
@@ -113,7 +115,14 @@ class Tracker:
         if heard.any():
             weight = (TAIL + heard.sum()) / (TAIL + distance)
             hour = clock(posterior.window * self.window_s)
-            self.dynamics.note(hour, posterior.mean, posterior.covariance, weight, heard)
+            self.dynamics.note(
+                hour,
+                posterior.mean,
+                posterior.covariance,
+                weight,
+                heard,
+                max(MEMORY_MIN, SPAN_S / self.window_s),
+            )
             self.steps += 1
             if self.steps % REFIT_EVERY == 0:
                 self.dynamics.refit()

@@ -15,7 +15,7 @@ from vicinal.estimator.covariance.kernel import RESOLUTION
 RATES = np.array([1, 0.55, 0.17, 0.04])
 HARMONICS = 3
 CLOCK = 1 + 2 * HARMONICS
-MEMORY, RECENT_MEMORY = 1500, 400
+MEMORY_MIN, RECENT_MEMORY = 1500, 400
 """In windows: of the coefficients, and of half of the noise covariance."""
 PAIR_RIDGE, OWN_RIDGE, CLOCK_RIDGE = 200, 100, 20
 """How many windows it takes to pull a sensor away from what all sensors share."""
@@ -63,12 +63,14 @@ class Dynamics:
             np.zeros(sensors),
         )
 
-    def note(self, hour: Floats, mean: Floats, covariance: Floats, weight: float, heard: Bools) -> None:
+    def note(
+        self, hour: Floats, mean: Floats, covariance: Floats, weight: float, heard: Bools, memory: float
+    ) -> None:
         """Adds the expected products under the posterior of (state, next values): the E step of online EM."""
         whole = np.concatenate([hour, mean]) * np.sqrt(weight)
         products = np.outer(whole, whole)
         products[CLOCK:, CLOCK:] += covariance
-        fading = 1 - 1 / np.array([MEMORY, RECENT_MEMORY])
+        fading = 1 - 1 / np.array([memory, RECENT_MEMORY])
         self.moments *= fading[0]
         self.moments += products
         self.recent = fading[1] * self.recent + self._unexplained(products)
