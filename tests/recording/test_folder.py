@@ -146,3 +146,13 @@ def test_missing_rival_and_cut_files(tmp_path):
         Recording.open(tmp_path)
     with pytest.raises(InputError, match="has both"):
         Recording.open(write(tmp_path, readings=CSV))
+
+
+def test_readings_that_go_unused_are_counted_and_impossible_ones_reach_the_gateway(tmp_path):
+    rows = [(0.1, 1), (0.1, 1), (0.6, 2), (1, 3), (1, 4), (2, -999), (3, -999), (3.5, 5)]
+    write(tmp_path, readings="time,sensor_id,value\n" + "".join(f"{START_S + s},b,{v}\n" for s, v in rows))
+    recording = Recording.open(tmp_path)
+    [frame] = recording.windows(Timing())
+    np.testing.assert_equal(frame.truth[1, :4], [1, 3, np.nan, 5])
+    np.testing.assert_equal(frame.sent[1, :4], [1, 3, -999, 5])
+    assert (recording.unused.later, recording.unused.conflicting, len(recording.notices())) == (1, 1, 2)

@@ -4,6 +4,7 @@ from typer.testing import CliRunner
 from tests.recording.folders import found
 from vicinal.cli.main import build
 from vicinal.core.errors import InputError
+from vicinal.core.timing import Timing
 from vicinal.recording.sensors import read_sensors
 
 ARCHIVE = (
@@ -85,3 +86,50 @@ def test_a_refusal_names_the_remedy_and_leaves_nothing(tmp_path, files, options,
     with pytest.raises(InputError, match=message):
         run(tmp_path, files, options)
     assert not (tmp_path / "out").exists()
+
+
+LONG = "time,sensor_id,lat,lon,{},value\n" + "".join(
+    f"2025-06-16T10:0{minute}:00Z,a,50,8,{name},{value}\n"
+    for minute in range(3)
+    for name, value in (("pm25", 80), ("o3", 0.03))
+)
+
+
+@pytest.mark.parametrize(("column", "message"), [("parameter", "o3, pm25"), ("what", "6 readings conflict")])
+def test_a_row_for_each_quantity_is_refused_until_one_is_chosen(tmp_path, column, message):
+    with pytest.raises(InputError, match=f"{message}.*--where"):
+        run(tmp_path, {"a.csv": LONG.format(column)}, "--pm25 value")
+    run(tmp_path, {"a.csv": LONG.format(column)}, f"--pm25 value --where {column}=pm25")
+    assert found(tmp_path / "out") == {("a", 0): 80, ("a", 60): 80, ("a", 120): 80}
+
+
+def test_a_few_conflicting_rows_are_named_and_count_as_missing(tmp_path):
+    rows = "".join(
+        f"2025-06-16T10:00:0{s}Z,a,50,8,{v}\n" for s, v in [(0, 1), (1, 2), (1, 2), (2, 3), (2, 9)]
+    )
+    output = run(tmp_path, {"a.csv": "time,sensor_id,lat,lon,db\n" + rows}, "--noise db")
+    assert "2 readings conflict, and count as missing: sensor 'a' has 3 and 9" in output
+    assert found(tmp_path / "out") == {("a", 0): 1, ("a", 1): 2}
+
+
+def test_positions_can_fix_one_sensor_that_moved(tmp_path):
+    (tmp_path / "fix.csv").write_text("sensor_id,lat,lon\na,50.5,8\n")
+    rows = "".join(
+        f"2025-06-16T10:00:0{s}Z,{name},{lat},8,5\n"
+        for s, name, lat in [(0, "a", 50), (1, "a", 51), (0, "b", 52)]
+    )
+    run(
+        tmp_path,
+        {"a.csv": "time,sensor_id,lat,lon,db\n" + rows},
+        f"--noise db --positions {tmp_path}/fix.csv",
+    )
+    assert read_sensors(tmp_path / "out/sensors.csv").lat.tolist() == [50.5, 52]
+
+
+def test_an_hour_that_the_clocks_repeat_is_named_and_the_rest_is_kept(tmp_path):
+    rows = "".join(f"2024-10-27 0{hour}:00,a,53,-6,{50 + at}\n" for at, hour in enumerate([0, 1, 1, 2]))
+    output = run(
+        tmp_path, {"a.csv": "time,sensor_id,lat,lon,db\n" + rows}, "--noise db --timezone Europe/Dublin"
+    )
+    assert "from 2024-10-27 01:00 count as missing" in output
+    assert sorted(found(tmp_path / "out", Timing(3600, 3600)).values()) == [50, 53]

@@ -1,10 +1,13 @@
+import json
+
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from tests.recording.folders import HEADER, SENSORS, write
+from vicinal.core.configuration import Correction
 from vicinal.core.errors import InputError
-from vicinal.recording.sensors import city_of, read_sensors, write_sensors
+from vicinal.recording.sensors import ListFormat, city_of, read_sensor_list, read_sensors, write_sensors
 
 SAVED_AS = {
     "plain": SENSORS,
@@ -14,6 +17,9 @@ SAVED_AS = {
     "tabs": SENSORS.replace(",", "\t"),
     "typed": "Sensors, June\n\nSensor ID, Gateway ID, District ID, KIND, Lat, Lon\n"
     + SENSORS.removeprefix(HEADER).replace(",", " , ").replace("pm25", "PM2.5"),
+    "long names": SENSORS.replace("lat,lon", "Latitude,Longitude"),
+    "qgis": SENSORS.replace("lat,lon", "Y,X"),
+    "decomposed": SENSORS.replace("Î", "I\u0302", 1),
     "extra column": "".join(f'"a, note",{line},\n' for line in SENSORS.splitlines()),
 }
 
@@ -30,8 +36,11 @@ def test_every_way_of_saving_gives_the_same_city(tmp_path, form):
 @pytest.mark.parametrize(
     ("line", "message"),
     [
-        ("b,02,Dock,noise,45,-8", "'b' is already on row 3"),
-        ("c,02,Dock,humidity,45,-8", "'humidity' is not one of"),
+        ("b,02,Dock,pm25,45,-8", "'b' is already on row 3"),
+        ("c,02,Dock,radon,45,-8", "'radon' is not one of"),
+        ("c,#N/A,Dock,noise,45,-8", "missing value"),
+        ("c,02,NULL,noise,45,-8", "missing value"),
+        ("c,02,île,noise,45,-8", "written 'Île' elsewhere"),
         ("c,02,Dock,noise,0,0", "0,0"),
         ("c,02,Dock,noise,145,-8", "off the globe"),
         ("c,02,Dock,noise,nan,-8", "lat must be a number"),
@@ -79,9 +88,85 @@ def test_an_unusable_file_says_why(tmp_path, content, message):
 
 
 @settings(derandomize=True, deadline=None, max_examples=60)
-@given(st.lists(st.text("0ab,;|\"' é=", min_size=1).map(str.strip).filter(bool), min_size=1, unique=True))
+@given(
+    st.lists(
+        st.text("0ab,;|\"' é=", min_size=1).map(str.split).map(" ".join).filter(bool), min_size=1, unique=True
+    )
+)
 def test_ids_survive_writing_and_reading(tmp_path_factory, ids):
     path = tmp_path_factory.mktemp("city") / "sensors.csv"
     write_sensors(city_of([(name, name, name, 1, 0.1 + 0.2, -8.0) for name in ids]), path)
     city = read_sensors(path)
     assert (city.sensor_ids, city.district_ids, city.lat[0]) == (ids, sorted(ids), 0.1 + 0.2)
+
+
+def listed(tmp_path, text, name="sensors.csv", **form):
+    (tmp_path / name).write_bytes(text.encode(form.get("encoding", "utf-8")))
+    return read_sensor_list(tmp_path / name, form=ListFormat(**form))
+
+
+def test_a_list_may_have_its_own_column_names_and_encoding(tmp_path):
+    text = "Serial;Pole;Ward;Measures;N;E;Owner\n7;p;Île;NO2;45,5;-8,25;us\n7;p;Île;PM2.5;45,5;-8,25;us\n"
+    columns = dict(
+        zip(HEADER.strip().split(","), ["Serial", "Pole", "Ward", "Measures", "N", "E"], strict=True)
+    )
+    city, _, unused = listed(tmp_path, text, columns=columns, encoding="cp1252")
+    assert (city.sensor_ids, city.district_ids, city.kind.tolist(), unused) == (
+        ["7", "7"],
+        ["Île"],
+        [6, 1],
+        ["owner"],
+    )
+    with pytest.raises(InputError, match="--encoding cp1252"):
+        read_sensor_list(tmp_path / "sensors.csv")
+
+
+def test_geojson_gives_the_same_city_and_a_projected_one_is_refused(tmp_path):
+    def feature(sensor, geometry):
+        cells = {"Sensor ID": sensor, "gateway_id": 3.0, "district_id": "Île", "kind": "noise"}
+        return {"type": "Feature", "properties": cells, "geometry": geometry}
+
+    points = [feature(7, {"type": "Point", "coordinates": [-8.25, 45.5, 12]})]
+    collection = {"type": "FeatureCollection", "features": points}
+    city = listed(tmp_path, json.dumps(collection), "s.geojson").city
+    assert (city.sensor_ids, city.gateway_ids, city.lat[0], city.lon[0]) == (["7"], ["3"], 45.5, -8.25)
+    with pytest.raises(InputError, match="EPSG::27700; export it in WGS 84"):
+        listed(
+            tmp_path, json.dumps(collection | {"crs": {"properties": {"name": "EPSG::27700"}}}), "s.geojson"
+        )
+    with pytest.raises(InputError, match="feature 2: its geometry must be one point"):
+        listed(tmp_path, json.dumps(collection | {"features": [*points, feature(8, None)]}), "s.geojson")
+
+
+@pytest.mark.parametrize(
+    ("line", "message"),
+    [
+        ("c,02,Dock,noise,45.92,-8.26", "44 km from the other sensors of gateway '02'"),
+        ("c,03,Dock,noise,-8.26,45.52", "look swapped"),
+        ("c,01,Dock,noise,45.52,8.26", "lon seems to have the wrong sign"),
+    ],
+)
+def test_a_position_that_cannot_be_right_is_refused_with_its_row(tmp_path, line, message):
+    with pytest.raises(InputError, match=f"^[^\n]*row 5: position [^\n]*{message}$"):
+        listed(tmp_path, f"{SENSORS}{line}\n")
+
+
+def test_a_gateway_of_long_range_and_one_on_the_180th_meridian_are_believed(tmp_path):
+    wide = "".join(f"w{i},far,d,noise,{-17 + i / 20},179.5\n" for i in range(9))
+    astride = "a,g,d,noise,-17,179.999\nb,g,d,noise,-17,-179.999\n"
+    assert len(listed(tmp_path, HEADER + wide + astride).city) == 11
+
+
+def test_gains_and_offsets_are_dated(tmp_path):
+    header = HEADER.strip() + ",gain,offset,calibrated_from\n"
+    rows = "a,g,d,pm25,45,-8,0.52,5.7,\na,g,d,pm25,45,-8,1,0,2026-01-01\nb,g,d,noise,45,-8,,,\n"
+    city, corrections, unused = listed(tmp_path, header + rows)
+    assert (len(city), unused) == (2, [])
+    assert corrections == (Correction("a", 1, 0, 0.52, 5.7), Correction("a", 1, 1_767_225_600, 1, 0))
+    for row, message in [
+        ("a,g,d,pm25,45,-8,2,0,2026-01-01", "already on row 2"),
+        ("a,h,d,pm25,45,-8,2,0,2026-02-01", "already on row 2"),
+        ("c,g,d,noise,45,-8,2,,", "offset but no gain"),
+    ]:
+        with pytest.raises(InputError, match=f"row 5: .*{message}"):
+            listed(tmp_path, f"{header}{rows}{row}\n")

@@ -55,13 +55,13 @@ def results(catalogue: Catalogue, heard: np.ndarray, kind: int, setup: Setup, pa
     for targets, centre, covariance in parts:
         sd = np.sqrt(np.diag(covariance))
         bound = setup.back(centre - Z * sd), setup.back(centre + Z * sd)
-        found.append(np.column_stack([catalogue.row_of[0, targets, kind], setup.back(centre), *bound]))
+        found.append(np.column_stack([catalogue.row_of(0, targets, kind), setup.back(centre), *bound]))
         middle = centre + setup.log * sd**2 / 2
         value[targets], slope = setup.back(middle), np.exp(middle) if setup.log else 1
         weights = (np.arange(len(variance))[:, None] == city.district[targets]) * slope
         variance += (weights @ covariance * weights).sum(axis=1)
     districts, mine = np.flatnonzero(variance), city.kind == kind
-    rows = catalogue.row_of[1, districts, kind]
+    rows = catalogue.row_of(1, districts, kind)
     mean = np.bincount(city.district[mine], value[mine])[districts] / catalogue.size[rows]
     half = Z * np.sqrt(variance[districts]) / catalogue.size[rows]
     return np.vstack([*found, np.column_stack([rows, mean, mean - half, mean + half])])

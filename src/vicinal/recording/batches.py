@@ -14,13 +14,14 @@ import pyarrow.compute as pc
 import pyarrow.csv as pv
 import pyarrow.parquet as pq
 
-from vicinal.core.arrays import Floats, Ints
+from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.errors import InputError
 from vicinal.recording.table import Header, column_name, not_utf8, read_header
-from vicinal.recording.times import TIME_S_MAX, parse_time_s
+from vicinal.recording.times import TIME_S_MAX, UnclearTime, parse_time_s
 
 BATCH_ROWS = 1 << 20
 BATCH_BYTES = 4 << 20
+NO_TIME = -(1 << 62)
 
 _UTC_US = pa.timestamp("us", "UTC")
 _MEANT_AS_NUMBER = re.compile(r"[-+−'(]?[.,]?\d")
@@ -46,8 +47,13 @@ class Batch:
             column = self._cast(name, pa.string()).fill_null("").dictionary_encode()
         return pc.utf8_trim_whitespace(column.dictionary.cast(pa.string())), column.indices.to_numpy()
 
-    def times_us(self, name: str, zone: tzinfo = UTC, pattern: str | None = None) -> Ints:
-        """Microseconds since 1970. A time with no zone of its own is in `zone`."""
+    def times_us(
+        self, name: str, zone: tzinfo = UTC, pattern: str | None = None, unclear: set[str] | None = None
+    ) -> Ints:
+        """Microseconds since 1970. A time with no zone of its own is in `zone`.
+
+        With `unclear`, a time that a change of the clocks repeats or skips is added to it, and is `NO_TIME`.
+        """
         column = self.columns[name]
         if column.null_count:
             raise self.mistake(pc.index(column.is_null(), True).as_py(), f"{name} is empty")
@@ -63,8 +69,23 @@ class Batch:
                 time_us = quick.cast(pa.int64()).to_numpy()
                 self._refuse(np.abs(time_us) > TIME_S_MAX * 1e6, f"{name} is centuries from now")
                 return np.asarray(time_us)
-        seconds = self._parsed(name, lambda text: parse_time_s(text, zone, pattern))
-        return np.asarray(np.round(seconds * 1e6).astype(np.int64))
+
+        def parse(text: str) -> float:
+            try:
+                return parse_time_s(text, zone, pattern)
+            except UnclearTime:
+                if unclear is None:
+                    raise
+                unclear.add(text)
+                return math.nan
+
+        return np.asarray(
+            np.nan_to_num(np.round(self._parsed(name, parse) * 1e6), nan=NO_TIME).astype(np.int64)
+        )
+
+    def only(self, chosen: Bools) -> "Batch":
+        columns = {name: column.filter(chosen) for name, column in self.columns.items()}
+        return Batch(self.path, columns, self.rows[chosen], self.decimal_comma)
 
     def numbers(self, name: str) -> Floats:
         """NaN for an empty cell or a word, such as NA. A number that is written unclearly is a mistake."""

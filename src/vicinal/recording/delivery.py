@@ -50,8 +50,8 @@ class Delivery:
             outage = self._outages[index]
             during = (outage.start_s <= taken_s) & (taken_s < outage.end_s)
             if outage.target == "sensor":
-                row = reach_s[self._city.sensor_index[outage.id]]
-                row[during] = np.maximum(row[during], outage.end_s if outage.late else np.inf)
+                hit = np.ix_(self._city.places(outage.id), np.flatnonzero(during).tolist())
+                reach_s[hit] = np.maximum(reach_s[hit], outage.end_s if outage.late else np.inf)
             elif not outage.late:
                 members = self._city.members[self._city.gateway_index[outage.id]]
                 reach_s[members] = np.where(during | (close_s < outage.end_s), np.inf, reach_s[members])
@@ -71,6 +71,7 @@ class Delivery:
 
     def shipments(self, frame: Frame) -> list[Shipment]:
         """Every report of this window that will ever arrive. A gateway that heard nothing sends none."""
+        frame = frame if frame.sent is None else frame._replace(truth=frame.sent)
         close_s = self._timing.close_s(frame.window)
         reach_s = self.reach_s(frame)
         heard = self._held(frame.truth, reach_s, close_s)

@@ -1,20 +1,21 @@
 """A recording: a folder of tables that stands in for a city."""
 
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
 from vicinal.core.channels import limits_of
 from vicinal.core.city import City
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import Kinds
+from vicinal.core.kinds import DEFAULT_KINDS, Kinds, KindSettings
 from vicinal.core.timing import Timing
 from vicinal.recording.periods import Outage, Phase, read_outages, read_phases
 from vicinal.recording.rows import Rows, read_rows, read_span_s
 from vicinal.recording.sensors import read_sensors
-from vicinal.recording.slots import by_window
+from vicinal.recording.slots import Unused, by_window
 from vicinal.recording.source import Frame, window_range
 from vicinal.recording.times import format_time
 
@@ -22,6 +23,10 @@ __all__ = ["Frame", "Outage", "Phase", "Recording"]
 
 WINDOWS_MAX = 10_000_000
 UNSET_CLOCK_S_MAX, MODERN_S_MIN = 3e7, 1e9  # the years 1970 and 2001
+
+
+class _KindsFile(msgspec.Struct, forbid_unknown_fields=True):
+    kinds: dict[str, KindSettings]
 
 
 @dataclass(frozen=True, eq=False)
@@ -36,13 +41,16 @@ class Recording:
     end_s: int
     readings_file: Path
     drops_file: Path | None
+    kinds: Kinds = DEFAULT_KINDS
+    unused: Unused = field(default_factory=Unused)
 
     @classmethod
     def open(cls, path: Path | str) -> "Recording":
         path = Path(path)
         if not path.is_dir():
             raise InputError(f"{path} is not a folder; a recording holds sensors.csv and readings.parquet")
-        city = read_sensors(path / "sensors.csv")
+        kinds = _read_kinds(path / "kinds.toml")
+        city = read_sensors(path / "sensors.csv", kinds)
         outages = read_outages(path / "outages.csv", city) if (path / "outages.csv").exists() else []
         phases = read_phases(path / "phases.csv") if (path / "phases.csv").exists() else []
         readings = _large_table(path, "readings")
@@ -56,10 +64,10 @@ class Recording:
                 f"{readings} runs from {format_time(span_s[0])} to {format_time(span_s[1])}; "
                 "remove the readings whose clock was not set"
             )
-        return cls(path, city, outages, phases, *span_s, readings, _large_table(path, "drops"))
+        return cls(path, city, outages, phases, *span_s, readings, _large_table(path, "drops"), kinds)
 
     def windows(self, timing: Timing, kinds: Kinds | None = None) -> Iterator[Frame]:
-        """Every window in order. Readings outside `kinds` count as missing."""
+        """Every window in order. Readings outside their kind's range count as missing."""
         windows = window_range(self, timing)
         if len(windows) > WINDOWS_MAX:
             raise InputError(
@@ -67,24 +75,54 @@ class Recording:
                 f"which is more than {WINDOWS_MAX:,} windows of {timing.window_s} s; "
                 "remove any readings with a wrong clock, or choose a longer --window"
             )
-        drops = read_rows(self.drops_file, self.city, valued=False) if self.drops_file else ()
-        for window, truth, dropped in zip(
+        kinds, size, found = kinds or self.kinds, len(self.city), False
+        limits = limits_of(kinds)[self.city.kind].T.copy()
+        low, high = limits[:, :, None]
+        readings = read_rows(self.readings_file, self.city, True, kinds)
+        drops = read_rows(self.drops_file, self.city, False, kinds) if self.drops_file else ()
+        self.unused.later = self.unused.conflicting = 0
+
+        def checked(batches: Iterator[Rows]) -> Iterator[Rows]:
+            nonlocal found
+            for rows in batches:
+                found = found or bool(
+                    ((low[rows.sensor, 0] <= rows.value) & (rows.value <= high[rows.sensor, 0])).any()
+                )
+                yield rows
+            if not found:
+                raise InputError(f"no value in {self.readings_file} is a physically possible reading")
+
+        for window, sent, dropped in zip(
             windows,
-            by_window(self._possible(kinds or Kinds()), len(self.city), windows, timing),
-            by_window(drops, len(self.city), windows, timing),
+            by_window(checked(readings), size, windows, timing, limits, self.unused),
+            by_window(drops, size, windows, timing),
             strict=True,
         ):
-            yield Frame(window, truth, ~np.isnan(dropped))
+            if (impossible := (sent < low) | (sent > high)).any():
+                yield Frame(window, np.where(impossible, np.float32(np.nan), sent), ~np.isnan(dropped), sent)
+            else:
+                yield Frame(window, sent, ~np.isnan(dropped))
 
-    def _possible(self, kinds: Kinds) -> Iterator[Rows]:
-        low, high = limits_of(kinds)[self.city.kind].T.copy()
-        found = False
-        for rows in read_rows(self.readings_file, self.city, valued=True):
-            keep = (low[rows.sensor] <= rows.value) & (rows.value <= high[rows.sensor])
-            found = found or bool(keep.any())
-            yield rows if keep.all() else Rows(rows.time_us[keep], rows.sensor[keep], rows.value[keep])
-        if not found:
-            raise InputError(f"no value in {self.readings_file} is a physically possible reading")
+    def notices(self) -> list[str]:
+        """What the last pass over `windows` left out, for the user."""
+        later, conflicting, name = self.unused.later, self.unused.conflicting, self.readings_file.name
+        texts = (
+            f"{later:,} readings of {name} shared a period with an earlier one, and were not used. "
+            "A shorter --period would use more",
+            f"{conflicting:,} readings of {name} conflict with another of their sensor and time, "
+            "and were not used",
+        )
+        return [text for count, text in zip((later, conflicting), texts, strict=True) if count]
+
+
+def _read_kinds(path: Path) -> Kinds:
+    if not path.exists():
+        return DEFAULT_KINDS
+    try:
+        tables = msgspec.toml.decode(path.read_text("utf-8-sig"), type=_KindsFile)
+        return DEFAULT_KINDS.changed(tables.kinds)
+    except (msgspec.DecodeError, UnicodeDecodeError, InputError) as error:
+        raise InputError(f"{path}: {error}") from None
 
 
 def _large_table(folder: Path, name: str) -> Path | None:

@@ -14,9 +14,10 @@ import numpy as np
 from vicinal.core.arrays import Floats, Ints
 from vicinal.core.city import City
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import Kind, Kinds
+from vicinal.core.kinds import DEFAULT_KINDS, Kind
 from vicinal.core.roster import SENSORS_MAX
-from vicinal.recording.batches import Batch, header_of, read_batches
+from vicinal.recording.batches import NO_TIME, Batch, header_of, read_batches
+from vicinal.recording.conflicts import Conflicts, drop_conflicts, find_conflicts
 from vicinal.recording.rows import Rows
 from vicinal.recording.sensors import SensorRow, city_of, parse_sensor, write_sensors
 from vicinal.recording.table import Mistakes, column_name, read_rows
@@ -25,6 +26,9 @@ from vicinal.recording.writer import RowWriter, new_recording
 DEFAULT_DISTRICT = "city"
 MOVE_DEGREES_MAX = 0.002
 CELSIUS_USUAL_MAX = 50.0
+CONFLICTING_SHARE_MAX = 0.01
+QUANTITY_COLUMNS = ("parameter", "pollutant", "variable", "species", "kind")
+"""A file that has one of these may have a row for each quantity."""
 PERIODS_S = (1, 2, 5, 10, 15, 20, 30, 60, 120, 150, 180, 300, 600, 900, 1200, 1800, 3600, 10_800, 86_400)
 
 
@@ -32,7 +36,7 @@ PERIODS_S = (1, 2, 5, 10, 15, 20, 30, 60, 120, 150, 180, 300, 600, 900, 1200, 18
 class Dialect:
     """Where a publisher keeps each fact. Plain strings name columns."""
 
-    values: dict[Kind, str]
+    values: dict[int, str]
     time: str = "time"
     id: str = "sensor_id"
     lat: str = "lat"
@@ -46,6 +50,7 @@ class Dialect:
     zone: tzinfo = UTC
     time_pattern: str | None = None
     shift_s: float = 0.0
+    where: dict[str, str] = field(default_factory=dict)  # only rows with these cells are taken
 
 
 class Imported(NamedTuple):
@@ -53,6 +58,7 @@ class Imported(NamedTuple):
     readings: int
     missing: int  # cells that were empty, not numbers, or impossible
     period_s: int | None  # the shortest round period that is no shorter than the usual gap
+    notices: list[str]  # what else was left out
 
 
 def read_positions(path: Path) -> dict[str, tuple[str, str]]:
@@ -75,9 +81,9 @@ def import_files(
     tables = [_Table(file, dialect) for file in files]
     for kind, column in dialect.values.items():
         if not any(kind in table.values for table in tables):
-            raise InputError(f"no file has the column {column!r} that --{kind.label} names")
+            raise InputError(f"no file has the column {column!r} of {DEFAULT_KINDS[kind].name}")
     with new_recording(path) as folder:
-        found: dict[tuple[str, Kind], SensorRow] = {}
+        found: dict[tuple[str, int], SensorRow] = {}
         for table in tables:
             table.find_sensors(found)
             on_pass()
@@ -93,9 +99,33 @@ def import_files(
                 on_pass()
         if not writer.count:
             raise InputError("none of the readings is physically possible; check the columns and their units")
+        conflicts = find_conflicts(folder / "readings.parquet", city, writer.count)
+        if (
+            conflicts.readings > max(CONFLICTING_SHARE_MAX * writer.count, 2)
+            or conflicts.readings == writer.count
+        ):
+            raise InputError(
+                f"{conflicts.readings:,} readings conflict: {conflicts.example}. If the file has a row for "
+                "each quantity, choose one with --where COLUMN=VALUE; if for each instrument, change --id"
+            )
+        if conflicts.readings:
+            drop_conflicts(folder / "readings.parquet", city, conflicts)
         write_sensors(city, folder / "sensors.csv")
     gap_s = float(np.median(gaps_s)) if gaps_s else np.inf
-    return Imported(city, writer.count, missing, next((s for s in PERIODS_S if s >= 0.98 * gap_s), None))
+    period_s = next((s for s in PERIODS_S if s >= 0.98 * gap_s), None)
+    return Imported(city, writer.count - conflicts.readings, missing, period_s, _notices(tables, conflicts))
+
+
+def _notices(tables: list["_Table"], conflicts: Conflicts) -> list[str]:
+    notices = []
+    if unclear := sorted({time for table in tables for time in table.unclear}):
+        notices.append(
+            f"Rows at {len(unclear):,} local times from {unclear[0]} count as missing, "
+            "since a change of the clocks repeats or skips them"
+        )
+    if conflicts.readings:
+        notices.append(f"{conflicts.readings:,} readings conflict, and count as missing: {conflicts.example}")
+    return notices
 
 
 class _Table:
@@ -106,7 +136,13 @@ class _Table:
         names = header_of(path, [dialect.time, dialect.id, *dialect.values.values()]).names
         self.values = {kind: name for kind, name in dialect.values.items() if column_name(name) in names}
         self.device = self._device_in_name(dialect.id_in_name) if dialect.id_in_name else None
-        self.placed = not dialect.position and not dialect.positions
+        has_places = {column_name(dialect.lat), column_name(dialect.lon)} <= set(names)
+        self.placed = not dialect.position and (has_places or not dialect.positions)
+        self.unclear: set[str] = set()
+        chosen = {*map(column_name, [*dialect.where, dialect.id, *self.values.values()])}
+        self._quantities: dict[str, set[str]] = {
+            name: set() for name in QUANTITY_COLUMNS if name in names and name not in chosen
+        }
         place = "name it with --lat and --lon, or give --position or --positions"
         needed = [
             (dialect.time, "name it with --time"),
@@ -115,18 +151,41 @@ class _Table:
             *((name, place) for name in (dialect.lat, dialect.lon) if self.placed),
             (dialect.gateway, "correct --gateway"),
             (dialect.district, "correct --district"),
+            *((name, "correct --where") for name in dialect.where),
         ]
         for name, remedy in needed:
             if name is not None and column_name(name) not in names:
                 raise InputError(
                     f"{path} has no column {name!r}: {remedy}. Its columns are {', '.join(names)}"
                 )
-        self.columns = [name for name, _ in needed if name is not None] + list(self.values.values())
+        self.columns = [name for name, _ in needed if name is not None] + [
+            *self.values.values(),
+            *self._quantities,
+        ]
 
-    def find_sensors(self, found: dict[tuple[str, Kind], SensorRow]) -> None:
+    def _batches(self) -> Iterator[Batch]:
+        for batch in read_batches(self.path, self.columns):
+            for name, wanted in self.dialect.where.items():
+                texts, which = batch.distinct(name)
+                batch = batch.only(np.array([text == wanted for text in texts.to_pylist()], bool)[which])
+            if len(batch.rows):
+                yield batch
+
+    def _refuse_mixed_quantities(self, batch: Batch) -> None:
+        for name, seen in self._quantities.items():
+            texts, which = batch.distinct(name)
+            seen.update(filter(None, texts.take(np.unique(which)).to_pylist()))
+            if len(seen) > 1:
+                raise InputError(
+                    f"{self.path} has rows of different quantities, whose {name} is "
+                    f"{', '.join(sorted(seen)[:8])}; choose one with --where {name}=VALUE"
+                )
+
+    def find_sensors(self, found: dict[tuple[str, int], SensorRow]) -> None:
         """Adds each device and kind that has a number in this file."""
         temperatures = too_hot = 0
-        for batch in read_batches(self.path, self.columns):
+        for batch in self._batches():
+            self._refuse_mixed_quantities(batch)
             devices, which = self._devices(batch)
             place = [batch.numbers(self.dialect.lat), batch.numbers(self.dialect.lon)] if self.placed else []
             located = np.isfinite(sum(place, np.zeros(len(which))))
@@ -142,7 +201,8 @@ class _Table:
                     key = devices[which[row]], kind
                     if key not in found:
                         found[key] = self._sensor(batch, row, *key)
-                    known[which[row]] = found[key][4:]
+                    if key[0] not in self.dialect.positions:
+                        known[which[row]] = found[key][4:]
                 if place:
                     self._refuse_moves(batch, np.abs(np.column_stack(place) - known[which]))
         if self.dialect.fahrenheit is None and too_hot > temperatures / 2:
@@ -151,24 +211,25 @@ class _Table:
                 "say which they are with --fahrenheit or --celsius"
             )
 
-    def readings(self, index: dict[tuple[str, Kind], int]) -> Iterator[tuple[Rows, int]]:
+    def readings(self, index: dict[tuple[str, int], int]) -> Iterator[tuple[Rows, int]]:
         """Possible readings, and how many cells they came from."""
         dialect = self.dialect
-        for batch in read_batches(self.path, self.columns):
+        for batch in self._batches():
             devices, which = self._devices(batch)
             try:
-                time_us = batch.times_us(dialect.time, dialect.zone, dialect.time_pattern)
+                time_us = batch.times_us(dialect.time, dialect.zone, dialect.time_pattern, self.unclear)
             except InputError as error:
                 raise InputError(f"{error}. --time-format and --timezone describe a file's times") from None
+            timed = time_us != NO_TIME
             time_us = time_us + round(dialect.shift_s * 1e6)
             for kind, name in self.values.items():
                 value = batch.numbers(name)
                 if kind == Kind.TEMPERATURE and dialect.fahrenheit:
                     value = (value - 32) / 1.8
-                low, high = Kinds().of(kind)
-                keep = (low <= value) & (value <= high)
+                low, high = DEFAULT_KINDS.of(kind)
+                keep = (low <= value) & (value <= high) & timed
                 sensor = np.array([index.get((device, kind), -1) for device in devices])[which]
-                yield Rows(time_us[keep], sensor[keep], value[keep].astype(np.float32)), len(value)
+                yield Rows(time_us[keep], sensor[keep], value[keep].astype(np.float32)), int(timed.sum())
 
     def _device_in_name(self, pattern: re.Pattern[str]) -> str:
         match = pattern.search(self.path.name)
@@ -182,7 +243,7 @@ class _Table:
         names, which = batch.distinct(self.dialect.id)
         return names.to_pylist(), which
 
-    def _sensor(self, batch: Batch, row: int, device: str, kind: Kind) -> SensorRow:
+    def _sensor(self, batch: Batch, row: int, device: str, kind: int) -> SensorRow:
         def cell(name: str) -> str:
             value = batch.columns[name][row].as_py()
             return "" if value is None else str(value)
@@ -190,11 +251,11 @@ class _Table:
         dialect = self.dialect
         position = (cell(dialect.lat), cell(dialect.lon)) if self.placed else dialect.position
         try:
-            if position is None and (position := dialect.positions.get(device)) is None:
+            if (position := dialect.positions.get(device, position)) is None:
                 raise InputError("it is not in the --positions file")
             gateway = cell(dialect.gateway) if dialect.gateway else device
             district = cell(dialect.district) if dialect.district else DEFAULT_DISTRICT
-            return parse_sensor([device, gateway, district, kind.label, *position])
+            return parse_sensor([device, gateway, district, DEFAULT_KINDS[kind].name, *position])
         except InputError as error:
             raise batch.mistake(row, f"sensor {device!r}: {error}") from None
 
@@ -206,14 +267,16 @@ class _Table:
             raise batch.mistake(int(moved.argmax()), f"this sensor was somewhere else before; {remedy}")
 
 
-def _city(found: dict[tuple[str, Kind], SensorRow], dialect: Dialect) -> City:
+def _city(found: dict[tuple[str, int], SensorRow], dialect: Dialect) -> City:
     kinds = Counter(device for device, _ in found)
     if not kinds:
-        raise InputError("the named columns hold no numbers")
+        raise InputError(
+            "the named columns hold no numbers" + " in the rows that --where takes" * bool(dialect.where)
+        )
     if dialect.position and len(kinds) > 1:
         raise InputError(f"--position places one device, and there are {len(kinds)}; use --positions")
     sensors = [
-        (f"{device}-{kind.label}" if kinds[device] > 1 else device, *sensor[1:])
+        (f"{device}-{DEFAULT_KINDS[kind].name}" if kinds[device] > 1 else device, *sensor[1:])
         for (device, kind), sensor in found.items()
     ]
     [(name, uses)] = Counter(sensor[0] for sensor in sensors).most_common(1)

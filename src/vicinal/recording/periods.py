@@ -36,7 +36,7 @@ class Phase(NamedTuple):
 
 def read_outages(path: Path, city: City) -> list[Outage]:
     mistakes = Mistakes(path)
-    known = {"gateway": city.gateway_index, "sensor": city.sensor_index}
+    known = {"gateway": set(city.gateway_ids), "sensor": set(city.sensor_ids)}
     outages = []
     for row, (target, name, start, end, late) in read_rows(path, OUTAGE_COLUMNS, mistakes):
         target = target.lower()
@@ -44,7 +44,7 @@ def read_outages(path: Path, city: City) -> list[Outage]:
             if target not in known:
                 raise InputError(f"target must be gateway or sensor, not {target!r}")
             if name not in known[target]:
-                raise InputError(not_listed(target, name, list(known[target])))
+                raise InputError(not_listed(target, name, sorted(known[target])))
             if late.lower() not in _TRUTH:
                 raise InputError(f"late must be true or false, not {late!r}")
             outages.append(Outage(target, name, *_span(start, end), _TRUTH[late.lower()]))

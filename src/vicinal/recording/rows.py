@@ -10,10 +10,13 @@ import pyarrow.compute as pc
 
 from vicinal.core.arrays import Floats, Ints
 from vicinal.core.city import City
+from vicinal.core.errors import InputError
+from vicinal.core.kinds import DEFAULT_KINDS, Kinds
 from vicinal.recording.batches import Batch, header_of, read_batches
-from vicinal.recording.sensors import not_listed
+from vicinal.recording.sensors import not_listed, parse_kind
 
 READING_COLUMNS = ("time", "sensor_id", "value")
+_SEVERAL = -2
 
 
 class Rows(NamedTuple):
@@ -32,20 +35,49 @@ def read_span_s(path: Path) -> tuple[int, int] | None:
     return (min(ends_us) // 1_000_000, max(ends_us) // 1_000_000 + 1) if ends_us else None
 
 
-def read_rows(path: Path, city: City, valued: bool) -> Iterator[Rows]:
-    """Readings if `valued`, and otherwise drops, whose values are 0."""
-    ids = pa.array(city.sensor_ids)
-    for batch in read_batches(path, READING_COLUMNS[: 3 if valued else 2], repetitive=["sensor_id"]):
-        value = batch.numbers("value") if valued else np.zeros(len(batch.rows))
-        with np.errstate(over="ignore"):
-            value = value.astype(np.float32)
-        yield Rows(batch.times_us("time"), _sensors(batch, ids, city), value)
+def read_rows(path: Path, city: City, valued: bool, kinds: Kinds = DEFAULT_KINDS) -> Iterator[Rows]:
+    """Readings if `valued`, and otherwise drops, whose values are 0. A drop with no kind is of every kind."""
+    ids = pa.array(city.sensor_ids).dictionary_encode()
+    codes = np.unique(city.kind)
+    places = np.full((len(ids.dictionary), len(codes)), -1, np.int32)
+    """By id and kind."""
+    places[ids.indices.to_numpy(), np.searchsorted(codes, city.kind)] = np.arange(len(city))
+    columns = list(READING_COLUMNS[: 3 if valued else 2])
+    by_kind = "kind" in header_of(path, columns).names
+    for batch in read_batches(path, columns + ["kind"] * by_kind, ["sensor_id"] + ["kind"] * by_kind):
+        time_us = batch.times_us("time")
+        names, which = batch.distinct("sensor_id")
+        device = pc.index_in(names, ids.dictionary).fill_null(-1).to_numpy()
+        if len(unlisted := np.flatnonzero((device < 0)[which])):
+            name = names[which[unlisted[0]]].as_py()
+            raise batch.mistake(unlisted[0], not_listed("sensor", name, city.sensor_ids))
+        own = places[device]
+        sensor = np.where((own >= 0).sum(axis=1) == 1, own.max(axis=1), _SEVERAL)[which]
+        if by_kind:
+            sensor = _of_kind(batch, sensor, own, which, codes, kinds)
+        if valued:
+            if (sensor == _SEVERAL).any():
+                raise batch.mistake(int(sensor.argmin()), "this id has several kinds; add a column `kind`")
+            with np.errstate(over="ignore"):
+                yield Rows(time_us, sensor, batch.numbers("value").astype(np.float32))
+            continue
+        several = np.flatnonzero(sensor == _SEVERAL)
+        row, kind = np.nonzero(own[which[several]] >= 0)
+        time_us = np.concatenate([time_us[sensor >= 0], time_us[several[row]]])
+        sensor = np.concatenate([sensor[sensor >= 0], own[which[several[row]], kind]])
+        yield Rows(time_us, sensor, np.zeros(len(sensor), np.float32))
 
 
-def _sensors(batch: Batch, ids: pa.Array, city: City) -> Ints:
-    names, which = batch.distinct("sensor_id")
-    sensor = pc.index_in(names, ids).fill_null(-1).to_numpy()[which]
-    if len(sensor) and sensor.min() < 0:
-        first = int(sensor.argmin())
-        raise batch.mistake(first, not_listed("sensor", names[which[first]].as_py(), city.sensor_ids))
-    return np.asarray(sensor)
+def _of_kind(batch: Batch, sensor: Ints, own: Ints, which: Ints, codes: Ints, kinds: Kinds) -> Ints:
+    """`sensor`, with each row that names a kind given its id's sensor of that kind."""
+    labels, labelled = batch.distinct("kind")
+    for number, label in enumerate(labels.to_pylist()):
+        if label and len(rows := np.flatnonzero(labelled == number)):
+            try:
+                place = np.flatnonzero(codes == parse_kind(label, kinds).code)
+            except InputError as error:
+                raise batch.mistake(rows[0], error) from None
+            sensor[rows] = own[which[rows], place[0]] if len(place) else -1
+            if len(wrong := rows[sensor[rows] < 0]):
+                raise batch.mistake(wrong[0], f"sensors.csv does not give this id the kind {label!r}")
+    return sensor

@@ -1,56 +1,78 @@
-"""The list of a city's sensors: `sensors.csv`."""
+"""The list of a city's sensors, as a spreadsheet or a GIS tool exports it."""
 
 import re
-from collections import Counter
+import unicodedata
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass, field
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 
 from vicinal.core.city import City
+from vicinal.core.configuration import Correction
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import KIND_BY_LABEL
+from vicinal.core.kinds import DEFAULT_KINDS, Kinds, KindSpec
 from vicinal.core.roster import SENSORS_MAX
-from vicinal.recording.table import Mistakes, parse_number, read_rows, write_rows
+from vicinal.recording.points import read_points
+from vicinal.recording.positions import misplaced
+from vicinal.recording.table import Mistakes, column_name, parse_number, read_header, read_rows, write_rows
+from vicinal.recording.times import parse_time_s
 
 COLUMNS = ("sensor_id", "gateway_id", "district_id", "kind", "lat", "lon")
+CALIBRATION = ("gain", "offset", "calibrated_from")
 ID_BYTES_MAX = 200
 
+_ALSO_NAMED = {
+    "sensor_id": ("sensor",),
+    "gateway_id": ("gateway",),
+    "district_id": ("district",),
+    "lat": ("latitude", "y"),
+    "lon": ("longitude", "long", "lng", "x"),
+    "calibrated_from": ("valid_from", "from", "since", "calibration_date"),
+}
+_OPTIONS = dict(zip(COLUMNS, ("--id", "--gateway", "--district", "--kind", "--lat", "--lon"), strict=True))
+_KIND_SPELLINGS = {"pm2.5": "pm25", "pm2_5": "pm25", "o3": "ozone"}
 _ROUNDED = re.compile(r"\d([.,]\d+)?E\+\d\d")
+_FORMULA_ERROR = re.compile(r"#(N/A|NV|REF!|VALUE!|NAME\?|DIV/0!|NULL!|NUM!|SPILL!)")
+_NO_VALUE = {"NA", "N/A", "n/a", "NULL", "null", "<Null>", "None", "NaN", "nan"}
 
 SensorRow = tuple[str, str, str, int, float, float]
 
 
-def read_sensors(path: Path | str) -> City:
-    """Keeps the file's order. Raises `InputError`, naming every row that is wrong."""
-    path = Path(path)
-    mistakes = Mistakes(path)
-    sensors: list[SensorRow] = []
-    row_of: dict[str, int] = {}
-    served: Counter[str] = Counter()
-    for row, cells in read_rows(path, COLUMNS, mistakes):
-        sensor, gateway = cells[:2]
-        if sensor and row_of.setdefault(sensor, row) != row:
-            mistakes.add(row, f"sensor_id {sensor!r} is already on row {row_of[sensor]}")
-        served[gateway] += 1
-        if gateway and served[gateway] == SENSORS_MAX + 1:
-            mistakes.add(row, f"gateway {gateway!r} has more than {SENSORS_MAX} sensors, which is the limit")
-        try:
-            sensors.append(parse_sensor(cells))
-        except InputError as error:
-            mistakes.add(row, error)
-    mistakes.raise_any()
-    if not sensors:
-        raise InputError(f"{path} lists no sensors")
-    return city_of(sensors)
+@dataclass(frozen=True)
+class ListFormat:
+    """How a list is written, where that is not the usual way."""
+
+    columns: dict[str, str] = field(default_factory=dict)
+    """The list's own name for any of `COLUMNS`."""
+    encoding: str = "utf-8-sig"
 
 
-def write_sensors(city: City, path: Path | str) -> None:
-    labels = list(KIND_BY_LABEL)
+class SensorList(NamedTuple):
+    city: City
+    corrections: tuple[Correction, ...]
+    unused: list[str]
+    """The names of the columns that were not read."""
+
+
+def read_sensors(path: Path | str, kinds: Kinds = DEFAULT_KINDS) -> City:
+    """A recording's list. Keeps the file's order, and raises `InputError`, naming every row that is wrong."""
+    return _read(Path(path), kinds, ListFormat(), check_positions=False).city
+
+
+def read_sensor_list(path: Path, kinds: Kinds = DEFAULT_KINDS, form: ListFormat | None = None) -> SensorList:
+    """A site's list, whose sensors must also stand where their gateways can hear them."""
+    return _read(path, kinds, form or ListFormat(), check_positions=True)
+
+
+def write_sensors(city: City, path: Path | str, kinds: Kinds = DEFAULT_KINDS) -> None:
     rows = zip(
         city.sensor_ids,
         map(city.gateway_ids.__getitem__, city.gateway.tolist()),
         map(city.district_ids.__getitem__, city.district.tolist()),
-        map(labels.__getitem__, city.kind.tolist()),
+        (kinds[code].name for code in city.kind.tolist()),
         city.lat.tolist(),
         city.lon.tolist(),
         strict=True,
@@ -70,24 +92,140 @@ def city_of(sensors: list[SensorRow]) -> City:
     return City.from_columns(ids, gateways, districts, np.array(kinds), np.array(lat), np.array(lon))
 
 
-def parse_sensor(cells: list[str]) -> SensorRow:
+def parse_kind(label: str, kinds: Kinds) -> KindSpec:
+    name = label.lower()
+    return kinds.named(_KIND_SPELLINGS.get(name, name))
+
+
+def parse_sensor(cells: list[str], kinds: Kinds = DEFAULT_KINDS) -> SensorRow:
     """Checks one sensor, given as text in the order of `COLUMNS`."""
     sensor, gateway, district, label, lat_text, lon_text = cells
     for column, name in zip(COLUMNS, (sensor, gateway, district), strict=False):
-        if not name:
-            raise InputError(f"{column} is empty")
-        if len(name.encode()) > ID_BYTES_MAX:
-            raise InputError(f"{column} is longer than {ID_BYTES_MAX} bytes")
-        if "E+" in name and _ROUNDED.fullmatch(name):
-            raise InputError(f"{column} {name!r} is an id that a spreadsheet has rounded; store ids as text")
-        if min(name) < " ":
-            raise InputError(f"{column} {name!r} holds a line break or another control character")
-    kind = KIND_BY_LABEL.get(label.lower().replace("pm2.5", "pm25"))
-    if kind is None:
-        raise InputError(f"kind {label!r} is not one of {', '.join(KIND_BY_LABEL)}")
+        _check_id(column, name)
+    kind = parse_kind(label, kinds).code
     lat, lon = parse_number("lat", lat_text), parse_number("lon", lon_text)
     if abs(lat) > 90 or abs(lon) > 180:
-        raise InputError(f"position {lat},{lon} is off the globe: lat goes to ±90 degrees and lon to ±180")
+        raise InputError(
+            f"position {lat},{lon} is off the globe: lat goes to ±90 degrees and lon to ±180, in WGS 84"
+        )
     if lat == lon == 0:
         raise InputError("position 0,0 is what a receiver with no fix reports; give the real one")
-    return sensor, gateway, district, kind, lat, lon
+    return sensor, gateway, unicodedata.normalize("NFC", district), kind, lat, lon
+
+
+def _check_id(column: str, name: str) -> None:
+    if not name:
+        raise InputError(f"{column} is empty")
+    if len(name.encode()) > ID_BYTES_MAX:
+        raise InputError(f"{column} is longer than {ID_BYTES_MAX} bytes")
+    if "E+" in name and _ROUNDED.fullmatch(name):
+        raise InputError(f"{column} {name!r} is an id that a spreadsheet has rounded; store ids as text")
+    if min(name) < " ":
+        raise InputError(f"{column} {name!r} holds a line break or another control character")
+    if (name[0] == "#" and _FORMULA_ERROR.fullmatch(name)) or (name in _NO_VALUE and column != "sensor_id"):
+        raise InputError(f"{column} {name!r} stands for a missing value; fill in the real one")
+
+
+def _read(path: Path, kinds: Kinds, form: ListFormat, check_positions: bool) -> SensorList:
+    is_geojson = path.suffix.lower() in (".geojson", ".json")
+    mistakes = Mistakes(path, "feature" if is_geojson else "row")
+    unused, cells_by_row = (_features if is_geojson else _rows)(path, form, mistakes)
+    sensors: dict[tuple[str, int], tuple[int, SensorRow]] = {}
+    dated: dict[tuple[str, int, float], tuple[int, Correction]] = {}
+    for row, cells in cells_by_row:
+        try:
+            sensor = parse_sensor(cells[: len(COLUMNS)], kinds)
+            key = sensor[0], sensor[3]
+            first_row, first = sensors.setdefault(key, (row, sensor))
+            if first_row != row or any(cells[len(COLUMNS) :]):
+                correction = _correction(*key, cells[len(COLUMNS) :], kinds)
+                taken = dated.setdefault((*key, correction.from_s), (row, correction))[0]
+                if taken != row or sensor != first or (first_row != row and not any(cells[len(COLUMNS) :])):
+                    raise InputError(f"sensor_id {key[0]!r} is already on {mistakes.unit} {first_row}")
+        except InputError as error:
+            mistakes.add(row, error)
+    if not sensors:
+        mistakes.raise_any()
+        raise InputError(f"{path} lists no sensors")
+    rows, listed = map(list, zip(*sensors.values(), strict=True))
+    city = city_of(listed)
+    for place, problem in [
+        *_crowded(city),
+        *_misspelled(city),
+        *(misplaced(city) if check_positions else ()),
+    ]:
+        mistakes.add(rows[place], problem)
+    mistakes.raise_any()
+    return SensorList(city, _in_force([each for _, each in dated.values()]), unused)
+
+
+def _correction(sensor: str, kind: int, cells: list[str], kinds: Kinds) -> Correction:
+    gain_text, offset_text, since = cells
+    gain, offset = parse_number("gain", gain_text or "1"), parse_number("offset", offset_text or "0")
+    if gain != 1 and kinds[kind].has_leq:
+        raise InputError(f"{kinds[kind].name} is in decibels, so it takes an offset but no gain")
+    return Correction(sensor, kind, parse_time_s(since) if since else 0.0, gain, offset)
+
+
+def _in_force(corrections: list[Correction]) -> tuple[Correction, ...]:
+    """Less those of sensors that are never corrected."""
+    corrected = {(each.sensor, each.kind) for each in corrections if (each.gain, each.offset) != (1, 0)}
+    return tuple(sorted(each for each in corrections if (each.sensor, each.kind) in corrected))
+
+
+def _rows(
+    path: Path, form: ListFormat, mistakes: Mistakes
+) -> tuple[list[str], Iterator[tuple[int, list[str]]]]:
+    """The unused columns, and each row's cells in `COLUMNS` and `CALIBRATION`."""
+    known = [*form.columns.values(), *COLUMNS, *(name for names in _ALSO_NAMED.values() for name in names)]
+    header = read_header(path, known, form.encoding, enough=len(COLUMNS))
+    chosen = _choose(path, header.names, form)
+    rows = read_rows(path, chosen, mistakes, header)
+    return [name for name in header.names if name and name not in chosen], rows
+
+
+def _features(
+    path: Path, form: ListFormat, mistakes: Mistakes
+) -> tuple[list[str], Iterator[tuple[int, list[str]]]]:
+    features = read_points(path, form.encoding, mistakes)
+    if not features:
+        return [], iter(())
+    names = list(dict.fromkeys(name for _, cells in features for name in cells))
+    chosen = _choose(path, names, form)
+    rows = ((number, [cells.get(name or "", "") for name in chosen]) for number, cells in features)
+    return [name for name in names if name not in chosen], rows
+
+
+def _choose(path: Path, names: list[str], form: ListFormat) -> list[str | None]:
+    """The file's name for each of `COLUMNS` and `CALIBRATION`. Only the latter may be missing."""
+    chosen: list[str | None] = []
+    for column in (*COLUMNS, *CALIBRATION):
+        wanted = [form.columns[column]] if column in form.columns else [column, *_ALSO_NAMED.get(column, ())]
+        chosen.append(next((name for name in map(column_name, wanted) if name in names), None))
+        if chosen[-1] is None and column in COLUMNS:
+            raise InputError(
+                f"{path} has no column {wanted[0]!r}; its columns are {', '.join(names)}. "
+                f"`init` and `apply` take another name with {_OPTIONS[column]}"
+            )
+    return chosen if any(chosen[-3:-1]) else [*chosen[:-1], None]
+
+
+def _crowded(city: City) -> Iterator[tuple[int, str]]:
+    for gateway in np.flatnonzero(np.bincount(city.gateway) > SENSORS_MAX).tolist():
+        name, place = city.gateway_ids[gateway], np.flatnonzero(city.gateway == gateway)[SENSORS_MAX]
+        yield int(place), f"gateway {name!r} has more than {SENSORS_MAX} sensors, which is the limit"
+
+
+def _misspelled(city: City) -> Iterator[tuple[int, str]]:
+    """Gateways and districts that differ from a commoner one only in case, spacing or Unicode form."""
+    for column, ids, of_sensor in (
+        ("gateway_id", city.gateway_ids, city.gateway),
+        ("district_id", city.district_ids, city.district),
+    ):
+        alike: defaultdict[str, Counter[int]] = defaultdict(Counter)
+        for number, (name, uses) in enumerate(zip(ids, np.bincount(of_sensor).tolist(), strict=True)):
+            alike[" ".join(unicodedata.normalize("NFC", name).casefold().split())][number] = uses
+        for (usual, _), *others in (spellings.most_common() for spellings in alike.values()):
+            for other, _ in others:
+                problem = f"{column} {ids[other]!r} is written {ids[usual]!r} elsewhere; use one spelling"
+                yield from ((place, problem) for place in np.flatnonzero(of_sensor == other).tolist())

@@ -6,6 +6,7 @@ from typing import NamedTuple, Protocol
 
 from vicinal.core.arrays import Bools, Floats
 from vicinal.core.city import City
+from vicinal.core.kinds import DEFAULT_KINDS, Kinds
 from vicinal.core.timing import Timing
 from vicinal.recording.periods import Outage, Phase
 
@@ -16,6 +17,7 @@ class Frame(NamedTuple):
     window: int
     truth: Floats  # float32; NaN where there is no possible reading
     dropped: Bools  # lost on the way to the gateway
+    sent: Floats | None = None  # `truth` with the impossible values too, if there are any
 
 
 class Source(Protocol):
@@ -34,6 +36,11 @@ class Source(Protocol):
 
     def windows(self, timing: Timing) -> Iterator[Frame]:
         """Every window of `window_range`, in order, the empty ones too."""
+
+
+def kinds_of(source: Source) -> Kinds:
+    """A source that defines kinds of its own has them as `kinds`."""
+    return getattr(source, "kinds", DEFAULT_KINDS)
 
 
 def window_range(source: Source, timing: Timing) -> range:

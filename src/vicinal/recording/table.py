@@ -1,5 +1,6 @@
 """Small CSV tables, as spreadsheets save them."""
 
+import codecs
 import csv
 import math
 from collections.abc import Iterable, Iterator, Sequence
@@ -19,6 +20,7 @@ class Header(NamedTuple):
     names: list[str]  # as `column_name` gives them
     separator: str  # empty for Parquet
     lines: int  # up to and including the one with the names
+    encoding: str = "utf-8-sig"
 
     def position(self, path: Path, name: str) -> int:
         wanted = column_name(name)
@@ -31,7 +33,8 @@ class Header(NamedTuple):
 class Mistakes:
     """Collects a table's mistakes, so that one run names them all."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, unit: str = "row") -> None:
+        self.unit = unit
         self._path = path
         self._found: list[tuple[int, str]] = []
 
@@ -39,7 +42,9 @@ class Mistakes:
         self._found.append((row, str(problem)))
 
     def raise_any(self) -> None:
-        lines = [f"{self._path} row {row}: {text}" for row, text in sorted(self._found)[:MISTAKES_SHOWN]]
+        lines = [
+            f"{self._path} {self.unit} {row}: {text}" for row, text in sorted(self._found)[:MISTAKES_SHOWN]
+        ]
         if len(self._found) > MISTAKES_SHOWN:
             lines.append(f"and {len(self._found) - MISTAKES_SHOWN} more mistakes")
         if lines:
@@ -47,12 +52,16 @@ class Mistakes:
 
 
 @contextmanager
-def _lines(path: Path) -> Iterator[Iterator[str]]:
+def text_lines(path: Path, encoding: str) -> Iterator[Iterator[str]]:
     try:
-        with path.open(encoding="utf-8-sig", newline="") as file:
+        codecs.lookup(encoding)
+    except LookupError:
+        raise InputError(f"there is no encoding {encoding!r}; Windows usually saves cp1252") from None
+    try:
+        with path.open(encoding=encoding, newline="") as file:
             yield file
-    except UnicodeDecodeError:
-        raise not_utf8(path) from None
+    except UnicodeError:
+        raise not_utf8(path) if encoding == "utf-8-sig" else InputError(f"{path} is not {encoding}") from None
     except (FileNotFoundError, IsADirectoryError):
         raise InputError(f"there is no file {path}") from None
     except csv.Error as error:
@@ -60,7 +69,10 @@ def _lines(path: Path) -> Iterator[Iterator[str]]:
 
 
 def not_utf8(path: Path) -> InputError:
-    return InputError(f'{path} is not UTF-8 text; save it as "CSV UTF-8"')
+    return InputError(
+        f'{path} is not UTF-8 text; save it as "CSV UTF-8". For a sensor list, `init` and `apply` also take '
+        "--encoding cp1252, as Excel saves on Windows, or --encoding utf-16"
+    )
 
 
 def column_name(text: str) -> str:
@@ -68,11 +80,14 @@ def column_name(text: str) -> str:
     return "_".join(text.lower().replace("-", " ").split())
 
 
-def read_header(path: Path, wanted: Sequence[str]) -> Header:
-    """The row near the top, and the separator, that give most of `wanted`. Rows above it are titles."""
+def read_header(path: Path, wanted: Sequence[str], encoding: str = "utf-8-sig", enough: int = 0) -> Header:
+    """The row near the top, and the separator, that give most of `wanted`. Rows above it are titles.
+
+    It looks no further once it has them all, or `enough`.
+    """
     keys = set(map(column_name, wanted))
     best, best_score = None, (0, 0)
-    with _lines(path) as lines:
+    with text_lines(path, encoding) as lines:
         for number, line in enumerate(islice(lines, TITLE_ROWS_MAX + 1), 1):
             if "\0" in line:
                 raise not_utf8(path)
@@ -81,20 +96,25 @@ def read_header(path: Path, wanted: Sequence[str]) -> Header:
                 names = [column_name(cell) for cell in cells]
                 score = len(keys.intersection(names)), sum(map(bool, names))
                 if score > best_score:
-                    best, best_score = Header(names, separator, number), score
-            if best_score[0] == len(keys):
+                    best, best_score = Header(names, separator, number, encoding), score
+            if best_score[0] >= (enough or len(keys)):
                 break
     if best is None:
         raise InputError(f"{path} is empty; its first row must name the columns")
     return best
 
 
-def read_rows(path: Path, columns: Sequence[str], mistakes: Mistakes) -> Iterator[tuple[int, list[str]]]:
-    """Each filled row's number, as a spreadsheet shows it, and its stripped cells in `columns`."""
-    header = read_header(path, columns)
-    positions = [header.position(path, name) for name in columns]
+def read_rows(
+    path: Path, columns: Sequence[str | None], mistakes: Mistakes, header: Header | None = None
+) -> Iterator[tuple[int, list[str]]]:
+    """Each filled row's number, as a spreadsheet shows it, and its stripped cells in `columns`.
+
+    The cell of a column that is None is empty.
+    """
+    header = header or read_header(path, list(filter(None, columns)))
+    positions = [header.position(path, name) if name else None for name in columns]
     width = len(header.names)
-    with _lines(path) as lines:
+    with text_lines(path, header.encoding) as lines:
         for _ in range(header.lines):
             next(lines)
         reader = csv.reader(lines, delimiter=header.separator, skipinitialspace=True, strict=True)
@@ -103,7 +123,7 @@ def read_rows(path: Path, columns: Sequence[str], mistakes: Mistakes) -> Iterato
                 mistakes.add(row, f"it has {len(cells)} cells, but the header names {width}")
             elif "".join(cells).strip():
                 cells += [""] * (width - len(cells))
-                yield row, [cells[position].strip() for position in positions]
+                yield row, ["" if at is None else cells[at].strip() for at in positions]
 
 
 def write_rows(path: Path, columns: Sequence[str], rows: Iterable[Sequence[object]]) -> None:

@@ -11,6 +11,10 @@ _COUNT = re.compile(r"\d{10}(\d{3}){0,3}([.,]\d*)?")
 _YEAR_FIRST = re.compile(r"^(\d{4})[-/.](\d\d?)[-/.](\d\d?)(?:[ T]+(\d\d?)(?=:))?")
 
 
+class UnclearTime(InputError):
+    """A local time that a change of the clocks repeats or skips."""
+
+
 def parse_time_s(text: str, zone: tzinfo = UTC, pattern: str | None = None) -> float:
     """Unix seconds, from ISO 8601, a count since 1970, or a `strptime` pattern.
 
@@ -30,7 +34,7 @@ def parse_time_s(text: str, zone: tzinfo = UTC, pattern: str | None = None) -> f
     if moment.tzinfo is None:
         moment = moment.replace(tzinfo=zone)
         if moment.utcoffset() != moment.replace(fold=1).utcoffset():
-            raise InputError(
+            raise UnclearTime(
                 f"{text!r} is repeated or skipped when the clocks change in {zone}; "
                 "add its offset, such as +01:00"
             )

@@ -12,6 +12,7 @@ import pyarrow.parquet as pq
 from vicinal.core.arrays import Bools
 from vicinal.core.city import City
 from vicinal.core.errors import InputError
+from vicinal.core.kinds import DEFAULT_KINDS, Kinds
 from vicinal.core.timing import Timing
 from vicinal.recording.periods import write_outages, write_phases
 from vicinal.recording.rows import Rows
@@ -42,9 +43,11 @@ def new_recording(path: Path) -> Iterator[Path]:
 class RowWriter:
     """Appends to a Parquet file of readings, or of drops if not `valued`, which is made on first use."""
 
-    def __init__(self, path: Path, city: City, valued: bool) -> None:
+    def __init__(self, path: Path, city: City, valued: bool, kinds: Kinds = DEFAULT_KINDS) -> None:
         self._path, self._valued = path, valued
         self._ids = pa.array(city.sensor_ids)
+        shared_ids = len(set(city.sensor_ids)) < len(city)
+        self._kinds = pa.array([kinds[code].name for code in city.kind.tolist()]) if shared_ids else None
         self._waiting: list[Rows] = []
         self._file: pq.ParquetWriter | None = None
         self.count = 0
@@ -71,6 +74,8 @@ class RowWriter:
             "time": pa.array(time_us, pa.timestamp("us", "UTC")),
             "sensor_id": pa.DictionaryArray.from_arrays(sensor.astype(np.int32), self._ids),
         }
+        if self._kinds is not None:
+            columns |= {"sensor_id": self._ids.take(sensor), "kind": self._kinds.take(sensor)}
         table = pa.table(columns | ({"value": value} if self._valued else {}))
         if self._file is None:
             # Without Arrow's own schema, every reader sees the ids as plain text.

@@ -19,17 +19,32 @@ LINE = "  {:<9}{:<12}{:<4}{:>11}{:>10}{:>10}{:>10}{:>10}{:>9}{:>10}"
 def describe(report: Report) -> str:
     """The whole run by subset, then each phase. Sums and the phases' subsets are left to the JSON form."""
     lines = [f"{report.results:,} results over {report.windows:,} windows"]
+    lines += [
+        f"Over all estimates, confidence {each.confidence:g}: {each.coverage:.1%} of {each.estimates:,} hold"
+        for each in report.pooled
+    ]
+    titles = TITLES
+    if report.without_first:
+        titles = TITLES | {"all": "the earliest versions in the file that are not exact"}
+        lines.append(
+            f"{report.without_first:,} results are in the file only as revisions, so the estimates that they "
+            "replaced are not scored. `vicinal export --view first` has those"
+        )
     groups = itertools.groupby(report.scores, lambda score: (score.confidence, score.phase, score.subset))
     for (confidence, phase, subset), scores in groups:
         if phase is None or subset == "all":
             title = f"{'Whole run' if phase is None else f'Phase {phase!r}'}, confidence {confidence:g}"
             shown = [score for score in scores if score.stat != "sum" or (phase, subset) == (None, "all")]
-            lines += ["", f"{title}: {TITLES[subset]}", LINE.format(*HEADINGS), *map(_line, shown)]
+            lines += ["", f"{title}: {titles[subset]}", LINE.format(*HEADINGS), *map(_line, shown)]
     lines.append("")
     for broken in report.broken:
         lines.append(f"BROKEN ({broken.count:,}): {PROMISES[broken.promise]}")
         lines += [f"  {example}" for example in broken.examples]
-    return "\n".join(lines if report.broken else [*lines, "No promise is broken."])
+    if not report.pooled:
+        lines.append("No estimate was scored, so nothing is known of the bounds.")
+    if not report.broken:
+        lines.append("No promise is broken." if report.pooled else "The other checks passed.")
+    return "\n".join(lines)
 
 
 def _line(score: Score) -> str:

@@ -8,7 +8,7 @@ import numpy as np
 import pyarrow as pa
 
 from vicinal.core.arrays import Ints
-from vicinal.core.kinds import LEQ
+from vicinal.core.channels import is_leq
 from vicinal.core.layout import Layout
 from vicinal.replay.run import Publication
 from vicinal.results.block import Rows
@@ -23,7 +23,7 @@ def changed_values(layout: Layout, publication: Publication, confidence: float) 
     block, previous = publication.block, publication.previous
 
     def changed(channel: Ints, now: Rows, before: Rows | None) -> Ints:
-        return np.flatnonzero((channel != LEQ) & (now.version > (before.version if before else 0)))
+        return np.flatnonzero(~is_leq(channel) & (now.version > (before.version if before else 0)))
 
     sensors, districts = block.sensors, block.summary.districts
     rows = changed(layout.row_channel, sensors, previous.sensors if previous else None)

@@ -9,11 +9,11 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from vicinal.core.arrays import Floats, Ints
+from vicinal.core.channels import leq_channel
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import LEQ, Kind
 from vicinal.recording.times import parse_time_s
 from vicinal.replay.truth import Catalogue
-from vicinal.results.table import KINDS, SCOPES, STATS, STATUSES
+from vicinal.results.table import SCOPES, STATS, STATUSES
 
 LABELS = ("scope", "id", "kind", "stat", "status")
 NUMBERS = ("mean", "lo", "hi", "confidence", "observed", "version")
@@ -45,22 +45,18 @@ class RecordMaker:
         for name in NUMBERS:
             records[name] = _numbers(table, name)
         records["status"] = _codes(_column(table, "status"), STATUSES)
+        kinds = self._catalogue.layout.kinds
         scope, kind, stat = (
             _codes(_column(table, name), labels)
-            for name, labels in (("scope", SCOPES), ("kind", KINDS), ("stat", STATS))
+            for name, labels in (("scope", SCOPES), ("kind", list(kinds.by_name)), ("stat", STATS))
         )
         ids = _column(table, "id")
         owner = np.where(scope == 0, _codes(ids, self._ids[0]), _codes(ids, self._ids[1]))
-        is_leq = stat == STATS.index("leq")
-        row = self._catalogue.row_of[scope, owner, np.where(is_leq, LEQ, kind)]
-        real = (
-            (scope >= 0)
-            & (owner >= 0)
-            & (kind >= 0)
-            & (stat >= 0)
-            & (row >= 0)
-            & (~is_leq | (kind == Kind.NOISE))
+        code = np.array([spec.code for spec in kinds])[kind]
+        row = self._catalogue.row_of(
+            scope, owner, np.where(stat == STATS.index("leq"), leq_channel(code), code)
         )
+        real = (scope >= 0) & (owner >= 0) & (kind >= 0) & (stat >= 0) & (row >= 0)
         records["slot"] = np.where(real, 2 * row + (stat == STATS.index("sum")), -1)
         return records
 

@@ -7,11 +7,10 @@ from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from vicinal.alerts.rules import DEFAULT_RULES, Rule
-from vicinal.core.kinds import Kinds
 from vicinal.core.layout import Layout
 from vicinal.core.timing import Timing
 from vicinal.publisher.publisher import Publisher
-from vicinal.recording.source import Frame, Source
+from vicinal.recording.source import Frame, Source, kinds_of
 from vicinal.replay.gateways import sent_reports
 from vicinal.results import codec
 from vicinal.results.block import Block
@@ -58,7 +57,7 @@ class Replay:
         city = source.city
         if layouts is None:
             cells = cut_cells(city, ["replay"], 1, cell_sensors)
-            layouts = [layout_of(city, cell, timing, Kinds()) for cell in cells]
+            layouts = [layout_of(city, cell, timing, kinds_of(source)) for cell in cells]
         self.source, self.timing, self.layouts = source, timing, list(layouts)
         self.publishers = [Publisher(layout, rules) for layout in layouts]
         self._workers = workers

@@ -10,7 +10,8 @@ import numpy as np
 from scipy.spatial import cKDTree
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.kinds import CHANNELS, LEQ, Kind
+from vicinal.core.channels import is_leq
+from vicinal.core.kinds import CHANNELS
 from vicinal.recording.periods import Phase
 from vicinal.replay.truth import Catalogue, Truth
 from vicinal.results.table import SCOPES, STATS
@@ -26,7 +27,7 @@ _SUMS = 8
 
 
 class Score(msgspec.Struct, frozen=True):
-    """Of results that are not exact. All subsets but `revised` hold first-published versions."""
+    """Of results that are not exact. All subsets but `revised` hold each result's earliest version."""
 
     confidence: float
     phase: str | None
@@ -138,7 +139,10 @@ class Scoreboard:
             for subset, member in zip(SUBSETS, members, strict=True):
                 chosen = sums[:, member].sum(axis=1)
                 for scope, channel, is_sum in np.argwhere(chosen[:3].sum(axis=0)).tolist():
-                    kind, stat = Kind(min(channel, Kind.NOISE)).label, STATS[2 if channel == LEQ else is_sum]
+                    kind, stat = (
+                        self.catalogue.layout.kinds[channel].name,
+                        STATS[2 if is_leq(channel) else is_sum],
+                    )
                     figures = _figures(*chosen[:, scope, channel, is_sum].tolist())
                     scores.append(Score(confidence, phase, subset, SCOPES[scope], kind, stat, *figures))
         return scores

@@ -6,11 +6,10 @@ import numpy as np
 import pyarrow as pa
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.kinds import LEQ
 from vicinal.core.spread import CONFIDENCES
 from vicinal.core.timing import Timing
 from vicinal.recording.delivery import Delivery
-from vicinal.recording.source import Frame, Source, window_range
+from vicinal.recording.source import Frame, Source, kinds_of, window_range
 from vicinal.recording.times import format_time
 from vicinal.replay.records import RecordMaker, Records
 from vicinal.replay.scoreboard import Scoreboard
@@ -39,13 +38,13 @@ class Scorer:
         self.windows = window_range(source, timing) if windows is None else windows
         self.collected = 0
         """How many results lie in `windows`."""
-        self._catalogue = catalogue = Catalogue(source.city, timing)
+        self._catalogue = catalogue = Catalogue(source.city, timing, kinds_of(source))
         self._delivery = Delivery(source.city, source.outages, timing)
         self._maker, self._spill = RecordMaker(catalogue), Spill(2 * len(catalogue))
         self._board = Scoreboard(catalogue, source.phases)
-        self._expected = np.column_stack([catalogue.channel != LEQ, np.zeros(len(catalogue), bool)])
+        self._expected = np.column_stack([~catalogue.is_leq, np.zeros(len(catalogue), bool)])
         self._broken: dict[str, Broken] = {}
-        self._checked = self._results = 0
+        self._checked = self._results = self._without_first = 0
 
     def collect(self, table: pa.Table | pa.RecordBatch, shift_s: float = 0) -> None:
         """`shift_s` is how much later the results' times are than the source's."""
@@ -98,7 +97,11 @@ class Scorer:
         self._spill.close()
         scores = self._board.scores()
         return Report(
-            self._checked, self._results, scores, [*self._broken.values(), *coverage_broken(scores)]
+            self._checked,
+            self._results,
+            scores,
+            [*self._broken.values(), *coverage_broken(scores)],
+            self._without_first,
         )
 
     def _check_versions(self, records: Records) -> Records:
@@ -155,6 +158,7 @@ class Scorer:
         slot = records["slot"]
         starts = np.append(True, slot[1:] != slot[:-1])
         first = np.flatnonzero(starts)
+        self._without_first += int(np.count_nonzero(records["version"][first] > 1))
         observed = np.ones(len(self._catalogue))
         observed[slot[first] >> 1] = records["observed"][first]
         inexact = np.flatnonzero(records["status"] != Status.EXACT)
@@ -190,7 +194,7 @@ class Scorer:
         ]
 
     def _name(self, window: int, slot: int) -> str:
-        stat = "leq" if self._catalogue.channel[slot >> 1] == LEQ else ("avg", "sum")[slot & 1]
+        stat = "leq" if self._catalogue.is_leq[slot >> 1] else ("avg", "sum")[slot & 1]
         return f"{self._catalogue.name(slot >> 1)} {stat} at {format_time(self._timing.start_s(window))}"
 
 

@@ -4,7 +4,6 @@ from collections.abc import Iterable, Sequence
 
 import numpy as np
 
-from vicinal.core.kinds import LEQ
 from vicinal.core.layout import Layout
 from vicinal.core.spread import CONFIDENCE_DEFAULT
 from vicinal.core.timing import Timing
@@ -24,7 +23,7 @@ class BlockScorer:
     def __init__(
         self, source: Source, layouts: list[Layout], confidences: Sequence[float] = (CONFIDENCE_DEFAULT,)
     ) -> None:
-        self.catalogue = Catalogue(source.city, layouts[0].timing)
+        self.catalogue = Catalogue(source.city, layouts[0].timing, layouts[0].kinds)
         self.board = Scoreboard(self.catalogue, source.phases)
         self._layouts, self._confidences = layouts, confidences
         self._rows = [self.catalogue.rows_of(layout) for layout in layouts]
@@ -43,7 +42,7 @@ class BlockScorer:
         ):
             sensors, districts = (np.flatnonzero(observed[each] < 1) for each in (sensor_rows, district_rows))
             rows = np.concatenate([sensor_rows[sensors], district_rows[districts]])
-            plain = np.flatnonzero(catalogue.channel[rows] != LEQ)
+            plain = np.flatnonzero(~catalogue.is_leq[rows])
             pick = np.concatenate([np.arange(len(rows)), plain])
             is_sum = np.arange(len(pick)) >= len(rows)
             scale = np.where(is_sum, catalogue.readings[rows[pick]], 1)
@@ -67,7 +66,7 @@ class BlockScorer:
 
     def report(self) -> Report:
         scores = self.board.scores()
-        results = len(self.catalogue) + int((self.catalogue.channel != LEQ).sum())
+        results = len(self.catalogue) + int((~self.catalogue.is_leq).sum())
         return Report(self._windows, self._windows * results, scores, coverage_broken(scores))
 
 

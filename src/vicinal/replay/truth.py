@@ -5,9 +5,9 @@ from dataclasses import dataclass
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.channels import limits_of
+from vicinal.core.channels import is_leq, limits_of
 from vicinal.core.city import City
-from vicinal.core.kinds import CHANNELS, LEQ, Kind
+from vicinal.core.kinds import CHANNELS, DEFAULT_KINDS, Kinds
 from vicinal.core.layout import Layout
 from vicinal.core.timing import Timing
 from vicinal.recording.source import Frame
@@ -31,18 +31,24 @@ class Truth:
 class Catalogue:
     """Numbers a whole city's results: the sensor rows of its layout, and then the district rows."""
 
-    def __init__(self, city: City, timing: Timing) -> None:
+    def __init__(self, city: City, timing: Timing, kinds: Kinds = DEFAULT_KINDS) -> None:
         self.city, self.timing = city, timing
-        self.layout = layout = Layout(city, len(city), timing)
+        self.layout = layout = Layout(city, len(city), timing, kinds)
         self.sensor_rows = len(layout.row_sensor)
         self.channel = np.concatenate([layout.row_channel, layout.total_channel]).astype(np.int64)
         self.owner = np.concatenate([layout.row_sensor, layout.total_district])
         self.size = np.concatenate([np.ones(self.sensor_rows, np.int64), layout.total_size])
         self.readings = self.size * timing.readings
         self.scope = (np.arange(len(self.channel)) >= self.sensor_rows).astype(np.int64)
-        self.row_of = np.full((2, max(len(city), len(city.district_ids)), CHANNELS), -1, np.int32)
-        """By scope, owner and channel. -1 where there is no such result."""
-        self.row_of[self.scope, self.owner, self.channel] = np.arange(len(self.channel))
+        self.is_leq = is_leq(self.channel)
+        channels = np.unique(self.channel)
+        self._column = np.full(CHANNELS, -1)
+        self._column[channels] = np.arange(len(channels))
+        self._rows = np.full((2, max(len(city), len(city.district_ids)), len(channels) + 1), -1, np.int32)
+        firsts: dict[str, int] = {}
+        device = np.array([firsts.setdefault(name, place) for place, name in enumerate(city.sensor_ids)])
+        named = np.concatenate([device[layout.row_sensor], layout.total_district])
+        self._rows[self.scope, named, self._column[self.channel]] = np.arange(len(self.channel))
         self._by_channel = [np.flatnonzero(layout.row_channel == channel) for channel in range(CHANNELS)]
         limits = limits_of(layout.kinds)[city.kind]
         self._low, self._high = limits[:, :1], limits[:, 1:]
@@ -50,19 +56,23 @@ class Catalogue:
     def __len__(self) -> int:
         return len(self.channel)
 
+    def row_of(self, scope: Ints | int, owner: Ints, channel: Ints | int) -> Ints:
+        """-1 where there is no such result. A sensor's `owner` is the first place in the city with its id."""
+        return np.asarray(self._rows[scope, owner, self._column[channel]])
+
     def name(self, row: int) -> str:
         scope, ids = (
             ("district", self.city.district_ids) if self.scope[row] else ("sensor", self.city.sensor_ids)
         )
-        return f"{scope} {ids[self.owner[row]]!r} {Kind(min(self.channel[row], Kind.NOISE)).label}"
+        return f"{scope} {ids[self.owner[row]]!r} {self.layout.kinds[self.channel[row]].name}"
 
     def rows_of(self, layout: Layout) -> tuple[Ints, Ints]:
         """The row here of each sensor row, and of each district row, of one cell."""
-        sensors = np.array([self.city.sensor_index[name] for name in layout.city.sensor_ids])
+        sensors = np.array([min(self.city.places(name)) for name in layout.city.sensor_ids])
         districts = np.array([self.city.district_index[name] for name in layout.city.district_ids])
         return (
-            self.row_of[0, sensors[layout.row_sensor], layout.row_channel],
-            self.row_of[1, districts[layout.total_district], layout.total_channel],
+            self.row_of(0, sensors[layout.row_sensor], layout.row_channel),
+            self.row_of(1, districts[layout.total_district], layout.total_channel),
         )
 
     def totals(self, by_sensor: Ints | Floats | Bools) -> Floats:
@@ -79,7 +89,7 @@ class Catalogue:
         value = (
             self._with_districts(np.concatenate([readings.sum(axis=1), energies.sum(axis=1)])) / self.readings
         )
-        value[self.channel == LEQ] = 10 * np.log10(value[self.channel == LEQ])
+        value[self.is_leq] = 10 * np.log10(value[self.is_leq])
         known = [each[~np.isnan(each)] for each in map(value.take, self._by_channel)]
         return Truth(
             frame.window,

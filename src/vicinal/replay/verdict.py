@@ -29,12 +29,37 @@ class Broken(msgspec.Struct):
     examples: list[str] = []
 
 
+class Pooled(msgspec.Struct):
+    """Coverage over all of a run's estimates, of every scope, kind and statistic."""
+
+    confidence: float
+    estimates: int
+    coverage: float
+
+
 class Report(msgspec.Struct):
     windows: int
     results: int
     """Every version of every result."""
     scores: list[Score]
     broken: list[Broken]
+    without_first: int = 0
+    """Results whose first version is not among those scored, as in an export of the newest."""
+    pooled: list[Pooled] = []
+
+    def __post_init__(self) -> None:
+        whole = [
+            each for each in self.scores if each.phase is None and each.subset == "all" and each.estimates
+        ]
+        self.pooled = []
+        for confidence in sorted({each.confidence for each in whole}):
+            parts = [
+                (each.estimates, each.coverage or 0.0) for each in whole if each.confidence == confidence
+            ]
+            estimates = sum(count for count, _ in parts)
+            self.pooled.append(
+                Pooled(confidence, estimates, sum(n * share for n, share in parts) / estimates)
+            )
 
     def score(
         self,

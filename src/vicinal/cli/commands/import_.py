@@ -20,6 +20,16 @@ def command(
     temperature: Annotated[str | None, _column("temperatures")] = None,
     pm25: Annotated[str | None, _column("PM2.5, in µg/m³")] = None,
     noise: Annotated[str | None, _column("sound levels, in dB")] = None,
+    humidity: Annotated[str | None, _column("relative humidities, in %")] = None,
+    pm10: Annotated[str | None, _column("PM10, in µg/m³")] = None,
+    no2: Annotated[str | None, _column("NO2, in µg/m³")] = None,
+    ozone: Annotated[str | None, _column("ozone, in µg/m³")] = None,
+    where: Annotated[
+        list[str] | None,
+        typer.Option(
+            metavar="COLUMN=VALUE", help="Take only such rows, as with parameter=pm25. May be repeated."
+        ),
+    ] = None,
     time: Annotated[str, _column("times")] = "time",
     device: Annotated[str, typer.Option("--id", metavar="COLUMN", help="The column of ids.")] = "sensor_id",
     lat: Annotated[str, _column("latitudes")] = "lat",
@@ -33,7 +43,7 @@ def command(
         str | None, typer.Option(metavar="LAT,LON", help="Where the device is, if there is only one.")
     ] = None,
     positions: Annotated[
-        Path | None, typer.Option(metavar="FILE", help="A table of sensor_id, lat and lon.")
+        Path | None, typer.Option(metavar="FILE", help="A table of sensor_id, lat and lon, for some or all.")
     ] = None,
     fahrenheit: Annotated[
         bool | None, typer.Option("--fahrenheit/--celsius", help="The unit of temperature. By default °C.")
@@ -50,12 +60,17 @@ def command(
     from rich.console import Console
     from rich.progress import Progress
 
-    from vicinal.core.kinds import Kind
+    from vicinal.core.kinds import DEFAULT_KINDS
     from vicinal.recording.importer import Dialect, import_files, read_positions
 
-    values = {kind: name for kind, name in zip(Kind, (temperature, pm25, noise), strict=True) if name}
+    named = (temperature, pm25, noise, humidity, pm10, no2, ozone)
+    values = {kind.code: name for kind, name in zip(DEFAULT_KINDS, named, strict=True) if name}
+    if any("=" not in each for each in where or ()):
+        raise InputError("--where is written COLUMN=VALUE, such as parameter=pm25")
     if not values:
-        raise InputError("name the column of readings with --temperature, --pm25 or --noise")
+        raise InputError(
+            "name the column of readings with --temperature, --pm25 or --noise, or that of another kind"
+        )
     if position and positions:
         raise InputError("give --position or --positions, not both")
     if position and position.count(",") != 1:
@@ -75,14 +90,19 @@ def command(
         zone=_zone(timezone),
         time_pattern=time_format,
         shift_s=shift,
+        where={name.strip(): cell.strip() for name, _, cell in (each.partition("=") for each in where or ())},
     )
     console = Console(stderr=True)
     with Progress(console=console, transient=True, disable=not console.is_terminal) as progress:
         task = progress.add_task("Importing", total=2 * len(files))
-        city, readings, missing, period_s = import_files(files, dialect, out, lambda: progress.advance(task))
+        city, readings, missing, period_s, notices = import_files(
+            files, dialect, out, lambda: progress.advance(task)
+        )
     print(f"Wrote {out}: {len(city):,} sensors, {readings:,} readings")
     if missing:
         print(f"{missing:,} cells were empty, not numbers or physically impossible, and count as missing")
+    for notice in notices:
+        print(notice)
     if period_s:
         timing = f"--period {period_s} --window {max(10, period_s)}"
         print(f"Next: vicinal replay {shlex.quote(str(out))} --out results.parquet {timing}")

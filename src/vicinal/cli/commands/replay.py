@@ -56,3 +56,5 @@ def command(
 
         rows = write_results(result_tables(replay.layouts, map(counted, replay), confidence), timing, out)
     print(f"Wrote {out}: {rows:,} results of {len(recording.city):,} sensors over {len(windows):,} windows")
+    for notice in recording.notices():
+        print(notice)

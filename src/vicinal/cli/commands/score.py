@@ -57,5 +57,7 @@ def command(
         frames = progress.track(recording.windows(timing), windows.stop - whole.start, description="Scoring")
         report = scorer.check_all(frames)
     print(msgspec.json.encode(report).decode() if as_json else describe(report))
+    for notice in recording.notices():
+        console.print(notice, markup=False, highlight=False, soft_wrap=True)
     if report.broken:
         raise typer.Exit(1)

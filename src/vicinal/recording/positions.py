@@ -1,0 +1,59 @@
+"""Finds positions in a sensor list that cannot be right."""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from vicinal.core.arrays import Floats, Ints
+from vicinal.core.city import EARTH_RADIUS_M, City
+
+REACH_M_MIN = 10_000.0
+"""A sensor this near the others of its gateway is always believed: long-range radio reaches so far."""
+CITY_M_MIN = 50_000.0
+SPREADS = 10.0
+"""Further than this many times the usual distance is too far."""
+
+
+def misplaced(city: City) -> Iterator[tuple[int, str]]:
+    """Sensors far from the rest of their gateway, or far from the city and in it but for a slip."""
+    points = _points_m(city.lat, city.lon)
+    middle = np.median(points, axis=0)
+    from_city_m = np.linalg.norm(points - middle, axis=1)
+    city_m = max(CITY_M_MIN, SPREADS * float(np.median(from_city_m)))
+    slips = {
+        "lat and lon look swapped": (city.lon, city.lat),
+        "lat seems to have the wrong sign": (-city.lat, city.lon),
+        "lon seems to have the wrong sign": (city.lat, -city.lon),
+    }
+    found: dict[int, str] = {}
+    if len(far := np.flatnonzero(from_city_m > city_m)):
+        for slip, (lat, lon) in slips.items():
+            mended = np.linalg.norm(_points_m(lat[far], lon[far]) - middle, axis=1) < city_m
+            found |= {
+                i: f"{from_city_m[i] / 1000:,.0f} km from the city; {slip}" for i in far[mended].tolist()
+            }
+    centres = np.column_stack([_medians(city.gateway, axis, from_city_m) for axis in points.T])
+    apart_m = np.linalg.norm(points - centres[city.gateway], axis=1)
+    usual_m = _medians(city.gateway, apart_m, apart_m)
+    reach_m = np.maximum(SPREADS * np.maximum(usual_m, np.median(usual_m)), REACH_M_MIN)
+    for i in np.flatnonzero(apart_m > reach_m[city.gateway]).tolist():
+        gateway = city.gateway_ids[city.gateway[i]]
+        found.setdefault(i, f"{apart_m[i] / 1000:,.0f} km from the other sensors of gateway {gateway!r}")
+    for i, problem in found.items():
+        yield i, f"position {city.lat[i]},{city.lon[i]} is {problem}"
+
+
+def _points_m(lat: Floats, lon: Floats) -> Floats:
+    """In space, so that neither a pole nor the 180th meridian is special."""
+    lat, lon = np.radians(lat), np.radians(lon)
+    return np.asarray(
+        EARTH_RADIUS_M * np.column_stack([np.cos(lat) * np.cos(lon), np.cos(lat) * np.sin(lon), np.sin(lat)])
+    )
+
+
+def _medians(group: Ints, values: Floats, doubt: Floats) -> Floats:
+    """Each group's median. Of two middle values, it is the one with less `doubt`."""
+    order, sizes = np.lexsort((values, group)), np.bincount(group)
+    starts = np.cumsum(sizes) - sizes
+    low, high = order[starts + (sizes - 1) // 2], order[starts + sizes // 2]
+    return np.asarray(values[np.where(doubt[low] <= doubt[high], low, high)])
