@@ -1,7 +1,8 @@
 """The options that `init` and `apply` share, for the files that describe a city."""
 
+from collections.abc import Sequence
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
@@ -24,8 +25,35 @@ DistrictNameOption = Annotated[
 ]
 
 
-def read_listing(path: Path, kinds: "Kinds") -> "Contents":
-    from vicinal.recording.sensors import read_sensors
+_PANEL = "How the list is written"
+
+
+def _column(option: str, holds: str, usual: str) -> Any:
+    return typer.Option(
+        option, metavar="COLUMN", help=f"The column of {holds}.", show_default=usual, rich_help_panel=_PANEL
+    )
+
+
+IdColumn = Annotated[str | None, _column("--id", "sensor ids", "sensor_id")]
+GatewayColumn = Annotated[str | None, _column("--gateway", "gateway ids", "gateway_id")]
+DistrictColumn = Annotated[str | None, _column("--district", "district ids", "district_id")]
+KindColumn = Annotated[str | None, _column("--kind", "kinds", "kind")]
+LatColumn = Annotated[str | None, _column("--lat", "latitudes", "lat, latitude or y")]
+LonColumn = Annotated[str | None, _column("--lon", "longitudes", "lon, longitude or x")]
+Encoding = Annotated[
+    str | None, typer.Option(help="Such as cp1252.", show_default="UTF-8", rich_help_panel=_PANEL)
+]
+
+
+def read_listing(
+    path: Path, encoding: str | None, columns: Sequence[str | None], kinds: "Kinds"
+) -> "Contents":
+    """`columns` are the options above, in their order. It names the columns that go unused."""
+    from vicinal.recording.sensors import COLUMNS, ListFormat, read_sensor_list
     from vicinal.site.plan import Contents
 
-    return Contents(read_sensors(path))
+    named = {usual: given for usual, given in zip(COLUMNS, columns, strict=True) if given}
+    listed = read_sensor_list(path, kinds, ListFormat(named, encoding or ListFormat.encoding))
+    if listed.unused:
+        print(f"These columns of {path} are not used: {', '.join(listed.unused)}.")
+    return Contents(listed.city, corrections=listed.corrections)

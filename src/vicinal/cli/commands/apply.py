@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from vicinal.cli.listing import DistrictIdOption, DistrictNameOption, DistrictsOption, read_listing
+from vicinal.cli import listing
 
 
 def command(
@@ -14,9 +14,9 @@ def command(
     sensors: Annotated[
         Path | None, typer.Option(help="The whole new list. A sensor that it lacks is retired.")
     ] = None,
-    districts: DistrictsOption = None,
-    district_id_property: DistrictIdOption = None,
-    district_name_property: DistrictNameOption = None,
+    districts: listing.DistrictsOption = None,
+    district_id_property: listing.DistrictIdOption = None,
+    district_name_property: listing.DistrictNameOption = None,
     add_node: Annotated[
         list[str] | None, typer.Option(metavar="HOST:PORT", help="A new central node. May be repeated.")
     ] = None,
@@ -46,6 +46,13 @@ def command(
     dry_run: Annotated[
         bool, typer.Option("--dry-run", help="Only print what would change, and what that needs.")
     ] = False,
+    id_column: listing.IdColumn = None,
+    gateway: listing.GatewayColumn = None,
+    district: listing.DistrictColumn = None,
+    kind: listing.KindColumn = None,
+    lat: listing.LatColumn = None,
+    lon: listing.LonColumn = None,
+    encoding: listing.Encoding = None,
 ) -> None:
     """Change the sensors, nodes, alert rules or shared settings of a running site.
 
@@ -57,8 +64,9 @@ def command(
     from vicinal.site.site import Site
 
     opened = Site.open(site)
+    columns = id_column, gateway, district, kind, lat, lon
     request = Request(
-        sensors=partial(read_listing, sensors) if sensors else None,
+        sensors=partial(listing.read_listing, sensors, encoding, columns) if sensors else None,
         districts=read_districts(districts, district_id_property, district_name_property)
         if districts
         else None,

@@ -6,13 +6,13 @@ from typing import Annotated
 
 import typer
 
-from vicinal.cli.listing import DistrictIdOption, DistrictNameOption, DistrictsOption, read_listing
+from vicinal.cli import listing
 
 
 def command(
     site: Annotated[Path, typer.Argument(help="A new or empty folder.")],
     sensors: Annotated[
-        Path, typer.Option(help="A CSV file of sensor_id, gateway_id, district_id, kind, lat and lon.")
+        Path, typer.Option(help="CSV or GeoJSON, with sensor_id, gateway_id, district_id, kind, lat and lon.")
     ],
     nodes: Annotated[
         str | None,
@@ -22,9 +22,9 @@ def command(
             show_default="three on this machine",
         ),
     ] = None,
-    districts: DistrictsOption = None,
-    district_id_property: DistrictIdOption = None,
-    district_name_property: DistrictNameOption = None,
+    districts: listing.DistrictsOption = None,
+    district_id_property: listing.DistrictIdOption = None,
+    district_name_property: listing.DistrictNameOption = None,
     kinds: Annotated[
         Path | None, typer.Option(metavar="FILE", help="TOML tables that define kinds, to go into site.toml.")
     ] = None,
@@ -35,6 +35,13 @@ def command(
     period: Annotated[
         int, typer.Option(metavar="SECONDS", min=1, help="The time between one sensor's readings.")
     ] = 1,
+    id_column: listing.IdColumn = None,
+    gateway: listing.GatewayColumn = None,
+    district: listing.DistrictColumn = None,
+    kind: listing.KindColumn = None,
+    lat: listing.LatColumn = None,
+    lon: listing.LonColumn = None,
+    encoding: listing.Encoding = None,
 ) -> None:
     """Write a deployment's settings and credentials."""
     from msgspec.structs import replace
@@ -47,7 +54,8 @@ def command(
     from vicinal.site.site import create_site
 
     own_kinds = read_kinds(kinds) if kinds else {}
-    contents = read_listing(sensors, DEFAULT_KINDS.changed(own_kinds))
+    columns = id_column, gateway, district, kind, lat, lon
+    contents = listing.read_listing(sensors, encoding, columns, DEFAULT_KINDS.changed(own_kinds))
     if districts:
         contents = replace(
             contents, districts=read_districts(districts, district_id_property, district_name_property)
