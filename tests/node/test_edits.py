@@ -12,6 +12,7 @@ from tests.node.changing import RULES, exact_throughout, history, level, now, sl
 from tests.node.tier import until
 from tests.site.cities import vicinal
 from vicinal.gateway import control
+from vicinal.site.port_allocation import loopback_addresses
 from vicinal.site.site import Site
 
 pytestmark = pytest.mark.live
@@ -133,7 +134,7 @@ def test_two_nodes_publish_after_a_blackout_although_only_the_third_has_the_edit
     for node in ("n2", "n3"):
         shutil.copytree(tier.data(node) / "site", tier.root / f"{node}-before")
     tier.apply(dict(list(tier.rows.items())[1:]))
-    until(lambda: all(gateway.file.plan == 2 for gateway in tier.gateways.values()))
+    until(lambda: all((tier.root / "gateways" / name / "plan.json").exists() for name in tier.gateways))
     tier.kill()
     for node in ("n2", "n3"):
         shutil.rmtree(tier.data(node) / "site")
@@ -171,3 +172,22 @@ def test_nodes_that_started_with_other_rules_say_so_until_apply(tier):
     assert "On n3, which has settings of its own: Rules added: 1 (warm)" in vicinal("apply", tier.site.path)
     until(lambda: not complaints())
     assert {rule.name for rule in Site.open(tier.root / "n3", tier.data("n3")).shared.rules} > {"warm"}
+
+
+def test_a_retired_node_hands_its_history_over(tier):
+    began, sensor = now() + 1, next(iter(tier.rows))
+    assert "first run" in vicinal("apply", tier.site.path, "--hand-over", "n1", code=2)
+    tier.apply(None, "--add-node", *loopback_addresses(1), "--retire-node", "n1")
+    assert "only begins at" in vicinal("apply", tier.site.path, "--hand-over", "n1", code=2)
+    sleep_until((switch := tier.site.newest.first_window) + 3)
+    assert "n4 must run" in vicinal("apply", tier.site.path, "--hand-over", "n1", code=2)
+    tier.start("n4")
+    tier.ready()
+    assert "n1 can now be switched off" in vicinal("apply", tier.site.path, "--hand-over", "n1")
+    tier.kill("n1")
+    shutil.rmtree(tier.data("n1"))
+    until(lambda: set(range(began, switch)) <= tier.published("n4").get("p1-c1", set()))
+    until(lambda: json.loads(vicinal("status", tier.site.path, "--json", code=None))["healthy"])
+    tier.kill("n2")
+    exact_throughout(tier.client("n4"), sensor, began, now())
+    assert "Nothing to change" in vicinal("apply", tier.site.path, "--hand-over", "n1")

@@ -75,7 +75,10 @@ async def _dry_run(client: AdminClient, request: Request, say: Say) -> None:
         change = _describe(site, request, await _news(client, list(notes)), say)
     if change is None:
         return
-    if change.recut_because:
+    if change.handed_over:
+        needed = sorted({name for replicas in change.handed_over.values() for name in replicas})
+        say(f"It needs {', '.join(needed)} to run, and to have caught up.")
+    elif change.recut_because:
         needed = sorted({name for cell in site.newest.cells for name in cell.replicas})
         say(f"It needs every node that holds a cell: {', '.join(needed)}.")
     else:
@@ -99,9 +102,15 @@ async def _apply(client: AdminClient, request: Request, say: Say) -> None:
         notes = await _prepare_recut(client, change, notes, say)
     else:
         _check_majorities(site.newest.cells[:1], notes)
+        _check_heirs(site, change, news)
     header = _header(site, change, request.lead_s, _now_s(await _news(client, list(notes))))
     await _propose(client, pack_plan(header, change.contents, client.authority.sign), notes, say)
     say(f"{_title(site.newest)} applies from {_start(site, site.newest)}.")
+    if change.handed_over:
+        say(
+            f"{request.hand_over} can now be switched off, and its credentials revoked. "
+            "Keep its disk until `vicinal status` shows that every node has caught up."
+        )
     deadline_s = monotonic_s() + SPREAD_S
     while True:
         notes = await client.call_all(AskNotes(False), list(notes))
@@ -109,7 +118,7 @@ async def _apply(client: AdminClient, request: Request, say: Say) -> None:
         if holders == notes.keys() or monotonic_s() > deadline_s:
             break
         await asyncio.sleep(0.05)
-    if lacking := [node.name for node in site.settings.nodes if node.name not in holders]:
+    if lacking := [node.name for node in site.settings.nodes if node.name not in holders | site.gone]:
         say(f"Not yet on {', '.join(lacking)}. A node fetches it from the others once it can reach them.")
 
 
@@ -160,6 +169,20 @@ async def _prepare_recut(
         notes = await client.call_all(AskNotes(False))
     _check_majorities(change.cells, notes)
     return notes
+
+
+def _check_heirs(site: Site, change: Change, news: dict[str, News]) -> None:
+    """An heir is like a node that has lost its disk, and a cell can bear only one of those at a time."""
+    plan = site.plans[-1]
+    if change.handed_over and plan.first_window > site.settings.timing.window_at(_now_s(news)):
+        raise InputError(f"plan {plan.number} only begins at {_start(site, plan)}; hand over after that")
+    for cell, replicas in change.handed_over.items():
+        for name in replicas:
+            if name not in news or (name in site.cell(cell).replicas and cell not in news[name].caught_up):
+                raise Unavailable(
+                    f"nothing is handed over, because {name} must run and have caught up to keep cell {cell}; "
+                    "see `vicinal status`, and run this command again"
+                )
 
 
 def _header(site: Site, change: Change, lead_s: int | None, now_s: float) -> Header:

@@ -1,5 +1,6 @@
 """Works out the configuration that an operator asks for: what differs, and whether an edit will do."""
 
+from collections import Counter
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -30,6 +31,8 @@ class Request:
     add_nodes: tuple[str, ...] = ()
     """HOST:PORT"""
     retire_nodes: tuple[str, ...] = ()
+    hand_over: str | None = None
+    """A retired node."""
     sensors_max: int | None = None
     recut: bool = False
     retire_most: bool = False
@@ -48,6 +51,7 @@ class Change:
     contents: Contents
     recut_because: str
     """Empty for an edit."""
+    handed_over: dict[str, tuple[str, ...]]
     differences: list[str]
     """A line for each kind. None if there is nothing to apply."""
 
@@ -62,6 +66,7 @@ class Change:
             self.sensors_max,
             edit=not self.recut_because,
             settings=self.settings,
+            handed_over=self.handed_over,
         )
 
 
@@ -118,7 +123,11 @@ def work_out(site: Site, request: Request, in_force: SharedSettings, settings: S
         corrections if corrections != old.corrections else None,
         districts if districts != old.districts else None,
     )
-    return Change(cells, nodes, sensors_max, settings, contents, because, lines)
+    handed_over = _heirs(site, request.hand_over) if request.hand_over else {}
+    if handed_over and because:
+        raise InputError("a recut and a handover are two changes; make the recut first")
+    lines += _lines({f"Cells that {request.hand_over} hands over": handed_over})
+    return Change(cells, nodes, sensors_max, settings, contents, because, handed_over, lines)
 
 
 def describe_settings(old: SharedSettings, new: SharedSettings) -> list[str]:
@@ -155,6 +164,24 @@ def _chosen_nodes(site: Site, add: Sequence[str], retire: Sequence[str]) -> list
     if retired and len(nodes) < REPLICAS:
         raise InputError(f"that would leave {len(nodes)} nodes, and a cell needs {REPLICAS}; add others too")
     return nodes
+
+
+def _heirs(site: Site, retired: str) -> dict[str, tuple[str, ...]]:
+    """The new replicas of each of a retired node's cells. Its seats go to the nodes that have fewest."""
+    if site.node(retired) in site.placed_on():
+        raise InputError(f"{retired} still gets cells; first run `vicinal apply --retire-node {retired}`")
+    seats = Counter({node.name: len(site.cells_of(node.name)) for node in site.placed_on()})
+    heirs = {}
+    for cell in site.cells_of(retired):
+        if len(cell.replicas) == 1:
+            raise InputError(
+                f"cell {cell.id} is on {retired} alone, so an heir has no peers to fetch it from; "
+                f"replace {retired} by a machine with its backup, or run it until the retention has passed"
+            )
+        heir = min((name for name in seats if name not in cell.replicas), key=seats.__getitem__)
+        seats[heir] += 1
+        heirs[cell.id] = tuple(heir if name == retired else name for name in cell.replicas)
+    return heirs
 
 
 def _check_kinds(old: Kinds, new: Kinds, city: City) -> None:

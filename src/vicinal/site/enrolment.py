@@ -1,6 +1,9 @@
 """Brings the nodes' and gateways' files in the operator's folder up to a change."""
 
+import re
+import tomllib
 from collections.abc import Sequence
+from pathlib import Path
 
 import msgspec
 
@@ -13,13 +16,16 @@ from vicinal.site.gateway_file import GatewayFile, links_to
 from vicinal.site.settings import Node, append_nodes, read_settings
 from vicinal.site.site import Site, is_local, new_gateway
 
+_NODE_TABLE = re.compile(r"^\[\[nodes\]\].*?(?=^\[|\Z)", re.MULTILINE | re.DOTALL)
+
 
 def admit_nodes(site: Site, nodes: Sequence[Node]) -> list[str]:
     """Gives new nodes their place in the settings, and credentials. Returns their names."""
     new = [node for node in nodes if node not in site.settings.nodes]
     site.settings = msgspec.structs.replace(site.settings, nodes=[*site.settings.nodes, *new])
-    _list_nodes(site)
     joining = [node.name for node in nodes if node not in site.placed_on()]
+    site.gone.difference_update(joining)
+    _list_nodes(site)
     for name in joining:
         if not paths.node_token(site.path, name).exists():
             rotate(site, Role.NODE, name, 0)
@@ -62,6 +68,18 @@ def update_gateways(site: Site) -> list[str]:
 
 
 def _list_nodes(site: Site) -> None:
+    """Readers and `vicinal status` go by `site.toml`."""
     listed = {node.name for node in read_settings(site.path).nodes}
-    if missing := [node for node in site.settings.nodes if node.name not in listed]:
+    if missing := [node for node in site.settings.nodes if node.name not in listed | site.gone]:
         append_nodes(site.path, missing)
+    if listed & site.gone:
+        _remove_nodes(site.path / paths.SETTINGS, site.gone)
+
+
+def _remove_nodes(path: Path, names: set[str]) -> None:
+    """Keeps the rest of the file as the operator wrote it."""
+
+    def unless_named(table: re.Match[str]) -> str:
+        return "" if tomllib.loads(table[0])["nodes"][0]["name"] in names else table[0]
+
+    write_atomic(path, _NODE_TABLE.sub(unless_named, path.read_text("utf-8-sig")).encode())

@@ -41,7 +41,7 @@ _COLUMNS = {"gateway": "<i4", "district": "<i4", "kind": "u1", "lat": "<f8", "lo
 
 
 class Cell(msgspec.Struct, frozen=True):
-    """A compact group of whole districts. Its replicas never change: a recut makes new cells."""
+    """A compact group of whole districts. While it publishes its replicas are fixed: a recut makes new cells."""
 
     id: str
     """Unique across plans, and safe as a file name."""
@@ -75,6 +75,8 @@ class Header(msgspec.Struct, frozen=True):
     """None until the first `apply`. Until then a site goes by the files that it first started with."""
     kinds: Kinds | None = None
     """Without `settings`, this fixes the codes of the kinds that the site was made with."""
+    handed_over: dict[str, tuple[str, ...]] = {}
+    """New replicas for cells of earlier plans. Each has one heir, in the seat of a retired node."""
     parts: dict[str, bytes] = {}
     """The digest of each part that it replaces."""
 
@@ -129,6 +131,7 @@ class Configuration:
     signed_settings: SharedSettings | None
     """See `Site.shared_settings`."""
     kinds: Kinds | None
+    handed_over: dict[str, tuple[str, ...]]
     name: Name
     path: Path = field(repr=False)
     parts: Mapping[str, _Part] = field(repr=False)

@@ -62,6 +62,8 @@ class Site:
         self.plans: list[Plan] = []
         """The recuts alone. Their sensors and cells are as they were before any edit."""
         self.id = configurations[0].site
+        self.gone: set[str] = set()
+        """Nodes that have handed their history over. Their names and addresses stay taken."""
         self._founding = founding
         self._data_dir = data_dir
         self._cells: dict[str, tuple[int, Cell]] = {}
@@ -119,15 +121,24 @@ class Site:
     def extend(self, configurations: list[Configuration]) -> None:
         """Takes up those that are new to it, with the nodes that they add."""
         later = [each for each in configurations if each.number > len(self.configurations)]
-        named = {node.name for node in self.settings.nodes}
-        added = {n.name: n for each in later if each.number > 1 for n in each.nodes if n.name not in named}
-        if added:
-            nodes = [*self.settings.nodes, *added.values()]
-            self.settings = msgspec.structs.replace(self.settings, nodes=nodes)
         plans, cells = list(self.plans), dict(self._cells)
         for each in later:
             plans += [] if each.edit else [each]
             cells |= {cell.id: (len(plans) - 1, cell) for cell in each.cells}
+            for name, replicas in each.handed_over.items():
+                index, cell = cells[name]
+                cells[name] = (index, msgspec.structs.replace(cell, replicas=replicas))
+                self.gone |= set(cell.replicas).difference(replicas)
+            self.gone -= {node.name for node in each.nodes}
+        listed = {node.name for node in self.settings.nodes}
+        added = {
+            node.name: node
+            for each in later
+            for node in each.nodes
+            if node.name not in listed and (each.number > 1 or node.name in self.gone)
+        }
+        if added:
+            self.settings = msgspec.structs.replace(self.settings, nodes=[*self.settings.nodes, *added.values()])
         self.configurations, self.plans, self._cells = self.configurations + later, plans, cells
 
     def take_up_edits(self) -> None:

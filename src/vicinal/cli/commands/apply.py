@@ -23,8 +23,12 @@ def command(
     retire_node: Annotated[
         list[str] | None,
         typer.Option(
-            metavar="NAME", help="Give it no new cells. It goes on serving the history that it has."
+            metavar="NAME", help="Give it no new cells. It serves its history until --hand-over."
         ),
+    ] = None,
+    hand_over: Annotated[
+        str | None,
+        typer.Option(metavar="NAME", help="Give a retired node's history to others, so that it can go."),
     ] = None,
     cell_sensors: Annotated[
         int | None,
@@ -72,6 +76,7 @@ def command(
         else None,
         add_nodes=tuple(add_node or ()),
         retire_nodes=tuple(retire_node or ()),
+        hand_over=hand_over,
         sensors_max=cell_sensors,
         recut=recut,
         retire_most=retire_most,

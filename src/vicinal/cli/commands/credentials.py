@@ -84,7 +84,7 @@ def _send(site: Path) -> None:
 
     opened = Site.open(site)
     told = send_credentials(opened)
-    absent = ", ".join(node.name for node in opened.settings.nodes if node.name not in told)
+    absent = ", ".join(node.name for node in opened.settings.nodes if node.name not in {*told, *opened.gone})
     if not told:
         print(f"No node answered. Once one runs, run `vicinal apply`, or copy {site / paths.GRANTS} to it.")
     else:

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 from random import SystemRandom
@@ -103,7 +103,8 @@ class Registry:
                     self._follow(asker.name)
                 self._access.reload()
                 newer = self._access.data if self._access.revision > revision else None
-                return News(self._clock.wall_s(), self._clock.now_s(monotonic_s()), newer, self._founding())
+                now_s, caught_up = self._clock.now_s(monotonic_s()), () if asker else self._caught_up()
+                return News(self._clock.wall_s(), now_s, newer, self._founding(), caught_up)
             case Grants(data):
                 await self.adopt(data)
             case Propose(turn, packed):
@@ -130,18 +131,29 @@ class Registry:
             due = self._site.configurations[self.edit_in_use : self._site.due(self._newest_used).number]
             self.edit_in_use = max((each.number for each in due if each.edit), default=self.edit_in_use)
 
-    async def fetch_edit(self, number: int) -> None:
-        """Before a peer's request is handled: a configuration is stored before anything that names it."""
+    async def on_level_terms(self, holds: int, uses: int, answer: Callable[[], Awaitable[T]]) -> T:
+        """Answers a peer's request about a cell, once each of the two has every edit that the other uses.
+
+        So a node stores an edit before any report, vote or block that names it, whichever way that comes.
+        `holds` is the number of the peer's newest configuration, and `uses` its `edit_in_use`.
+        """
+        if uses > self.edit_in_use:
+            await self._fetch(uses)
+        self._check_holds(holds)
+        answered = await answer()
+        self._check_holds(holds)
+        return answered
+
+    async def _fetch(self, edit: int) -> None:
         deadline_s = monotonic_s() + FETCH_S
-        while number > self.plan():
+        while edit > self.plan():
             if monotonic_s() > deadline_s:
-                raise Unavailable(f"{self._name} has yet to fetch edit {number}")
+                raise Unavailable(f"{self._name} has yet to fetch edit {edit}")
             self._succession.hurry()
             await self._installed.wait(succession.RETRY_S)
-        self.edit_in_use = max(self.edit_in_use, number)
+        self.edit_in_use = max(self.edit_in_use, edit)
 
-    def check_holds(self, number: int) -> None:
-        """Before an answer goes to a peer whose newest configuration has this number."""
+    def _check_holds(self, number: int) -> None:
         if number < self.edit_in_use:
             raise Unavailable(f"{self._name} answers once the asker has fetched edit {self.edit_in_use}")
 
@@ -221,6 +233,9 @@ class Registry:
             return [f"an edit is not decided, and no other can be made, until {unheard} runs again"]
         return []
 
+    def _caught_up(self) -> tuple[str, ...]:
+        return tuple(name for name, cell in self._cells.items() if cell.status().caught_up)
+
     def _founding(self) -> SharedSettings | None:
         return None if self._site.newest.signed_settings else self._site.founding
 
@@ -269,6 +284,8 @@ class Registry:
         self._site.extend([plan])
         self._informed = self._informed and plan.edit
         self.note_window(self._newest_used)
+        if plan.handed_over:
+            self.edit_in_use = plan.number
         log.info(
             "%s %d applies from window %d", "edit" if plan.edit else "plan", plan.number, plan.first_window
         )
@@ -316,7 +333,8 @@ class Registry:
 
     def _follow_nodes(self) -> None:
         for node in self._site.settings.nodes:
-            self._follow(node.name)
+            if node.name not in self._site.gone:
+                self._follow(node.name)
 
     def _follow(self, peer: str) -> None:
         if peer not in self._followed:

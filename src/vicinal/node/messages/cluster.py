@@ -23,6 +23,8 @@ class News(Message, frozen=True, tag="News"):
     """The file of credentials, if it is newer than the asker's."""
     founding: SharedSettings | None = None
     """The node's settings, while its newest configuration has none."""
+    caught_up: tuple[str, ...] = ()
+    """The cells whose whole history it has. Only the operator is told."""
 
 
 class Stranger(Message, frozen=True, tag="Stranger"):
