@@ -180,7 +180,7 @@ def _check_heirs(site: Site, change: Change, news: dict[str, News]) -> None:
         for name in replicas:
             if name not in news or (name in site.cell(cell).replicas and cell not in news[name].caught_up):
                 raise Unavailable(
-                    f"nothing is handed over, because {name} must run and have caught up to keep cell {cell}; "
+                    f"nothing is handed over, as {name} must run and have caught up to keep cell {cell}; "
                     "see `vicinal status`, and run this command again"
                 )
 

@@ -72,7 +72,11 @@ class AdminClient:
             except Unavailable:
                 return None
 
-        names = [n.name for n in self.site.settings.nodes if n.name not in self.site.gone] if names is None else names
+        names = (
+            [n.name for n in self.site.settings.nodes if n.name not in self.site.gone]
+            if names is None
+            else names
+        )
         answers = zip(names, await asyncio.gather(*map(call, names)), strict=True)
         return {name: answer for name, answer in answers if answer is not None}
 

@@ -88,7 +88,7 @@ def check_report(report: Report | bytes, facts: RosterFacts, timing: Timing, kin
     """
     if isinstance(report, bytes):
         report = decode_report(report)
-    _check_origin(report, facts)
+    check_origin(report, facts)
     if not 0 <= report.window * timing.window_s < TIME_S_MAX:
         raise InputError(f"there is no window {report.window}")
     readings, size = timing.readings, len(facts.kinds)
@@ -112,7 +112,7 @@ def check_report(report: Report | bytes, facts: RosterFacts, timing: Timing, kin
     return report
 
 
-def _check_origin(report: Report, facts: RosterFacts) -> None:
+def check_origin(report: Report, facts: RosterFacts) -> None:
     if report.gateway != facts.gateway:
         raise InputError(f"gateway {facts.gateway!r} cannot report for {report.gateway[:80]!r}")
     if report.site != facts.site and report.site and facts.site:

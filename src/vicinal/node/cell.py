@@ -77,6 +77,7 @@ class HeldCell:
         self._ask = ask
         self._booted_s: float | None = booted_s
         self._wanted = Signal()
+        self._reseated = asyncio.Event()
         self._wanted_s = self._woken_s = float("-inf")
         self._data_dir = data_dir
         self._mesh = mesh
@@ -109,10 +110,21 @@ class HeldCell:
             await asyncio.sleep(0.005)
         return await replica.confirm(claims)
 
+    def take_up(self, seat: Seat) -> None:
+        """After a change of configuration. With other replicas it boots again, as a restart would."""
+        if seat.replicas == self.seat.replicas:
+            self.seat.end_window, self.seat.lateness_windows = seat.end_window, seat.lateness_windows
+            self.seat.retention_windows = seat.retention_windows
+        else:
+            self.seat, self._boot = seat, None
+            self._reseated.set()
+
     async def run(self) -> None:
-        while True:
+        """Until its seat is handed over."""
+        while self.seat.node in self.seat.replicas:
+            self._reseated.clear()
             try:
-                await self._run_once()
+                await together(self._run_once(), self._reseated.wait())
             except (Damaged, Unavailable) as error:
                 if str(error) != self._trouble:
                     log.error("cell %s starts again, and will catch up: %s", self.seat.cell, error)

@@ -3,12 +3,14 @@
 import asyncio
 import gc
 import logging
+import math
 import os
 import resource
 import signal
 import sys
 import time
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import cast
 
@@ -32,6 +34,7 @@ from vicinal.node.rpc.listener import Link
 from vicinal.node.rpc.peers import SITE, CellRequest, Halo, Mesh, ToCell
 from vicinal.node.timekeeper import Restart, Timekeeper
 from vicinal.node.workers.pool import Pool
+from vicinal.replication.interfaces import Seat
 from vicinal.replication.messages import Check, Done
 from vicinal.replication.store import Value
 from vicinal.schema.upstream import NodeStatus
@@ -62,7 +65,7 @@ class Node:
             [str(site.path), name, str(data_dir)],
             background,
             cells=lambda: sum(name in cell.replicas for cell in site.plans[-1].cells),
-            calm_s=lambda: min(cell.calm_s() for cell in self._cells.values()),
+            calm_s=lambda: min((cell.calm_s() for cell in self._cells.values()), default=math.inf),
         )
         self._routes = Routes(site, background)
         self._mender = Mender(site, name, data_dir, mesh, background)
@@ -104,22 +107,25 @@ class Node:
             await self._background.stop()
 
     def _take_up(self, configuration: Configuration) -> None:
-        for name, cell in self._cells.items():
-            seat, now = cell.seat, seat_of(self._site, name, self._name)
-            seat.end_window, seat.lateness_windows = now.end_window, now.lateness_windows
-            seat.retention_windows = now.retention_windows
+        for name, cell in list(self._cells.items()):
+            cell.take_up(self._seat(name))
+            if self._name not in cell.seat.replicas:
+                del self._cells[name]
         self._routes.prepare(configuration)
         self._hold_cells()
+
+    def _seat(self, cell: str) -> Seat:
+        seat = seat_of(self._site, cell, self._name)
+        seat.admit = self._registry.admit
+        seat.intake = CellIntake(self._site, seat, self._server, self._forwarder, self._mesh)
+        return seat
 
     def _hold_cells(self) -> None:
         site, registry = self._site, self._registry
         for name in [cell.id for cell in site.cells_of(self._name) if cell.id not in self._cells]:
-            seat = seat_of(site, name, self._name)
-            seat.admit = registry.admit
-            seat.intake = CellIntake(site, seat, self._server, self._forwarder, self._mesh)
             self._cells[name] = cell = HeldCell(
                 site,
-                seat,
+                self._seat(name),
                 self._data_dir,
                 self._mesh,
                 self._pool,
@@ -131,7 +137,8 @@ class Node:
             self._background.spawn(cell.run()).add_done_callback(self._failed.put_nowait)
 
     async def _until_a_cell_fails(self) -> None:
-        (await self._failed.get()).result()
+        while True:
+            (await self._failed.get()).result()
 
     def _cell(self, cell: str) -> HeldCell:
         if cell not in self._cells:
@@ -144,22 +151,22 @@ class Node:
         return await self._mesh.call(node, cell, request, timeout_s)
 
     async def _from_peer(self, routed: ToCell) -> object:
+        registry = self._registry
+        registry.hear_peer(routed.plan)
+        if isinstance(routed.request, Halo):
+            self._forwarder.hear_halo(routed.request.share)
+            return Done()
+        if routed.cell == SITE and not isinstance(routed.request, reader.PeerRequest):
+            return await registry.handle(cast(SiteRequest, routed.request))
+        return await registry.on_level_terms(routed.holds, routed.uses, partial(self._about_a_cell, routed))
+
+    async def _about_a_cell(self, routed: ToCell) -> object:
         request = routed.request
-        self._registry.hear_peer(routed.plan)
         if isinstance(request, reader.PeerRequest):
             return await self._reads.answer_peer(request, routed.plan)
-        if isinstance(request, Halo):
-            self._forwarder.hear_halo(request.share)
-            return Done()
-        if routed.cell == SITE:
-            return await self._registry.handle(cast(SiteRequest, request))
         if isinstance(request, Check):
             self._registry.check_read(routed.plan)
-        await self._registry.fetch_edit(routed.uses)
-        self._registry.check_holds(routed.holds)
-        answer = await self._cell(routed.cell).handle(cast(CellRequest, request))
-        self._registry.check_holds(routed.holds)
-        return answer
+        return await self._cell(routed.cell).handle(cast(CellRequest, request))
 
     def _committed(self, cell: str, value: Value) -> None:
         self._registry.note_window(value.window)
@@ -184,6 +191,7 @@ class Node:
             cells=[cell.status() for cell in awake],
             gateways=self._ingest.gateway_statuses(),
             problems=problems,
+            warnings=self._registry.warnings,
             counters=dict(self._ingest.counters),
             clock_agreed=agreed_s is not None,
         )

@@ -41,7 +41,7 @@ _COLUMNS = {"gateway": "<i4", "district": "<i4", "kind": "u1", "lat": "<f8", "lo
 
 
 class Cell(msgspec.Struct, frozen=True):
-    """A compact group of whole districts. While it publishes its replicas are fixed: a recut makes new cells."""
+    """A compact group of whole districts. Its replicas are fixed until a recut has ended it."""
 
     id: str
     """Unique across plans, and safe as a file name."""

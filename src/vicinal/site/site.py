@@ -138,7 +138,9 @@ class Site:
             if node.name not in listed and (each.number > 1 or node.name in self.gone)
         }
         if added:
-            self.settings = msgspec.structs.replace(self.settings, nodes=[*self.settings.nodes, *added.values()])
+            self.settings = msgspec.structs.replace(
+                self.settings, nodes=[*self.settings.nodes, *added.values()]
+            )
         self.configurations, self.plans, self._cells = self.configurations + later, plans, cells
 
     def take_up_edits(self) -> None:

@@ -22,9 +22,7 @@ def command(
     ] = None,
     retire_node: Annotated[
         list[str] | None,
-        typer.Option(
-            metavar="NAME", help="Give it no new cells. It serves its history until --hand-over."
-        ),
+        typer.Option(metavar="NAME", help="Give it no new cells. It serves its history until --hand-over."),
     ] = None,
     hand_over: Annotated[
         str | None,

@@ -14,7 +14,7 @@ from cachetools import LRUCache
 from vicinal.aio import Background
 from vicinal.core.errors import Damaged, InputError, Unavailable, VicinalError
 from vicinal.core.report import Assignment, Batch, Report
-from vicinal.core.reportcheck import RosterFacts
+from vicinal.core.reportcheck import RosterFacts, check_origin
 from vicinal.core.roster import Roster
 from vicinal.site.cells import gateway_replicas
 from vicinal.site.gateway_file import links_to
@@ -81,6 +81,7 @@ class Routes:
         route = self.under(due, batch.gateway)
         if route and route.facts.digest == report.roster:
             return route
+        check_origin(report, RosterFacts(batch.gateway, report.roster, b"", due.site))
         roster, listed = self._made_under(batch, report), self._list_of(due)
         districts = {listed.district_of(sensor) or listed.retired.get(sensor) for sensor in roster.sensors}
         owners = [cell.id for cell in listed.cells if not districts.isdisjoint(cell.districts)]
