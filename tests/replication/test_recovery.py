@@ -4,14 +4,15 @@ import asyncio
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from verification.simulation import clients
 from verification.simulation.disk import Platter
 from verification.simulation.loop import VirtualLoop
-from verification.simulation.world import NAMES, TIMING, World, true_s
+from verification.simulation.world import NAMES, TIMING, Host, World, true_s
 from vicinal.aio import monotonic_s
 from vicinal.replication.scheduling.backfill import STARVED_S
-from vicinal.replication.store import Filed
+from vicinal.replication.store import FOREVER, Claim, Filed, digest_of
 
 HOUR_S = 3600.0
 
@@ -164,5 +165,75 @@ def test_gaps_are_filled_while_late_reports_take_all_of_the_first_replicas_time(
             hosts[0].replica.take([(report, "g")])
             await asyncio.sleep(0.1)
         assert all(host.platter.values.keys() >= set(missed) for host in hosts)
+
+    play(story)
+
+
+async def confirms(host, window, end):
+    """Whether a read of [window, end) is confirmed as this host has it."""
+    serials = await host.store.serials(window, end)
+    claim = Claim("cell", window, end, digest_of(serials.items()))
+    return await clients.on(host, lambda replica: replica.confirm([claim])) == [True]
+
+
+def test_damage_to_old_windows_with_a_replica_down_stops_neither_live_reads_nor_its_repair():
+    async def story(world, damaged, other, down):
+        down.crash()
+        await asyncio.sleep(20.7)
+        old = min(damaged.platter.values)
+        world.deaf = {(damaged.name, "Values")}
+        damaged.store.lose([old])
+        assert await confirms(damaged, max(damaged.platter.values), FOREVER)
+        assert not await confirms(damaged, old, old + 1)
+        await clients.propose(damaged, old)
+        assert (old, 1) not in damaged.platter.votes
+        world.deaf = set()
+        await asyncio.sleep(40)
+        assert damaged.platter.values[old] == other.platter.values[old]
+        assert await confirms(damaged, old, old + 1)
+
+    play(story)
+
+
+def test_a_replica_that_returns_with_other_contents_takes_its_peers():
+    async def story(world, odd, *peers):
+        odd.crash()
+        for window, value in odd.platter.values.items():
+            odd.platter.values[window] = replace(value, detail=b"from a trial")
+        odd.boot()
+        await asyncio.sleep(20)
+        assert odd.platter.values.items() <= peers[0].platter.values.items()
+        assert odd.platter.values.keys() >= set(sorted(peers[0].platter.values)[:-1])
+
+    play(story)
+
+
+def test_a_second_process_of_one_node_makes_no_majority_and_is_reported():
+    async def story(world, real, peer, _):
+        real.replica.seat.process = "first"
+        await asyncio.sleep(2)
+        double = Host(world, real.name)
+        double.boot()
+        await asyncio.sleep(0)
+        await asyncio.sleep(0)
+        double.replica.seat.process = "second"
+        await asyncio.sleep(20)
+        assert not double.replica.majority()
+        assert double.platter.values == {}
+        assert real.replica.majority()
+        for host in (double, peer):
+            assert any("two processes run as node a" in problem for problem in host.replica.problems())
+
+    play(story)
+
+
+def test_one_report_from_before_the_site_began_publishes_only_its_own_window():
+    async def story(world, host, *_):
+        first = min(host.platter.values)
+        await clients.on(
+            host, lambda replica: asyncio.wait([replica.take([(Filed.of(first - 500, b"x"), "g")])])
+        )
+        await asyncio.sleep(60)
+        assert [window for window in host.platter.values if window < first] == [first - 500]
 
     play(story)

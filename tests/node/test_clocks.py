@@ -1,0 +1,112 @@
+"""Real nodes whose clocks, and whose gateways' clocks, are set wrong together."""
+
+import json
+import os
+import subprocess
+import sys
+import threading
+import time
+import urllib.request
+from contextlib import closing, suppress
+
+import pytest
+
+from tests.node.tier import Tier, until
+from vicinal.storage.archive import Archive
+
+pytestmark = pytest.mark.live
+NODES, HOUR_S = ("n1", "n2", "n3"), 3600
+CLOCK = """import mmap, struct, time
+with open({path!r}, "rb") as file:
+    dial, real = mmap.mmap(file.fileno(), 8, access=mmap.ACCESS_READ), time.time
+time.time = lambda: real() + struct.unpack_from("q", dial)[0]
+"""
+
+
+class ShiftedTier(Tier):
+    """Every gateway reports each window, at `level`, by a clock that is off by `gateways_error_s`."""
+
+    def __init__(self, root):
+        super().__init__(root / "site", gateways=4)
+        self.cell, self.dial = self.site.plans[0].cells[0].id, root / "dial"
+        self.dial.write_bytes(bytes(8))
+        (root / "sitecustomize.py").write_text(CLOCK.format(path=str(self.dial)))
+        self.level, self.gateways_error_s, self.ended = 20.0, 0, threading.Event()
+        threading.Thread(target=self._report, daemon=True).start()
+
+    def start(self, *names):
+        env = os.environ | {"PYTHONPATH": str(self.dial.parent)}
+        for name in names or NODES:
+            command = [sys.executable, "-m", "vicinal", "central", self.site.path, "--node", name]
+            self.processes[name] = subprocess.Popen(command, env=env)
+
+    def set_nodes(self, error_s):
+        with self.dial.open("r+b") as dial:
+            dial.write(error_s.to_bytes(8, sys.byteorder, signed=True))
+
+    def _report(self):
+        while not self.ended.wait(1.02 - time.time() % 1):
+            error_s = self.gateways_error_s
+            window = int(time.time()) + error_s - 1
+            for number, gateway in enumerate(self.files):
+                self.post(
+                    NODES[number % 3], gateway, [self.report(gateway, window, self.level)], skew_s=error_s
+                )
+
+    def newest(self, node="n1"):
+        with closing(Archive(self.site.data_dir(node), self.cell)) as archive:
+            return (archive.extent() or (0, 0))[1]
+
+    def live_row(self, node="n1", error_s=0):
+        """The newest row as readers get it, if it is exact, of the present, and at the present level."""
+        url = f"http://127.0.0.1:{self.site.node(node).port}/v1/districts?kind=temperature&stat=avg"
+        with suppress(OSError), urllib.request.urlopen(url, timeout=5) as answer:
+            row = json.load(answer)["results"][0]
+            present = -10 < self.newest(node) - time.time() - error_s < 0
+            return row if present and (row["status"], row["mean"]) == ("exact", self.level) else None
+        return None
+
+
+@pytest.fixture
+def tier(tmp_path):
+    tier = ShiftedTier(tmp_path)
+    yield tier
+    tier.ended.set()
+    tier.kill()
+
+
+def test_nodes_that_start_ahead_of_their_gateways_publish_nothing_until_they_are_set(tier):
+    tier.set_nodes(HOUR_S)
+    tier.start()
+
+    def complains():
+        done = subprocess.run(
+            [sys.executable, "-m", "vicinal", "status", tier.site.path], capture_output=True
+        )
+        return b"from the gateways'" in done.stdout
+
+    until(complains)
+    time.sleep(5)
+    assert [tier.newest(node) for node in NODES] == [0, 0, 0]
+    tier.set_nodes(0)
+    assert until(tier.live_row)["version"] < 10
+
+
+def test_a_site_that_published_the_future_recovers_with_higher_versions_and_keeps_its_past(tier):
+    tier.start()
+    until(tier.live_row)
+    past = until(
+        lambda: next(
+            (w for w in range(tier.newest() - 9, tier.newest() - 2) if tier.holds("n1", "g000", w)), 0
+        )
+    )
+    tier.level, tier.gateways_error_s = 50.0, HOUR_S
+    tier.set_nodes(HOUR_S)
+    until(lambda: tier.live_row(error_s=HOUR_S))
+    tier.kill("n3")
+    tier.level, tier.gateways_error_s = 30.0, 0
+    tier.set_nodes(0)
+    assert until(tier.live_row)["version"] > 1000
+    tier.start("n3")
+    assert until(lambda: tier.live_row("n3"))["version"] > 1000
+    assert all(tier.holds(node, "g000", past) and tier.newest(node) < time.time() for node in NODES)
