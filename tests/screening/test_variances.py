@@ -10,6 +10,12 @@ from vicinal.results.table import district_values
 LAYOUT = make_layout(districts=1)
 
 
+def scaled(body, scale):
+    sent = decode_report(body)
+    covariance = (np.frombuffer(sent.covariance, "<f4") * np.float32(scale)).tobytes()
+    return msgspec.msgpack.encode(msgspec.structs.replace(sent, covariance=covariance))
+
+
 def published(scale=1.0, corrections=()):
     """Gateway 0 misses half of its readings, and multiplies their covariances by `scale`."""
     publisher = make_publisher(LAYOUT)
@@ -19,9 +25,7 @@ def published(scale=1.0, corrections=()):
         publisher.absorb_block(publisher.first(window, bodies, []), [])
     readings = make_readings(LAYOUT)
     readings[LAYOUT.city.members[0], ::2] = np.nan
-    sent = decode_report(report(LAYOUT, 0, readings))
-    covariance = (np.frombuffer(sent.covariance, "<f4") * np.float32(scale)).tobytes()
-    body = msgspec.msgpack.encode(msgspec.structs.replace(sent, covariance=covariance))
+    body = scaled(report(LAYOUT, 0, readings), scale)
     block = publisher.first(WINDOW, [body, *reports(LAYOUT, readings, without=[0])], [])
     values = district_values(LAYOUT, block.summary.districts, 0.95)
     return values.hi - values.lo, publisher.warnings()
@@ -40,3 +44,12 @@ def test_a_gain_scales_the_errors_too():
     city = LAYOUT.city
     gains = sorted(Correction(city.sensor_ids[i], 1, 0, 1.25) for i in range(len(city)) if city.kind[i] == 1)
     assert published(corrections=tuple(gains))[0] / published()[0] == pytest.approx([1, 1.25, 1, 1], rel=0.01)
+
+
+def test_sensors_that_sit_at_their_floor_may_be_sure_of_it():
+    publisher, readings = make_publisher(LAYOUT), np.zeros((len(LAYOUT.city), 10), np.float32)
+    readings[:, 3] = np.nan
+    for window in range(WINDOW, WINDOW + 3):
+        bodies = [scaled(body, 1e-12) for body in reports(LAYOUT, readings, window=window)]
+        publisher.absorb_block(publisher.first(window, bodies, []), [])
+    assert publisher.warnings() == []

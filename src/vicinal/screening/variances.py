@@ -24,10 +24,10 @@ def absurd_errors(
     missed, step, kind = 1 - count / readings, memory.step[sensors], city.kind[sensors]
     own = CAUTION * step * np.sqrt(missed * readings / count)
     # A sensor that smoke has just reached swings far more than it used to.
-    swing = 3 * np.nan_to_num(np.abs(mean - memory.value[sensors]), nan=np.inf)
-    swing = np.minimum(swing, np.abs(mean)) + 10 * first_steps(layout.kinds)[kind]
+    move = np.abs(mean - memory.value[sensors])
+    swing = np.fmin(3 * move, np.abs(mean)) + 10 * first_steps(layout.kinds)[kind]
     wide = (sd > TOO_WIDE * own) & (sd > swing) | (leq_sd > LEQ_SD_MAX_DB)
     # One sensor may rightly be sure of itself. All of a gateway's, when all of them move, may not.
     group = np.unique(city.gateway[sensors].astype(np.int64) * 256 + kind, return_inverse=True)[1]
-    least = TOO_NARROW * missed * step / np.sqrt(readings)
+    least = TOO_NARROW * missed * np.fmin(step, np.nan_to_num(move)) / np.sqrt(readings)
     return wide | (np.bincount(group, sd) < np.bincount(group, least))[group], own
