@@ -1,11 +1,13 @@
 """Reports made from readings: exact where they can be, honest where they cannot."""
 
+import msgspec
 import numpy as np
 import pytest
 
 from tests.gateway.street import TIMING, make_readings, make_roster, unpack
+from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kind, Kinds
-from vicinal.core.report import lower_triangle
+from vicinal.core.report import REPORT_BYTES_MAX, check_gateway_size, lower_triangle
 from vicinal.core.spread import offsets_at
 from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.aggregate import Closer
@@ -141,3 +143,31 @@ def test_any_readings_give_a_report_that_the_centre_accepts(seed):
         low, high = np.array([Kinds().of(kind) for kind in roster.kinds]).T[:, :, None]
         expected = ((readings >= low) & (readings <= high)).sum(axis=1)
         assert (expected == (unpack(body, roster, timing)[1] if body else 0)).all()
+
+
+def test_bounds_hold_when_readings_are_rejected_for_their_value():
+    """A third of the thermometers turn each value below their usual one into nonsense."""
+    truth = make_readings(ROSTER, 1200, memory=0.2)
+    given = np.where(
+        (truth < truth.mean(axis=1, keepdims=True)) & (np.arange(50) < 16)[:, None], -3276, truth
+    )
+    sensors, sums = [], []
+    for report, counts, means in close_all(given):
+        errors = truth[:, (report.window - 1000) * 10 :][:, :10].mean(axis=1) - means
+        _, rows, matrix = next(covariances(report, counts))
+        sensors += list(errors[rows] / np.sqrt(matrix.diagonal()))
+        sums.append(errors[rows].sum() / np.sqrt(matrix.sum()))
+    for errors, curves in ((sensors, SENSOR_CURVES), (sums, DISTRICT_CURVES)):
+        assert np.mean(np.abs(errors) < offsets_at(curves, 0.8)[0, 0]) >= 0.8
+
+
+@pytest.mark.parametrize(("kinds", "most"), [((2,), 713), ((1, 2), 1004), ((0, 1, 2), 1227)])
+def test_the_largest_report_of_the_largest_gateway_fits_a_batch(kinds, most):
+    check_gateway_size("g", kinds * (most // len(kinds)))
+    with pytest.raises(InputError, match="too many"):
+        check_gateway_size("g", kinds * (most // len(kinds) + 1))
+    roster = msgspec.structs.replace(make_roster(most), kinds=kinds * (most // len(kinds)))
+    readings = make_readings(roster, 10)
+    readings[:, 4] = np.inf
+    body = Closer(roster, TIMING, Kinds(), "0123456789abcdef").close(7, readings)
+    assert unpack(body, roster) and 0.98 * REPORT_BYTES_MAX < len(body) <= REPORT_BYTES_MAX

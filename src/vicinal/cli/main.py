@@ -24,12 +24,13 @@ def build(names: list[str]) -> typer.Typer:
         """City sensor readings, with honest bounds, that keep coming when gateways die."""
 
     for name in names:
-        command = importlib.import_module(f"{commands.__name__}.{name}").command
+        module = importlib.import_module(f"{commands.__name__}.{name}")
+        command = module.command
         spelling = name.rstrip("_").replace("_", "-")
         if isinstance(command, typer.Typer):
             app.add_typer(command, name=spelling)
         else:
-            app.command(spelling)(command)
+            app.command(spelling, context_settings=getattr(module, "CONTEXT", None))(command)
     return app
 
 

@@ -1,17 +1,67 @@
-"""`python -m vicinal.gateway SITE ID DATA MQTT LISTEN`: the process that `vicinal gateway` becomes."""
+"""`vicinal gateway` without the rest of the command line. A pole installs only this, and it is what runs."""
 
+import argparse
+import os
 import sys
 from pathlib import Path
 
-from vicinal.core.errors import VicinalError
-from vicinal.core.logs import start_logging
-from vicinal.gateway.service import run
+import msgspec
 
-if __name__ == "__main__":
-    site, gateway_id, data, *options = sys.argv[1:]
-    start_logging(gateway_id)
+from vicinal.core.errors import InputError, VicinalError
+from vicinal.core.logs import start_logging
+from vicinal.gateway import control
+from vicinal.site import paths
+
+
+def _parser() -> argparse.ArgumentParser:
+    top = argparse.ArgumentParser(prog="vicinal", description="This install holds only the gateway.")
+    text = "Run one gateway, or steer one that is running."
+    parser = top.add_subparsers(required=True).add_parser("gateway", help=text, description=text)
+    add, sending = parser.add_argument, parser.add_mutually_exclusive_group()
+    add("site", metavar="SITE", type=Path, help="The site's folder, or this gateway's bundle.")
+    add("--id", required=True, help="The gateway's id in sensors.csv.")
+    add("--data", metavar="DIR", type=Path, help="Its spool. Default: inside SITE.")
+    add("--mqtt", metavar="mqtt://HOST:PORT/TOPIC", default="", help="Also take readings from this broker.")
+    add("--listen", metavar="HOST", default="", help="Take datagrams on this address. Default: loopback.")
+    sending.add_argument("--hold", action="store_true", help="Make it stop sending, but go on spooling.")
+    sending.add_argument("--resume", action="store_true", help="Make it send again.")
+    add("--trust-clock", action="store_true", help="Release reports that an unconfirmed clock filed.")
+    add("--status", action="store_true", help="Print its backlog and counters as JSON.")
+    return top
+
+
+def _obey(options: argparse.Namespace) -> None:
+    from vicinal.site.gateway_file import GatewayFile
+
+    data = options.data or paths.gateway_data(options.site, options.id)
+    orders = {
+        control.hold: options.hold,
+        control.resume: options.resume,
+        control.trust_clock: options.trust_clock,
+    }
+    if not (options.status or any(orders.values())):
+        from vicinal.gateway.service import run
+
+        start_logging(options.id)
+        run(options.site, options.id, data, options.mqtt, options.listen)
+        return
+    GatewayFile.load(options.site, options.id)
+    if not (data / "spool").is_dir():
+        raise InputError(f"no gateway has run on {data}; give the running gateway's folder with --data")
+    for order in filter(orders.get, orders):
+        order(data)
+    if options.status:
+        print(msgspec.json.format(msgspec.json.encode(control.read_status(data))).decode())
+
+
+def main() -> None:
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     try:
-        run(Path(site), gateway_id, Path(data), *options)
+        _obey(_parser().parse_args())
     except (VicinalError, OSError) as error:
         print(f"vicinal: {error}", file=sys.stderr)
         sys.exit(2)
+
+
+if __name__ == "__main__":
+    main()

@@ -28,12 +28,6 @@ class Status(msgspec.Struct, frozen=True):
     format: int = 1
 
 
-def require_gateway(data_dir: Path) -> None:
-    """An order that is left in the wrong folder would seem to be obeyed."""
-    if not (data_dir / "spool").is_dir():
-        raise InputError(f"no gateway has run on {data_dir}; give the running gateway's folder with --data")
-
-
 def hold(data_dir: Path) -> None:
     """The gateway sends nothing until `resume`. It goes on closing and spooling windows."""
     data_dir.mkdir(parents=True, exist_ok=True)

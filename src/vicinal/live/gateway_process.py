@@ -13,6 +13,7 @@ import uvloop
 from vicinal.core.logs import start_logging
 from vicinal.gateway import datagram, service
 from vicinal.gateway.config import current_file
+from vicinal.gateway.inputs.settings import read_inputs
 from vicinal.site.gateway_file import GatewayFile, Link
 from vicinal.site.port_allocation import LOOPBACK
 from vicinal.site.settings import read_settings
@@ -59,12 +60,12 @@ def run_one(site: str, gateway: str, data: str) -> None:
 def run_many(site: str, data: dict[str, str]) -> None:
     """Each gateway has its own socket, spool and connection."""
     start_logging("gateways", logging.WARNING)
-    settings = read_settings(Path(site))
+    settings, inputs = read_settings(Path(site)), read_inputs(Path(site))
 
     async def run() -> None:
         async with asyncio.TaskGroup() as tasks:
             for gateway, folder in data.items():
                 file = GatewayFile.load(site, gateway, settings)
-                tasks.create_task(service.Gateway(file, Path(folder)).run())
+                tasks.create_task(service.Gateway(file, Path(folder), inputs=inputs).run())
 
     uvloop.run(run())

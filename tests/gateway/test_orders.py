@@ -1,0 +1,60 @@
+"""Real nodes order real gateways to send what they withhold, and what a restore has lost."""
+
+import shutil
+import time
+
+import numpy as np
+import pytest
+
+from tests.node.changing import ChangingTier, exact_throughout, level
+from tests.node.tier import TIMING
+from tests.site.cities import vicinal
+from vicinal.gateway.notices import Notices
+from vicinal.gateway.spool.spool import Spool
+from vicinal.gateway.windowing.aggregate import Closer
+
+pytestmark = pytest.mark.live
+
+
+@pytest.fixture
+def tier(tmp_path):
+    tier = ChangingTier(tmp_path, gateways=4)
+    try:
+        tier.start()
+        yield tier
+    finally:
+        tier.close()
+
+
+def test_the_operator_releases_from_the_centre_what_an_earlier_boot_filed(tier):
+    (name, file), other, *_ = tier.files.items()
+    tier.start_gateways([other[0]])
+    tier.ready()
+    sensors, first = file.roster.sensors, int(time.time())
+    spool, closer = (
+        Spool(tier.root / "gateways" / name, Notices(name)),
+        Closer(file.roster, TIMING, file.kind_table),
+    )
+    for window in range(first, first + 3):
+        spool.add(window, 7, closer.close(window, np.array([[level(s, window)] for s in sensors], "f4")), b"")
+    exact_throughout(tier.client(), other[1].roster.sensors[0], first + 3, first + 4)
+    tier.start_gateways([name])
+    assert "released 3 reports" in vicinal("release", tier.site.path, "--gateway", name)
+    exact_throughout(tier.client(), sensors[0], first, first + 3)
+
+
+def test_after_all_three_nodes_are_restored_gateways_send_what_the_backup_lacks(tier):
+    tier.start_gateways(tier.files)
+    tier.ready()
+    sensor, first, backup = next(iter(tier.rows)), int(time.time()) + 1, tier.root / "backup"
+    exact_throughout(tier.client(), sensor, first, first + 2)
+    vicinal("backup", tier.root / "n1", "--node", "n1", "--data", tier.data("n1"), "--out", backup)
+    end = int(time.time()) + 5
+    exact_throughout(tier.client(), sensor, first, end)
+    tier.kill()
+    for node in ("n1", "n2", "n3"):
+        shutil.rmtree(tier.data(node))
+        vicinal("restore", tier.root / node, backup, "--node", node, "--data", tier.data(node))
+    tier.start()
+    tier.ready()
+    exact_throughout(tier.client(), sensor, first, end)
