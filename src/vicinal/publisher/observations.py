@@ -157,33 +157,44 @@ class Received:
             if made_up:
                 self.simulated[indices.layout.row_total[np.isin(indices.row_gateway, made_up)]] = True
 
-        noise, part = indices.has_leq[sensors], (count > 0) & (count < indices.readings)
-        sd, leq, leq_sd = np.zeros((3, len(sensors)), np.float32)
-        leq[:] = np.nan
-        leq[noise] = _floats([report.leqs for report in reports])
-        leq_sd[noise & part] = _floats([report.leq_sds for report in reports])
-        mean, gain = _floats([report.means for report in reports]), None
+        with_leq = np.flatnonzero(indices.has_leq.take(sensors))
+        mean, leq = _floats([r.means for r in reports]), _floats([r.leqs for r in reports])
+        gain = None
         if correction:
             gain, offset = correction[0][sensors], correction[1][sensors]
-            mean, leq = gain * mean + offset, leq + offset
-        new_variance: Floats = np.zeros(indices.pairs)
-        if part.any():
-            place = np.repeat(np.arange(len(reports)), [len(report.counts) // 2 for report in reports])
-            group = (place * 256 + city.kind[sensors])[part]
-            pair = np.where(fuller, indices.sensor_pair[sensors], indices.pairs)[part]
+            mean, leq = gain * mean + offset, leq + offset[with_leq]
+        # Usually every sensor is new, and a slice copies nothing.
+        kept = slice(None) if fuller.all() else fuller
+        taken, part = sensors[kept], np.flatnonzero((count > 0) & (count < indices.readings))
+        if len(part) or self.sd.any() or self.leq_sd.any():
+            self._merge_errors(reports, sensors, fuller, part, gain, halo)
+        self.count[taken], self.mean[taken] = count[kept], mean[kept]
+        self.leq[sensors[with_leq[fuller[with_leq]]]] = leq[fuller[with_leq]]
+        if any(report.suspects or report.rejected for report in reports):
+            flagged, rejected = _marks(reports, len(sensors))
+            self.suspect[sensors[flagged & fuller]] = self.rejected[sensors[rejected]] = True
+
+    def _merge_errors(
+        self, reports: list[Report], sensors: Ints, fuller: Bools, part: Ints, gain: Floats | None, halo: bool
+    ) -> None:
+        """`part` gives the places in `sensors` of the part-filled ones. Those that are `fuller` are taken."""
+        indices, filled, taken = self.indices, sensors[part], sensors[fuller]
+        sd, leq_sd = np.zeros((2, len(part)), np.float32)
+        variance: Floats = np.zeros(indices.pairs)
+        if len(part):
+            ends = np.cumsum([len(report.counts) // 2 for report in reports])
+            group = np.searchsorted(ends, part, "right") * 256 + indices.layout.city.kind[filled]
+            pair = np.where(fuller[part], indices.sensor_pair[filled], indices.pairs)
             triangles = _floats([report.covariance for report in reports])
-            sd[part], new_variance = _read_triangles(
+            sd[:], variance = _read_triangles(
                 triangles, group, pair, indices.pairs, None if gain is None else gain[part]
             )
-
-        sd, leq_sd, taken = rounded_up(sd), rounded_up(leq_sd), sensors[fuller]
+            leq_sd[indices.has_leq[filled]] = _floats([report.leq_sds for report in reports])
         if not halo:
-            self._replace_variance(taken, new_variance)
-        self.count[taken] = count[fuller]
-        self.mean[taken] = mean[fuller]
-        self.sd[taken], self.leq[taken], self.leq_sd[taken] = sd[fuller], leq[fuller], leq_sd[fuller]
-        flagged, rejected = _marks(reports, len(sensors))
-        self.suspect[sensors[flagged & fuller]] = self.rejected[sensors[rejected]] = True
+            self._replace_variance(taken, variance)
+        self.sd[taken] = self.leq_sd[taken] = 0
+        new = fuller[part]
+        self.sd[filled[new]], self.leq_sd[filled[new]] = rounded_up(sd[new]), rounded_up(leq_sd[new])
 
     def _replace_variance(self, taken: Ints, new_variance: Floats) -> None:
         """No report gives the covariance between its sensors and another's, so standard deviations add."""

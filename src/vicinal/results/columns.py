@@ -37,7 +37,9 @@ def pack(array: NDArray[Any]) -> Column:
 def unpack(column: Column) -> NDArray[Any]:
     size, width = math.prod(column.shape), np.dtype(column.dtype).itemsize
     planes = np.frombuffer(column.planes, np.uint8).reshape(width, -1)
-    bits = stored = np.stack(list(planes), axis=1).reshape(-1).view(f"<u{width}")
+    bits = stored = np.empty(planes.shape[1], f"<u{width}")
+    for place, plane in enumerate(planes if len(stored) else ()):
+        stored.view(np.uint8)[place::width] = plane
     if column.usual is not None:
         bits = np.full(size, column.usual, stored.dtype)
         if column.unusual:

@@ -55,6 +55,7 @@ class BuddyCheck:
 
     def __init__(self, xy_m: Floats, gateway: Ints, kind: KindSpec) -> None:
         self.neighbours, self._gateway = Neighbours(xy_m), gateway
+        self._gateway_size = np.bincount(gateway)
         span = kind.high - kind.low
         self._knee = (kind.margin / KNEES or span / 2000) if kind.transform == "root" else None
         self._learned = not kind.margin
@@ -73,14 +74,14 @@ class BuddyCheck:
         # Only a sensor that is far from the network, or beside one that is raised, can score `RELEASE`.
         excess = (x - usual) / margin
         near_raised = np.abs(excess) > RELEASE
-        far = (np.abs(excess) > 1) | near_raised & suspect
+        far = np.flatnonzero((np.abs(excess) > 1) | near_raised & suspect)
         near_raised[self.neighbours.of(np.flatnonzero(excess > RELEASE))] = True
         singles = np.flatnonzero(near_raised & wanted)
         score[singles] = self._single_scores(x, singles, usual, margin)
-        if len(heard) > QUORUM and (far & wanted).any():
+        if len(heard) > QUORUM and wanted[far].any():
             for why, (members, label) in (
-                (Cause.PATCH, self._patches(x, np.flatnonzero(far), len(heard), usual, margin)),
-                (Cause.GATEWAY, self._gateways(heard, far, wanted)),
+                (Cause.PATCH, self._patches(x, far, len(heard), usual, margin)),
+                (Cause.GATEWAY, self._gateways(x, far, wanted)),
             ):
                 found = self._group_scores(x, members, label, usual, margin)
                 cause[members[found > 1]] = why
@@ -119,14 +120,14 @@ class BuddyCheck:
         echo = -np.sort(-around[:, :close], axis=1)[:, 1] - middle
         return np.where(echo == echo, np.minimum(spread, echo), spread)
 
-    def _gateways(self, heard: Ints, far: Bools, wanted: Bools) -> tuple[Ints, Ints]:
+    def _gateways(self, x: Floats, far: Ints, wanted: Bools) -> tuple[Ints, Ints]:
         """The sensors of the gateways that could be odd, and their gateways."""
-        gateway, gateways = self._gateway[heard], int(self._gateway.max()) + 1
-        mostly = 2 * np.bincount(self._gateway[far], minlength=gateways) > np.bincount(
-            gateway, minlength=gateways
-        )
-        mostly &= np.bincount(self._gateway[far & wanted], minlength=gateways) > 0
-        return heard[mostly[gateway]], gateway[mostly[gateway]]
+        size, gateway = self._gateway_size, self._gateway[far]
+        heard = size - np.bincount(self._gateway[x != x], minlength=len(size))
+        mostly = 2 * np.bincount(gateway, minlength=len(size)) > heard
+        mostly &= np.bincount(gateway[wanted[far]], minlength=len(size)) > 0
+        members = np.flatnonzero(mostly.take(self._gateway) & (x == x)) if mostly.any() else far[:0]
+        return members, self._gateway[members]
 
     def _patches(self, x: Floats, far: Ints, heard: int, usual: float, margin: float) -> tuple[Ints, Ints]:
         """The sensors of the patches that could be odd, and their patches."""
