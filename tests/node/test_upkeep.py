@@ -148,19 +148,19 @@ def test_damage_that_a_later_cell_meets_is_not_taken_for_its_own(lone):
 
 def test_retention_deletes_nothing_that_is_recent_by_the_gateways_clocks(lone, monkeypatch):
     wall_s = time.time
-    expired, kept = (int(wall_s()) - days * DAY_S for days in (4, 1))
+    expired, kept, newest = (int(wall_s()) - 60 - days * DAY_S for days in (3, 1, 0))
     monkeypatch.setattr(upkeep, "SCRUB_PAUSE_S", 0.2)
     monkeypatch.setattr(time, "time", lambda: wall_s() + 365 * DAY_S)
     scrubbed = CellFiles(lone.data, lone.cell).scrubbed
 
     async def run():
         store = await SqliteStore.open(lone.data, lone.cell)
-        await store.commit([Value(window, 1, b"", b"", b"") for window in (expired, kept)])
+        await store.commit([Value(window, 1, b"", b"", b"") for window in (expired, kept, newest)])
         await store.close()
         async with lone.running():
             lone.node._clock.hear_gateway("g", wall_s(), asyncio.get_running_loop().time())
             await lone.until(lambda: scrubbed.exists() and scrubbed.read_text() == str(expired // SPAN))
-            assert lone.extent() == (expired, kept)
+            assert lone.extent() == (expired, newest)
             monkeypatch.setattr(time, "time", wall_s)
             await lone.until(lambda: lone.extent()[0] != expired)
             assert lone.extent()[0] == kept
