@@ -40,7 +40,9 @@ class GatewayCore:
         self._queue = FairQueue(self._file_piece)
         self._made: list[Entry] = []
         self._next = self.timing.window_at(now_s)
-        self._jumped_s = -math.inf
+        self._jumped_s = self._allowed_s = -math.inf
+        self._allowed = range(0)
+        """The windows that readings could be stamped in at `_allowed_s`."""
         self._resent: set[tuple[float, float]] = set()
         self.follow(file, now_s)
 
@@ -103,24 +105,30 @@ class GatewayCore:
 
     def _is_behind(self, now_s: float) -> bool:
         """Whether a window other than the present one has ended or changed."""
-        if self.timing.window_at(now_s) > self._next:
-            return True
-        return any(len(each.buffer.changed) > (self._next in each.buffer.changed) for each in self.lists)
+        for each in self.lists:
+            if len(each.buffer.changed) > (self._next in each.buffer.changed):
+                return True
+        return now_s >= (self._next + 1) * self.timing.window_s
 
     def _is_crowded(self) -> bool:
         return any(each.buffer.crowded() and min(each.buffer.sheets) < self._next - 2 for each in self.lists)
 
-    def _file_piece(self, piece: Datagram, now_s: float) -> int:
+    def _allow(self, now_s: float) -> range:
         """A clock that seems wrong accepts what is stamped by the right one too, for `recovery` to place."""
         right_s, window_at = now_s - self.clock.error_s, self.timing.window_at
         oldest_s = min(now_s, right_s) - self.file.lateness_days * 86_400
         if now_s < self._jumped_s + AFTER_JUMP_S:
             oldest_s = self._jumped_s
-        allowed = range(max(window_at(oldest_s), 0), window_at(max(now_s, right_s)) + 2)
+        return range(max(window_at(oldest_s), 0), window_at(max(now_s, right_s)) + 2)
+
+    def _file_piece(self, piece: Datagram, now_s: float) -> int:
+        """Returns the work that it took."""
+        if not 0 <= now_s - self._allowed_s < 0.5:
+            self._allowed_s, self._allowed = now_s, self._allow(now_s)
         work = PIECE_WORK + piece.values.size
         for each in self.lists:
             sheets = len(each.buffer.sheets)
-            each.buffer.hear(piece, now_s, allowed)
+            each.buffer.hear(piece, now_s, self._allowed)
             work += WINDOW_WORK * (len(each.buffer.sheets) - sheets)
         return work
 

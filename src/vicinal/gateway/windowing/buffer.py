@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 import numpy as np
 
-from vicinal.core.arrays import Floats, Ints
+from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.channels import limits_of
 from vicinal.core.kinds import Kinds
 from vicinal.core.roster import Roster
@@ -45,6 +45,7 @@ class ReadingBuffer:
         self.changed: dict[int, float] = {}
         """Windows with readings that no report holds yet, and when the first of those came."""
         self.names = roster.names(kind_table)
+        self._numbers = np.arange(len(self.names))
         self.arrivals = Arrivals(len(self.names), timing)
         pairs = enumerate(zip(roster.sensors, roster.kinds, strict=True))
         self._row = {f"{sensor}/{kind_table[code].name}": row for row, (sensor, code) in pairs}
@@ -104,36 +105,44 @@ class ReadingBuffer:
         return bool(missing[alive].any())
 
     def _hear_many(self, piece: Datagram, window: int, stamp: int, now_s: float) -> None:
-        rows, values, distinct = self._screened(piece)
-        if not values.size:
+        rows, values, given, distinct = self._screened(piece)
+        count, heard = int(np.count_nonzero(given)), rows
+        if count < given.size:
+            heard = self._numbers[rows][given.any(axis=1)]
+        if not count:
             return
-        self.arrivals.note(rows, *(piece.span_s or (piece.time_s, piece.time_s)), now_s)
-        sheet, first = self._sheet(window), stamp // self._period_ms
-        if sheet is None and stamp < self._window_ms - self._early_ms:
-            self._tally.add("repeats", count=values.size)
+        self.arrivals.note(heard, *(piece.span_s or (piece.time_s, piece.time_s)), now_s)
+        sheet, first, instants = self._sheet(window), stamp // self._period_ms, values.shape[1]
+        if sheet is None:
+            self._tally.add("repeats", count=count)
             return
-        stamps = stamp + self._period_ms * np.arange(values.shape[1])
-        rest = values == values
-        if sheet and distinct and not (sheet.extra or self._may_straddle(stamp)):
-            where = rows, slice(first, first + values.shape[1])
-            held = sheet.values[where]
-            free = rest & np.isnan(held)
-            if count := int(np.count_nonzero(free)):
-                if count == free.size:
-                    sheet.values[where], sheet.stamps[where] = values, stamps
-                else:
-                    sheet.values[where] = np.where(free, values, held)
-                    sheet.stamps[where] = np.where(free, stamps, sheet.stamps[where])
-                accepted = int(np.count_nonzero(free & (values < np.inf)))
-                self._note(window, sheet, rows, stamps[-1], accepted, now_s, piece.simulated)
-            rest ^= free
-        if np.count_nonzero(rest):
-            numbers = np.arange(len(self.names))[rows].tolist()
-            for i, k in np.argwhere(rest).tolist():
-                self.file(numbers[i], window, stamps.item(k), values.item(i, k), now_s, piece.simulated)
+        where = rows, slice(first, first + instants)
+        plain = distinct and not (sheet.extra or self._may_straddle(stamp))
+        if plain and np.count_nonzero(np.isnan(sheet.values[where])) == given.size:
+            sheet.values[where] = values
+            sheet.stamps[where] = stamp if instants == 1 else stamp + self._period_ms * np.arange(instants)
+            accepted = count if values is piece.values else int(np.count_nonzero(np.isfinite(values)))
+            self._note(
+                window,
+                sheet,
+                heard,
+                stamp + self._period_ms * (instants - 1),
+                accepted,
+                now_s,
+                piece.simulated,
+            )
+            return
+        numbers = self._numbers[rows].tolist()
+        for i, k in np.argwhere(given).tolist():
+            self.file(
+                numbers[i], window, stamp + self._period_ms * k, values.item(i, k), now_s, piece.simulated
+            )
 
-    def _screened(self, piece: Datagram) -> tuple[Ints | slice, Floats, bool]:
-        """The rows with readings, their values (infinite if impossible), and whether no row repeats."""
+    def _screened(self, piece: Datagram) -> tuple[Ints | slice, Floats, Bools, bool]:
+        """The known sensors' rows, their values, which of those are given, and whether no row repeats.
+
+        An impossible value becomes infinite.
+        """
         rows: Ints | slice = slice(None)
         values, distinct = piece.values, True
         if piece.sensors != self.names:
@@ -143,15 +152,11 @@ class ReadingBuffer:
                 self._tally.add("unknown_sensor", piece.sensors[places.index(-1)], places.count(-1))
                 rows, values = rows[rows >= 0], values[rows >= 0]
             distinct = len(set(places) - {-1}) == len(rows)
-        possible = (values >= self._low[rows, None]) & (values <= self._high[rows, None])
-        if np.count_nonzero(possible) < possible.size:
-            given, rows = values == values, np.arange(len(self.names))[rows]
-            if count := int(np.count_nonzero(wrong := given ^ possible)):
-                self._tally.add("impossible", self.names[rows[wrong.any(axis=1).argmax()]], count)
-                values = np.where(wrong, np.float32("inf"), values)
-            heard = given.any(axis=1)
-            rows, values = rows[heard], values[heard]
-        return rows, values, distinct
+        wrong = (values < self._low[rows, None]) | (values > self._high[rows, None])
+        if count := int(np.count_nonzero(wrong)):
+            self._tally.add("impossible", self.names[self._numbers[rows][wrong.any(axis=1).argmax()]], count)
+            values = np.where(wrong, np.float32("inf"), values)
+        return rows, values, values == values, distinct
 
     def file(self, row: int, window: int, stamp: int, value: float, now_s: float, simulated: bool) -> None:
         """Files one reading, unless it is a copy. An infinite value only marks its period as rejected."""
