@@ -1,0 +1,221 @@
+"""One machine: a real `Registry` and real `HeldCell`s, on simulated disks, workers and connections."""
+
+import asyncio
+import shutil
+from contextlib import ExitStack
+from functools import partial
+from random import Random
+from types import SimpleNamespace
+from unittest.mock import patch
+
+from verification.simulation.disk import FakeStore, Platter
+from verification.simulation.world import EPOCH_S, TIMING, true_s
+from vicinal.aio import Background
+from vicinal.core.errors import Unavailable
+from vicinal.node import cell as cell_module
+from vicinal.node.cell import HeldCell, seat_of
+from vicinal.node.cluster import config_state
+from vicinal.node.cluster.config_state import Registry
+from vicinal.node.rpc.peers import SITE, ToCell
+from vicinal.replication.clock import AgreedClock
+from vicinal.site import files
+from vicinal.site.site import Site
+
+
+def named_by(data):
+    """Reports and summaries begin with the number of the configuration that they name."""
+    return int(data.split()[0])
+
+
+class CheckedStore(FakeStore):
+    """Fails the run if it is given anything whose configuration is not on the same disk."""
+
+    problems = ()
+
+    def __init__(self, machine, cell):
+        world = machine.world
+        platter = machine.platters.setdefault(cell, Platter())
+        super().__init__(platter, lambda: world.random.expovariate(300), partial(world.on_commit, cell))
+        self._machine = machine
+
+    async def add_reports(self, reports):
+        self._check(report.body for report in reports)
+        await super().add_reports(reports)
+
+    async def save_vote(self, vote):
+        self._check([vote.value.summary] if vote.value else [])
+        await super().save_vote(vote)
+
+    async def commit(self, values):
+        self._check(value.summary for value in values)
+        await super().commit(values)
+
+    async def close(self):
+        self.crashed = True
+
+    def _check(self, items):
+        if not self.crashed and max(map(named_by, items), default=0) > self._machine.site.newest.number:
+            self._machine.world.fail(f"{self._machine.name} stored something before its configuration")
+
+
+class FakeWorker:
+    """Stands in for `WorkerBuilder`. A block names the list that is due, and no two builds are the same."""
+
+    ready = running = True
+    history_windows = 10
+    health = None
+
+    def __init__(self, machine, _, on_commit):
+        self._site, self._random, self.committed = machine.site, machine.world.random, on_commit
+
+    async def build(self, window, previous, reports):
+        await asyncio.sleep(self._random.expovariate(20))
+        summary = previous.summary if previous else b"%d" % self._site.due(window).number
+        return summary, (previous.detail if previous else b"") + self._random.randbytes(4)
+
+    async def run(self, replica, beside):
+        await beside()
+
+    async def do(self, job):
+        return SimpleNamespace(first=None)
+
+    async def last_snapshot(self):
+        return b"model"
+
+    def forget_commits(self):
+        pass
+
+
+class Machine:
+    """It is its own node's `Mesh` and `Pool`, and joins the parts as `Node` does."""
+
+    strangers = frozenset()
+
+    def __init__(self, world, name):
+        self.world, self.name, self.data_dir = world, name, world.folder / name
+        self.data_dir.mkdir()
+        self.platters, self.stores, self.callers, self.cells = {}, [], {}, {}
+        self.site = self.clock = self.registry = self.tasks = self._backup = None
+        self.lost = False
+        """Its disk has lost something, and it has not caught up since."""
+
+    def boot(self):
+        self.site, self.cells, self.tasks = Site.start(self.world.bundle, self.data_dir), {}, Background()
+        timeline = self.clock and self.clock.timeline
+        self.clock = AgreedClock(true_s, timeline=timeline, made_s=EPOCH_S, silence_s=TIMING.window_s + 2)
+        access = SimpleNamespace(revision=0, damage={}, reload=lambda: None, needs_mending=lambda: False)
+        self.registry = Registry(
+            self.site, self.name, self.data_dir, access, self, self.clock, self.tasks, self.cells, self._take_up
+        )
+        self._take_up(None)
+        self.tasks.spawn(self.registry.run())
+
+    async def crash(self):
+        tasks, self.tasks = self.tasks, None
+        for store in self.stores:
+            store.crashed = True
+        if tasks:
+            await tasks.stop()
+
+    def back_up(self):
+        folder = self.data_dir.with_suffix(".backup")
+        shutil.rmtree(folder, ignore_errors=True)
+        shutil.copytree(self.data_dir, folder)
+        self._backup = {cell: platter.copy() for cell, platter in self.platters.items()}
+
+    def lose_disk(self, restore):
+        shutil.rmtree(self.data_dir)
+        self.lost, self.platters = True, {}
+        if restore and self._backup is not None:
+            shutil.copytree(self.data_dir.with_suffix(".backup"), self.data_dir)
+            self.platters = {cell: platter.copy() for cell, platter in self._backup.items()}
+        self.data_dir.mkdir(exist_ok=True)
+
+    def caught_up(self):
+        """With the chain, and with every cell."""
+        whole = self.tasks and self.site.newest.number == self.world.operator.newest.number
+        cells = whole and all(cell.status().caught_up for cell in self.cells.values())
+        return bool(cells and self.registry._succession.informed())
+
+    def thaw_s(self):
+        return 0.0
+
+    async def call(self, peer, cell, request, timeout_s):
+        routed = ToCell(cell, request, len(self.site.plans), self.site.newest.number, self.registry.edit_in_use)
+        reply, target = asyncio.get_running_loop().create_future(), self.world.hosts[peer]
+        self.world.send(self, target, request, lambda: target.receive(self, routed, reply))
+        try:
+            async with asyncio.timeout(timeout_s):
+                answer = await reply
+        except TimeoutError:
+            raise Unavailable("timed out") from None
+        if isinstance(answer, Unavailable):
+            raise answer
+        return answer
+
+    def receive(self, caller, routed, reply):
+        def answer(message):
+            self.world.send(self, caller, message, lambda: reply.done() or reply.set_result(message))
+
+        async def handle(registry):
+            try:
+                if routed.cell == SITE:
+                    answer(await registry.handle(routed.request))
+                else:
+                    asked = partial(self._ask, self.name, routed.cell, routed.request, 0)
+                    answer(await registry.on_level_terms(routed.holds, routed.uses, asked))
+            except Unavailable as error:
+                answer(error)
+
+        if self.tasks:
+            self.tasks.spawn(handle(self.registry))
+        else:
+            answer(Unavailable("connection refused"))
+
+    async def _ask(self, node, cell, request, timeout_s):
+        if node != self.name:
+            return await self.call(node, cell, request, timeout_s)
+        if cell not in self.cells:
+            raise Unavailable("no such cell")
+        return await self.cells[cell].handle(request)
+
+    def _take_up(self, _):
+        for name, cell in list(self.cells.items()):
+            cell.take_up(self._seat(name))
+            if self.name not in cell.seat.replicas:
+                del self.cells[name]
+        for name in [cell.id for cell in self.site.cells_of(self.name) if cell.id not in self.cells]:
+            note = lambda _, value, registry=self.registry: registry.note_window(value.window)  # noqa: E731
+            self.cells[name] = HeldCell(
+                self.site, self._seat(name), self, self, self, self.clock, note, self._ask, self.registry.booted_s
+            )
+            self.tasks.spawn(self.cells[name].run())
+
+    def _seat(self, cell):
+        seat = seat_of(self.site, cell, self.name)
+        seat.admit = self.registry.admit
+        return seat
+
+
+def simulated(random):
+    """While it is open, a `HeldCell` is given its `Machine` in place of a data folder and a pool."""
+
+    async def open_store(machine, cell):
+        machine.stores.append(CheckedStore(machine, cell))
+        return machine.stores[-1]
+
+    async def keep_history(*_):
+        await asyncio.Event().wait()
+
+    def archive(*_):
+        return SimpleNamespace(summaries=lambda first, end: [], close=lambda: None)
+
+    def seeded():
+        return Random(random.random())
+
+    stack = ExitStack()
+    parts = {"SqliteStore": SimpleNamespace(open=open_store), "WorkerBuilder": FakeWorker, "Archive": archive}
+    stack.enter_context(patch.multiple(cell_module, keep_history=keep_history, SystemRandom=seeded, **parts))
+    stack.enter_context(patch.object(config_state, "SystemRandom", seeded))
+    stack.enter_context(patch.object(files, "sync", lambda path: None))
+    return stack

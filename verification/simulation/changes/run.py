@@ -1,0 +1,293 @@
+"""One seed's run: an operator and gateways carry on through faults, then calm, then the verdict."""
+
+import asyncio
+import logging
+import shutil
+import tempfile
+from collections import defaultdict
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import cache
+from pathlib import Path
+from types import SimpleNamespace
+
+import numpy as np
+
+from verification.simulation.changes.machine import Machine, named_by, simulated
+from verification.simulation.judge import Judge
+from verification.simulation.loop import VirtualLoop
+from verification.simulation.world import TIMING, World, true_s
+from vicinal.admin.changes import Request, work_out
+from vicinal.aio import Background, monotonic_s, outcome
+from vicinal.core.errors import InputError, Unavailable
+from vicinal.node.messages.cluster import Propose
+from vicinal.replication.store import Filed
+from vicinal.site.auth.ca import Authority
+from vicinal.site.plan import Configuration, Contents, pack_plan, write_packed_plan
+from vicinal.site.site import Site, create_site
+from vicinal.synth import make_city
+
+NAMES = ("n1", "n2", "n3", "n4")
+START_S = 6.0
+STORM_S = 45.0
+SETTLE_S = 150.0
+BLACKOUT_RECOVERY_S = 30.0
+BLACKOUT_EVERY = 4
+"""One seed in this many has no storm, but a blackout in the middle of an edit."""
+
+
+@dataclass(frozen=True)
+class Verdict:
+    seed: int
+    violations: tuple[str, ...]
+    edits: int
+    recuts: int
+    handovers: int
+    commits: int
+
+
+@cache
+def _template():
+    folder = tempfile.TemporaryDirectory()
+    addresses = [f"{name}.invalid:8400" for name in NAMES]
+    create_site(Path(folder.name) / "site", make_city(3, 1), addresses, timing=TIMING)
+    return folder
+
+
+class ChangingWorld(World):
+    def __init__(self, seed, folder):
+        super().__init__(seed)
+        self.folder, self.bundle = folder, Path(_template().name) / "site"
+        self.operator = Site.open(shutil.copytree(self.bundle, folder / "operator"))
+        self.hosts = {name: Machine(self, name) for name in NAMES}
+        self.fail = self.judge.fail
+        self.judges = defaultdict(Judge)
+        """By cell."""
+        self.handing_over = 0
+        """The configuration that a handover was proposed to follow, until its heirs have caught up."""
+
+    def on_commit(self, cell, value):
+        self.judges[cell].commit(value, true_s())
+
+    def running(self):
+        return [host for host in self.hosts.values() if host.tasks]
+
+    def none_lost(self):
+        self.learn_the_chain()
+        for host in self.hosts.values():
+            host.lost = host.lost and not host.caught_up()
+        settled = all(host.caught_up() for host in self.hosts.values())
+        if settled and self.operator.newest.number > self.handing_over:
+            self.handing_over = 0
+        return not self.handing_over and not any(host.lost for host in self.hosts.values())
+
+    def learn_the_chain(self):
+        """The operator's copy is of every configuration that any node has ever taken up."""
+        operator = self.operator
+        for host in self.running():
+            for theirs in host.site.configurations:
+                if theirs.number > operator.newest.number:
+                    path = write_packed_plan(operator.path, theirs.packed())
+                    operator.extend([Configuration.read(path, operator.newest)])
+                elif theirs.name != operator.configurations[theirs.number - 1].name:
+                    self.fail(f"there are two configurations of number {theirs.number}")
+
+    async def propose(self, request, lead_windows):
+        self.learn_the_chain()
+        site = self.operator
+        change = work_out(site, request, site.shared, site.shared)
+        first_window = max(TIMING.window_at(true_s()) + lead_windows, site.newest.first_window)
+        packed = pack_plan(change.header(site, first_window), change.contents, Authority.load(site.path).sign)
+        host = self.hosts[self.random.choice(site.newest.cells[0].replicas)]
+        if host.tasks and (turn := host.registry._succession.notes.turn)[0] == site.newest.number:
+            await asyncio.wait([host.tasks.spawn(host.registry.handle(Propose(turn, packed)))], timeout=5)
+
+    def an_edit(self):
+        city = self.operator.configurations[0].city
+        kept = np.delete(np.arange(len(city)), self.random.randrange(len(city)))
+        return Request(lambda _: Contents(city.take(kept)))
+
+
+def run(seed):
+    loop, log = VirtualLoop(), logging.getLogger("vicinal")
+    with tempfile.TemporaryDirectory() as folder:
+        world = ChangingWorld(seed, Path(folder))
+        bugs = logging.Handler(logging.ERROR)
+        bugs.emit = lambda record: record.exc_info and world.fail(f"a bug: {bugs.format(record)}")
+        log.addHandler(bugs)
+        try:
+            with simulated(world.random):
+                loop.run_until_complete(_play(world, blackout=seed % BLACKOUT_EVERY == 0))
+        finally:
+            log.removeHandler(bugs)
+            loop.close()
+    chain = world.operator.configurations[1:]
+    handovers, edits = sum(bool(each.handed_over) for each in chain), sum(each.edit for each in chain)
+    commits = sum(len(judge.committed) for judge in world.judges.values())
+    violations = tuple(dict.fromkeys(world.judge.violations))
+    return Verdict(seed, violations, edits - handovers, len(chain) - edits, handovers, commits)
+
+
+async def _play(world, blackout):
+    for host in world.hosts.values():
+        host.boot()
+    async with Background() as gateways:
+        for name in ("g1", "g2", "g3"):
+            gateways.spawn(_gateway(world, name))
+        await asyncio.sleep(START_S)
+        await (_blackout if blackout else _storm)(world)
+        world.cut.clear()
+        world.loss, world.delay_s = {}, {}
+        for host in world.hosts.values():
+            if not host.tasks:
+                host.boot()
+        await _settle(world, TIMING.window_at(true_s()))
+    while tasks := asyncio.all_tasks() - {asyncio.current_task()}:
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
+
+
+async def _gateway(world, name):
+    """It takes the newest roster that any node tells it of, and shows that node's proof to the others."""
+    known = SimpleNamespace(plan=1, proof=world.operator.plans[0].proof, rosters={1: 0})
+    while True:
+        window = TIMING.window_at(true_s())
+        await asyncio.sleep(TIMING.close_s(window) - true_s() + 0.001)
+        roster = max(number for number, first in known.rosters.items() if first <= window)
+        world.tasks.spawn(_deliver(world, name, known, Filed.of(window, f"{roster} {name} {window}".encode())))
+
+
+async def _deliver(world, name, known, report):
+    async def post(host):
+        site = host.site
+        host.clock.hear_gateway(name, true_s(), monotonic_s())
+        host.registry.hear_gateway(name, known.plan, known.proof)
+        if site.listing.number > known.plan:
+            known.plan, known.proof = site.listing.number, site.gateway_proof()
+            known.rosters[known.plan] = site.listing.first_window
+        cell = site.plan_at(report.window).cells[0].id
+        if named_by(report.body) > site.newest.number or cell not in host.cells:
+            raise Unavailable("not here")
+        host.registry.admit(report.window)
+        await outcome(host.cells[cell].awake().take([(report, name)]))
+        world.judges[cell].acknowledged[report.id] = report
+
+    await asyncio.sleep(world.random.choice([0, 0, 0, world.random.uniform(0, 20)]))
+    while True:
+        host = world.hosts[world.random.choice(NAMES)]
+        if host.tasks:
+            posting = host.tasks.spawn(post(host))
+            await asyncio.wait([posting], timeout=3)
+            if posting.done() and not posting.cancelled() and not posting.exception():
+                return
+        await asyncio.sleep(0.2)
+
+
+async def _blackout(world):
+    random = world.random
+    world.delay_s = dict.fromkeys(["Poll", "Nudge", "Packed", "AskPlan"], 0.1)
+    world.tasks.spawn(world.propose(world.an_edit(), 0))
+    await asyncio.sleep(random.uniform(0, 1.2))
+    await world.hosts[absent := random.choice(NAMES[:3])].crash()
+    world.learn_the_chain()
+    for host in world.hosts.values():
+        await host.crash()
+    await asyncio.sleep(random.uniform(0, 10))
+    for name in NAMES[:3]:
+        if name != absent:
+            world.hosts[name].boot()
+    back = TIMING.window_at(true_s())
+    await asyncio.sleep(BLACKOUT_RECOVERY_S)
+    if not any(window > back for judge in world.judges.values() for window in judge.first_commit_s):
+        world.fail("two nodes did not publish after a blackout")
+
+
+async def _storm(world):
+    random = world.random
+    world.loss = dict.fromkeys(["Poll", "Seal", "Nudge", "AskNotes", "Commit"], random.choice([0, 0.2]))
+    world.delay_s = dict.fromkeys(["Packed", "Notes", "Poll"], random.choice([0.002, 0.3, 1.0]))
+    async with Background() as operators:
+        for _ in range(2):
+            operators.spawn(_operate(world))
+        end_s, calm_s = monotonic_s() + STORM_S, random.choice([2, 6])
+        while monotonic_s() < end_s:
+            await asyncio.sleep(random.expovariate(1 / calm_s))
+            await _harm(world, world.hosts[random.choice(NAMES)])
+
+
+async def _harm(world, host):
+    random, chance = world.random, world.random.random()
+    world.cut.clear()
+    if chance < 0.15:
+        host.back_up()
+    elif chance < 0.45:
+        world.cut.update((a, b) for a in NAMES for b in NAMES if random.random() < 0.3)
+    else:
+        may_lose = world.none_lost()
+        await host.crash()
+        if chance < 0.65 and may_lose:
+            host.lose_disk(restore=random.random() < 0.5)
+        await asyncio.sleep(random.choice([0, 0, 5]))
+        host.boot()
+
+
+async def _operate(world):
+    random = world.random
+    while True:
+        await asyncio.sleep(random.expovariate(1 / 5))
+        world.learn_the_chain()
+        site, chance = world.operator, random.random()
+        begun = site.plans[-1].first_window <= TIMING.window_at(true_s())
+        retired = [node for node in site.settings.nodes if node not in site.placed_on()]
+        with suppress(InputError):
+            if chance < 0.4 or not begun:
+                await world.propose(world.an_edit(), random.randrange(2))
+            elif retired and site.cells_of(retired[0].name):
+                await _hand_over(world, retired[0].name)
+            else:
+                back = tuple(f"{node.host}:{node.port}" for node in retired)
+                request = Request(add_nodes=back, retire_nodes=(random.choice(NAMES),), recut=True)
+                await world.propose(request, random.randrange(1, 4))
+
+
+async def _hand_over(world, name):
+    """As `apply` does, only while the others have caught up. The heirs then count as the one lost disk."""
+    others = [host for host in world.hosts.values() if host.name != name]
+    if world.none_lost() and all(host.caught_up() for host in others):
+        world.handing_over = world.operator.newest.number
+        await world.propose(Request(hand_over=name), 0)
+
+
+async def _settle(world, end):
+    """Stops as soon as all is well, and otherwise keeps the last complaint."""
+    give_up_s = monotonic_s() + SETTLE_S
+    while not world.judge.violations:
+        await asyncio.sleep(3)
+        world.learn_the_chain()
+        found = [each for judge in world.judges.values() for each in judge.violations]
+        waiting = _unsettled(world, end)
+        if found or not waiting or monotonic_s() > give_up_s:
+            world.judge.violations += found + waiting
+            return
+
+
+def _unsettled(world, end):
+    site, found = world.operator, []
+    found += [f"{host.name} never caught up" for host in world.hosts.values() if not host.caught_up()]
+    found += [problem for host in world.hosts.values() for problem in host.registry.problems()]
+    for cell, judge in world.judges.items():
+        if cell not in {each.id for plan in site.plans for each in plan.cells}:
+            return [f"cell {cell} belongs to no plan"]
+        first, stop = site.span(cell)
+        if strays := [window for window in judge.first_commit_s if not first <= window < stop]:
+            world.fail(f"cell {cell} published windows {strays} of another plan")
+        held = [world.hosts[name].platters.get(cell) for name in site.cell(cell).replicas]
+        windows = range(max(first, min(judge.first_commit_s, default=end)), min(stop, end))
+        if sum(bool(platter) and all(w in platter.values for w in windows) for platter in held) < 2:
+            found.append(f"cell {cell} lacks windows")
+        for report in judge.acknowledged.values():
+            values = [platter.values.get(report.window) for platter in held if platter]
+            if report.window < end and not any(value and report.id in value.used_ids() for value in values):
+                found.append(f"an acknowledged report of window {report.window} was never published")
+    return found
