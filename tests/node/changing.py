@@ -84,6 +84,10 @@ def exact_throughout(client, sensor, first, end):
     )
 
 
+def without_a_sensor(tier):
+    return dict(list(tier.rows.items())[1:])
+
+
 class ChangingTier(Tier):
     always = ("--recut",)
 

@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from tests.node.test_changes import exact_throughout, now
+from tests.node.changing import exact_throughout, now
 from tests.node.test_rejoin import check_it_counts_again, grow, lose_disk, problems
 from tests.node.tier import until
 from vicinal.chaos import fault_shim

@@ -2,7 +2,7 @@ import asyncio
 
 import pytest
 
-from tests.node.test_changes import exact_throughout, now, sleep_until, without_a_sensor
+from tests.node.changing import exact_throughout, now, sleep_until, without_a_sensor
 from tests.node.tier import until
 from vicinal.aio import Background
 from vicinal.core.errors import Unavailable

@@ -7,7 +7,7 @@ import time
 import msgspec
 import pytest
 
-from tests.node.test_changes import exact_throughout, now
+from tests.node.changing import exact_throughout, now
 from tests.node.test_rejoin import problems
 from tests.node.test_strangers import bundled, n2_calls_n1
 from tests.node.tier import until

@@ -7,7 +7,7 @@ import time
 import msgspec
 import pytest
 
-from tests.node.changing import exact_throughout, history, now, sleep_until
+from tests.node.changing import exact_throughout, history, now, sleep_until, without_a_sensor
 from tests.node.tier import until
 from tests.site.cities import vicinal
 from vicinal.admin.client import connected
@@ -24,10 +24,6 @@ pytestmark = pytest.mark.live
 
 def sealed_at(path):
     return msgspec.msgpack.decode(unseal(b"VICISEAL", 1, path.read_bytes(), path), type=Notes).fence
-
-
-def without_a_sensor(tier):
-    return dict(list(tier.rows.items())[1:])
 
 
 def test_sensors_and_gateways_change_while_publishing_goes_on(make_tier):

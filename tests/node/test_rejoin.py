@@ -7,7 +7,7 @@ from contextlib import suppress
 
 import pytest
 
-from tests.node.test_changes import exact_throughout, now, sleep_until
+from tests.node.changing import exact_throughout, now, sleep_until
 from tests.node.tier import until
 from tests.site.cities import vicinal
 from vicinal.core.errors import VicinalError

@@ -105,7 +105,15 @@ class Machine:
         self.clock = AgreedClock(true_s, timeline=timeline, made_s=EPOCH_S, silence_s=TIMING.window_s + 2)
         access = SimpleNamespace(revision=0, damage={}, reload=lambda: None, needs_mending=lambda: False)
         self.registry = Registry(
-            self.site, self.name, self.data_dir, access, self, self.clock, self.tasks, self.cells, self._take_up
+            self.site,
+            self.name,
+            self.data_dir,
+            access,
+            self,
+            self.clock,
+            self.tasks,
+            self.cells,
+            self._take_up,
         )
         self._take_up(None)
         self.tasks.spawn(self.registry.run())
@@ -141,7 +149,9 @@ class Machine:
         return 0.0
 
     async def call(self, peer, cell, request, timeout_s):
-        routed = ToCell(cell, request, len(self.site.plans), self.site.newest.number, self.registry.edit_in_use)
+        routed = ToCell(
+            cell, request, len(self.site.plans), self.site.newest.number, self.registry.edit_in_use
+        )
         reply, target = asyncio.get_running_loop().create_future(), self.world.hosts[peer]
         self.world.send(self, target, request, lambda: target.receive(self, routed, reply))
         try:
@@ -187,7 +197,15 @@ class Machine:
         for name in [cell.id for cell in self.site.cells_of(self.name) if cell.id not in self.cells]:
             note = lambda _, value, registry=self.registry: registry.note_window(value.window)  # noqa: E731
             self.cells[name] = HeldCell(
-                self.site, self._seat(name), self, self, self, self.clock, note, self._ask, self.registry.booted_s
+                self.site,
+                self._seat(name),
+                self,
+                self,
+                self,
+                self.clock,
+                note,
+                self._ask,
+                self.registry.booted_s,
             )
             self.tasks.spawn(self.cells[name].run())
 

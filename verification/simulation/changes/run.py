@@ -50,7 +50,7 @@ class Verdict:
 def _template():
     folder = tempfile.TemporaryDirectory()
     addresses = [f"{name}.invalid:8400" for name in NAMES]
-    create_site(Path(folder.name) / "site", make_city(3, 1), addresses, timing=TIMING)
+    create_site(Path(folder.name) / "site", make_city(4, 1), addresses, timing=TIMING)
     return folder
 
 
@@ -155,7 +155,9 @@ async def _gateway(world, name):
         window = TIMING.window_at(true_s())
         await asyncio.sleep(TIMING.close_s(window) - true_s() + 0.001)
         roster = max(number for number, first in known.rosters.items() if first <= window)
-        world.tasks.spawn(_deliver(world, name, known, Filed.of(window, f"{roster} {name} {window}".encode())))
+        world.tasks.spawn(
+            _deliver(world, name, known, Filed.of(window, f"{roster} {name} {window}".encode()))
+        )
 
 
 async def _deliver(world, name, known, report):
