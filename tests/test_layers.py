@@ -55,3 +55,8 @@ def test_imports_go_one_way():
 def test_the_protocol_imports_nothing_that_does_io():
     used = {name.split(".")[0] for _, name in imports_of("replication")}
     assert used.isdisjoint({"os", "pathlib", "socket", "sqlite3", "ssl", "subprocess", "time"})
+
+
+def test_the_client_imports_no_server_code():
+    used = {name.split(".")[1] for _, name in imports_of("client") if name.startswith("vicinal.")}
+    assert used <= {"client", "core", "results", "schema", "site"}

@@ -3,6 +3,7 @@
 import asyncio
 import http.client
 import json
+import socket
 import threading
 import time
 from collections import Counter
@@ -16,16 +17,16 @@ from tests.publisher.town import make_publisher, make_readings, reports
 from vicinal.api.http.server import serve
 from vicinal.client import Client
 from vicinal.core.city import City
-from vicinal.core.errors import Unavailable
+from vicinal.core.errors import Unavailable, VicinalError
 from vicinal.replication.store import Value
 from vicinal.results import codec
 from vicinal.schema.upstream import CellStatus, GatewayStatus, NodeStatus
 from vicinal.site.auth.tls import client_context
 from vicinal.site.auth.tokens import reader_token
-from vicinal.site.port_allocation import loopback_addresses
 from vicinal.site.settings import write_settings
 from vicinal.site.site import Site, create_site
 from vicinal.storage.store import SqliteStore
+from vicinal.web import page
 
 START_S = 1_700_006_400
 """Midnight, UTC."""
@@ -62,15 +63,24 @@ def strict(text):
     return json.loads(text, parse_constant=refuse)
 
 
+def reserved_port():
+    """A socket that keeps its port from everyone but a listener that reuses the address, as servers do."""
+    reserved = socket.socket()
+    reserved.bind(("127.0.0.1", 0))
+    reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    return reserved
+
+
 class Protocol:
     """One node's `Upstream`. A claim is true if this node's store and a reachable peer's both match it."""
 
     def __init__(self, rig, node):
         self.rig, self.node = rig, node
         self.hints = asyncio.Queue()
-        self.calls = 0
+        self.calls = self.checks = 0
         self.damage = []
         self.before_answer = None
+        self.handler = None
 
     async def confirm(self, claims):
         self.calls += 1
@@ -85,11 +95,49 @@ class Protocol:
         rig = self.rig
         replicas = rig.site.cell(claim.cell).replicas
         peers = [name for name in replicas if name != self.node and name not in rig.cut | rig.paused]
-        if self.node in rig.cut or not peers:
+        peers = [name for name in peers if claim.first >= rig.trusted[name]]
+        if self.node in rig.cut or not peers or claim.first < rig.trusted[self.node]:
             raise Unavailable("no majority")
         stores = [rig.stores[name, claim.cell] for name in (self.node, *peers)]
         own, *others = [await store.digest(claim.first, claim.end) == claim.digest for store in stores]
         return own and any(others)
+
+    async def check(self, node, claims, timeout_s):
+        self.checks += 1
+        rig = self.rig
+        if node in rig.paused:
+            await asyncio.sleep(timeout_s)
+        if node in rig.paused or (node != self.node and {node, self.node} & rig.cut):
+            raise Unavailable(f"cannot reach {node}")
+        verdicts = [
+            claim.first >= rig.trusted[node]
+            and await rig.stores[node, claim.cell].digest(claim.first, claim.end) == claim.digest
+            for claim in claims
+        ]
+        if self.before_answer:
+            await self.before_answer(claims)
+        return verdicts
+
+    async def trusted_from(self):
+        rig = self.rig
+        heard = set() if self.node in rig.cut else set(rig.names) - rig.cut - rig.paused - {self.node}
+        return {
+            cell.id: [rig.trusted[name] for name in (self.node, *heard.intersection(cell.replicas))]
+            for cell in rig.site.cells_of(self.node)
+        }
+
+    async def ask(self, node, cell, request, timeout_s, bulk):
+        while node in self.rig.paused:
+            await asyncio.sleep(0.01)
+        if node not in self.rig.services or {node, self.node} & self.rig.cut:
+            raise Unavailable(f"cannot reach {node}")
+        try:
+            return await self.rig.protocols[node].handler(cell, request)
+        except VicinalError as error:
+            raise Unavailable(str(error)) from None
+
+    def answer_with(self, handler):
+        self.handler = handler
 
     async def commits(self):
         while True:
@@ -117,12 +165,16 @@ class Protocol:
 
 class Rig:
     def __init__(self, path, nodes=3, city=None, secure=False, **options):
-        site = create_site(path, city or small_city(), loopback_addresses(nodes), **options)
+        self._ports = [reserved_port() for _ in range(nodes)]
+        addresses = [f"127.0.0.1:{port.getsockname()[1]}" for port in self._ports]
+        site = create_site(path, city or small_city(), addresses, **options)
         settings = msgspec.structs.replace(site.settings, reader_tls=secure, public_reads=not secure)
         write_settings(site.path, settings)
         self.site = Site.open(path)
         self.names = [node.name for node in settings.nodes]
         self.cut, self.paused = set(), set()
+        self.trusted = dict.fromkeys(self.names, 0)
+        """The first window that each node is trusted with."""
         self.stores, self.protocols, self.services, self.serials = {}, {}, {}, Counter()
         self.loop = asyncio.new_event_loop()
         self._thread = threading.Thread(target=self.loop.run_forever, daemon=True)
@@ -143,6 +195,8 @@ class Rig:
         self.loop.call_soon_threadsafe(self.loop.stop)
         self._thread.join()
         self.loop.close()
+        for port in self._ports:
+            port.close()
 
     @property
     def cell(self):
@@ -159,7 +213,7 @@ class Rig:
                     self.stores[name, cell.id] = await SqliteStore.open(folder, cell.id)
             self.protocols[name] = protocol = Protocol(self, name)
             self.services[name] = asyncio.create_task(
-                serve(Site.open(self.site.path), name, folder, protocol)
+                serve(Site.open(self.site.path), name, folder, protocol, page.ROUTES)
             )
 
         def answers(name):
@@ -181,30 +235,37 @@ class Rig:
         for name in names:
             self.run(stop(self.services.pop(name)))
 
-    def _block(self, cell, silent, seed):
-        layout = self.site.layout(cell)
+    def _block(self, cell, silent, seed, name):
+        layout = self.site.layout(cell, name)
         publisher = make_publisher(layout, unknown_gateways=[REMOTE])
         heard = reports(layout, make_readings(layout, seed), silent, W)
         return codec.decode(*publisher.build(W, None, heard, []))
 
-    def value(self, cell, window, serial, silent=(), seed=0):
+    def value(self, cell, window, serial, silent=(), seed=0, under=None):
         """A real block moved to this window, with every row's version set to the serial."""
-        block = self.block(cell, tuple(silent), seed)
+        name = (self.site.configurations[under - 1] if under else self.site.due(window)).name
+        block = self.block(cell, tuple(silent), seed, name)
 
         def stamped(rows):
             return type(rows)(**vars(rows) | {"version": np.full_like(rows.version, serial)})
 
-        head = vars(block.summary) | {"window": window, "districts": stamped(block.summary.districts)}
+        head = vars(block.summary) | {
+            "window": window,
+            "configuration": name,
+            "districts": stamped(block.summary.districts),
+        }
         parts = {"summary": type(block.summary)(**head), "sensors": stamped(block.sensors)}
         return Value(window, serial, b"", *codec.encode(type(block)(**vars(block) | parts)))
 
-    def publish(self, windows, on=None, cell=None, silent=(), seed=0):
+    def publish(self, windows, on=None, cell=None, silent=(), seed=0, under=None):
         """Commits the next serial of each window, on every replica of every cell unless told otherwise."""
         windows = [windows] if isinstance(windows, int) else list(windows)
         for each in self.site.plan_at(windows[0]).cells:
             if cell in (None, each.id):
                 self.serials.update((each.id, window) for window in windows)
-                values = [self.value(each.id, w, self.serials[each.id, w], silent, seed) for w in windows]
+                values = [
+                    self.value(each.id, w, self.serials[each.id, w], silent, seed, under) for w in windows
+                ]
                 self.run(self.commit(each.id, values, on or each.replicas))
 
     async def commit(self, cell, values, nodes):

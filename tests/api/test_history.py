@@ -1,24 +1,30 @@
 """Hours, days, rolling periods and the NowCast."""
 
+import csv
+import io
 import itertools
 import time
 from datetime import UTC, datetime
 from zoneinfo import ZoneInfo
 
 import numpy as np
+import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
-from tests.api.rig import DARK, START_S, Rig, W, until
-from vicinal.api.http.params import Selection
+from tests.api.rig import DARK, ODD_IDS, START_S, Rig, W, until
 from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.requests import Tallies
+from vicinal.api.rollups import builder, loader
 from vicinal.api.rollups import cache as hourly
-from vicinal.api.rollups import loader
 from vicinal.api.rollups.periods import days_from
+from vicinal.api.routes import history
 from vicinal.core.timing import Timing
 from vicinal.replication.store import SPAN
+from vicinal.results.block import View
 from vicinal.results.rollup_aqi import aqi
+from vicinal.results.selection import Selection
+from vicinal.results.table import SCHEMA
 from vicinal.site.settings import write_settings
 
 DISTRICT = "/v1/districts/d%2F0"
@@ -99,8 +105,7 @@ def test_cached_and_computed_hours_agree_to_the_bit_and_late_data_revises_both(r
     rig.stop("n1")
     rig.start("n1")
     catalog = Catalog(rig.site, rig.site.data_dir("n1"))
-    cache = hourly.HourlyCache(catalog, rig.cell)
-    until(lambda: cache.digests("sensor"), 60)
+    until(lambda: list(hourly.folder_of(catalog, rig.cell).glob("sensor-*")), 60)
     paths = [f"{owner}/history?{ALL}&step=hour" for owner in (DISTRICT, "/v1/sensors/s8")]
     before = [rig.get(path) for path in paths]
     assert before == [rig.get(path, "n2") for path in paths]
@@ -120,18 +125,66 @@ def test_the_cache_spares_the_blocks_and_damage_to_it_changes_no_answer(hours, t
     catalog.data_dir = tmp_path
     pieces = [piece, (piece[0], piece[0] + 180), (piece[0] + 180, piece[1])]
     monkeypatch.setattr(loader, "JOB_S", 1000)
-    question = Tallies([[piece]], "sensor", "s8", Selection(stats=("avg", "leq")))
+    question = Tallies([[piece]], "sensor", {0: "s8"}, Selection(stats=("avg", "leq")))
     computed = loader.load(catalog, hours.cell, question, pieces)
     monkeypatch.setattr(hourly, "CHUNK_ROWS", 16)
-    hourly.build(catalog, hours.cell, "sensor", piece[0] // SPAN)
+    hourly.build(catalog, hours.cell, "sensor", View.READ, piece[0] // SPAN)
     with monkeypatch.context() as patch:
-        patch.setattr(loader, "_tally", None)
+        patch.setattr(loader._Loader, "_from_blocks", None)
         assert loader.load(catalog, hours.cell, question, pieces) == computed
-    (file,) = (tmp_path / "hourly").glob("*.sqlite")
-    whole = file.read_bytes()
-    for at in np.random.default_rng(0).choice(np.flatnonzero(np.frombuffer(whole, np.uint8)), 60).tolist():
-        file.write_bytes(whole[:at] + bytes([whole[at] ^ 0x10]) + whole[at + 1 :])
+    (file,) = (tmp_path / "hourly").glob("*/*")
+    whole, chance = file.read_bytes(), np.random.default_rng(0)
+    flips = [*range(60), *chance.choice(len(whole), 60).tolist()]
+    flipped = [whole[:at] + bytes([whole[at] ^ 1 << at % 8]) + whole[at + 1 :] for at in flips]
+    for damaged in [*flipped, b"", whole[:5], whole[:100], bytes(len(whole)), chance.bytes(len(whole))]:
+        file.write_bytes(damaged)
         assert loader.load(catalog, hours.cell, question, pieces) == computed
+    assert not file.exists()
+
+
+def test_a_damaged_cache_is_built_again(tmp_path, monkeypatch):
+    monkeypatch.setattr(builder, "CHECK_S", 0.2)
+    with Rig(tmp_path / "site") as rig:
+        rig.stop("n2", "n3")
+        rig.publish(range(W + 200, W + 361))
+        folder = hourly.folder_of(Catalog(rig.site, rig.site.data_dir("n1")), rig.cell)
+        (file,) = until(lambda: list(folder.glob("district-read-*")), 60)
+        sound, answer = file.read_bytes(), rig.get(f"{DISTRICT}/history?step=hour")
+        file.write_bytes(bytes(len(sound)))
+        assert rig.get(f"{DISTRICT}/history?step=hour") == answer
+        until(lambda: file.exists() and file.read_bytes() == sound, 60)
+
+
+def test_many_districts_come_in_one_request(hours, monkeypatch):
+    monkeypatch.setattr(history, "PAGE_PIECES", 900)
+    client, order = hours.client(), [(name, "ascending") for name in ("window_start", "id", "kind", "stat")]
+
+    def in_order(table):
+        return table.cast(
+            pa.schema([(f.name, getattr(f.type, "value_type", f.type)) for f in SCHEMA])
+        ).sort_by(order)
+
+    for step in ("window", "hour", "day"):
+        singly = [client.district_history(name, 0, step=step) for name in ("d/0", "d/1", "d/2")]
+        assert in_order(client.history(start=0, step=step)) == in_order(pa.concat_tables(singly))
+        singly = [client.sensor_history(name, START_S + 7000, step=step) for name in ODD_IDS]
+        assert in_order(client.history("sensor", ODD_IDS, START_S + 7000, step=step)) == in_order(
+            pa.concat_tables(singly)
+        )
+    assert "export" in hours.get("/v1/history?scope=sensor", expect=400)["detail"]
+    assert hours.get("/v1/history?id=d%2F0&id=nowhere", expect=404)["error"] == "not_found"
+
+
+def test_csv_holds_every_page_and_times_may_be_in_milliseconds(hours):
+    path = (
+        f"/v1/sensors/%3D1%2B1/history?stat=avg&format=csv&from={START_S * 1000}&to={(START_S + 7500) * 1000}"
+    )
+    with hours.open(path) as response:
+        assert response.getheader("Content-Type") == "text/csv; charset=utf-8"
+        rows = list(csv.DictReader(io.StringIO(response.read().decode("utf-8-sig"))))
+    served = hours.client().sensor_history("=1+1", START_S, START_S + 7500, stat="avg")
+    assert [float(row["mean"]) for row in rows] == served["mean"].to_pylist()
+    assert (len(rows), {row["id"] for row in rows}) == (750, {"'=1+1"})
 
 
 @pytest.mark.parametrize(

@@ -22,7 +22,7 @@ def keyed(rows):
 
 
 def test_exact_results_equal_the_readings(town):
-    layout = town.site.layout(town.cell)
+    layout = town.site.layout(town.cell, None)
     city, readings = layout.city, make_readings(layout).astype(float)
     rows = keyed(town.get(f"/v1/windows/{START_S}?{ALL}")["results"])
     for sensor, name in enumerate(city.sensor_ids):
@@ -106,7 +106,7 @@ def test_the_accept_header_picks_the_format(rig):
         ("/v1/districts?stat=max", "avg, sum, leq"),
         ("/v1/windows/1700006403", "2023-11-15T00:00:00Z"),
         ("/v1/windows/2023-11-15T00:00:00", "offset"),
-        ("/v1/windows/1700006400000", "seconds"),
+        ("/v1/windows/1700006400000000", "3000"),
         ("/v1/windows/nan", "1970"),
         ("/v1/windows/latest?bbox=1,2,3", "west,south,east,north"),
         ("/v1/windows/latest?wait=31", "30"),

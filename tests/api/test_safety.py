@@ -2,16 +2,21 @@
 
 import asyncio
 import itertools
+import random
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import pytest
 
 from tests.api.rig import START_S, Rig, W, small_city, until
+from verification.simulation.loop import VirtualLoop
 from vicinal.api.query import local_replica
 from vicinal.api.query.coalescer import Coalescer
-from vicinal.core.errors import Damaged
+from vicinal.api.query.quorum import Quorum
+from vicinal.core.errors import Damaged, Unavailable
+from vicinal.replication.store import Claim
 from vicinal.site.cells import cut_cells
 from vicinal.site.plan import Header, write_plan
 from vicinal.site.site import Site
@@ -75,6 +80,7 @@ def test_a_node_that_is_behind_borrows_and_never_answers_stale(rig):
     assert versions(rig.get(f"/v1/windows/{START_S + 10}")) == {("00:00:10", 1)}
     rig.get("/readyz", expect=503)
     rig.stop("n2", "n3")
+    rig.publish(W + 1, on=["n2", "n3"])
     for path in [*READS, f"/v1/windows/{START_S + 10}"]:
         rig.get(path, expect=503)
 
@@ -115,6 +121,43 @@ def test_a_read_does_not_share_a_confirm_that_began_before_it(rig):
         assert versions(rig.get("/v1/sensors/s9")) == {("00:00:10", 1)}
         rig.loop.call_soon_threadsafe(release.set)
         early.result()
+
+
+@pytest.mark.parametrize("absent", ["n1", "n2", "n3"])
+def test_a_repeated_read_takes_one_message_to_each_of_a_majority_for_all_cells(tmp_path, absent):
+    with Rig(tmp_path / "site", city=small_city(10), sensors_max=12) as rig:
+        rig.publish(W)
+        answer, protocol = rig.get("/v1/districts"), rig.protocols["n1"]
+        rig.paused = {absent}
+        confirms = sum(each.calls for each in rig.protocols.values())
+        checks = protocol.checks
+        assert rig.get("/v1/districts") == answer
+        assert sum(each.calls for each in rig.protocols.values()) == confirms
+        assert protocol.checks - checks <= 3 < len(rig.site.plans[0].cells)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_quorum_confirms_just_what_a_majority_holds(seed):
+    chance = random.Random(seed)
+    cells = {f"c{number}": tuple(chance.sample("abcde", 3)) for number in range(6)}
+    catalog = SimpleNamespace(site=SimpleNamespace(cell=lambda cell: SimpleNamespace(replicas=cells[cell])))
+
+    async def check(node, claims, timeout_s):
+        await asyncio.sleep(min(delays_s[node], timeout_s))
+        if delays_s[node] > timeout_s:
+            raise Unavailable("too late")
+        return [(node, claim.cell) in holding for claim in claims]
+
+    async def confirm_all():
+        return await asyncio.gather(*(quorum.confirm(Claim(cell, 0, 1, 0)) for cell in cells))
+
+    quorum = Quorum("a", catalog, SimpleNamespace(check=check))
+    with asyncio.Runner(loop_factory=VirtualLoop) as runner:
+        for _ in range(20):
+            delays_s = {node: chance.choice([0, 0.001, 0.1, 9]) for node in "abcde"}
+            holding = {(node, cell) for cell in cells for node in cells[cell] if chance.random() < 0.7}
+            votes = [sum((n, c) in holding and delays_s[n] < 1 for n in cells[c]) for c in cells]
+            assert runner.run(confirm_all()) == [count >= 2 for count in votes]
 
 
 def test_one_call_serves_all_who_were_waiting():

@@ -1,7 +1,6 @@
 """Tokens, limits, the description, metrics and the processes behind them."""
 
 import os
-import pickle
 import re
 import signal
 import subprocess
@@ -21,12 +20,15 @@ from vicinal.core.report import BATCH_BYTES_MAX
 from vicinal.schema.errors import Overloaded
 from vicinal.site.auth import tokens
 from vicinal.site.gateway_file import GatewayFile
+from vicinal.web import page
 
 ROOT = Path(__file__).parents[2]
 OWN = [route for route in server.routes() if not re.search(r"\.(alerts|web)", route.handler.__module__)]
 
 
-def example(route):
+def example(route, rig):
+    if route.path.startswith("/v1/blocks"):
+        return rig.get("/v1/latest")["cells"][0]["url"]
     name = "s9" if "sensors" in route.path else "d%2F0"
     path = re.sub(
         r"\{(\w+)\}", lambda m: {"id": name, "start": "latest", "cell": "p1-c1"}.get(m[1], "x"), route.path
@@ -36,12 +38,13 @@ def example(route):
 
 def test_reads_need_a_reader_token(town):
     gateway = GatewayFile.load(town.site.path, "g0").token
-    for route in server.routes():
+    for route in server.routes(page.ROUTES):
         if not route.public or route.method == "POST":
             for headers in ({}, {"Authorization": "Bearer x"}):
-                assert town.raw(example(route), headers=headers, method=route.method)[0] == 401, route.path
+                assert town.raw(example(route, town), headers=headers, method=route.method)[0] == 401, (
+                    route.path
+                )
     assert town.raw("/v1/districts", headers={"Authorization": f"Bearer {gateway}"})[0] == 401
-    assert town.raw("/v1/cells/p1-c1/ask", method="POST", body=b"")[0] == 401
     for path in ("/healthz", "/readyz", "/openapi.json"):
         assert town.raw(path, headers={})[0] == 200
 
@@ -100,14 +103,14 @@ def test_the_description_is_true_to_the_routes(town):
     paths = town.get("/openapi.json")["paths"]
     documented = "".join(path.read_text(encoding="utf-8") for path in (ROOT / "docs").glob("*.md"))
     assert {(path, method.upper()) for path in paths for method in paths[path]} == {
-        (route.path, route.method) for route in server.routes()
+        (route.path, route.method) for route in server.routes(page.ROUTES)
     }
     for route in OWN:
         assert route.path in documented
         assert all(re.search(f"`{param.name}[`=]", documented) for param in route.params), route.path
         if route.method == "GET" and not route.path.endswith("nowcast"):
             operation = paths[route.path]["get"]
-            with town.open(example(route)) as response:
+            with town.open(example(route, town)) as response:
                 assert response.status == 200, route.path
                 media = response.headers.get_content_type()
                 assert media in operation["responses"]["200"]["content"]
@@ -121,7 +124,8 @@ def test_the_description_is_true_to_the_routes(town):
                     )
             for param in operation["parameters"]:
                 for value in param["schema"].get("enum", ()):
-                    with town.open(f"{example(route)}?{param['name']}={value}") as response:
+                    more = "&id=s9" if (route.path, value) == ("/v1/history", "sensor") else ""
+                    with town.open(f"{example(route, town)}?{param['name']}={value}{more}") as response:
                         assert response.status == 200, (route.path, value)
 
 
@@ -184,25 +188,20 @@ def test_workers_are_replaced_when_they_die_and_end_with_the_service(tmp_path):
 
 
 def endless(catalog):
-    print("working", file=sys.stderr, flush=True)
+    (catalog.data_dir / "working").write_text(str(os.getpid()))
     signal.pause()
 
 
-def test_a_worker_ends_in_mid_job_when_its_parent_goes(town):
-    command = [
-        sys.executable,
-        "-c",
-        "from vicinal.api.workers import work; work()",
-        town.site.path,
-        "data",
-        "0",
-    ]
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.PIPE, cwd=ROOT) as worker:
+def test_a_worker_ends_in_mid_job_when_its_parent_goes(town, tmp_path):
+    parent = f"""
+import asyncio
+from tests.api.test_service import endless
+from vicinal.api.workers import Worker
+asyncio.run(Worker({str(town.site.path)!r}, {str(tmp_path)!r}).run(endless))"""
+    with subprocess.Popen([sys.executable, "-c", parent], cwd=ROOT) as process:
         try:
-            worker.stdin.write(pickle.dumps((endless, (), {})))
-            worker.stdin.flush()
-            assert worker.stderr.readline() == b"working\n"
-            worker.stdin.close()
-            assert worker.wait(30) == 0
+            note = tmp_path / "working"
+            worker = psutil.Process(int(until(lambda: note.exists() and note.read_text())))
         finally:
-            worker.kill()
+            process.kill()
+    until(lambda: not psutil.pid_exists(worker.pid) or worker.status() == "zombie")

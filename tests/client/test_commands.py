@@ -15,7 +15,8 @@ from tests.site.cities import vicinal
 from vicinal.client.export import Choice, Export
 from vicinal.core.errors import Unavailable
 from vicinal.results.parquet import write_results
-from vicinal.results.table import KINDS, SCOPES
+from vicinal.results.selection import Selection
+from vicinal.results.table import SCOPES
 
 
 @pytest.fixture(scope="module")
@@ -52,6 +53,22 @@ def test_an_export_holds_what_the_api_serves(rig, tmp_path):
     assert "not published" in said
 
 
+@pytest.mark.parametrize("step", ["window", "hour", "day"])
+@pytest.mark.parametrize("ids", [["a/b", "s9", "s40", "d/1"], []])
+def test_an_export_by_any_step_holds_the_history_and_its_coordinates(rig, tmp_path, step, ids):
+    named = [part for name in ids for part in ("--id", name)]
+    vicinal("export", rig.site.path, "--out", tmp_path / "x.parquet", "--step", step, "--coordinates", *named)
+    table, city, client = pq.read_table(tmp_path / "x.parquet"), small_city(8), rig.client()
+    served = [
+        client.history("sensor", ids[:3] or city.sensor_ids, 0, step=step),
+        client.history("district", ids[3:], 0, step=step),
+    ]
+    assert in_order(table.drop_columns(["lat", "lon"])) == in_order(pa.concat_tables(served))
+    places = {(row["id"], row["lat"], row["lon"]) for row in table.to_pylist()}
+    assert {("s9", city.lat[9], city.lon[9]), ("d/1", 50.0175, 5.00025)} <= places
+    assert len(places) == len(ids or [*city.sensor_ids, *city.district_ids])
+
+
 def test_csv_keeps_ids_as_text_and_unknowns_empty(rig, tmp_path):
     vicinal(
         "export",
@@ -80,6 +97,8 @@ def test_csv_keeps_ids_as_text_and_unknowns_empty(rig, tmp_path):
         (["--from", "2024-01-01"], "nothing was written"),
         (["--from", "yesterday"], "--from"),
         (["--id", "s999"], "s999"),
+        (["--kind", "smoke"], "pm25"),
+        (["--step", "week"], "hour"),
     ],
 )
 def test_a_failed_export_names_the_cause_and_keeps_the_old_file(rig, tmp_path, options, cause):
@@ -89,7 +108,7 @@ def test_a_failed_export_names_the_cause_and_keeps_the_old_file(rig, tmp_path, o
 
 
 def test_an_export_that_loses_its_majority_leaves_no_file(rig, tmp_path):
-    export = Export(rig.client(timeout_s=0.1), None, None, Choice(SCOPES, KINDS, ["avg"], (), 0.95))
+    export = Export(rig.client(timeout_s=0.1), None, None, Choice(SCOPES, Selection()))
     try:
         with pytest.raises(Unavailable):
             write_results(

@@ -14,7 +14,7 @@ from vicinal.results import codec
 from vicinal.results.table import ResultTable
 
 WINDOW = 179_000_000
-LEVELS = np.array([20.0, 12.0, 55.0])
+LEVELS = np.array([20.0, 12.0, 55.0, *[40.0] * 29])
 
 
 def make_layout(gateways=6, each=9, districts=3, seed=0, halo=0):

@@ -1,30 +1,40 @@
 """Everything that a route's handler can use."""
 
 import asyncio
+import time
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Hashable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from vicinal.api.cache import Cache
+import msgspec
+from cachetools import LRUCache
+
 from vicinal.api.feed.watcher import Watchers
 from vicinal.api.http.admission import Limits
+from vicinal.api.http.certificate import CityCertificate
 from vicinal.api.http.request_metrics import Traffic
+from vicinal.api.query import remote
 from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.coalescer import Coalescer
 from vicinal.api.query.coordinator import Coordinator
-from vicinal.api.query.local_replica import LocalReplica
-from vicinal.api.query.remote import Peers
+from vicinal.api.query.local_replica import LocalReplica, floor_of, series_cache
 from vicinal.api.workers import Workers
 from vicinal.replication.store import FOREVER
 from vicinal.results.table import Values
 from vicinal.schema.errors import NotFound
+from vicinal.schema.text import time_text
 from vicinal.schema.upstream import NodeStatus, Upstream
 from vicinal.site.auth.tokens import Access
 from vicinal.site.site import Site
 
 RENDERED_BYTES_MAX = 64 << 20
 VALUE_ROWS_MAX = 300_000
+COUNT_ROWS = 100
+"""What a count of asks weighs in the cache of values, in rows."""
 KEY_BYTES = 500
+PLAN_PATIENCE_S = 2.0
+"""Nodes take up a new plan moments apart, so a peer's request may come just ahead of its cell."""
 
 
 class ReadNode:
@@ -34,19 +44,20 @@ class ReadNode:
         self.upstream = upstream
         self.catalog = Catalog(site, data_dir)
         self.access = Access(site.path, data_dir)
+        self.certificate = CityCertificate(site, name)
         self.limits = Limits()
         self.traffic = Traffic()
         self.workers = Workers(site.path, data_dir)
-        self.peers = Peers(self.catalog, name)
-        self.reads = Coordinator(name, self.catalog, self.replica, self.peers, self.limits.loads)
+        self.reads = Coordinator(name, self.catalog, self.replica, upstream, self.limits.loads)
         self.watchers = Watchers(self.reads, self.catalog)
-        self.rendered: Cache[bytes] = Cache(RENDERED_BYTES_MAX)
+        self.rendered: LRUCache[Hashable, bytes] = LRUCache(RENDERED_BYTES_MAX, _size_of_fragment)
         """Fragments of answers. A key names a serial, so what it holds is never out of date."""
-        self.values: Cache[Values | int] = Cache(VALUE_ROWS_MAX)
+        self.values: LRUCache[Hashable, Values | int] = LRUCache(VALUE_ROWS_MAX, _rows_of)
         """Every row of a busy block at one confidence, or until then how often it has been asked."""
         self._statuses: Coalescer[None, NodeStatus] = Coalescer(self._ask_status)
         self._rendering: dict[Hashable, asyncio.Future[bytes]] = {}
         self._replicas: dict[str, LocalReplica] = {}
+        self._series = series_cache()
         self._disk = ThreadPoolExecutor(1, "archive")
 
     @property
@@ -57,8 +68,17 @@ class ReadNode:
         if cell not in self._replicas:
             if not self.catalog.knows(cell) or self.name not in self.site.cell(cell).replicas:
                 raise NotFound(f"node {self.name} does not replicate a cell {cell!r}")
-            self._replicas[cell] = LocalReplica(cell, self.catalog, self.upstream, self._disk, self.workers)
+            self._replicas[cell] = LocalReplica(
+                self.name, cell, self.catalog, self.upstream, self._disk, self.workers, self._series
+            )
         return self._replicas[cell]
+
+    async def answer_peer(self, cell: str, request: bytes) -> bytes:
+        """From this node's replica alone, so that a request cannot go round in circles."""
+        until_s = time.monotonic() + PLAN_PATIENCE_S
+        while not self.catalog.knows(cell) and time.monotonic() < until_s:
+            await asyncio.sleep(0.02)
+        return remote.encode(await self.replica(cell).answer(remote.decode_request(request)))
 
     def replica_status(self) -> Awaitable[NodeStatus]:
         """Readers that ask together share one call."""
@@ -66,6 +86,24 @@ class ReadNode:
 
     async def _ask_status(self, _: list[None]) -> list[NodeStatus]:
         return [await self.upstream.status()]
+
+    async def status(self) -> NodeStatus:
+        """The replica's, with what this process knows added."""
+        own, trusted_from = await self.replica_status(), await self.upstream.trusted_from()
+        degraded = defaultdict(list)
+        for cell in self.current_cells(own):
+            if floor := floor_of(self.catalog, cell, trusted_from.get(cell, [])):
+                degraded[time_text(self.site.settings.timing.start_s(floor))].append(cell)
+        problems = [
+            f"reads are degraded in cell {', '.join(cells)}: before {start}, only exact results can be read, "
+            "and late data waits. Bring the third replica back, so that the one that restarted can catch up"
+            for start, cells in degraded.items()
+        ]
+        return msgspec.structs.replace(
+            own,
+            problems=[*own.problems, *problems, *self.certificate.problems()],
+            warnings=[*own.warnings, *self.access.warnings(), *self.certificate.warnings()],
+        )
 
     def current_cells(self, status: NodeStatus | None) -> list[str]:
         """Those that this node replicates now. Its own clock may be wrong, so it is never asked.
@@ -86,7 +124,8 @@ class ReadNode:
         return self.access.reader(authorization) or self.access.node(authorization)
 
     def remember(self, key: Hashable, fragment: bytes) -> bytes:
-        return self.rendered.put(key, fragment, len(fragment) + KEY_BYTES)
+        self.rendered[key] = fragment
+        return fragment
 
     async def render(self, key: Hashable, make: Callable[[], Awaitable[bytes]]) -> bytes:
         """Calls `make` once, however many readers want the same fragment."""
@@ -113,6 +152,13 @@ class ReadNode:
         self.reads.close()
         for replica in self._replicas.values():
             replica.close()
-        await self.peers.close()
         await self.workers.close()
         self._disk.shutdown(wait=False, cancel_futures=True)
+
+
+def _size_of_fragment(fragment: bytes) -> int:
+    return min(len(fragment) + KEY_BYTES, RENDERED_BYTES_MAX)
+
+
+def _rows_of(values: Values | int) -> int:
+    return COUNT_ROWS if isinstance(values, int) else min(len(values.owner) + COUNT_ROWS, VALUE_ROWS_MAX)

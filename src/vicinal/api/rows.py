@@ -1,27 +1,26 @@
-"""Results as JSON, GeoJSON and Arrow.
+"""Results as JSON, GeoJSON, Arrow and CSV.
 
 A *fragment* is a part of an answer that can be cached and joined to others: JSON items without their
-brackets, or the messages of an Arrow stream without its schema and end.
+brackets, the messages of an Arrow stream without its schema and end, or lines of CSV without their header.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, Literal
 
 import msgspec
-import numpy as np
 import pyarrow as pa
 
-from vicinal.api.http.params import Selection
-from vicinal.api.query.catalog import Index
-from vicinal.core.arrays import Ints
-from vicinal.core.kinds import LEQ, Kind
+from vicinal.api.query.entry import Entry
+from vicinal.core.channels import is_leq
+from vicinal.core.configuration import District
+from vicinal.core.kinds import Kinds
 from vicinal.results import table
-from vicinal.results.block import Block, Summary
-from vicinal.results.table import KINDS, STATUSES, Status, Values
+from vicinal.results.index import Index
+from vicinal.results.table import STATUSES, Status, Values
 from vicinal.schema.arrow import arrow_fragment
+from vicinal.schema.csv import csv_rows
 from vicinal.schema.text import time_text
 
-UNITS = tuple(kind.unit for kind in Kind)
 REASONS = (*table.REASONS, "gaps")
 GAPS = REASONS.index("gaps")
 """Why an hour or a day is unknown: too many of its windows are unknown or missing."""
@@ -34,7 +33,7 @@ class Result(msgspec.Struct, gc=False):
     window_end: str
     scope: Literal["sensor", "district"]
     id: str
-    kind: Literal["temperature", "pm25", "noise"]
+    kind: str
     stat: Literal["avg", "sum", "leq"]
     unit: str
     status: Literal["exact", "partial", "unknown"]
@@ -52,16 +51,8 @@ class Results(msgspec.Struct):
     results: list[Result]
 
 
-def values_of(index: Index, part: Block | Summary, scope: str, confidence: float, rows: Ints) -> Values:
-    if scope == "district":
-        summary = part.summary if isinstance(part, Block) else part
-        return table.district_values(index.layout, summary.districts, confidence, rows)
-    assert isinstance(part, Block)
-    return table.sensor_values(index.layout, part.sensors, confidence, rows)
-
-
 def results_of(
-    ids: Sequence[str], periods: Iterable[tuple[int, int]], values: Values, stats: Sequence[str]
+    ids: Sequence[str], kinds: Kinds, periods: Iterable[tuple[int, int]], values: Values, stats: Sequence[str]
 ) -> list[Result]:
     """`periods` has each value's start and end. Unknown numbers stay NaN, which is encoded as null."""
     scope, confidence = values.scope, values.confidence
@@ -75,12 +66,12 @@ def results_of(
         periods, *(column.tolist() for column in columns), strict=True
     ):
         start, end = map(time_text, period)
-        kind = min(channel, Kind.NOISE)
+        kind = kinds[channel]
         why = REASONS[reason] if status == Status.UNKNOWN else None
-        for stat in leq if channel == LEQ else plain:
+        for stat in leq if is_leq(channel) else plain:
             scale = readings if stat == "sum" else 1
             fields: tuple[Any, ...] = (
-                *(start, end, scope, ids[owner], KINDS[kind], stat, UNITS[kind], STATUSES[status]),
+                *(start, end, scope, ids[owner], kind.name, stat, kind.unit, STATUSES[status]),
                 *(mean * scale, lo * scale, hi * scale, confidence, observed, version, suspect, why),
             )
             results.append(Result(*fields))
@@ -88,30 +79,34 @@ def results_of(
 
 
 def fragment(
-    index: Index, part: Block | Summary, scope: str, rows: Ints | list[int], selection: Selection, form: str
+    entry: Entry,
+    values: Values,
+    stats: Sequence[str],
+    form: str = "json",
+    districts: Mapping[str, District] | None = None,
 ) -> bytes:
-    """`form` is json, geojson or arrow."""
-    window = (part.summary if isinstance(part, Block) else part).window
-    values = values_of(index, part, scope, selection.confidence, np.asarray(rows, np.intp))
-    return fragment_of(index, window, values, selection, form)
-
-
-def fragment_of(index: Index, window: int, values: Values, selection: Selection, form: str) -> bytes:
-    timing, scope = index.layout.timing, values.scope
-    if form == "arrow":
-        return arrow_fragment(arrow_table(index, window, values, selection.stats))
-    periods = [(timing.start_s(window), timing.close_s(window))] * len(values.owner)
-    results = results_of(index.ids[scope], periods, values, selection.stats)
+    """`form` is json, geojson, arrow or csv. GeoJSON takes names and boundaries from `districts`."""
+    index, scope = entry.index, values.scope
+    if form in ("arrow", "csv"):
+        return (arrow_fragment if form == "arrow" else csv_rows)(_table(index, entry.window, values, stats))
+    timing = index.layout.timing
+    periods = [(timing.start_s(entry.window), timing.close_s(entry.window))] * len(values.owner)
+    results = results_of(index.ids[scope], index.layout.kinds, periods, values, stats)
     if form == "json":
         return items(results)
     names = (index.ids[scope][owner] for owner in values.owner.tolist())
     places = dict(zip(names, index.positions[scope][values.owner].tolist(), strict=True))
-    return items(
-        [
-            {"type": "Feature", "geometry": {"type": "Point", "coordinates": places[r.id]}, "properties": r}
-            for r in results
-        ]
-    )
+    known = districts or {} if scope == "district" else {}
+
+    def feature(row: Result) -> dict[str, Any]:
+        district = known.get(row.id)
+        geometry = {"type": "Point", "coordinates": places[row.id]}
+        if district and district.polygons:
+            geometry = {"type": "MultiPolygon", "coordinates": district.polygons}
+        properties = msgspec.structs.asdict(row) | {"name": district.name} if district else row
+        return {"type": "Feature", "geometry": geometry, "properties": properties}
+
+    return items([feature(row) for row in results])
 
 
 def items(values: Sequence[object]) -> bytes:
@@ -122,7 +117,7 @@ def joined(fragments: Iterable[bytes]) -> bytes:
     return b",".join(filter(None, fragments))
 
 
-def arrow_table(index: Index, window: int, values: Values, stats: Sequence[str]) -> pa.Table:
+def _table(index: Index, window: int, values: Values, stats: Sequence[str]) -> pa.Table:
     rows = index.table.arrow(window, values, stats)
     if rows.num_rows < len(index.ids[values.scope]) // 4:
         ids = rows["id"].cast(pa.string()).dictionary_encode()

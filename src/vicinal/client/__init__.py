@@ -1,7 +1,16 @@
 """A typed client that fails over between nodes and returns Arrow tables."""
 
-from vicinal.client.client import Change, Client
+from vicinal.client.client import Change, Client, IncompleteHistory
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.schema.errors import NotFound, NotPublished, Unauthorized
 
-__all__ = ["Change", "Client", "InputError", "NotFound", "NotPublished", "Unauthorized", "Unavailable"]
+__all__ = [
+    "Change",
+    "Client",
+    "IncompleteHistory",
+    "InputError",
+    "NotFound",
+    "NotPublished",
+    "Unauthorized",
+    "Unavailable",
+]

@@ -1,7 +1,9 @@
 """The reads of `docs/api.md`, as methods."""
 
 import ssl
+import threading
 import time
+import warnings
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from datetime import datetime
@@ -13,13 +15,14 @@ from urllib.parse import quote, urlencode
 import msgspec
 import numpy as np
 import pyarrow as pa
+from cachetools import LRUCache
 
-from vicinal.api.http.admission import WAIT_S_MAX
 from vicinal.client.transport import Transport
 from vicinal.core.errors import InputError, Unavailable
-from vicinal.results.table import SCHEMA
-from vicinal.schema.arrow import table_of
-from vicinal.schema.errors import NotPublished
+from vicinal.schema.arrow import SCHEMA, table_of
+from vicinal.schema.errors import NotPublished, Superseded
+from vicinal.schema.limits import WAIT_S_MAX
+from vicinal.schema.pointer import Pointer
 from vicinal.site import paths
 from vicinal.site.auth.tls import client_context
 from vicinal.site.auth.tokens import node_token, reader_token
@@ -29,6 +32,7 @@ Time = datetime | float | str
 """An aware datetime, Unix seconds, or RFC 3339."""
 Names = str | Sequence[str]
 Step = Literal["window", "hour", "day"]
+BLOCK_BYTES_MAX = 256 << 20
 SILENCE_S = 1.5
 """Three heartbeats."""
 COMPACT_TYPES = {"status": "u1", "suspect": "?", "mean": "<f4", "lo": "<f4", "hi": "<f4"}
@@ -38,6 +42,11 @@ class Filters(TypedDict, total=False):
     confidence: float | None
     kind: Names | None
     stat: Names | None
+    view: Literal["read", "screened", "first"] | None
+
+
+class IncompleteHistory(UserWarning):
+    """Too few replicas have caught up, so the older part of a history has only its exact rows."""
 
 
 class _Event(msgspec.Struct):
@@ -47,6 +56,7 @@ class _Event(msgspec.Struct):
     results: list[dict[str, Any]] = []
     sensors: dict[str, bytes] | None = None
     silent_gateways: list[str] | None = None
+    configuration: int | None = None
 
 
 @dataclass(frozen=True)
@@ -61,6 +71,8 @@ class Change:
     sensors: pa.Table | None
     """In the compact form: status, suspect, mean, lo and hi, in the order of `Client.cell_sensors`."""
     silent_gateways: list[str] | None
+    configuration: int | None = None
+    """In the compact form: what to pass to `Client.cell_sensors`."""
 
 
 class Client:
@@ -78,6 +90,9 @@ class Client:
             ca if ca is None or isinstance(ca, ssl.SSLContext) else ssl.create_default_context(cafile=ca)
         )
         self.transport = Transport([urls] if isinstance(urls, str) else urls, token, context, timeout_s)
+        self._pointer: Pointer | None = None
+        self._blocks: LRUCache[str, bytes] = LRUCache(BLOCK_BYTES_MAX, len)
+        self._lock = threading.Lock()
 
     @classmethod
     def for_site(cls, path: Path | str, timeout_s: float = 10.0) -> Self:
@@ -85,7 +100,11 @@ class Client:
         settings = read_settings(Path(path))
         nodes = (node.name for node in settings.nodes if paths.node_token(Path(path), node.name).exists())
         token = reader_token(path) or next((node_token(path, name) for name in nodes), None)
-        return cls(settings.reader_urls(), token, client_context(path), timeout_s)
+        client = cls(settings.reader_urls(), token, client_context(path), timeout_s)
+        client.transport.names = dict(
+            zip(settings.reader_urls(), (n.name for n in settings.nodes), strict=True)
+        )
+        return client
 
     def __enter__(self) -> Self:
         return self
@@ -102,6 +121,26 @@ class Client:
 
     def districts(self, **filters: Unpack[Filters]) -> pa.Table:
         return table_of(self.get("/v1/districts", **filters)["results"])
+
+    def latest(self, scope: Names = "district", **filters: Unpack[Filters]) -> pa.Table:
+        """Each cell's newest window, by URLs that caches may keep. It fetches only what has changed.
+
+        Behind a cache it may be a second old, but it is never older than what it last returned.
+        """
+        until_s = time.monotonic() + self.transport.timeout_s
+        while True:
+            pointer = msgspec.json.decode(self.transport.get("/v1/latest").body, type=Pointer)
+            with self._lock:
+                self._pointer = pointer = pointer.or_later(self._pointer or pointer)
+            try:
+                paths = [
+                    path_with(cell.url, scope=scope, format="arrow", **filters) for cell in pointer.cells
+                ]
+                return pa.concat_tables(map(self._block, paths))
+            except Superseded as error:
+                if time.monotonic() > until_s:
+                    raise Unavailable("the newest window keeps being revised") from error
+                time.sleep(0.1)
 
     def district(self, id: str, at: Time | None = None, **filters: Unpack[Filters]) -> pa.Table:
         return table_of(self.get(_path("district", id), at=at, **filters)["results"])
@@ -148,9 +187,7 @@ class Client:
         tz: str | None = None,
         **filters: Unpack[Filters],
     ) -> pa.Table:
-        return self._pages(
-            _path("district", id), {"from": start, "to": end, "step": step, "tz": tz, **filters}
-        )
+        return self.history("district", [id], start, end, step, tz, **filters)
 
     def sensor_history(
         self,
@@ -161,7 +198,34 @@ class Client:
         tz: str | None = None,
         **filters: Unpack[Filters],
     ) -> pa.Table:
-        return self._pages(_path("sensor", id), {"from": start, "to": end, "step": step, "tz": tz, **filters})
+        return self.history("sensor", [id], start, end, step, tz, **filters)
+
+    def history(
+        self,
+        scope: Literal["sensor", "district"] = "district",
+        ids: Sequence[str] = (),
+        start: Time | None = None,
+        end: Time | None = None,
+        step: Step = "window",
+        tz: str | None = None,
+        **filters: Unpack[Filters],
+    ) -> pa.Table:
+        """With no `ids`, every district's."""
+        query = {"from": start, "to": end, "step": step, "tz": tz, **filters}
+        pages = list(self.history_pages(scope, ids, **query))
+        if times := [final_before for _, final_before in pages if final_before]:
+            warnings.warn(f"before {max(times)}, only exact rows could be read", IncompleteHistory, 2)
+        return pa.concat_tables([SCHEMA.empty_table(), *(table for table, _ in pages)]).combine_chunks()
+
+    def history_pages(
+        self, scope: str, ids: Sequence[str], **parameters: Any
+    ) -> Iterator[tuple[pa.Table, str | None]]:
+        """Each page of `/v1/history`, with its `final_before`."""
+        path: str | None = path_with("/v1/history", scope=scope, format="arrow", **parameters) + _named(ids)
+        while path:
+            answer = self.transport.get(path)
+            yield pa.ipc.open_stream(answer.body).read_all(), answer.final_before
+            path = answer.next
 
     def rolling(
         self,
@@ -179,8 +243,12 @@ class Client:
     def alerts(self, **parameters: Any) -> dict[str, Any]:
         return dict(self.get("/v1/alerts", **parameters))
 
-    def cell_sensors(self, cell: str) -> pa.Table:
-        return pa.table(self.get(_path("cell", cell))["sensors"])
+    def suspects(self) -> list[dict[str, Any]]:
+        """The sensors that are suspect or muted now, and why."""
+        return list(self.get("/v1/suspects")["suspects"])
+
+    def cell_sensors(self, cell: str, configuration: int | None = None) -> pa.Table:
+        return pa.table(self.get(_path("cell", cell), configuration=configuration)["sensors"])
 
     def status(self) -> dict[str, Any]:
         """The view of the node that answers."""
@@ -197,7 +265,6 @@ class Client:
         **filters: Unpack[Filters],
     ) -> Iterator[Change]:
         """Every new and revised window, at least once, for ever. It resumes on another node by itself."""
-        named = "".join(f"&id={quote(id, safe='')}" for id in ([ids] if isinstance(ids, str) else ids))
         failures: dict[str, str] = {}
         turns = self.transport.turns(failures)
         while True:
@@ -206,7 +273,7 @@ class Client:
                 "/v1/changes", scope=scope, form=form, cursor=cursor, **{"from": start}, **filters
             )
             try:
-                with self.transport.open(url, path + named, patience_s, SILENCE_S) as response:
+                with self.transport.open(url, path + _named(ids), patience_s, SILENCE_S) as response:
                     for event in _events(response):
                         if event["event"] == b"unavailable":
                             raise Unavailable(msgspec.json.decode(event["data"])["detail"])
@@ -217,14 +284,14 @@ class Client:
                 failures[url] = str(error)
                 self.transport.leave(url)
 
-    def _pages(self, owner: str, parameters: dict[str, Any]) -> pa.Table:
-        path: str | None = path_with(f"{owner}/history", format="arrow", **parameters)
-        pages = [SCHEMA.empty_table()]
-        while path:
-            answer = self.transport.get(path)
-            pages.append(pa.ipc.open_stream(answer.body).read_all())
-            path = answer.next
-        return pa.concat_tables(pages).combine_chunks()
+    def _block(self, path: str) -> pa.Table:
+        with self._lock:
+            body = self._blocks.get(path)
+        if body is None:
+            body = self.transport.get(path).body
+            with self._lock:
+                self._blocks[path] = body
+        return pa.ipc.open_stream(body).read_all()
 
 
 def path_with(path: str, **parameters: Any) -> str:
@@ -234,6 +301,10 @@ def path_with(path: str, **parameters: Any) -> str:
 
 def _path(scope: str, id: str) -> str:
     return f"/v1/{scope}s/{quote(id, safe='')}"
+
+
+def _named(ids: Sequence[str]) -> str:
+    return "".join(f"&id={quote(id, safe='')}" for id in ([ids] if isinstance(ids, str) else ids))
 
 
 def _text(value: Any) -> str:
@@ -266,5 +337,12 @@ def _change(cursor: str, data: bytes) -> Change:
     )
     results = table_of(event.results)
     return Change(
-        cursor, event.cell, event.window_start, event.serial, results, sensors, event.silent_gateways
+        cursor,
+        event.cell,
+        event.window_start,
+        event.serial,
+        results,
+        sensors,
+        event.silent_gateways,
+        event.configuration,
     )

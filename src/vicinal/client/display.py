@@ -30,6 +30,8 @@ def display(survey: Survey) -> Iterator[RenderableType]:
         yield from _section("Notices from gateways", notices)
     if problems := [f"{n.name}: {text}" for n in survey.nodes if n.status for text in n.status.problems]:
         yield from _section("Problems", problems)
+    if warnings := {text: None for n in survey.nodes if n.status for text in n.status.warnings}:
+        yield from _section("Warnings", list(warnings))
     yield from _coverage(survey)
 
 

@@ -1,194 +1,263 @@
-"""Results in bulk. Nodes send their blocks as stored, and the client does the work of making rows."""
+"""Results in bulk.
 
-import codecs
+For whole windows, nodes send their blocks as stored, and the client does the work of making rows. A few ids,
+and hours and days, come as history.
+"""
+
+import itertools
 import os
+import threading
+from bisect import bisect_right
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import cache, partial
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
-import pyarrow.csv
 
-from vicinal.api.http.admission import BLOCKS_MAX, SUMMARIES_MAX
-from vicinal.client.client import Client, path_with
-from vicinal.core.arrays import Ints
+from vicinal.client.client import Client, Step, path_with
 from vicinal.core.city import City
-from vicinal.core.errors import InputError
-from vicinal.core.kinds import Kind
+from vicinal.core.errors import InputError, Unavailable
+from vicinal.core.kinds import Kinds
 from vicinal.core.layout import Layout
-from vicinal.core.timing import Timing
-from vicinal.replication.store import FOREVER, SPAN
-from vicinal.results.codec import decode, decode_summary
-from vicinal.results.table import KINDS, SCHEMA, ResultTable
+from vicinal.core.timing import FOREVER, SPAN, Timing
+from vicinal.results.codec import decode_configuration, decode_districts, decode_sensors
+from vicinal.results.index import Index
+from vicinal.results.selection import Selection
+from vicinal.results.table import district_values, sensor_values
+from vicinal.schema.cells import CellInfo, Cells, CellSensors
+from vicinal.schema.csv import csv_head, csv_rows
+from vicinal.schema.limits import BLOCKS_MAX, IDS_MAX, SUMMARIES_MAX
+from vicinal.schema.text import some_of
 
 GROUP_ROWS = 500_000
+FEW_IDS = 20
 THREADS = 2
-FORMULA_STARTS = r"^(\s*[=+\-@]|[\t\r'])"
+
+T = TypeVar("T")
+Job = Callable[[], Iterator[pa.Table]]
 
 
 @dataclass(frozen=True)
 class Choice:
     scopes: Sequence[str]
-    kinds: Sequence[str]
-    stats: Sequence[str]
-    ids: Sequence[str]
+    selection: Selection
+    ids: Sequence[str] = ()
     """None of them chooses all."""
-    confidence: float
+    step: Step = "window"
+    tz: str = "UTC"
+    coordinates: bool = False
 
 
 @dataclass(frozen=True)
 class _Part:
     """One scope of one cell."""
 
-    cell: str
+    cell: CellInfo
     scope: str
-    table: ResultTable
-    rows: Ints
+    ids: list[str]
     first: int
     end: int
     spans: set[int]
 
 
 class Export:
-    """The windows that start in [start_s, end_s), each at the newest version when it is read."""
+    """The periods that start in [start_s, end_s), each at the newest version when it is read."""
 
     def __init__(self, client: Client, start_s: float | None, end_s: float | None, choice: Choice) -> None:
         self._client, self._choice = client, choice
-        site = client.get("/v1/cells")
-        self.timing = Timing(site["window_s"], site["period_s"])
+        self._index = cache(self._fetch_index)
+        site = self._get("/v1/cells", Cells)
+        self.timing = Timing(site.window_s, site.period_s)
+        for kind in choice.selection.kinds:
+            some_of("--kind", kind, [spec.name for spec in site.kinds])
         first = 0 if start_s is None else -self.timing.window_at(-start_s)
         end = FOREVER if end_s is None else -self.timing.window_at(-end_s)
-        self._parts: list[_Part] = []
-        self._unmatched = set(choice.ids)
-        for cell in site["cells"]:
-            start, stop = max(first, cell["first_window"]), min(end, cell["end_window"] or FOREVER)
-            if start < stop:
-                self._add(cell["id"], start, stop)
-        if self._unmatched:
-            raise InputError(
-                f"there is no {' or '.join(choice.scopes)} {min(self._unmatched)!r} in that period"
-            )
-        self._jobs = [
-            job
-            for span in sorted({s for part in self._parts for s in part.spans})
-            for job in self._jobs_in(span)
-        ]
+        parts = [part for cell in site.cells for part in self._parts_of(cell, first, end)]
+        if unmatched := set(choice.ids).difference(*(part.ids for part in parts)):
+            raise InputError(f"there is no {' or '.join(choice.scopes)} {min(unmatched)!r} in that period")
+        self._jobs = list(
+            self._window_jobs(parts) if choice.step == "window" else self._period_jobs(parts, first, end)
+        )
         self.steps = len(self._jobs)
         self._found: dict[str, dict[int, int]] = {}
         """For each cell and span, a bit for each window that has been read."""
+        self._times: list[int] = []
+        self._noting = threading.Lock()
 
     def tables(self, advance: Callable[[], None] = lambda: None) -> Iterator[pa.Table]:
-        """By span of windows, then by cell and scope, then by window. `advance` is called `steps` times."""
-        pool, running = ThreadPoolExecutor(THREADS), deque[Future[tuple[str, list[int], pa.Table]]]()
+        """Windows come by span, then by cell and scope. `advance` is called `steps` times."""
+        pool, running = ThreadPoolExecutor(THREADS), deque[Future[pa.Table | None]]()
         try:
-            for job in [*self._jobs, *[None] * THREADS]:
-                if job:
-                    running.append(pool.submit(self._read, *job))
-                if running and (job is None or len(running) > THREADS):
-                    cell, windows, table = running.popleft().result()
-                    spans = self._found.setdefault(cell, {})
-                    for window in windows:
-                        spans[window // SPAN] = spans.get(window // SPAN, 0) | 1 << window % SPAN
+            for job in self._jobs:
+                if self._choice.step != "window":
+                    yield from filter(len, job())
                     advance()
-                    if table.num_rows:
+                    continue
+                running.append(pool.submit(next, job(), None))
+                while len(running) > (0 if job is self._jobs[-1] else THREADS):
+                    if table := running.popleft().result():
                         yield table
+                    advance()
         finally:
             pool.shutdown(wait=False, cancel_futures=True)
 
     def extent(self) -> tuple[int, int, int]:
         """Afterwards: the start and end in seconds of what was read, and how many blocks that lacked."""
-        ends, missing = [], 0
+        missing = 0
         for spans in filter(None, self._found.values()):
             low, high = min(spans), max(spans)
             first = low * SPAN + (spans[low] & -spans[low]).bit_length() - 1
-            end = high * SPAN + spans[high].bit_length()
-            ends += [first, end]
-            missing += end - first - sum(bits.bit_count() for bits in spans.values())
-        return self.timing.start_s(min(ends)), self.timing.start_s(max(ends)), missing
+            missing += (
+                high * SPAN + spans[high].bit_length() - first - sum(map(int.bit_count, spans.values()))
+            )
+        return min(self._times), max(self._times), missing
 
-    def _add(self, cell: str, first: int, end: int) -> None:
-        sensors = self._client.get(f"/v1/cells/{cell}")["sensors"]
-        kinds = np.array([KINDS.index(kind) for kind in sensors["kind"]])
-        places = np.array(sensors["lat"]), np.array(sensors["lon"])
-        city = City.from_columns(sensors["id"], sensors["gateway"], sensors["district"], kinds, *places)
-        layout = Layout(city, len(city), self.timing)
-        spans = {
-            span
-            for span in map(int, self._client.get(f"/v1/cells/{cell}/spans"))
-            if first // SPAN <= span < -(-end // SPAN)
-        }
-        table, choice = ResultTable(layout), self._choice
-        for scope, index, owner, channel in (
-            ("district", city.district_index, layout.total_district, layout.total_channel),
-            ("sensor", city.sensor_index, layout.row_sensor, layout.row_channel),
-        ):
-            if scope in choice.scopes:
-                wanted = np.isin(
-                    np.minimum(channel, int(Kind.NOISE)), [KINDS.index(kind) for kind in choice.kinds]
-                )
-                if choice.ids:
-                    wanted &= np.isin(owner, [index[name] for name in choice.ids if name in index])
-                    self._unmatched -= index.keys()
-                if wanted.any():
-                    self._parts.append(_Part(cell, scope, table, np.flatnonzero(wanted), first, end, spans))
+    def _get(self, path: str, answer: type[T]) -> T:
+        return msgspec.json.decode(self._client.transport.get(path).body, type=answer)
 
-    def _jobs_in(self, span: int) -> Iterator[tuple[_Part, int, int]]:
-        for part in self._parts:
-            if span in part.spans:
+    def _fetch_index(self, cell: str, configuration: int) -> Index:
+        listed = self._get(f"/v1/cells/{cell}?configuration={configuration}", CellSensors)
+        sensors, kinds = listed.sensors, Kinds(tuple(listed.kinds))
+        codes = np.array([kinds.by_name[kind].code for kind in sensors.kind])
+        places = np.array(sensors.lat), np.array(sensors.lon)
+        city = City.from_columns(sensors.id, sensors.gateway, sensors.district, codes, *places)
+        return Index(Layout(city, len(city), self.timing, kinds))
+
+    def _parts_of(self, cell: CellInfo, first: int, end: int) -> Iterator[_Part]:
+        first, end, choice = max(first, cell.first_window), min(end, cell.end_window or FOREVER), self._choice
+        if first >= end:
+            return
+        held = self._get(f"/v1/cells/{cell.id}/spans", dict[int, int])
+        spans = {span for span in held if first // SPAN <= span < -(-end // SPAN)}
+        indexes = [self._index(cell.id, number) for number in cell.sensor_lists]
+        for scope in sorted(choice.scopes):
+            wanted = choice.ids or (name for index in indexes for name in index.ids[scope])
+            ids = [
+                name
+                for name in dict.fromkeys(wanted)
+                if not choice.ids or any(i.has(scope, name) for i in indexes)
+            ]
+            if ids:
+                yield _Part(cell, scope, ids, first, end, spans)
+
+    def _window_jobs(self, parts: list[_Part]) -> Iterator[Job]:
+        for span in sorted({span for part in parts for span in part.spans}):
+            for part in (part for part in parts if span in part.spans):
                 first, end = max(part.first, span * SPAN), min(part.end, (span + 1) * SPAN)
+                moved = self._choice.coordinates and len(part.cell.sensor_lists) > 1
+                if part.scope == "sensor" and len(part.ids) <= FEW_IDS and not moved:
+                    yield partial(self._history, [part], part.ids, first, end)
+                    continue
                 most = BLOCKS_MAX if part.scope == "sensor" else SUMMARIES_MAX
-                step = min(most, GROUP_ROWS // (len(part.rows) * len(self._choice.stats)) + 1)
-                yield from ((part, start, min(start + step, end)) for start in range(first, end, step))
+                step = min(most, GROUP_ROWS // (len(part.ids) * len(self._choice.selection.stats)) + 1)
+                yield from (
+                    partial(self._blocks, part, at, min(at + step, end)) for at in range(first, end, step)
+                )
 
-    def _read(self, part: _Part, first: int, end: int) -> tuple[str, list[int], pa.Table]:
+    def _period_jobs(self, parts: list[_Part], first: int, end: int) -> Iterator[Job]:
+        """A period may span a change of plan, so these go by id, and not by cell."""
+        for scope in sorted(self._choice.scopes):
+            own = [part for part in parts if part.scope == scope and part.spans]
+            ids = list(dict.fromkeys(name for part in own for name in part.ids))
+            last = min(end, (max((max(part.spans) for part in own), default=0) + 1) * SPAN)
+            yield from (
+                partial(self._history, own, ids[at : at + IDS_MAX], first, last)
+                for at in range(0, len(ids), IDS_MAX)
+            )
+
+    def _history(self, parts: list[_Part], ids: list[str], first: int, end: int) -> Iterator[pa.Table]:
+        """The windows of one span fit one page."""
+        choice, scope, start_s = self._choice, parts[0].scope, self.timing.start_s(first)
+        kinds, stats = choice.selection.kinds or None, choice.selection.stats
+        query: dict[str, object] = {
+            "from": start_s,
+            "to": self.timing.start_s(end),
+            "step": choice.step,
+            "tz": choice.tz,
+        }
+        query |= {"confidence": choice.selection.confidence, "view": choice.selection.view}
+        indexes = [self._index(p.cell.id, number) for p in parts for number in p.cell.sensor_lists][::-1]
+        for table, final_before in self._client.history_pages(scope, ids, kind=kinds, stat=stats, **query):
+            if final_before:
+                raise Unavailable(
+                    f"until more replicas have caught up, results before {final_before} may be missing"
+                )
+            starts_s = table["window_start"].cast(pa.int64()).to_numpy() // 1000
+            if choice.step == "window":
+                self._note(parts[0].cell.id, np.unique(starts_s // self.timing.window_s).tolist())
+            yield self._finished(table.filter(starts_s >= start_s), scope, indexes)
+
+    def _blocks(self, part: _Part, first: int, end: int) -> Iterator[pa.Table]:
         bounds = {"from": self.timing.start_s(first), "to": self.timing.start_s(end)}
-        path = path_with(f"/v1/cells/{part.cell}/blocks", detail=part.scope == "sensor", **bounds)
-        blocks = msgspec.msgpack.decode(
-            self._client.transport.get(path).body, type=list[tuple[int, int, bytes, bytes]]
+        path = path_with(f"/v1/cells/{part.cell.id}/blocks", detail=part.scope == "sensor", **bounds)
+        body, selection, lists = (
+            self._client.transport.get(path).body,
+            self._choice.selection,
+            part.cell.sensor_lists,
         )
-        how = (self._choice.confidence, self._choice.stats, part.rows)
-        tables = [
-            part.table.sensors(decode(summary, detail), *how)
-            if part.scope == "sensor"
-            else part.table.districts(decode_summary(summary), *how)
-            for _, _, summary, detail in blocks
-        ]
-        return part.cell, [block[0] for block in blocks], pa.concat_tables(tables or [SCHEMA.empty_table()])
+        blocks, tables = msgspec.msgpack.decode(body, type=list[tuple[int, int, bytes, bytes]]), []
+        for name, run in itertools.groupby(blocks, lambda block: decode_configuration(block[2])):
+            number = name[0] if name else lists[0]
+            known = number <= part.cell.configuration
+            index = self._index(part.cell.id, lists[bisect_right(lists, number) - 1] if known else number)
+            rows = (
+                index.rows_named(part.scope, part.ids, selection)
+                if self._choice.ids
+                else index.rows_in(part.scope, selection)
+            )
+            for window, _, summary, detail in run:
+                how = selection.confidence, rows
+                if part.scope == "sensor":
+                    values = sensor_values(index.layout, decode_sensors(detail, None, selection.view), *how)
+                else:
+                    values = district_values(index.layout, decode_districts(summary, selection.view), *how)
+                tables.append(
+                    self._finished(index.table.arrow(window, values, selection.stats), part.scope, [index])
+                )
+        self._note(part.cell.id, [block[0] for block in blocks])
+        if tables:
+            yield pa.concat_tables(tables)
+
+    def _note(self, cell: str, windows: list[int]) -> None:
+        with self._noting:
+            spans = self._found.setdefault(cell, {})
+            for window in windows:
+                spans[window // SPAN] = spans.get(window // SPAN, 0) | 1 << window % SPAN
+
+    def _finished(self, table: pa.Table, scope: str, indexes: list[Index]) -> pa.Table:
+        """Notes its times, and adds the coordinates that the first of the indexes to have each id gives."""
+        if table:
+            ends = pc.min(table["window_start"]), pc.max(table["window_end"])
+            with self._noting:
+                times = [*self._times, *(end.value // 1000 for end in ends)]
+                self._times = [min(times), max(times)]
+        if not self._choice.coordinates:
+            return table
+        ids, lon_lat = (
+            table["id"].combine_chunks(),
+            np.concatenate([index.positions[scope] for index in indexes]),
+        )
+        known = pa.concat_arrays([index.id_arrays[scope] for index in indexes])
+        lon, lat = lon_lat[pc.index_in(ids.dictionary, known).take(ids.indices).to_numpy()].T
+        return table.append_column("lat", [lat]).append_column("lon", [lon])
 
 
 def write_csv(tables: Iterable[pa.Table], path: Path) -> int:
-    """Returns the rows written. `path` is replaced only by a whole file.
-
-    The byte order mark makes spreadsheets read UTF-8. An apostrophe keeps an id from running as a formula.
-    """
+    """Returns the rows written. `path` is replaced only by a whole file."""
     draft, rows = path.with_name(f".{path.name}.{os.getpid()}.part"), 0
     try:
         with draft.open("wb") as file:
-            file.write(codecs.BOM_UTF8)
-            with pyarrow.csv.CSVWriter(file, _for_csv(SCHEMA.empty_table()).schema) as writer:
-                for table in tables:
-                    writer.write_table(_for_csv(table))
-                    rows += table.num_rows
+            for table in tables:
+                file.write((b"" if file.tell() else csv_head(table.schema)) + csv_rows(table))
+                rows += table.num_rows
         draft.replace(path)
     finally:
         draft.unlink(missing_ok=True)
     return rows
-
-
-def _for_csv(table: pa.Table) -> pa.Table:
-    def stamp(times: pa.Array) -> pa.Array:
-        return pc.strftime(times.cast(pa.timestamp("s")), "%Y-%m-%dT%H:%M:%SZ")
-
-    def inert(ids: pa.Array) -> pa.Array:
-        return pc.replace_substring_regex(ids, FORMULA_STARTS, r"'\1")
-
-    for name, rewrite in (("window_start", stamp), ("window_end", stamp), ("id", inert)):
-        distinct = table[name].combine_chunks().dictionary_encode()
-        column = rewrite(distinct.dictionary).take(distinct.indices)
-        table = table.set_column(SCHEMA.get_field_index(name), name, column)
-    return table

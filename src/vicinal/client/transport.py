@@ -7,13 +7,15 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
-from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
+from functools import partial
+from http.client import HTTPConnection, HTTPException, HTTPResponse
 from urllib.parse import urlsplit
 
 import msgspec
 
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.schema.errors import error_of
+from vicinal.schema.limits import FINAL_BEFORE
 
 PATIENCE_S = 0.4
 """After this long without an answer, a node must show that it is alive. It doubles once all have failed."""
@@ -32,6 +34,28 @@ class Answer:
     body: bytes
     next: str | None
     """The path of the next page."""
+    final_before: str | None
+
+
+class _SecureConnection(HTTPConnection):
+    """Unlike the standard one, it can resume a TLS session, and verify a name other than the host's."""
+
+    default_port = 443
+
+    def __init__(
+        self,
+        host: str,
+        timeout_s: float,
+        context: ssl.SSLContext,
+        name: str | None,
+        session: ssl.SSLSession | None,
+    ) -> None:
+        super().__init__(host, timeout=timeout_s)
+        self._wrap = partial(context.wrap_socket, server_hostname=name or self.host, session=session)
+
+    def connect(self) -> None:
+        super().connect()
+        self.sock = self._wrap(self.sock)
 
 
 class Transport:
@@ -50,7 +74,11 @@ class Transport:
         """The node that answered last."""
         self.timeout_s = timeout_s
         self._headers = {"Authorization": f"Bearer {token}"} if token else {}
-        self._context = context
+        self.names: dict[str, str] = {}
+        """By URL, the node's name. Asked for by name, a node shows the site's certificate, not the city's."""
+        secure = any(url.startswith("https") for url in self.urls)
+        self._context = context or (ssl.create_default_context() if secure else None)
+        self._sessions: dict[str, ssl.SSLSession | None] = {}
         self._idle: dict[str, list[HTTPConnection]] = {url: [] for url in self.urls}
         self._lock = threading.Lock()
 
@@ -84,7 +112,9 @@ class Transport:
     def get_from(self, url: str, path: str, patience_s: float = STALL_S) -> Answer:
         with self.open(url, path, patience_s) as response:
             link = response.getheader("Link")
-            return Answer(response.read(), link and link[1 : link.index(">")])
+            return Answer(
+                response.read(), link and link[1 : link.index(">")], response.getheader(FINAL_BEFORE)
+            )
 
     @contextmanager
     def open(
@@ -130,10 +160,9 @@ class Transport:
     def _connect(self, url: str, patience_s: float) -> HTTPConnection:
         """The probe shows that the node runs, and uses up the TLS tickets that would look like an answer."""
         parts = urlsplit(url)
-        if parts.scheme == "https":
-            connection: HTTPConnection = HTTPSConnection(
-                parts.netloc, timeout=patience_s, context=self._context
-            )
+        if parts.scheme == "https" and self._context:
+            secure = self._context, self.names.get(url), self._sessions.get(url)
+            connection: HTTPConnection = _SecureConnection(parts.netloc, patience_s, *secure)
         else:
             connection = HTTPConnection(parts.netloc, timeout=patience_s)
         try:
@@ -142,6 +171,7 @@ class Transport:
             if connection.sock is None:
                 connection.connect()
             connection.sock.settimeout(STALL_S)
+            self._sessions[url] = getattr(connection.sock, "session", None) or self._sessions.get(url)
         except BaseException:
             connection.close()
             raise

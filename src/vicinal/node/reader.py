@@ -23,6 +23,7 @@ from vicinal.rpc.connection import Channel
 from vicinal.schema.upstream import NodeStatus
 from vicinal.site.auth.tokens import Access
 from vicinal.site.site import Site
+from vicinal.web import page
 
 log = logging.getLogger(__name__)
 NICENESS = 5
@@ -131,7 +132,7 @@ async def main(link: socket.socket, site_path: str, node: str, data_dir: str) ->
     upstream = ParentUpstream(site, node, data)
     await together(
         join_parent(link, upstream.channel),
-        serve(site, node, data, upstream),
+        serve(site, node, data, upstream, page.ROUTES),
         follow_plans(site, upstream),
     )
 

@@ -133,6 +133,18 @@ def decode_summary(summary: bytes) -> Summary:
     )
 
 
+def decode_configuration(summary: bytes) -> tuple[int, bytes] | None:
+    """`decode_summary(summary).configuration`, without the work of the rest."""
+    return _unwrap(summary, _Summary).configuration
+
+
+def decode_districts(summary: bytes, view: View = View.READ) -> DistrictRows:
+    """`decode_summary(summary).view(view)`, without the work of the rest."""
+    stored = _unwrap(summary, _Summary)
+    changes = {View.SCREENED: stored.screened, View.FIRST: stored.first}.get(view)
+    return DistrictRows(**_unpack_fields(stored.districts | (changes or {})))
+
+
 def decode(summary: bytes, detail: bytes) -> Block:
     stored = _unwrap(detail, _Detail)
     sensors, holes = SensorRows(**_unpack_fields(stored.sensors)), _unpack_holes(stored)
@@ -149,11 +161,11 @@ def decode(summary: bytes, detail: bytes) -> Block:
     )
 
 
-def decode_sensors(detail: bytes, rows: Ints, view: View = View.READ) -> SensorRows:
-    """Only these sensor rows, in this order."""
+def decode_sensors(detail: bytes, rows: Ints | None, view: View = View.READ) -> SensorRows:
+    """Only these sensor rows, in this order, or with None all."""
     stored = _unwrap(detail, _Detail)
     columns: dict[str, Any] = {
-        name: unpack_at(column, rows) if name in SENSOR_COLUMNS else unpack(column)
+        name: unpack_at(column, rows) if name in SENSOR_COLUMNS and rows is not None else unpack(column)
         for name, column in stored.sensors.items()
     }
     sensors = SensorRows(**columns)

@@ -1,5 +1,6 @@
 """Streams tables of results into a Parquet file."""
 
+import itertools
 import os
 from collections.abc import Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -13,22 +14,24 @@ from vicinal.results.table import SCHEMA
 
 WINDOW_KEY, PERIOD_KEY = "vicinal.window_s", "vicinal.period_s"
 NUMBERS = ("mean", "lo", "hi")
-STORED = pa.schema(field.with_nullable(field.name in (*NUMBERS, "reason")) for field in SCHEMA)
-"""A column that is never null is quicker to write."""
 BATCH_ROWS = 1 << 16
 
 
 def write_results(tables: Iterable[pa.Table], timing: Timing, path: Path) -> int:
-    """Returns the rows written. `path` is replaced only by a whole file."""
+    """Returns the rows written. `path` is replaced only by a whole file. Tables may have further columns."""
+    tables = iter(tables)
+    first = next(tables, SCHEMA.empty_table())
+    # A column that is never null is quicker to write.
+    stored = pa.schema(field.with_nullable(field.name in (*NUMBERS, "reason")) for field in first.schema)
     draft, rows = path.with_name(f".{path.name}.{os.getpid()}.part"), 0
     try:
         with (
             draft.open("wb") as file,
             pq.ParquetWriter(
                 file,
-                STORED,
+                stored,
                 compression="zstd",
-                use_dictionary=[name for name in SCHEMA.names if name not in NUMBERS],
+                use_dictionary=[name for name in stored.names if name not in NUMBERS],
                 use_byte_stream_split=list(NUMBERS),
                 write_batch_size=BATCH_ROWS,
                 max_rows_per_page=2 * BATCH_ROWS,
@@ -41,10 +44,10 @@ def write_results(tables: Iterable[pa.Table], timing: Timing, path: Path) -> int
                 {WINDOW_KEY: str(timing.window_s), PERIOD_KEY: str(timing.period_s)}
             )
             writing: Future[None] = thread.submit(lambda: None)
-            for table in tables:
+            for table in itertools.chain([first], tables):
                 writing.result()
                 writing = thread.submit(
-                    writer.write_table, pa.Table.from_arrays(table.columns, schema=STORED)
+                    writer.write_table, pa.Table.from_arrays(table.columns, schema=stored)
                 )
                 rows += len(table)
             writing.result()

@@ -15,6 +15,10 @@ from collections.abc import Callable
 from contextlib import suppress
 from itertools import islice
 
+WAITING_MAX = 1024
+"""In the kernel's queue, in this one, and in their handshakes, each."""
+WAIT_S = 2.0
+HANDSHAKE_S = 10.0
 ACCEPTS_A_TURN = 12
 HANDSHAKES_A_TURN = 2
 HANDSHAKES_PER_S_MIN = 100
@@ -33,18 +37,14 @@ class Acceptor:
         host: str,
         port: int,
         context: ssl.SSLContext | None,
-        *,
-        waiting_max: int = 1024,
-        wait_s: float = 2.0,
-        handshake_s: float = 10.0,
+        on_refusal: Callable[[], None],
+        stall_s: float,
     ) -> None:
-        """`waiting_max` bounds the kernel's queue, this one's, and the handshakes in progress, each."""
-        self.refused = 0
+        """A connection whose client takes no data for `stall_s` is dropped, where the system can do that."""
+        self._stall_s = stall_s
+        self._on_refusal = on_refusal
         self._protocol = protocol
         self._context = context
-        self._waiting_max = waiting_max
-        self._wait_s = wait_s
-        self._handshake_s = handshake_s
         self._loop = asyncio.get_running_loop()
         self._waiting: deque[tuple[socket.socket, float]] = deque()
         self._shaking: dict[asyncio.Task[None], None] = {}
@@ -53,7 +53,7 @@ class Acceptor:
         self._sockets: list[socket.socket] = []
         try:
             for family, *_, address in set(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)):
-                self._sockets.append(socket.create_server(address, family=family, backlog=waiting_max))
+                self._sockets.append(socket.create_server(address, family=family, backlog=WAITING_MAX))
                 self._listen(self._sockets[-1])
         except OSError:
             self.close()
@@ -73,6 +73,8 @@ class Acceptor:
     def _listen(self, listening: socket.socket) -> None:
         if listening in self._sockets:
             listening.setblocking(False)
+            if hasattr(socket, "TCP_USER_TIMEOUT"):  # Only the kernel sees a stall behind its own buffer.
+                listening.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(1000 * self._stall_s))
             self._loop.add_reader(listening.fileno(), self._accept, listening)
 
     def _accept(self, listening: socket.socket) -> None:
@@ -90,7 +92,7 @@ class Acceptor:
 
     def _take_turn(self, last_s: float) -> None:
         waiting, now_s = self._waiting, self._loop.time()
-        while waiting and (len(waiting) > self._waiting_max or waiting[0][1] < now_s - self._wait_s):
+        while waiting and (len(waiting) > WAITING_MAX or waiting[0][1] < now_s - WAIT_S):
             self._refuse(waiting.popleft()[0])
         room = HANDSHAKES_A_TURN + min(int((now_s - last_s) * HANDSHAKES_PER_S_MIN), ACCEPTS_A_TURN)
         while waiting and room:
@@ -99,7 +101,7 @@ class Acceptor:
                 self._refuse(client)
                 continue
             room -= 1
-            for stalled in islice(self._shaking, max(len(self._shaking) + 1 - self._waiting_max, 0)):
+            for stalled in islice(self._shaking, max(len(self._shaking) + 1 - WAITING_MAX, 0)):
                 stalled.cancel()
             task = self._loop.create_task(self._shake_hands(client))
             self._shaking[task] = None
@@ -107,14 +109,14 @@ class Acceptor:
         self._turn = self._loop.call_soon(self._take_turn, now_s) if waiting else None
 
     async def _shake_hands(self, client: socket.socket) -> None:
-        timeout_s = self._handshake_s if self._context else None
+        timeout_s = HANDSHAKE_S if self._context else None
         with suppress(OSError):
             await self._loop.connect_accepted_socket(
                 self._protocol, client, ssl=self._context, ssl_handshake_timeout=timeout_s
             )
 
     def _refuse(self, client: socket.socket) -> None:
-        self.refused += 1
+        self._on_refusal()
         with client, suppress(OSError):
             client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
 

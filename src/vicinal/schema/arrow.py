@@ -3,19 +3,30 @@
 from typing import Any
 
 import pyarrow as pa
+import pyarrow.json
 
-from vicinal.results.table import SCHEMA
+from vicinal.results.table import SCHEMA as SCHEMA
 
 ARROW_HEAD: bytes = SCHEMA.serialize().to_pybytes()
 ARROW_TAIL = b"\xff\xff\xff\xff\x00\x00\x00\x00"
 _AS_JSON = pa.schema(
     [field.with_type(pa.string()) if pa.types.is_timestamp(field.type) else field for field in SCHEMA]
 )
+_AS_TEXT = pa.schema([f.with_type(pa.string()) if pa.types.is_dictionary(f.type) else f for f in SCHEMA])
 
 
 def table_of(results: list[dict[str, Any]]) -> pa.Table:
     """From rows as JSON has them."""
     return pa.Table.from_pylist(results, _AS_JSON).cast(SCHEMA)
+
+
+def table_of_json(items: bytes) -> pa.Table:
+    """From rows that this package has encoded, between commas. No text can hold what is replaced here."""
+    if not items:
+        return SCHEMA.empty_table()
+    lines = pa.BufferReader(items.replace(b'},{"window_start":', b'}\n{"window_start":'))
+    options = pyarrow.json.ReadOptions(use_threads=False), pyarrow.json.ParseOptions(explicit_schema=_AS_TEXT)
+    return pyarrow.json.read_json(lines, *options).combine_chunks().cast(SCHEMA)
 
 
 def arrow_fragment(rows: pa.Table) -> bytes:

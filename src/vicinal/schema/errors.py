@@ -15,6 +15,10 @@ class NotPublished(VicinalError):
     """A majority confirmed that there is no such result yet."""
 
 
+class Superseded(VicinalError):
+    """The block with this name has been revised since."""
+
+
 class Overloaded(Unavailable):
     """This node has no room for the request. Another may."""
 
@@ -37,6 +41,7 @@ REFUSALS: dict[type[VicinalError], tuple[int, str]] = {
     Unauthorized: (401, "unauthorized"),
     NotFound: (404, "not_found"),
     NotPublished: (404, "not_published"),
+    Superseded: (410, "superseded"),
     RateLimited: (429, "rate_limited"),
     Unavailable: (503, "unavailable"),
     Overloaded: (503, "overloaded"),

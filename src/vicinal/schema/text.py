@@ -9,7 +9,7 @@ from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 from vicinal.core.errors import InputError
 
 TIME_S_MAX = 32_503_680_000
-"""The year 3000. A larger number is most likely in milliseconds."""
+"""The year 3000. A larger number is in milliseconds."""
 
 
 def some_of(name: str, text: str, allowed: Sequence[str]) -> tuple[str, ...]:
@@ -35,9 +35,10 @@ def number(name: str, text: str) -> float:
 
 
 def time_s(text: str, name: str = "a time", zone: ZoneInfo | None = None) -> float:
-    """Unix seconds, from RFC 3339 or from Unix seconds. A time needs an offset unless there is a `zone`."""
+    """Unix seconds, from RFC 3339 or Unix seconds or milliseconds. Without a `zone`, it needs an offset."""
     try:
         value = float(text)
+        value /= 1000 if value >= TIME_S_MAX else 1
     except ValueError:
         try:
             moment = datetime.fromisoformat(text)
@@ -46,11 +47,11 @@ def time_s(text: str, name: str = "a time", zone: ZoneInfo | None = None) -> flo
         if moment is None or (moment.tzinfo or zone) is None:
             hint = "" if zone else " with its offset (in a URL, write + as %2B)"
             raise InputError(
-                f"{name} must be Unix seconds, or like 2027-01-05T13:50:00Z{hint}, not {text!r}"
+                f"{name} must be a Unix time, or like 2027-01-05T13:50:00Z{hint}, not {text!r}"
             ) from None
         value = moment.replace(tzinfo=moment.tzinfo or zone).timestamp()
     if not 0 <= value < TIME_S_MAX:
-        raise InputError(f"{name} must lie between the years 1970 and 3000, and be in seconds, not {text!r}")
+        raise InputError(f"{name} must lie between the years 1970 and 3000, not {text!r}")
     return value
 
 

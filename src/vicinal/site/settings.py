@@ -58,6 +58,9 @@ class Settings(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=Tru
     retention_days: int | None = None
     simulated: bool = False
     kinds: dict[str, KindSettings] = {}
+    reader_certificate: str | None = None
+    reader_key: str | None = None
+    """PEM files on each node's machine, for readers. A relative path is in the site's folder."""
 
     def __post_init__(self) -> None:
         if len({node.name for node in self.nodes}) < len(self.nodes):
@@ -68,6 +71,10 @@ class Settings(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=Tru
                 if (node.host, port) in taken:
                     raise InputError(f"{authority(node.host, port)} is used twice; give each its own port")
                 taken.add((node.host, port))
+        if (self.reader_key and not self.reader_certificate) or (
+            self.reader_certificate and not self.reader_tls
+        ):
+            raise InputError("reader_key needs reader_certificate, which needs reader_tls = true")
         if self.lateness_days < 1:
             raise InputError("lateness_days must be at least 1")
         if self.retention_days is not None and self.retention_days <= self.lateness_days:
@@ -146,6 +153,11 @@ def write_settings(site_path: Path, settings: Settings) -> None:
     lines = [
         f"format = {settings.format}",
         f"reader_tls = {json.dumps(settings.reader_tls)}  # Whether readers connect with TLS.",
+        *(
+            f"{name} = {json.dumps(path, ensure_ascii=False)}"
+            for name in ("reader_certificate", "reader_key")
+            if (path := getattr(settings, name))
+        ),
         f"public_reads = {json.dumps(settings.public_reads)}  # Whether they may read without a token.",
         f"lateness_days = {settings.lateness_days}  # Older reports are refused.",
         f"retention_days = {retention}"

@@ -14,12 +14,12 @@ from vicinal.api.http.params import flag_of
 from vicinal.api.http.routing import JSON, Param, Route, json_response
 from vicinal.api.http.streaming import send
 from vicinal.api.node import ReadNode
-from vicinal.api.query.catalog import Index
-from vicinal.api.query.coordinator import Entry
+from vicinal.api.query.entry import Entry
 from vicinal.api.routes import history, latest
-from vicinal.api.rows import values_of
+from vicinal.api.routes.cells import CONFIGURATION, cell_of, configuration_of
 from vicinal.core.errors import InputError
-from vicinal.results.table import KINDS
+from vicinal.results.index import Index
+from vicinal.results.selection import Selection
 from vicinal.schema.errors import NotFound, NotPublished
 from vicinal.schema.text import one_of, time_s
 from vicinal.site.plan import Plan
@@ -58,24 +58,25 @@ async def _shown_plan(node: ReadNode) -> Plan:
 
 
 async def shapes(node: ReadNode, request: web.Request) -> web.StreamResponse:
-    cell = _cell_of(node, request)
+    cell = cell_of(node, request)
+    name = (await configuration_of(node, request, cell)).name
 
     def make() -> dict[str, Any]:
         # A node whose map nobody opens need not load scipy's geometry.
         from vicinal.web.shapes import shapes_of
 
-        layout = node.catalog.index(cell).layout
+        layout = node.catalog.index(cell, name).layout
         return {"sensors": layout.owned, **msgspec.structs.asdict(shapes_of(layout))}
 
-    return await _send_shared(node, request, (cell, "map shapes"), make)
+    return await _send_shared(node, request, (cell, name, "map shapes"), make)
 
 
 async def frame(node: ReadNode, request: web.Request) -> web.StreamResponse:
-    cell, detail = _cell_of(node, request), flag_of(request, "sensors")
+    cell, detail = cell_of(node, request), flag_of(request, "sensors")
     entry = await node.reads.newest(cell, detail)
     if entry is None:
         raise NotPublished("no window has been published yet")
-    site, index = node.site, node.catalog.index(cell)
+    site, index = node.site, entry.index
     key = (entry.key, "map frame", detail)
     return await _send_shared(node, request, key, lambda: _frame(site, index, entry, detail))
 
@@ -95,7 +96,7 @@ def _frame(site: Site, index: Index, entry: Entry, detail: bool) -> dict[str, An
 def _sensors(site: Site, index: Index, entry: Entry) -> dict[str, bytes]:
     """Arrays in the cell's order, which msgspec writes as base64."""
     owned = index.layout.owned
-    values = values_of(index, entry.block, "sensor", CONFIDENCE, np.arange(owned))
+    values = entry.values("sensor", Selection(CONFIDENCE), np.arange(owned))
     flags = values.status + SUSPECT * values.suspect
     arrays = {"mean": values.mean.astype("<f4")}
     truth = map_truth.of_sensors(site, index.layout.city.sensor_ids[:owned], entry.window)
@@ -110,7 +111,7 @@ async def truth(node: ReadNode, request: web.Request) -> web.StreamResponse:
     if not map_truth.has_truth(site):
         raise NotFound("only the demo knows the truth")
     scope = one_of("scope", query.get("scope"), ("district", "sensor"))
-    kind = one_of("kind", query.get("kind"), KINDS)
+    kind = one_of("kind", query.get("kind"), list(node.catalog.kinds.by_name))
     windows = range(*(site.settings.timing.window_at(time_s(query.get(x, ""), x)) for x in ("from", "to")))
     if len(windows) > TRUTH_WINDOWS_MAX:
         raise InputError(f"from and to may span {TRUTH_WINDOWS_MAX} windows, not {len(windows)}")
@@ -125,12 +126,6 @@ async def _send_shared(
     """Made once, however many pages are open."""
     body = await node.render(key, lambda: asyncio.to_thread(lambda: msgspec.json.encode(make())))
     return await send(request, JSON, [body])
-
-
-def _cell_of(node: ReadNode, request: web.Request) -> str:
-    if not node.catalog.knows(cell := request.match_info["cell"]):
-        raise NotFound(f"there is no cell {cell!r}")
-    return cell
 
 
 def _with_id_in_query(path: str) -> Route:
@@ -151,7 +146,12 @@ def _with_id_in_query(path: str) -> Route:
 
 ROUTES = [
     Route("/map/site", overview, "For the map only: this node's clock, the nodes and today's cells"),
-    Route("/map/cells/{cell}/shapes", shapes, "For the map only: districts' outlines, gateways' places"),
+    Route(
+        "/map/cells/{cell}/shapes",
+        shapes,
+        "For the map only: districts' outlines, gateways' places",
+        (CONFIGURATION,),
+    ),
     Route(
         "/map/cells/{cell}/newest",
         frame,

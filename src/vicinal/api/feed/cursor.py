@@ -35,7 +35,8 @@ class Snapshot(msgspec.Struct, array_like=True, frozen=True):
     """A cell's serials at one moment. `states` follow `ranges(edge)`, less the empty last ones."""
 
     edge: Window
-    states: list[State]
+    states: list[State] | None
+    """None claims nothing about the windows before `edge`, as they could not be confirmed."""
     newest_edge: Window
     """The cell's own edge at that moment, which says how old the snapshot is."""
     tail: State = EMPTY

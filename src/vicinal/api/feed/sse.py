@@ -3,6 +3,7 @@
 import asyncio
 from contextlib import ExitStack
 from dataclasses import dataclass
+from functools import partial
 
 import msgspec
 import numpy as np
@@ -10,20 +11,22 @@ from aiohttp import web
 
 from vicinal.api.feed import cursor
 from vicinal.api.feed.subscription import Subscription
-from vicinal.api.http import admission
-from vicinal.api.http.params import SELECTION, Selection, scopes_of, selection_of
+from vicinal.api.http.params import SELECTION, scopes_of, selection_of
 from vicinal.api.http.routing import Param, Route, choice
 from vicinal.api.http.streaming import write
 from vicinal.api.node import ReadNode
-from vicinal.api.query.catalog import Index
-from vicinal.api.query.coordinator import Entry, together
+from vicinal.api.query.coordinator import gather
+from vicinal.api.query.entry import Entry
+from vicinal.api.routes.excerpts import Excerpt, excerpt_fragment
 from vicinal.api.routes.latest import owner_fragment
-from vicinal.api.routes.windows import View, view_fragment
-from vicinal.api.rows import joined, values_of
+from vicinal.api.rows import joined
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.replication.store import FOREVER, SPAN
+from vicinal.results.selection import Selection
 from vicinal.schema.errors import NotFound, refusal_of
+from vicinal.schema.limits import IDS_MAX
 from vicinal.schema.text import one_of, time_s, time_text
+from vicinal.site.site import Site
 
 EVENTS = "text/event-stream"
 HEADERS = {"Content-Type": EVENTS, "Cache-Control": "no-store", "X-Accel-Buffering": "no"}
@@ -46,7 +49,7 @@ class Interest:
 
 
 async def changes(node: ReadNode, request: web.Request) -> web.StreamResponse:
-    interest, site = _interest_of(node, request), node.site
+    interest, site = await _interest_of(node, request), node.site
     timing, plans = site.settings.timing, len(site.plans)
     resumed = request.headers.get("Last-Event-ID") or request.query.get("cursor")
     place = cursor.decode(site.id, resumed) if resumed else cursor.Place()
@@ -65,8 +68,9 @@ async def changes(node: ReadNode, request: web.Request) -> web.StreamResponse:
     cells = [cell for cell, _, end in spans if end > oldest or cell in had]
     subscription = Subscription(node.reads, place)
     with node.limits.subscribers, node.limits.requests.stepped_out(), ExitStack() as stack:
-        watchers = [stack.enter_context(node.watchers.listen(cell, subscription)) for cell in cells]
-        await together(subscription.begin(watcher, first) for watcher in watchers)
+        floors = zip(cells, await gather(map(node.reads.floor, cells)), strict=True)
+        watchers = [stack.enter_context(node.watchers.listen(*each, subscription)) for each in floors]
+        await gather(subscription.begin(watcher, first) for watcher in watchers)
         subscription.advance()
         response = web.StreamResponse(headers=HEADERS)
         await response.prepare(request)
@@ -126,21 +130,23 @@ async def _stream(
     raise Unavailable("the site has a new plan, or the token has been revoked; resume with your cursor")
 
 
-def _interest_of(node: ReadNode, request: web.Request) -> Interest:
+async def _interest_of(node: ReadNode, request: web.Request) -> Interest:
     form, names = one_of("form", request.query.get("form"), FORMS), request.query.getall("id", [])
     scopes = scopes_of(request, "district")
-    if len(names) > admission.SUBSCRIBED_IDS_MAX:
-        raise InputError(f"a subscriber may name {admission.SUBSCRIBED_IDS_MAX} ids, not {len(names)}")
+    if len(names) > IDS_MAX:
+        raise InputError(f"a subscriber may name {IDS_MAX} ids, not {len(names)}")
     if names and form == "compact":
         raise InputError("the compact form holds every sensor, so it takes no id")
     owners: dict[str, list[tuple[str, str]]] = {}
     for name in dict.fromkeys(names):
-        homes = [(cell, scope) for scope in scopes for cell in node.catalog.find(scope, name)]
+        if not any(node.site.homes(scope, name) for scope in scopes):
+            await node.reads.take_up_edits()
+        homes = [(cell, scope) for scope in scopes for cell in node.site.homes(scope, name)]
         if not homes:
             raise NotFound(f"there is no {' or '.join(scopes)} {name!r}; is scope right?")
         for cell, scope in homes:
             owners.setdefault(cell, []).append((scope, name))
-    return Interest(selection_of(request), form, scopes, owners or None)
+    return Interest(selection_of(request, node.catalog.kinds), form, scopes, owners or None)
 
 
 async def _event(node: ReadNode, entry: Entry, interest: Interest) -> list[bytes]:
@@ -150,26 +156,29 @@ async def _event(node: ReadNode, entry: Entry, interest: Interest) -> list[bytes
     if interest.form == "notice":
         return [*parts, b"}"]
     if interest.form == "compact":
-        index, confidence = node.catalog.index(entry.cell), interest.selection.confidence
-        key = (entry.key, "compact", confidence)
-        parts += [b",", await node.render(key, lambda: asyncio.to_thread(_compact, index, entry, confidence))]
+        key = (entry.key, "compact", interest.selection.confidence, interest.selection.view)
+        compact = partial(_compact, node.site, entry, interest.selection)
+        parts += [b",", await node.render(key, lambda: asyncio.to_thread(compact))]
     if interest.owners is not None:
         named = interest.owners[entry.cell]
         rows = [joined(owner_fragment(node, entry, scope, name, interest.selection) for scope, name in named)]
     else:
         scopes = ("district",) if interest.form == "compact" else interest.scopes
-        fragments = [await view_fragment(node, entry, scope, View(interest.selection)) for scope in scopes]
+        fragments = [
+            await excerpt_fragment(node, entry, scope, Excerpt(interest.selection)) for scope in scopes
+        ]
         rows = [piece for fragment in fragments if fragment for piece in (b",", fragment)][1:]
     return [*parts, b',"results":[', *rows, b"]}"]
 
 
-def _compact(index: Index, entry: Entry, confidence: float) -> bytes:
+def _compact(site: Site, entry: Entry, selection: Selection) -> bytes:
     """The members that the compact form adds. msgspec writes bytes as base64."""
-    values = values_of(index, entry.block, "sensor", confidence, np.arange(index.layout.owned))
+    index, number = entry.index, site.named(entry.cell, entry.summary.configuration).number
+    values = entry.values("sensor", selection, np.arange(index.layout.owned))
     types = {"status": "u1", "suspect": "u1", "mean": "<f4", "lo": "<f4", "hi": "<f4"}
     sensors = {name: getattr(values, name).astype(kind).tobytes() for name, kind in types.items()}
     silent = [index.layout.city.gateway_ids[gateway] for gateway in entry.summary.silent_gateways.tolist()]
-    return msgspec.json.encode({"sensors": sensors, "silent_gateways": silent})[1:-1]
+    return msgspec.json.encode({"configuration": number, "sensors": sensors, "silent_gateways": silent})[1:-1]
 
 
 ROUTES = [

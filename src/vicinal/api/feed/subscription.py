@@ -5,12 +5,17 @@ subscriber skips to the newest serial, and none ever gets an older one than it c
 
 New windows go first. Revisions go in sweeps from the oldest window to the newest, and one that comes up
 behind a sweep waits for the next. So every event moves the cursor on, and no window can hold up another.
+
+While a cell's older windows cannot be confirmed, only the later ones are sent. The cursor then keeps what the
+reader had before, so that whatever it has missed is owed to it once they can be.
 """
 
 import asyncio
 import heapq
 import itertools
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from vicinal.api.feed.cursor import (
     EMPTY,
@@ -69,6 +74,9 @@ class Subscription:
         self._positions[cell] = position = resumed or Position(edge, Snapshot(edge, [], watcher.edge))
         self._watchers[cell] = watcher
         had = position.had
+        if watcher.floor:
+            self._begin_degraded(watcher, resumed or Position(edge, replace(had, states=None)))
+            return
         revisable = (had.newest_edge - 1) // SPAN - watcher.reach_spans if resumed else FOREVER
         oldest_span = max(min(had.edge // SPAN, revisable), 0)
         if (
@@ -79,9 +87,10 @@ class Subscription:
                 "the feed does not reach that far back; export the past, and subscribe from its end"
             )
         self._owe_range(cell, NEW, position.reached, watcher.edge, True)
+        if not resumed or had.states is None:
+            had = replace(had, states=await self._states_now(watcher, had.edge))
+            self._positions[cell] = position = replace(position, had=had)
         if not resumed:
-            states = await self._states_now(watcher, edge)
-            self._positions[cell] = Position(edge, Snapshot(edge, states, had.newest_edge))
             return
         ahead, stop = self._ahead(cell)
         for start, end, filled in await self._differences(watcher, had, position.reached):
@@ -90,6 +99,13 @@ class Subscription:
             for start, end, filled in await self._differences(watcher, position.aim, position.reached):
                 self._owe_range(cell, NEXT_SWEEP, start, min(end, ahead, stop), filled)
                 self._owe_range(cell, NEXT_SWEEP, max(start, stop), end, filled)
+
+    def _begin_degraded(self, watcher: Watcher, position: Position) -> None:
+        reached = max(position.reached, watcher.floor)
+        self._positions[watcher.cell] = Position(reached, position.had)
+        self._owe_range(watcher.cell, NEW, reached, watcher.edge, True)
+        if watcher.cell in self.place.positions:
+            self._owe_range(watcher.cell, THIS_SWEEP, watcher.floor, reached, False)
 
     def note_changes(self, cell: str, windows: list[int]) -> None:
         if cell not in self._positions:
@@ -116,10 +132,11 @@ class Subscription:
         if owed.turn == THIS_SWEEP:
             if self._swept is None:
                 for cell, watcher in self._watchers.items():
-                    self._positions[cell] = self._positions[cell].aiming_at(watcher.snapshot())
+                    if not watcher.floor:
+                        self._positions[cell] = self._positions[cell].aiming_at(watcher.snapshot())
             self._swept = max(self._swept or START, (owed.first, owed.cell if owed.listed else ""))
         if not owed.listed:
-            serials = await self._reads.serials(owed.cell, owed.first, owed.end)
+            serials = await self._watchers[owed.cell].serials(owed.first, owed.end)
             self._owe_windows(owed.cell, unseen(serials, owed.filled))
             return None
         if owed.turn == NEW:
@@ -135,7 +152,8 @@ class Subscription:
         if not self._queue:
             self._swept = None
             for cell, watcher in self._watchers.items():
-                self._positions[cell] = Position(watcher.edge, watcher.snapshot())
+                had = self._positions[cell].had if watcher.floor else watcher.snapshot()
+                self._positions[cell] = Position(watcher.edge, had)
         elif self._queue[0].turn == NEXT_SWEEP:
             self._swept = None
             self._positions = {
@@ -154,7 +172,7 @@ class Subscription:
         return window + (cell <= last_cell), position.aim.edge
 
     async def _states_now(self, watcher: Watcher, edge: int) -> list[State]:
-        top = await self._reads.serials(watcher.cell, (edge - 1) // SPAN * SPAN, edge) if edge else {}
+        top = await watcher.serials((edge - 1) // SPAN * SPAN, edge) if edge else {}
         return states_at(edge, watcher.reach_spans, top, watcher.spans)
 
     async def _state_now(self, watcher: Watcher, first: int, end: int) -> State:
@@ -163,7 +181,7 @@ class Subscription:
         parts = [state for span, state in watcher.spans.items() if low <= span * SPAN < high]
         for start, stop in ((first, low), (high, end)):
             if start < stop:
-                parts.append(state_of((await self._reads.serials(watcher.cell, start, stop)).items()))
+                parts.append(state_of((await watcher.serials(start, stop)).items()))
         return merged(parts)
 
     async def _differences(
@@ -173,7 +191,7 @@ class Subscription:
         bounds = [(old.edge, reached), *ranges(old.edge, watcher.reach_spans)]
         now = [await self._state_now(watcher, old.edge, reached), *await self._states_now(watcher, old.edge)]
         before, after = (
-            itertools.chain(each, itertools.repeat(EMPTY)) for each in ([old.tail, *old.states], now)
+            itertools.chain(each, itertools.repeat(EMPTY)) for each in ([old.tail, *(old.states or ())], now)
         )
         return [
             (start, end, was[0] != has[0])

@@ -6,7 +6,7 @@ from collections import Counter, deque
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 
-from vicinal.api.cache import Cache
+from vicinal.core.report import BATCH_BYTES_MAX
 from vicinal.schema.errors import Overloaded, RateLimited
 
 READS_PER_S = 8000
@@ -17,19 +17,23 @@ LAG_S_MAX = 0.25
 BUSY_SHARE_MAX = 0.9
 BUSY_REQUESTS_MAX = 200
 """While the event loop has no time to spare, more in progress would only make each one slower."""
+WATCHED_REQUESTS = 16
+"""With fewer in progress, the event loop is not worth waking to measure its lag."""
 CONNECTIONS_MAX = 5000
+IDLE_S_MAX = 75.0
+STALLED_MAX = 600
+HEAD_BYTES_MAX = 256 << 10
+"""Room for a subscription to the most ids of the greatest length, with its cursor."""
+BODY_BYTES_MAX = BATCH_BYTES_MAX
+BUFFERED_BYTES_MAX = 32 << 20
 PIECES_A_TURN = 4
 RENDERS_MAX = 24
 LOADS_MAX = 48
-SENDING_BYTES_MAX = 512 << 20
+SENDING_BYTES_MAX = 128 << 20
 WAITERS_MAX = 1000
-WAIT_S_MAX = 30.0
 SUBSCRIBERS_MAX = 500
-SUBSCRIBED_IDS_MAX = 200
 STALL_S_MAX = 10.0
 JSON_ROWS_MAX = 200_000
-BLOCKS_MAX = 30
-SUMMARIES_MAX = 360
 
 
 class Gate:
@@ -67,25 +71,35 @@ class Limits:
         self.subscribers = Gate("subscribers", SUBSCRIBERS_MAX)
         self.pieces = asyncio.Semaphore(PIECES_A_TURN)
         """Of large answers, in one turn of the event loop. A quick read needs several turns."""
+        self.shed = 0
+        """Connections that were reset before their handshake."""
         self.lag_s = 0.0
         """How long a request waits for the event loop. One stall does not count: only a lasting queue."""
         self.busy_share = 0.0
         """Of the last quarter of a second, how much the event loop spent working."""
-        self._busy_until_s: Cache[float] = Cache(READERS_TRACKED)
+        self._busy_until_s: dict[str, float] = {}
+        self._crowded = asyncio.Event()
         self._sending: Counter[tuple[int, int]] = Counter()
         """For the identity and size of each part that is being sent: to how many readers."""
 
+    def count_shed(self) -> None:
+        self.shed += 1
+
     def admit(self, reader: str) -> None:
+        if self.requests.inside - self.waiters.inside >= WATCHED_REQUESTS:
+            self._crowded.set()
         if self.lag_s > LAG_S_MAX or (
             self.busy_share > BUSY_SHARE_MAX
             and self.requests.inside - self.waiters.inside >= BUSY_REQUESTS_MAX
         ):
             raise Overloaded("this node is getting more reads than it can answer in time")
+        if len(self._busy_until_s) >= READERS_TRACKED:
+            self._busy_until_s.clear()
         now_s = time.monotonic()
-        busy_until_s = max(self._busy_until_s.get(reader) or 0.0, now_s) + 1 / READS_PER_S
+        busy_until_s = max(self._busy_until_s.get(reader, 0.0), now_s) + 1 / READS_PER_S
         if busy_until_s > now_s + 1:
             raise RateLimited(f"one reader may make {READS_PER_S} requests a second to each node")
-        self._busy_until_s.put(reader, busy_until_s)
+        self._busy_until_s[reader] = busy_until_s
 
     @contextmanager
     def sending(self, parts: Sequence[bytes]) -> Iterator[None]:
@@ -100,11 +114,15 @@ class Limits:
             self._sending -= mine
 
     async def watch_lag(self) -> None:
-        last_s, clocks = 0.0, deque([(time.monotonic(), time.thread_time())], 6)
         while True:
-            due_s = time.monotonic() + 0.05
-            await asyncio.sleep(0.05)
-            lag_s = time.monotonic() - due_s
-            self.lag_s, last_s = min(lag_s, last_s), lag_s
-            clocks.append((time.monotonic(), time.thread_time()))
-            self.busy_share = (clocks[-1][1] - clocks[0][1]) / (clocks[-1][0] - clocks[0][0])
+            await self._crowded.wait()
+            last_s, clocks = 0.0, deque([(time.monotonic(), time.thread_time())], 6)
+            while self._crowded.is_set() or self.lag_s > LAG_S_MAX:
+                self._crowded.clear()
+                due_s = time.monotonic() + 0.05
+                await asyncio.sleep(0.05)
+                lag_s = time.monotonic() - due_s
+                self.lag_s, last_s = min(lag_s, last_s), lag_s
+                clocks.append((time.monotonic(), time.thread_time()))
+                self.busy_share = (clocks[-1][1] - clocks[0][1]) / (clocks[-1][0] - clocks[0][0])
+            self.lag_s = self.busy_share = 0.0

@@ -12,6 +12,7 @@ from vicinal.api.http.routing import Route, json_response
 from vicinal.api.node import ReadNode
 from vicinal.core.errors import InputError, VicinalError
 from vicinal.schema.errors import Unauthorized, refusal_of
+from vicinal.site.auth.tokens import Role
 
 GONE = 499
 """Counted, as nginx does, for a reader that left before its answer ended."""
@@ -63,7 +64,7 @@ async def _answer(
 
 def admit(node: ReadNode, authorization: str, address: str) -> None:
     if not node.admits(authorization):
-        raise Unauthorized("send a reader token as `Authorization: Bearer TOKEN`")
+        raise Unauthorized(node.access.refusal(Role.READER, authorization))
     node.limits.admit(address if node.site.settings.public_reads else authorization.split()[-1])
 
 
@@ -107,4 +108,4 @@ async def add_headers(request: web.Request, response: web.StreamResponse) -> Non
         headers.setdefault(name, value)
     if "Origin" in request.headers:
         headers["Access-Control-Allow-Origin"] = "*"
-        headers["Access-Control-Expose-Headers"] = "Link, Retry-After"
+        headers["Access-Control-Expose-Headers"] = "Link, Retry-After, Vicinal-Final-Before"

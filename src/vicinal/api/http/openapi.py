@@ -57,14 +57,14 @@ def _operation(route: Route, answer: dict[str, Any], statuses: list[str]) -> dic
         for param in (route.params if route.public else (CONFIDENCE, *route.params))
     ]
     content = {media: {"schema": answer} if media == JSON else {} for media in route.media}
+    errors: dict[str, Any] = {status: {"$ref": f"#/components/responses/{status}"} for status in statuses}
+    if route.errors:
+        errors = {str(code): {"description": d, "content": {m: {}}} for code, (d, m) in route.errors.items()}
     operation = {
         "summary": route.summary,
         "parameters": in_path + in_query,
         "security": [] if route.public and route.method == "GET" else [{"token": []}],
-        "responses": {
-            "200": {"description": "Success", "content": content},
-            **{status: {"$ref": f"#/components/responses/{status}"} for status in statuses},
-        },
+        "responses": {"200": {"description": "Success", "content": content}, **errors},
     }
     if route.method == "POST":
         operation["requestBody"] = {"required": True, "content": {route.media[0]: {}}}

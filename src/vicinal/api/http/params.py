@@ -3,58 +3,52 @@
 from collections.abc import Sequence
 from functools import lru_cache
 
-import msgspec
 from aiohttp import web
 
-from vicinal.api.http.routing import ARROW, GEOJSON, Param
+from vicinal.api.http.routing import ARROW, CSV, GEOJSON, Param, choice
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import LEQ, Kind
+from vicinal.core.kinds import Kinds
 from vicinal.core.spread import CONFIDENCE_DEFAULT, CONFIDENCES, check_confidence
-from vicinal.results.table import KINDS, PLAIN, SCOPES, STATS
-from vicinal.schema.text import number as number
-from vicinal.schema.text import one_of as one_of
-from vicinal.schema.text import some_of
-from vicinal.schema.text import time_s as time_s
+from vicinal.results.block import View
+from vicinal.results.selection import Box, Selection
+from vicinal.results.table import PLAIN, SCOPES, STATS
+from vicinal.schema.text import number, one_of, some_of
 
 CONFIDENCE = Param(
     "confidence",
     "The share of bounds that must hold the truth",
     {"type": "number", "minimum": CONFIDENCES[0], "maximum": CONFIDENCES[-1], "default": CONFIDENCE_DEFAULT},
 )
+VIEWS = tuple(view.value for view in View)
 SELECTION = (
-    Param("kind", f"Any of {', '.join(KINDS)}, separated by commas. By default all"),
+    Param("kind", "Any of the site's kinds, separated by commas. By default all"),
     Param("stat", f"Any of {', '.join(STATS)}, separated by commas. By default {','.join(PLAIN)}"),
+    Param("view", "As read, with suspect sensors estimated, or as first published", choice(*VIEWS)),
 )
 
 
-class Selection(msgspec.Struct, array_like=True, frozen=True, cache_hash=True):
-    """Which rows of a sensor or district a reader wants, and at what confidence."""
-
-    confidence: float = CONFIDENCE_DEFAULT
-    kinds: tuple[str, ...] = KINDS
-    stats: tuple[str, ...] = PLAIN
-
-    def channels(self) -> list[int]:
-        plain = [KINDS.index(kind) for kind in self.kinds] if set(PLAIN) & set(self.stats) else []
-        return [*plain, LEQ] if "leq" in self.stats and Kind.NOISE.label in self.kinds else plain
-
-
-def selection_of(request: web.Request) -> Selection:
-    query = request.query
-    return parse_selection(query.get("confidence"), query.get("kind"), query.get("stat"))
+def selection_of(request: web.Request, kinds: Kinds) -> Selection:
+    return parse_selection(kinds, *map(request.query.get, ("confidence", "kind", "stat", "view")))
 
 
 @lru_cache(maxsize=256)
-def parse_selection(confidence: str | None, kind: str | None, stat: str | None) -> Selection:
+def parse_selection(
+    kinds: Kinds, confidence: str | None, kind: str | None, stat: str | None, view: str | None
+) -> Selection:
     return Selection(
-        CONFIDENCE_DEFAULT if confidence is None else check_confidence(number("confidence", confidence)),
-        KINDS if kind is None else some_of("kind", kind, KINDS),
+        _confidence(confidence),
+        () if kind is None else some_of("kind", kind, list(kinds.by_name)),
         PLAIN if stat is None else some_of("stat", stat, STATS),
+        View(one_of("view", view, VIEWS)),
     )
 
 
 def confidence_of(request: web.Request) -> float:
-    return parse_selection(request.query.get("confidence"), None, None).confidence
+    return _confidence(request.query.get("confidence"))
+
+
+def _confidence(text: str | None) -> float:
+    return CONFIDENCE_DEFAULT if text is None else check_confidence(number("confidence", text))
 
 
 def scopes_of(request: web.Request, default: str) -> tuple[str, ...]:
@@ -68,17 +62,13 @@ def flag_of(request: web.Request, name: str) -> bool:
 def format_of(request: web.Request, allowed: Sequence[str]) -> str:
     if "format" not in request.query:
         accepted = request.headers.get("Accept", "")
-        for name, media in (("arrow", ARROW), ("geojson", GEOJSON)):
+        for name, media in (("arrow", ARROW), ("geojson", GEOJSON), ("csv", CSV)):
             if name in allowed and media in accepted:
                 return name
     return one_of("format", request.query.get("format"), allowed)
 
 
-Box = tuple[float, float, float, float]
-
-
 def box_of(request: web.Request) -> Box | None:
-    """West, south, east, north. A box whose west is past its east crosses the 180th meridian."""
     if (text := request.query.get("bbox")) is None:
         return None
     sides = [number("each side of bbox", side) for side in text.split(",")]

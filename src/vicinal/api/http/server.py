@@ -2,41 +2,33 @@
 
 import asyncio
 import gc
-import importlib
 import logging
 import sys
-from collections import OrderedDict
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from pathlib import Path
-from types import ModuleType
 
 import msgspec
 from aiohttp import web
 
-from vicinal.api.http import openapi
-from vicinal.api.http.fastpath import IDLE_S, Finished, Lane
+from vicinal.api.feed import sse
+from vicinal.api.http import admission, openapi
+from vicinal.api.http.connection import AnswerHook, Connection, Connections
 from vicinal.api.http.middleware import add_headers, guarded, refusal
 from vicinal.api.http.routing import JSON, Route
 from vicinal.api.http.streaming import LIMITS
 from vicinal.api.node import ReadNode
+from vicinal.api.rollups import builder
+from vicinal.api.routes import alerts, cells, history, immutable, latest, metrics, status, windows
 from vicinal.core.errors import InputError
-from vicinal.core.report import BATCH_BYTES_MAX
+from vicinal.rpc.acceptor import Acceptor
 from vicinal.schema.upstream import Upstream
 from vicinal.site.auth.tls import reader_server_context
 from vicinal.site.site import Site
 
-MODULES = (
-    *(
-        f"api.routes.{name}"
-        for name in ("latest", "windows", "history", "cells", "status", "metrics", "alerts")
-    ),
-    "api.feed.sse",
-    "api.rollups.builder",
-    "web.page",
-)
-"""Those that have routes or background work. See `routing`."""
-LINE_BYTES_MAX = 32 << 10
+MODULES = (latest, immutable, windows, history, cells, status, metrics, alerts, sse)
+NEVER_S = 1e9
+"""For aiohttp's idle timer, as it does not see every request. `Connections` closes those that are idle."""
 RESTART_S = 1.0
 STOP_S = 2.0
 """For cancelled handlers to end. If one ends just as this runs out, aiohttp logs an `InvalidStateError`."""
@@ -51,63 +43,68 @@ WORKER_DELAY_S = 10.0
 log = logging.getLogger(__name__)
 
 
-async def serve(site: Site, node_name: str, data_dir: Path, upstream: Upstream) -> None:
-    """Runs until it is cancelled."""
+async def serve(
+    site: Site, node_name: str, data_dir: Path, upstream: Upstream, pages: Sequence[Route] = ()
+) -> None:
+    """Runs until it is cancelled. It serves `pages` beside the API's own routes."""
     address = site.node(node_name)
     context = reader_server_context(site, node_name) if site.settings.reader_tls else None
     node = ReadNode(site, node_name, data_dir, upstream)
+    if context:
+        node.certificate.offer_on(context)
     runner = web.AppRunner(
-        application(node),
-        access_log_class=Finished,
+        application(node, pages),
+        access_log_class=AnswerHook,
         handler_cancellation=True,
         shutdown_timeout=STOP_S,
-        keepalive_timeout=IDLE_S,
-        max_line_size=LINE_BYTES_MAX,
-        max_field_size=LINE_BYTES_MAX,
+        keepalive_timeout=NEVER_S,
+        max_line_size=admission.HEAD_BYTES_MAX,
+        max_field_size=admission.HEAD_BYTES_MAX,
     )
     await runner.setup()
     assert runner.server is not None
-    connections: OrderedDict[Lane, None] = OrderedDict()
-    lane, listener = partial(Lane, node, runner.server, connections), None
+    connections, acceptor = Connections(node, runner.server), None
     try:
         try:
-            loop, host = asyncio.get_running_loop(), address.listen_host
-            listener = await loop.create_server(lane, host, address.port, ssl=context, backlog=2048)
+            connection, host = partial(Connection, connections), address.listen_host
+            acceptor = Acceptor(
+                connection, host, address.port, context, node.limits.count_shed, admission.STALL_S_MAX
+            )
         except OSError as error:
             raise InputError(
                 f"node {node_name} cannot listen for readers on port {address.port}: {error}"
             ) from None
+        upstream.answer_with(node.answer_peer)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(node.limits.watch_lag())
-            tasks.create_task(_warm_up(node))
-            for job in (_pass_on_commits, *(m.background for m in _modules() if hasattr(m, "background"))):
+            tasks.create_task(connections.sweep())
+            for job in (_warm_up, _pass_on_commits, builder.keep_built, alerts.background):
                 tasks.create_task(_keep_running(job, node))
     finally:
-        if listener:
-            listener.close()
-        for connection in list(connections):
-            connection.hang_up()
+        if acceptor:
+            acceptor.close()
+        connections.close()
         await runner.cleanup()
         await node.close()
 
 
-def routes() -> list[Route]:
+def routes(pages: Sequence[Route] = ()) -> list[Route]:
     async def description(node: ReadNode, request: web.Request) -> web.StreamResponse:
         body = node.rendered.get(openapi.PATH) or node.remember(
             openapi.PATH, msgspec.json.encode(openapi.describe(every))
         )
         return web.Response(body=body, content_type=JSON)
 
-    every = [route for module in _modules() for route in getattr(module, "ROUTES", ())]
+    every = [*(route for module in MODULES for route in module.ROUTES), *pages]
     every.append(Route(openapi.PATH, description, "This description", public=True))
     return every
 
 
-def application(node: ReadNode) -> web.Application:
-    app = web.Application(client_max_size=BATCH_BYTES_MAX)
+def application(node: ReadNode, pages: Sequence[Route] = ()) -> web.Application:
+    app = web.Application(client_max_size=admission.BODY_BYTES_MAX)
     app[LIMITS] = node.limits
     app.on_response_prepare.append(add_headers)
-    for route in routes():
+    for route in routes(pages):
         # The router's own pattern would refuse an id with a brace in it.
         resource, handler = app.router.add_resource(route.path.replace("}", ":[^/]+}")), guarded(node, route)
         resource.add_route(route.method, handler)
@@ -130,10 +127,6 @@ async def _no_route(request: web.Request) -> web.StreamResponse:
     return refusal(404, "not_found", f"there is no {request.method} {request.path}; see {openapi.PATH}")
 
 
-def _modules() -> list[ModuleType]:
-    return [importlib.import_module(f"vicinal.{name}") for name in MODULES]
-
-
 async def _keep_running(job: Callable[[ReadNode], Awaitable[None]], node: ReadNode) -> None:
     """A failure in the background must not stop reads."""
     pause_s = RESTART_S
@@ -150,17 +143,18 @@ async def _pass_on_commits(node: ReadNode) -> None:
     async for cell, window, serial in node.upstream.commits():
         if node.catalog.knows(cell):
             node.replica(cell).note_commit(window, serial)
-            node.reads.note_change(cell)
+            node.reads.note_commit(cell, window, serial)
 
 
 async def _warm_up(node: ReadNode) -> None:
     """So that no reader waits for a list of sensors to load, and the collector never walks one."""
 
     def load() -> None:
-        plan = node.site.plans[-1]
-        node.catalog.find("sensor", "")
-        for cell in sorted(plan.cells, key=lambda cell: node.name not in cell.replicas):
-            _ = node.catalog.index(cell.id).table
+        newest = node.site.newest
+        newest.district_of("")
+        for cell in sorted(newest.cells, key=lambda cell: node.name not in cell.replicas):
+            node.catalog.index(cell.id, newest.name).rows_of("sensor", "")
+        newest.forget_city()
 
     await asyncio.to_thread(load)
     sys.setswitchinterval(SWITCH_S)

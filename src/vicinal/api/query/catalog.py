@@ -1,76 +1,16 @@
-"""What a process needs at hand to turn stored blocks into answers: the site, its archives and its rows."""
+"""What a process needs at hand to turn stored blocks into answers: the site, its archives and its indexes."""
 
-from functools import cached_property
 from pathlib import Path
 
-import numpy as np
-
-from vicinal.api.http.params import Box, Selection
-from vicinal.core.arrays import Floats, Ints
+from vicinal.core.configuration import Name
 from vicinal.core.errors import Damaged
-from vicinal.core.layout import Layout
+from vicinal.core.kinds import Kinds
 from vicinal.replication.store import Value
-from vicinal.results.table import ResultTable
-from vicinal.schema.errors import DamagedWindow, NotFound
+from vicinal.results.index import Index
+from vicinal.results.selection import Box
+from vicinal.schema.errors import DamagedWindow
 from vicinal.site.site import Site
 from vicinal.storage.archive import Archive
-
-
-class Index:
-    """Finds a cell's rows. An *owner* is a sensor or a district, by its place in the layout's ids."""
-
-    def __init__(self, layout: Layout) -> None:
-        self.layout = layout
-        city = layout.city
-        self.ids = {"sensor": city.sensor_ids, "district": city.district_ids}
-        self.owner = {"sensor": layout.row_sensor, "district": layout.total_district}
-        self.channel = {"sensor": layout.row_channel, "district": layout.total_channel}
-        self._places = {"sensor": city.sensor_index, "district": city.district_index}
-        self._leq_row = np.full(layout.owned, -1, np.int32)
-        self._leq_row[layout.row_sensor[layout.owned :]] = np.arange(layout.owned, len(layout.row_sensor))
-
-    @cached_property
-    def table(self) -> ResultTable:
-        return ResultTable(self.layout)
-
-    @cached_property
-    def positions(self) -> dict[str, Floats]:
-        """(owners, 2): longitude and latitude. A district lies at the mean of its sensors."""
-        city, owned = self.layout.city, self.layout.owned
-        district, size = city.district[:owned], len(city.district_ids)
-        sensors = np.maximum(np.bincount(district, minlength=size), 1)
-        turn = np.radians(city.lon[:owned])
-        east, north, lat = (
-            np.bincount(district, part, size) for part in (np.cos(turn), np.sin(turn), city.lat[:owned])
-        )
-        middles = np.column_stack([np.degrees(np.arctan2(north, east)), lat / sensors]).round(6)
-        return {"sensor": np.column_stack([city.lon, city.lat]), "district": middles}
-
-    def rows_of(self, scope: str, name: str, selection: Selection) -> list[int]:
-        """Empty if the cell does not own it."""
-        place = self._places[scope].get(name, -1)
-        if scope == "district":
-            rows = np.flatnonzero(self.owner[scope] == place).tolist()
-        elif 0 <= place < self.layout.owned:
-            rows = [row for row in (place, self._leq_row.item(place)) if row >= 0]
-        else:
-            rows = []
-        channels = selection.channels()
-        return [row for row in rows if self.channel[scope].item(row) in channels]
-
-    def rows_in(self, scope: str, selection: Selection, box: Box | None = None) -> Ints:
-        wanted = np.isin(self.channel[scope], selection.channels())
-        if box is not None:
-            sensors = self.sensors_in(box)
-            owners = sensors if scope == "sensor" else self.layout.city.district[sensors]
-            wanted &= np.isin(self.owner[scope], owners, kind="table")
-        return np.flatnonzero(wanted)
-
-    def sensors_in(self, box: Box) -> Ints:
-        west, south, east, north = box
-        lon, lat = self.layout.city.lon[: self.layout.owned], self.layout.city.lat[: self.layout.owned]
-        across = (west <= lon) & (lon <= east) if west <= east else (west <= lon) | (lon <= east)
-        return np.flatnonzero(across & (south <= lat) & (lat <= north))
 
 
 class LocatingArchive(Archive):
@@ -96,12 +36,11 @@ class Catalog:
         self.site = site
         self.data_dir = data_dir
         self._archives: dict[str, Archive] = {}
-        self._indexes: dict[str, Index] = {}
-        self._district_cells: dict[int, dict[str, str]] = {}
+        self._indexes: dict[tuple[str, Name | None], Index] = {}
 
-    @classmethod
-    def open(cls, site_path: Path, data_dir: Path) -> "Catalog":
-        return cls(Site.open(site_path, data_dir), data_dir)
+    @property
+    def kinds(self) -> Kinds:
+        return self.site.shared.kinds
 
     def archive(self, cell: str) -> Archive:
         """For one thread."""
@@ -109,15 +48,24 @@ class Catalog:
             self._archives[cell] = LocatingArchive(self.data_dir, cell)
         return self._archives[cell]
 
-    def index(self, cell: str) -> Index:
-        if cell not in self._indexes:
-            if not self.knows(cell):
-                self.site = Site.open(self.site.path, self.data_dir)
-            index = Index(self.site.layout(cell))
-            kept = {name: each for name, each in list(self._indexes.items()) if self.site.has_loaded(name)}
-            self._indexes = kept | {cell: index}
-            return index
-        return self._indexes[cell]
+    def index(self, cell: str, configuration: Name | None) -> Index:
+        """For the blocks of the cell that name this configuration. Their rows are its positions."""
+        if (index := self._indexes.get((cell, configuration))) is None:
+            layout = self.site.layout(cell, configuration)
+            kept = {key: each for key, each in list(self._indexes.items()) if self.site.has_loaded(*key)}
+            index = next((each for each in kept.values() if each.layout is layout), None) or Index(layout)
+            self._indexes = kept | {(cell, configuration): index}
+        return index
+
+    def last_name(self, cell: str) -> Name:
+        """Of the newest configuration that has the cell. It may not be due yet."""
+        return self.site.last_of(self.site.named(cell, None)).name
+
+    def reaches_into(self, cell: str, box: Box) -> bool:
+        """Whether a block of the cell may have a sensor in the box. Any may, if edits have moved sensors."""
+        plan = self.site.named(cell, None)
+        edited = self.site.last_of(plan).parts["city"] is not plan.parts["city"]
+        return edited or bool(len(self.index(cell, plan.name).sensors_in(box)))
 
     def knows(self, cell: str) -> bool:
         return any(known.id == cell for plan in self.site.plans for known in plan.cells)
@@ -127,21 +75,3 @@ class Catalog:
         spans = ((cell.id, *self.site.span(cell.id)) for plan in self.site.plans for cell in plan.cells)
         parts = ((cell, max(first, start), min(end, stop)) for cell, start, stop in spans)
         return [(cell, start, stop) for cell, start, stop in parts if start < stop]
-
-    def homes(self, scope: str, name: str) -> list[str]:
-        if not (cells := self.find(scope, name)):
-            raise NotFound(f"there is no {scope} {name!r}")
-        return cells
-
-    def find(self, scope: str, name: str) -> list[str]:
-        """The cell of a sensor or district in each plan that has it. Newest first."""
-        homes = []
-        for plan in reversed(self.site.plans):
-            if plan.number not in self._district_cells:
-                self._district_cells[plan.number] = {
-                    d: cell.id for cell in plan.cells for d in cell.districts
-                }
-            district = plan.district_of(name) if scope == "sensor" else name
-            if district is not None and (cell := self._district_cells[plan.number].get(district)):
-                homes.append(cell)
-        return homes

@@ -12,9 +12,6 @@ Result = TypeVar("Result")
 
 GAP_S = 0.001
 RUNNING_MAX = 4
-CROWD = 24
-"""So many readers make a call worth its cost."""
-CROWD_GAP_S = 0.008
 RETURN_S = 0.003
 """Readers that are all back this soon after their answers are reading in a loop."""
 ALONE_S = 1.0
@@ -24,8 +21,8 @@ ALONE_S = 1.0
 class Coalescer(Generic[Key, Result]):
     """Runs `call` on batches of distinct keys. A result always comes from a call that began after `join`.
 
-    A call costs the replicas as much as ten reads, so calls begin `gather_s` apart. They begin sooner if a
-    crowd is waiting, or if readers are taking turns with the calls, as waiting would then gather nobody.
+    Calls begin `gather_s` apart. They begin sooner for a lone reader, or for readers that are taking turns
+    with the calls, as waiting would then gather nobody.
     """
 
     def __init__(
@@ -47,7 +44,7 @@ class Coalescer(Generic[Key, Result]):
             self._overlap_s = loop.time()
         self._waiting.setdefault(key, []).append(future)
         self._joined += 1
-        if self._joined in (1, self._served, CROWD):
+        if self._joined in (1, self._served):
             self._plan(returned=self._joined == self._served)
         return future
 
@@ -61,11 +58,8 @@ class Coalescer(Generic[Key, Result]):
             return
         loop, gap_s = asyncio.get_running_loop(), self._gather_s
         now_s = loop.time()
-        if now_s - self._overlap_s > ALONE_S:
-            gap_s = GAP_S
-        elif self._joined >= CROWD:
-            gap_s = min(gap_s, CROWD_GAP_S)
-        elif returned and not self._running and now_s - self._ended_s < RETURN_S:
+        looping = returned and not self._running and now_s - self._ended_s < RETURN_S
+        if looping or now_s - self._overlap_s > ALONE_S:
             gap_s = GAP_S
         if (due_s := max(self._began_s + gap_s, now_s)) < self._planned_s:
             if self._planned:

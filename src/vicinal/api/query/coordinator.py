@@ -4,20 +4,35 @@ import asyncio
 import contextlib
 import time
 from collections.abc import Awaitable, Callable, Iterable
-from functools import cached_property
+from functools import partial
 from typing import Any, TypeVar
 
-from vicinal.api.cache import Cache
+from cachetools import LRUCache
+
+from vicinal.aio import Background, first_good
 from vicinal.api.http.admission import Gate
+from vicinal.api.query import remote
 from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.coalescer import Coalescer
-from vicinal.api.query.hedge import Pace, hedge
+from vicinal.api.query.entry import Entry
 from vicinal.api.query.local_replica import LocalReplica
-from vicinal.api.query.remote import Peers
-from vicinal.api.query.requests import AnyRequest, Blocks, Fetch, Heavy, Mark, Pulse, Serials, Spans, Stored
+from vicinal.api.query.pace import Pace
+from vicinal.api.query.quorum import Quorum
+from vicinal.api.query.requests import (
+    AnyRequest,
+    Blocks,
+    Fetch,
+    Floor,
+    Heavy,
+    Mark,
+    Pulse,
+    Serials,
+    Spans,
+    Stored,
+)
 from vicinal.core.errors import Unavailable
-from vicinal.results.block import Block, Summary
-from vicinal.results.codec import decode, decode_summary
+from vicinal.schema.errors import NotFound
+from vicinal.schema.upstream import Upstream
 
 ENTRY_BYTES_MAX = 48 << 20
 DECODED_RATIO = 8
@@ -25,65 +40,88 @@ BORROW_S = 2.0
 """How long a peer that answered first stays ahead of this node's own replica."""
 FOLLOW_S = 5.0
 QUIET_S = 0.5
-NEWEST_GATHER_S = 0.06
-"""The longest that a read of the newest results waits for others to share its confirm."""
+FLOOR_S = 1.0
+"""How long it is taken for granted that all of a cell can be confirmed. A mistake costs only a refusal."""
 WINDOW_GATHER_S = 0.005
 
 Item = TypeVar("Item")
-
-
-class Entry:
-    """One cell's window at one serial. Its parts are decoded on first use."""
-
-    def __init__(self, cell: str, stored: Stored) -> None:
-        self.cell = cell
-        self.window = stored.window
-        self.serial = stored.serial
-        self.stored = stored
-        self.key = (cell, stored.window, stored.serial)
-
-    @cached_property
-    def summary(self) -> Summary:
-        return decode_summary(self.stored.summary)
-
-    @cached_property
-    def block(self) -> Block:
-        """Only if the detail was asked for."""
-        return decode(self.stored.summary, self.stored.detail)
-
-    def part(self, scope: str) -> Block | Summary:
-        return self.block if scope == "sensor" else self.summary
 
 
 class Coordinator:
     """A method returns only what a majority confirmed after it was called, or raises `Unavailable`."""
 
     def __init__(
-        self, name: str, catalog: Catalog, replicas: Callable[[str], LocalReplica], peers: Peers, loads: Gate
+        self,
+        name: str,
+        catalog: Catalog,
+        replicas: Callable[[str], LocalReplica],
+        upstream: Upstream,
+        loads: Gate,
     ) -> None:
         self.borrowed = 0
         """Answers that another node gave."""
+        self.quorum = Quorum(name, catalog, upstream)
+        self.cells_over = catalog.cells_over
         self._name = name
         self._catalog = catalog
         self._replicas = replicas
-        self._peers = peers
+        self._upstream = upstream
         self._loads = loads
         self._pace = Pace()
         self._first_choice: dict[str, tuple[str, float]] = {}
-        self._rounds: Cache[Coalescer[bool, Entry | None]] = Cache(1024)
+        self._rounds: LRUCache[tuple[str, int | None], Coalescer[bool, Entry | None]] = LRUCache(1024)
         self._newest: dict[tuple[str, bool], Entry] = {}
+        self._likely: dict[tuple[str, bool], Entry] = {}
+        """Those of `_newest` that nothing is known to have overtaken."""
         self._newest_windows: dict[str, int] = {}
-        self._entries: Cache[Entry] = Cache(ENTRY_BYTES_MAX)
-        self._changes: dict[str, asyncio.Future[None]] = {}
+        self._entries: LRUCache[tuple[str, int, bool], Entry] = LRUCache(ENTRY_BYTES_MAX, _size_of)
+        self._whole_s: dict[str, float] = {}
+        self._changes: dict[str, asyncio.Future[bool]] = {}
         self._followers: dict[str, asyncio.Task[None]] = {}
         self._followed_s: dict[str, float] = {}
-        self.cells_over = catalog.cells_over
 
-    def newest(self, cell: str, detail: bool = False) -> Awaitable[Entry | None]:
-        return self._join(cell, None, detail)
+    async def homes(self, scope: str, name: str) -> list[str]:
+        """The cells that have ever had a sensor or district, newest first. That none has is confirmed too."""
+        site = self._catalog.site
+        if cells := site.homes(scope, name):
+            return cells
+        await self.take_up_edits()
+        if cells := site.homes(scope, name):
+            return cells
+        raise NotFound(f"there is no {scope} {name!r}")
+
+    async def take_up_edits(self) -> None:
+        """Afterwards the site has every configuration that a cell's newest block names."""
+        for entry, _ in await self.newest_entries():
+            self._catalog.site.named(entry.cell, entry.summary.configuration)
+
+    async def newest(self, cell: str, detail: bool = False) -> Entry | None:
+        if likely := self._likely.get((cell, detail)):
+            if await self.quorum.confirm(likely.is_newest):
+                return likely
+            if self._likely.get((cell, detail)) is likely:
+                del self._likely[cell, detail]
+        return await self._join(cell, None, detail)
 
     def window(self, cell: str, window: int, detail: bool = False) -> Awaitable[Entry | None]:
         return self._join(cell, window, detail)
+
+    def remembered(self, cell: str, window: int, detail: bool) -> Entry | None:
+        """An entry that was confirmed earlier. It may have been revised since."""
+        return self._entries.get((cell, window, True)) or self._entries.get((cell, window, detail))
+
+    async def final(self, cell: str, window: int, detail: bool) -> Entry:
+        """For a window below the `floor`. Only its exact rows may be served."""
+        return Entry(self._catalog, cell, await self.ask(cell, Fetch(window, detail, final=True)))
+
+    async def floor(self, cell: str) -> int:
+        """The first window that can be confirmed. Zero, unless too few replicas have caught up."""
+        if self._whole_s.get(cell, -FLOOR_S) > time.monotonic() - FLOOR_S:
+            return 0
+        floor: int = await self.ask(cell, Floor())
+        if not floor:
+            self._whole_s[cell] = time.monotonic()
+        return floor
 
     async def newest_entries(self) -> list[tuple[Entry, set[str]]]:
         """The summaries that hold each district's newest results, each with the districts that it is for.
@@ -93,9 +131,9 @@ class Coordinator:
         found: list[tuple[Entry, set[str]]] = []
         done: set[str] = set()
         for plan in reversed(self._catalog.site.plans):
-            entries = await together(self.newest(cell.id) for cell in plan.cells)
+            entries = await gather(self.newest(cell.id) for cell in plan.cells)
             for cell, entry in zip(plan.cells, entries, strict=True):
-                if entry and (districts := set(cell.districts) - done):
+                if entry and (districts := set(self._catalog.site.cell(cell.id).districts) - done):
                     found.append((entry, districts))
                     done |= districts
             if all(entries):
@@ -104,7 +142,7 @@ class Coordinator:
 
     async def windows(self, cell: str, first: int, end: int) -> list[Entry]:
         """The summaries of [first, end), each confirmed on its own."""
-        return [Entry(cell, stored) for stored in await self.ask(cell, Blocks(first, end))]
+        return [Entry(self._catalog, cell, stored) for stored in await self.ask(cell, Blocks(first, end))]
 
     async def serials(self, cell: str, first: int, end: int) -> dict[int, int]:
         serials: dict[int, int] = await self.ask(cell, Serials(first, end))
@@ -114,60 +152,76 @@ class Coordinator:
         spans: dict[int, tuple[int, int]] = await self.ask(cell, Spans(first_span))
         return spans
 
-    def changed(self, cell: str) -> "asyncio.Future[None]":
-        """Done at the cell's next commit, or within `QUIET_S`. Call it before you look; await it after."""
+    def changed(self, cell: str) -> "asyncio.Future[bool]":
+        """True at the cell's next commit, or false within `QUIET_S`. Call it, look, and then await it."""
         if cell not in self._changes:
             loop = asyncio.get_running_loop()
             self._changes[cell] = future = loop.create_future()
-            timer = loop.call_later(QUIET_S, self.note_change, cell)
+            # All cells fall quiet together, so that they share their confirms.
+            timer = loop.call_later(QUIET_S - loop.time() % QUIET_S, self._wake, cell, False)
             future.add_done_callback(lambda _: timer.cancel())
         self._followed_s[cell] = time.monotonic()
         if cell not in self._followers:
             self._followers[cell] = asyncio.create_task(self._follow(cell))
         return asyncio.shield(self._changes[cell])
 
-    def note_change(self, cell: str) -> None:
-        if future := self._changes.pop(cell, None):
-            future.set_result(None)
+    def note_commit(self, cell: str, window: int, serial: int) -> None:
+        for key in ((cell, False), (cell, True)):
+            if (likely := self._likely.get(key)) and (likely.window, likely.serial) < (window, serial):
+                del self._likely[key]
+        self._wake(cell, True)
 
-    async def ask(self, cell: str, question: AnyRequest) -> Any:
-        """Asks the replica that answered last, and the others if that one is slow or cannot confirm."""
-        if isinstance(question, Heavy):
+    async def ask(self, cell: str, request: AnyRequest, turn: int = 0) -> Any:
+        """Asks the replica that answered last, and the others if that one is slow or cannot confirm.
+
+        With a `turn`, it begins that many replicas further on.
+        """
+        if isinstance(request, Heavy):
             await self.newest(cell)
+        refusals: list[Unavailable] = []
 
-        asked_s: dict[str, float] = {}
+        async def put(source: str) -> tuple[str, float, Any]:
+            asked_s = time.monotonic()
+            try:
+                if source == self._name:
+                    return source, asked_s, await self._replicas(cell).answer(request)
+                return source, asked_s, await remote.ask(self._upstream, source, cell, request)
+            except Unavailable as refusal:
+                refusals.append(refusal)
+                raise
 
-        def put(source: str) -> Awaitable[Any]:
-            asked_s[source] = time.monotonic()
-            if source == self._name:
-                return self._replicas(cell).answer(question)
-            return self._peers.ask(source, cell, question)
-
-        sources = self._sources(cell)
-        patience_s = max(question.patience_s, question.hold_s + self._pace.slow_s(time.monotonic()))
+        sources = self._sources(cell, turn)
+        patience_s = max(request.patience_s, request.hold_s + self._pace.slow_s(time.monotonic()))
         try:
-            async with asyncio.timeout(question.deadline_s):
-                source, answer = await hedge(sources, put, patience_s)
-        except TimeoutError:
-            raise Unavailable(f"no majority confirmed cell {cell} in {question.deadline_s:g} s") from None
-        if not isinstance(question, Pulse | Heavy):
-            self._pace.note(asked_s[source], time.monotonic())
+            async with asyncio.timeout(request.deadline_s), Background() as background:
+                attempts = [partial(put, source) for source in sources]
+                source, asked_s, answer = await first_good(background, attempts, stagger_s=patience_s)
+        except (TimeoutError, Unavailable):
+            late = Unavailable(f"no majority confirmed cell {cell} in {request.deadline_s:g} s")
+            raise next(iter(refusals), late) from None
+        if not isinstance(request, Pulse | Heavy | Floor):
+            self._pace.note(asked_s, time.monotonic())
             if source != sources[0]:
                 self._first_choice[cell] = (source, time.monotonic())
         self.borrowed += source != self._name
         return answer
 
     def close(self) -> None:
+        self.quorum.close()
         for follower in self._followers.values():
             follower.cancel()
 
-    def _sources(self, cell: str) -> list[str]:
+    def _wake(self, cell: str, committed: bool) -> None:
+        if future := self._changes.pop(cell, None):
+            future.set_result(committed)
+
+    def _sources(self, cell: str, turn: int = 0) -> list[str]:
         replicas = self._catalog.site.cell(cell).replicas
         chosen, chosen_s = self._first_choice.get(cell, ("", 0.0))
         if self._name in replicas and time.monotonic() - chosen_s > BORROW_S:
             chosen = self._name
-        turn = replicas.index(chosen) if chosen else sum(self._name.encode()) % len(replicas)
-        return [*replicas[turn:], *replicas[:turn]]
+        at = (turn + (replicas.index(chosen) if chosen else sum(self._name.encode()))) % len(replicas)
+        return [*replicas[at:], *replicas[:at]]
 
     def _join(self, cell: str, window: int | None, detail: bool) -> Awaitable[Entry | None]:
         if (rounds := self._rounds.get((cell, window))) is None:
@@ -175,8 +229,7 @@ class Coordinator:
             async def fetch(details: list[bool]) -> list[Entry | None]:
                 return [await self._fetch(cell, window, any(details))] * len(details)
 
-            gather_s = NEWEST_GATHER_S if window is None else WINDOW_GATHER_S
-            rounds = self._rounds.put((cell, window), Coalescer(fetch, gather_s))
+            rounds = self._rounds[cell, window] = Coalescer(fetch, WINDOW_GATHER_S)
         return rounds.join(detail)
 
     async def _fetch(self, cell: str, window: int | None, detail: bool) -> Entry | None:
@@ -195,10 +248,11 @@ class Coordinator:
             key = (cell, stored.window, detail)
             held = self._entries.get(key)
             if held is None or held.serial != stored.serial:
-                weight = DECODED_RATIO * (len(stored.summary) + len(stored.detail)) + 4096
-                held = self._entries.put(key, Entry(cell, stored), weight)
-            if window is None:
-                self._newest[cell, detail] = held
+                held = self._entries[key] = Entry(self._catalog, cell, stored)
+        if window is None:
+            self._newest[cell, detail] = self._likely[cell, detail] = held
+            if detail:
+                self._newest[cell, False] = self._likely[cell, False] = held
         return held
 
     async def _follow(self, cell: str) -> None:
@@ -210,7 +264,7 @@ class Coordinator:
                     with contextlib.suppress(Unavailable):
                         if (last := await self.ask(cell, Pulse(seen))) != seen:
                             seen = last
-                            self.note_change(cell)
+                            self.note_commit(cell, *last)
                         await asyncio.sleep(0.01)
                         continue
                 await asyncio.sleep(QUIET_S / 2)
@@ -218,7 +272,11 @@ class Coordinator:
             del self._followers[cell]
 
 
-async def together(parts: Iterable[Awaitable[Item]]) -> list[Item]:
+def _size_of(entry: Entry) -> int:
+    return min(DECODED_RATIO * (len(entry.stored.summary) + len(entry.stored.detail)) + 4096, ENTRY_BYTES_MAX)
+
+
+async def gather(parts: Iterable[Awaitable[Item]]) -> list[Item]:
     """Like `asyncio.gather`, but the first failure cancels the rest."""
     futures = [asyncio.ensure_future(part) for part in parts]
     try:

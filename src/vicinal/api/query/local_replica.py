@@ -1,4 +1,4 @@
-"""Answers questions about a cell that this node replicates.
+"""Answers requests about a cell that this node replicates.
 
 Every answer is loaded first and claimed afterwards, and is given only if the claim is true.
 """
@@ -6,19 +6,23 @@ Every answer is loaded first and claimed afterwards, and is given only if the cl
 import asyncio
 import contextlib
 import itertools
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Hashable
 from concurrent.futures import Executor
-from functools import partial, reduce
+from functools import cache, partial, reduce
 from operator import xor
-from typing import Any, TypeVar
+from typing import Any, ClassVar, TypeVar
 
-from vicinal.api.cache import Cache
+from cachetools import LRUCache
+
+from vicinal.aio import Background, first_good
+from vicinal.api.query import remote, series
 from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.coalescer import Coalescer
 from vicinal.api.query.requests import (
     AnyRequest,
     Blocks,
     Fetch,
+    Floor,
     Mark,
     Piece,
     Pulse,
@@ -26,9 +30,11 @@ from vicinal.api.query.requests import (
     Series,
     Spans,
     Stored,
+    Tallied,
     Tallies,
+    Witness,
 )
-from vicinal.api.rollups import loader, series
+from vicinal.api.rollups import loader
 from vicinal.api.workers import Workers
 from vicinal.core.errors import Damaged, Unavailable
 from vicinal.replication.store import FOREVER, SPAN, Claim, digest_of
@@ -39,19 +45,41 @@ from vicinal.storage.archive import Archive
 RETRY_S = (0.002, 0.005, 0.01, 0.01, 0.02, 0.02, 0.05, 0.05, 0.1, 0.1, 0.1, 0.2, 0.2, 0.2, 0.2, 0.2)
 SPLIT = 8
 JOB_WINDOWS = 60
-SERIES_BYTES_MAX = 16 << 20
+WITNESS_S = 1.0
+SERIES_BYTES_MAX = 32 << 20
 ROW_BYTES, KEY_BYTES = 200, 500
 
 Item = TypeVar("Item")
 Loader = Callable[[list[int]], Awaitable[dict[int, tuple[int, Item]]]]
 
 
+Rows = dict[int, tuple[int, bytes]]
+"""A serial and a fragment for each window."""
+
+
+def series_cache() -> LRUCache[Hashable, Rows]:
+    """Rendered history, for a node's replicas to share. It is claimed again at every read."""
+    return LRUCache(SERIES_BYTES_MAX, _size_of)
+
+
+def _size_of(rows: Rows) -> int:
+    return min(sum(len(each) + ROW_BYTES for _, each in rows.values()) + KEY_BYTES, SERIES_BYTES_MAX)
+
+
 class LocalReplica:
     def __init__(
-        self, cell: str, catalog: Catalog, upstream: Upstream, disk: Executor, workers: Workers
+        self,
+        node: str,
+        cell: str,
+        catalog: Catalog,
+        upstream: Upstream,
+        disk: Executor,
+        workers: Workers,
+        series_seen: LRUCache[Hashable, Rows],
     ) -> None:
         self.cell = cell
         self.workers = workers
+        self._peers = [name for name in catalog.site.cell(cell).replicas if name != node]
         self._catalog = catalog
         self._upstream = upstream
         self._disk = disk
@@ -60,7 +88,7 @@ class LocalReplica:
         self._newest: Mark = (0, 0)
         self._committed = asyncio.Event()
         self._spans: dict[int, tuple[int, int]] = {}
-        self._series_seen: Cache[dict[int, tuple[int, bytes]]] = Cache(SERIES_BYTES_MAX)
+        self._series_seen = series_seen
         self._repair: asyncio.Task[None] | None = None
 
     def note_commit(self, window: int, serial: int) -> None:
@@ -72,23 +100,9 @@ class LocalReplica:
     def close(self) -> None:
         self._claims.close()
 
-    async def answer(self, question: AnyRequest) -> Any:
+    async def answer(self, request: AnyRequest) -> Any:
         try:
-            match question:
-                case Fetch():
-                    return await self._fetch(question)
-                case Pulse():
-                    return await self._pulse(question)
-                case Serials():
-                    return await self._serials(question.first, question.end)
-                case Spans():
-                    return await self._confirmed_spans(question.first_span)
-                case Blocks():
-                    return await self._blocks(question)
-                case Series():
-                    return await self._series(question)
-                case Tallies():
-                    return await self._tallies(question)
+            return await self._answers[type(request)](self, request)
         except Damaged as damage:
             if self._repair is None or self._repair.done():
                 window = damage.window if isinstance(damage, DamagedWindow) else self._newest[0]
@@ -114,15 +128,20 @@ class LocalReplica:
             yield attempt
         raise Unavailable(f"this node and its peers do not yet agree on cell {self.cell}; try again")
 
-    async def _fetch(self, question: Fetch) -> Stored | None:
-        window, have = question.window, question.have
+    async def _fetch(self, request: Fetch) -> Stored | None:
+        window, have = request.window, request.have
+        if request.final:
+            final = await self._reload(request, None)
+            if final and all(await self._witnessed([self._claim_of(final.window, final.serial)])):
+                return final
+            raise Unavailable("that window cannot be confirmed until more replicas have caught up")
         first, end = (0, FOREVER) if window is None else (window, window + 1)
         stored = Stored(*have) if have else None
         # The common read needs no disk: what the asker has is probably still the newest.
         reload = have is None or window is not None or have < self._newest
         async for _ in self.attempts():
             if reload:
-                stored = await self._reload(question, stored)
+                stored = await self._reload(request, stored)
             reload = True
             if stored is None:
                 if await self.confirm(first, end, 0):
@@ -131,23 +150,57 @@ class LocalReplica:
                 return stored
         raise AssertionError
 
-    async def _reload(self, question: Fetch, held: Stored | None) -> Stored | None:
+    async def _reload(self, request: Fetch, held: Stored | None) -> Stored | None:
         def load(archive: Archive) -> Stored | None:
-            window = question.window
+            window = request.window
             if window is None:
                 if (extent := archive.extent()) is None:
                     return None
                 window = extent[1]
             if held and archive.serials(window, window + 1) == {held.window: held.serial}:
                 return held
-            return next(iter(_stored(window, window + 1, question.detail, archive)), None)
+            return next(iter(_stored(window, window + 1, request.detail, archive)), None)
 
         return await self.read(load)
 
-    async def _pulse(self, question: Pulse) -> Mark:
-        if question.seen == self._last:
+    async def _floor(self, _: Floor) -> int:
+        trusted_from = (await self._upstream.trusted_from()).get(self.cell, [])
+        if (floor := floor_of(self._catalog, self.cell, trusted_from)) is None:
+            raise Unavailable(f"no majority of cell {self.cell} has caught up with any window")
+        return floor
+
+    async def _witness(self, request: Witness) -> list[bool]:
+        def judge(archive: Archive) -> list[bool]:
+            spans, serials = (
+                archive.spans(),
+                cache(lambda span: archive.serials(span * SPAN, (span + 1) * SPAN)),
+            )
+
+            def digest(first: int, end: int) -> int:
+                if end - first == SPAN:
+                    return spans.get(first // SPAN, (0, 0))[1]
+                held = serials(first // SPAN)
+                return digest_of((window, held[window]) for window in range(first, end) if window in held)
+
+            return [claim.digest == digest(claim.first, claim.end) for claim in request.claims]
+
+        return await self.read(judge)
+
+    async def _witnessed(self, claims: list[Claim]) -> list[bool]:
+        """Whether a peer has committed what each claim says. Call it after loading that from this disk."""
+        if (await self._upstream.trusted_from()).get(self.cell, [FOREVER])[0]:
+            raise Unavailable(f"this replica of cell {self.cell} is still catching up")
+        asks = [partial(remote.ask, self._upstream, peer, self.cell, Witness(claims)) for peer in self._peers]
+        async with Background() as background:
+            return list(await first_good(background, asks, all, patience_s=WITNESS_S))
+
+    def _claim_of(self, window: int, serial: int) -> Claim:
+        return Claim(self.cell, window, window + 1, digest_of([(window, serial)]))
+
+    async def _pulse(self, request: Pulse) -> Mark:
+        if request.seen == self._last:
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(question.hold_s):
+                async with asyncio.timeout(request.hold_s):
                     await self._committed.wait()
         return self._last
 
@@ -192,57 +245,72 @@ class LocalReplica:
             held.update(await load(stale))
         return sorted(window for window in held if first <= window < end)
 
-    async def _serials(self, first: int, end: int) -> dict[int, int]:
-        return {window: serial for window, (serial, _) in (await self._each(first, end, None)).items()}
+    async def _serials(self, request: Serials) -> dict[int, int]:
+        held = await self._each(request.first, request.end, None)
+        return {window: serial for window, (serial, _) in held.items()}
 
-    async def _blocks(self, question: Blocks) -> list[Stored]:
+    async def _blocks(self, request: Blocks) -> list[Stored]:
         async def load(windows: list[int]) -> dict[int, tuple[int, Stored]]:
             # One read at a time, so that the newest results can slip in between.
             loaded: list[Stored] = []
-            for group in _groups(windows, 1 if question.detail else JOB_WINDOWS):
-                loaded += await self.read(partial(_stored, group[0], group[-1] + 1, question.detail))
+            for group in _groups(windows, 1 if request.detail else JOB_WINDOWS):
+                loaded += await self.read(partial(_stored, group[0], group[-1] + 1, request.detail))
             return {stored.window: (stored.serial, stored) for stored in loaded}
 
-        return [stored for _, stored in (await self._each(question.first, question.end, load)).values()]
+        return [stored for _, stored in (await self._each(request.first, request.end, load)).values()]
 
-    async def _series(self, question: Series) -> list[bytes]:
+    async def _series(self, request: Series) -> list[bytes]:
         async def load(windows: list[int]) -> dict[int, tuple[int, bytes]]:
             loaded = {}
-            for group in _groups(windows, JOB_WINDOWS if question.scope == "sensor" else SPAN):
-                loaded.update(await self.workers.run(series.load, self.cell, question, group))
+            for group in _groups(windows, JOB_WINDOWS if request.scope == "sensor" else SPAN):
+                loaded.update(await self.workers.run(series.load, self.cell, request, group))
             return loaded
 
-        key, first, end = (question.scope, question.id, question.selection), question.first, question.end
-        known = {w: held for w, held in (self._series_seen.get(key) or {}).items() if first <= w < end}
-        held = await self._each(first, end, load, known)
-        self._series_seen.put(key, held, sum(len(rows) + ROW_BYTES for _, rows in held.values()) + KEY_BYTES)
+        first, end = request.first, request.end
+        if request.final:
+            held: Rows = {}
+            windows = await self._refresh(held, first, end, load)
+            seen = await self._witnessed([self._claim_of(window, held[window][0]) for window in windows])
+            return [held[window][1] for window in itertools.compress(windows, seen) if held[window][1]]
+        key = (self.cell, request.scope, request.ids, request.selection)
+        known = {w: rows for w, rows in self._series_seen.get(key, {}).items() if first <= w < end}
+        self._series_seen[key] = held = await self._each(first, end, load, known)
         return [rows for _, rows in held.values() if rows]
 
-    async def _tallies(self, question: Tallies) -> list[bytes]:
-        held: dict[Piece, tuple[int, bytes]] = {}
+    async def _tallies(self, request: Tallies) -> list[Tallied | None]:
+        held: dict[Piece, tuple[int, Tallied | None]] = {}
 
-        def confirm(pieces: list[Piece]) -> Awaitable[bool]:
-            return self.confirm(
-                pieces[0][0], pieces[-1][1], reduce(xor, (held[piece][0] for piece in pieces))
-            )
-
-        groups = question.groups
-        async for attempt in self.attempts():
-            every = pieces = [piece for group in groups for piece in group]
+        async def load(pieces: list[Piece]) -> None:
             while pieces:
-                loaded = await self.workers.run(loader.load, self.cell, question, pieces)
+                loaded = await self.workers.run(loader.load, self.cell, request, pieces)
                 held.update(loaded)
                 pieces = pieces[len(loaded) :]
+
+        def confirm(pieces: list[Piece]) -> Awaitable[bool]:
+            digest = reduce(xor, (held[piece][0] for piece in pieces))
+            return self.confirm(pieces[0][0], pieces[-1][1], digest)
+
+        groups = request.groups
+        every = [piece for group in groups for piece in group]
+        if request.final:
+            await load(every)
+            seen = await self._witnessed([Claim(self.cell, *piece, held[piece][0]) for piece in every])
+            return [held[piece][1] if true else None for piece, true in zip(every, seen, strict=True)]
+        async for attempt in self.attempts():
+            await load([piece for group in groups for piece in group])
             if attempt == 0 and await confirm(every):
                 break
             verdicts = await asyncio.gather(*map(confirm, groups))
             if not (groups := [group for group, true in zip(groups, verdicts, strict=True) if not true]):
                 break
-        return [held[piece][1] for group in question.groups for piece in group]
+        return [held[piece][1] for piece in every]
 
-    async def _confirmed_spans(self, first_span: int) -> dict[int, tuple[int, int]]:
+    async def _confirmed_spans(self, request: Spans) -> dict[int, tuple[int, int]]:
         """Spans that are changing are claimed alone, and if need be window by window."""
-        alone: set[int] = set()
+        first_span, alone = request.first_span, set[int]()
+        if request.final:
+            await self._witnessed([])
+            return {s: state for s, state in (await self.read(Archive.spans)).items() if s >= first_span}
         async for _ in self.attempts():
             before, self._spans = self._spans, await self.read(lambda archive: archive.spans())
             spans = {span: state for span, state in self._spans.items() if span >= first_span}
@@ -262,10 +330,29 @@ class LocalReplica:
                 alone.update(span for held in wide for span in held[:: len(held) // SPLIT + 1])
             else:
                 for span, _end in false:
-                    serials = await self._serials(span * SPAN, (span + 1) * SPAN)
+                    serials = await self._serials(Serials(span * SPAN, (span + 1) * SPAN))
                     spans[span] = (len(serials), digest_of(serials.items()))
                 return {span: state for span, state in spans.items() if state[0]}
         raise AssertionError
+
+    _answers: ClassVar[dict[type, Callable[[Any, Any], Awaitable[Any]]]] = {
+        Fetch: _fetch,
+        Floor: _floor,
+        Witness: _witness,
+        Pulse: _pulse,
+        Serials: _serials,
+        Spans: _confirmed_spans,
+        Blocks: _blocks,
+        Series: _series,
+        Tallies: _tallies,
+    }
+
+
+def floor_of(catalog: Catalog, cell: str, trusted_from: list[int]) -> int | None:
+    """The first window that a majority is trusted with, or zero for all the cell's. None if there is none."""
+    majority = len(catalog.site.cell(cell).replicas) // 2 + 1
+    floor = sorted([*trusted_from, *[FOREVER] * majority])[majority - 1]
+    return None if floor == FOREVER else floor if floor > catalog.site.span(cell)[0] else 0
 
 
 def _within(spans: dict[int, tuple[int, int]], first: int, end: int) -> list[int]:

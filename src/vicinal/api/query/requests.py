@@ -1,13 +1,19 @@
 """What can be asked about one cell. Its replica answers from its own disk, and confirms the answer first.
 
-A node puts the same questions to itself and, as MessagePack, to the read services of other nodes.
+A node makes the same requests of itself and, as MessagePack, of the read services of other nodes.
+
+While too few replicas have caught up, old windows cannot be confirmed. A request with `final` is then
+answered from blocks that a replica which has caught up has committed, and that it afterwards saw a peer to
+have committed too. Such a block survives any one restore, but may have been revised, so only its exact rows
+may be served.
 """
 
 from typing import Any, ClassVar
 
 import msgspec
 
-from vicinal.api.http.params import Selection
+from vicinal.replication.store import Claim
+from vicinal.results.selection import Selection
 
 Mark = tuple[int, int]
 """A window and its serial."""
@@ -40,6 +46,20 @@ class Fetch(Request, frozen=True, tag="Fetch"):
     window: int | None
     detail: bool
     have: Mark | None = None
+    final: bool = False
+
+
+class Floor(Request, frozen=True, tag="Floor"):
+    """The first window that can be confirmed. Zero, unless too few replicas have caught up."""
+
+    answer: ClassVar[Any] = int
+
+
+class Witness(Request, frozen=True, tag="Witness"):
+    """Whether this disk holds what each claim says, even if it has not caught up. Each is within a span."""
+
+    answer: ClassVar[Any] = list[bool]
+    claims: list[Claim]
 
 
 class Pulse(Request, frozen=True, tag="Pulse"):
@@ -58,10 +78,11 @@ class Serials(Request, frozen=True, tag="Serials"):
 
 
 class Spans(Request, frozen=True, tag="Spans"):
-    """The count and digest of each span from this one on."""
+    """The count and digest of each span from this one on. With `final` they are only a hint."""
 
     answer: ClassVar[Any] = dict[int, tuple[int, int]]
     first_span: int
+    final: bool = False
 
 
 class Heavy(Request, frozen=True, tag="Heavy"):
@@ -79,27 +100,37 @@ class Blocks(Heavy, frozen=True, tag="Blocks"):
 
 
 class Series(Heavy, frozen=True, tag="Series"):
-    """For each window of [first, end), the rows of one sensor or district as JSON, without brackets."""
+    """For each window of [first, end), the rows of some sensors or districts as JSON, without brackets."""
 
     answer: ClassVar[Any] = list[bytes]
     first: int
     end: int
     scope: str
-    id: str
+    ids: tuple[str, ...]
     selection: Selection
+    final: bool = False
+
+
+class Tallied(msgspec.Struct, array_like=True, frozen=True):
+    keys: list[int]
+    """For each row of the tally: its owner's number times `CHANNELS`, plus its channel."""
+    tally: bytes
 
 
 class Tallies(Heavy, frozen=True, tag="Tallies"):
-    """One sensor's or district's tally of each piece, in order.
+    """The tally of each piece, in order, for some sensors or districts. The asker numbers them.
 
     A piece lies within one span. A group's pieces follow one another, and are confirmed by one claim.
     """
 
-    answer: ClassVar[Any] = list[bytes]
+    answer: ClassVar[Any] = list[Tallied | None]
     groups: list[list[Piece]]
     scope: str
-    id: str
+    ids: dict[int, str]
     selection: Selection
+    final: bool = False
+    cached: bool = False
+    """Refuse if many hours are not in the cache, as another replica may have them."""
 
 
-AnyRequest = Fetch | Pulse | Serials | Spans | Blocks | Series | Tallies
+AnyRequest = Fetch | Floor | Witness | Pulse | Serials | Spans | Blocks | Series | Tallies

@@ -4,7 +4,7 @@ from vicinal.api.query.catalog import Catalog
 from vicinal.replication.store import SPAN
 from vicinal.results.codec import decode_summary
 
-_last: dict[str, tuple[int, dict[int, int]]] = {}
+_last: dict[str, tuple[int, dict[str, int]]] = {}
 """For each cell, the newest window at the last call and what was found then."""
 
 
@@ -16,11 +16,15 @@ def silent_since(catalog: Catalog, cell: str) -> dict[str, int]:
     oldest, newest = extent
     seen, before = _last.get(cell, (-1, {}))
     recent = range(newest, max(newest - SPAN, oldest - 1), -1)
-    since: dict[int, int] = {}
-    silent: set[int] | None = None
+    since: dict[str, int] = {}
+    silent: set[str] | None = None
     for window in (*recent, *range(recent.stop, oldest - 1, -SPAN)):
-        for _, _, summary in archive.summaries(window, window + 1):
-            here = set(decode_summary(summary).silent_gateways.tolist())
+        for _, _, stored in archive.summaries(window, window + 1):
+            summary = decode_summary(stored)
+            here = {
+                catalog.index(cell, summary.configuration).layout.city.gateway_ids[gateway]
+                for gateway in summary.silent_gateways.tolist()
+            }
             silent = here if silent is None else silent & here
             since |= {
                 gateway: before.get(gateway, window) if window == seen else window for gateway in silent
@@ -28,5 +32,4 @@ def silent_since(catalog: Catalog, cell: str) -> dict[str, int]:
         if not silent or window == seen:
             break
     _last[cell] = (newest, since)
-    ids = catalog.index(cell).layout.city.gateway_ids
-    return {ids[gateway]: window for gateway, window in since.items()}
+    return since

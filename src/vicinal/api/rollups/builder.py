@@ -2,43 +2,44 @@
 
 import asyncio
 import logging
+import os
 import time
-from contextlib import closing
+from contextlib import suppress
+from pathlib import Path
 
 from vicinal.api.node import ReadNode
-from vicinal.api.rollups import cache as hourly
+from vicinal.api.rollups import cache
 from vicinal.api.workers import Worker
 from vicinal.core.errors import VicinalError
+from vicinal.storage.archive import Archive
 
 CHECK_S = 30.0
 RETRY_S = 900.0
-"""Before a span is built again with the same digest, as when the disk refused it."""
+"""Before a span is built a third time with the same digest, as when the disk refuses it."""
 NICENESS = 19
-SCOPES = ("district", "sensor")
 
 Spans = dict[int, tuple[int, int]]
-Job = tuple[str, int, str, int]
-"""Scope, span, cell and digest."""
+Job = tuple[str, cache.Key]
 
 log = logging.getLogger(__name__)
 
 
-async def background(node: ReadNode) -> None:
+async def keep_built(node: ReadNode) -> None:
     worker = Worker(node.site.path, node.data_dir, NICENESS)
     seen: dict[str, Spans] = {}
-    tried_s: dict[Job, float] = {}
+    tries: dict[Job, list[float]] = {}
+    await asyncio.to_thread(_remove_old_formats, node.data_dir / cache.FOLDER)
     try:
         while True:
             until_s = time.monotonic() + CHECK_S
-            tried_s = {job: at_s for job, at_s in tried_s.items() if at_s > until_s - RETRY_S}
-            jobs = [job for job in await _wanted(node, seen) if job not in tried_s]
-            for job in sorted(jobs, key=lambda job: (SCOPES.index(job[0]), -job[1])):
-                scope, span, cell, _ = job
-                tried_s[job] = time.monotonic()
+            tries = {job: times for job, times in tries.items() if times[-1] > until_s - RETRY_S}
+            jobs = [job for job in await _wanted(node, seen) if len(tries.get(job, ())) < 2]
+            for cell, key in sorted(jobs, key=lambda job: (job[1].scope, job[1].view, -job[1].span)):
+                tries.setdefault((cell, key), []).append(time.monotonic())
                 try:
-                    await worker.run(hourly.build, cell, scope, span)
+                    await worker.run(cache.build, cell, key.scope, key.view, key.span)
                 except VicinalError as error:
-                    log.warning("cannot tally span %d of cell %s: %s", span, cell, error)
+                    log.warning("cannot tally span %d of cell %s: %s", key.span, cell, error)
                 if time.monotonic() > until_s:
                     break
             else:
@@ -49,30 +50,37 @@ async def background(node: ReadNode) -> None:
 
 
 async def _wanted(node: ReadNode, seen: dict[str, Spans]) -> list[Job]:
-    """A span waits until it has stood still between two checks, so a draining backlog wastes no work."""
+    """A span waits until it has stood still between two checks, so a draining backlog wastes no work.
+
+    The newest is left out, as it is still growing.
+    """
     jobs: list[Job] = []
     for cell in node.site.cells_of(node.name):
         try:
-            spans = await node.replica(cell.id).read(lambda archive: archive.spans())
+            spans = await node.replica(cell.id).read(Archive.spans)
         except VicinalError as error:
             log.warning("cannot check the hourly cache of cell %s: %s", cell.id, error)
             continue
         before, seen[cell.id] = seen.get(cell.id, spans), spans
-        stale = await asyncio.to_thread(_stale, node, cell.id, spans) if len(spans) > 1 else []
-        jobs += [
-            (scope, span, cell.id, spans[span][1]) for scope, span in stale if before.get(span) == spans[span]
-        ]
+        if len(spans) > 1:
+            missing = await asyncio.to_thread(_tidy, cache.folder_of(node.catalog, cell.id), spans)
+            newest = max(spans)
+            jobs += [(cell.id, k) for k in missing if k.span < newest and before.get(k.span) == spans[k.span]]
     return jobs
 
 
-def _stale(node: ReadNode, cell: str, spans: Spans) -> list[tuple[str, int]]:
-    """Leaves out the newest span, which is still growing, and forgets spans that the archive has let go."""
-    stale, newest = [], max(spans)
-    with closing(hourly.HourlyCache(node.catalog, cell)) as cache:
-        for scope in SCOPES:
-            cached = cache.digests(scope)
-            cache.drop(scope, cached.keys() - spans.keys())
-            stale += [
-                (scope, s) for s, (_, digest) in spans.items() if s < newest and cached.get(s) != digest
-            ]
-    return stale
+def _tidy(folder: Path, spans: Spans) -> list[cache.Key]:
+    """Deletes the files that are out of date, and lists those that are missing."""
+    keys = (cache.Key(*table, span, digest) for table in cache.TABLES for span, (_, digest) in spans.items())
+    wanted = {key.file_name: key for key in keys}
+    with suppress(OSError):
+        for name in os.listdir(folder):  # noqa: PTH208 - a year has 26,000, and paths are slow to make
+            if wanted.pop(name, None) is None:
+                (folder / name).unlink()
+    return list(wanted.values())
+
+
+def _remove_old_formats(folder: Path) -> None:
+    with suppress(OSError):
+        for path in folder.glob("*.sqlite*"):
+            path.unlink()

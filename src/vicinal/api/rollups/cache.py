@@ -1,166 +1,168 @@
 """Keeps each span's tallies on disk. At ten seconds a window, a span is an hour.
 
-It is only a cache. An entry counts only while its digest holds, and the file may be deleted at any time.
+It is only a cache. A file is named by its span's digest, so it counts only while that holds, and any file
+may be deleted at any time. One that fails a checksum is deleted, and the builder then makes it again.
 """
 
+import itertools
 import logging
-import sqlite3
+import os
 import struct
-from collections.abc import Iterator
-from contextlib import closing
+import zlib
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
+import msgspec
 import numpy as np
 import zstandard
 
 from vicinal.api.query.catalog import Catalog
+from vicinal.api.query.scan import Run, scan
 from vicinal.core.arrays import Ints
+from vicinal.core.configuration import Name
 from vicinal.core.errors import Damaged
 from vicinal.replication.store import SPAN, digest_of
-from vicinal.results.codec import decode_sensors, decode_summary
-from vicinal.results.rollup import FORMAT as TALLY_FORMAT
+from vicinal.results.block import SensorRows, View
+from vicinal.results.index import Index
 from vicinal.results.rollup import Samples, Tally
 from vicinal.site.files import safe_name
 
-FORMAT = 2
+FORMAT = 3
+FOLDER = "hourly"
 PARTS = ((0, SPAN), (0, SPAN // 2), (SPAN // 2, SPAN))
 """The pieces of a span that are kept. Its halves serve the time zones whose days begin at half past."""
+TABLES = (("district", View.READ), ("district", View.SCREENED), ("sensor", View.READ))
 CHUNK_ROWS = 128
-BUILD_ROWS = 20_000
+BUILD_ROWS = 300_000
 """Rows times windows that are tallied in one step."""
-LABEL = struct.Struct("<qqqq")
-"""Span, part, digest and chunk go under the frame's checksum, so a damaged key cannot fetch another's."""
-SCHEMA = """
-    PRAGMA journal_mode = WAL;
-    PRAGMA synchronous = NORMAL;
-    CREATE TABLE IF NOT EXISTS spans (scope, span, digest, PRIMARY KEY (scope, span)) WITHOUT ROWID;
-    CREATE TABLE IF NOT EXISTS chunks (
-        scope, span, part, chunk, tally, PRIMARY KEY (scope, span, part, chunk)
-    );
-"""
+_PREFIX = struct.Struct("<II")
+"""The length and checksum of the contents."""
 
 log = logging.getLogger(__name__)
 
 
-class HourlyCache:
-    def __init__(self, catalog: Catalog, cell: str) -> None:
-        name = f"{catalog.site.id}-{safe_name(cell)}-{FORMAT}.{int.from_bytes(TALLY_FORMAT[2:])}.sqlite"
-        self._path = catalog.data_dir / "hourly" / name
-        self._connection: sqlite3.Connection | None = None
+class Key(NamedTuple):
+    scope: str
+    view: View
+    span: int
+    digest: int
 
-    def close(self) -> None:
-        if self._connection is not None:
-            self._connection.close()
-            self._connection = None
-
-    def digests(self, scope: str) -> dict[int, int]:
-        try:
-            return dict(self._open().execute("SELECT span, digest FROM spans WHERE scope = ?", (scope,)))
-        except (sqlite3.Error, OSError) as error:
-            self._discard(error)
-            return {}
-
-    def get(self, scope: str, span: int, part: int, digest: int, rows: list[int]) -> Tally | None:
-        """The tally of these rows, if it was made from windows with this digest."""
-        try:
-            parts = []
-            for chunk in dict.fromkeys(row // CHUNK_ROWS for row in rows):
-                query = "SELECT tally FROM chunks WHERE scope = ? AND span = ? AND part = ? AND chunk = ?"
-                found = self._open().execute(query, (scope, span, part, chunk)).fetchone()
-                data = zstandard.decompress(found[0]) if found else b""
-                if not data.startswith(LABEL.pack(span, part, digest, chunk)):
-                    return None
-                here = np.array([row % CHUNK_ROWS for row in rows if row // CHUNK_ROWS == chunk])
-                parts.append(Tally.from_bytes(data[LABEL.size :]).take(here))
-            return side_by_side(parts)
-        except (sqlite3.Error, OSError, zstandard.ZstdError, TypeError, Damaged) as error:
-            self._discard(error)
-            return None
-
-    def put(self, scope: str, span: int, parts: list[tuple[int, Tally]]) -> None:
-        """The digest and tally of each of `PARTS`."""
-        compressor, chunks = zstandard.ZstdCompressor(level=1, write_checksum=True), []
-        for part, (digest, tally) in enumerate(parts):
-            rows = np.arange(len(tally.extremes))
-            for chunk, first in enumerate(rows[::CHUNK_ROWS]):
-                data = (
-                    LABEL.pack(span, part, digest, chunk)
-                    + tally.take(rows[first : first + CHUNK_ROWS]).to_bytes()
-                )
-                chunks.append((scope, span, part, chunk, compressor.compress(data)))
-        try:
-            with self._open() as database:
-                database.executemany("REPLACE INTO chunks VALUES (?, ?, ?, ?, ?)", chunks)
-                database.execute("REPLACE INTO spans VALUES (?, ?, ?)", (scope, span, parts[0][0]))
-        except (sqlite3.Error, OSError) as error:
-            self._discard(error)
-
-    def drop(self, scope: str, spans: set[int]) -> None:
-        try:
-            with self._open() as database:
-                for table in ("chunks", "spans"):
-                    query = f"DELETE FROM {table} WHERE scope = ? AND span = ?"
-                    database.executemany(query, [(scope, span) for span in spans])
-        except (sqlite3.Error, OSError) as error:
-            self._discard(error)
-
-    def _open(self) -> sqlite3.Connection:
-        if self._connection is None:
-            self._path.parent.mkdir(exist_ok=True)
-            self._connection = sqlite3.connect(self._path)
-            self._connection.executescript(SCHEMA)
-        return self._connection
-
-    def _discard(self, error: Exception) -> None:
-        """A full or busy disk passes. Damage does not, so the file goes and is built again."""
-        log.warning("carrying on without %s: %s", self._path, error)
-        self.close()
-        if not isinstance(error, sqlite3.OperationalError | OSError):
-            for suffix in ("", "-wal", "-shm"):
-                Path(f"{self._path}{suffix}").unlink(missing_ok=True)
+    @property
+    def file_name(self) -> str:
+        return f"{self.scope}-{self.view}-{self.span}-{self.digest:x}"
 
 
-def side_by_side(tallies: list[Tally]) -> Tally:
-    """One tally with the rows of all."""
-    limbs = np.concatenate([tally.limbs for tally in tallies], axis=1)
-    return Tally(limbs, np.concatenate([tally.extremes for tally in tallies]))
+class _Contents(msgspec.Struct, array_like=True):
+    """A file begins with this. Compressed chunks of rows follow."""
+
+    path: str
+    parts: list[list[tuple[Name | None, list[tuple[int, int, int]]]]]
+    """For each of `PARTS`, and each configuration in it: each chunk's start, size and checksum."""
+    digests: list[int]
 
 
-def samples(
-    catalog: Catalog, cell: str, scope: str, rows: Ints, windows: list[int]
-) -> Iterator[tuple[int, int, Samples]]:
-    """The window, serial and samples of each of the windows, which must be in order."""
-    archive = catalog.archive(cell)
-    if scope == "sensor":
-        for value in filter(None, map(archive.value, windows)):
-            chosen = decode_sensors(value.detail, rows)
-            yield value.window, value.serial, Samples.of_sensors(chosen, np.arange(len(rows)))
-    elif wanted := set(windows):
-        for window, serial, summary in archive.summaries(windows[0], windows[-1] + 1):
-            if window in wanted:
-                yield window, serial, Samples.of_districts(decode_summary(summary).districts, rows)
+def folder_of(catalog: Catalog, cell: str) -> Path:
+    return catalog.data_dir / FOLDER / f"{catalog.site.id}-{safe_name(cell)}-{FORMAT}"
 
 
-def tally_of(catalog: Catalog, cell: str, scope: str, rows: Ints, windows: list[Samples]) -> Tally:
-    index = catalog.index(cell)
-    sizes = index.layout.total_size[rows] if scope == "district" else np.ones_like(rows)
-    return Tally.of(Samples.stack(windows), index.channel[scope][rows], sizes, index.layout.timing.readings)
+def get(
+    catalog: Catalog, cell: str, key: Key, part: int, choose: Callable[[Index], Ints]
+) -> tuple[int, list[tuple[Index, Tally]]] | None:
+    """The part's digest, and the tally of the chosen rows under each of its configurations."""
+    path = folder_of(catalog, cell) / key.file_name
+    try:
+        with path.open("rb", buffering=0) as file:
+            size_max = os.fstat(file.fileno()).st_size
+
+            def read(start: int, size: int, checksum: int) -> bytes:
+                if zlib.crc32(data := os.pread(file.fileno(), min(size, size_max), start)) != checksum:
+                    raise Damaged("a checksum failed")
+                return data
+
+            size, checksum = _PREFIX.unpack(file.read(_PREFIX.size))
+            contents = msgspec.msgpack.decode(read(_PREFIX.size, size, checksum), type=_Contents)
+            if contents.path != _label(path):
+                raise Damaged("it belongs elsewhere")
+            found = []
+            for configuration, chunks in contents.parts[part]:
+                index, tallies = catalog.index(cell, configuration), [Tally.empty(0)]
+                for chunk, rows in itertools.groupby(choose(index).tolist(), lambda row: row // CHUNK_ROWS):
+                    start, *rest = chunks[chunk]
+                    tally = Tally.from_bytes(zstandard.decompress(read(_PREFIX.size + size + start, *rest)))
+                    tallies.append(tally.take(np.array(list(rows)) % CHUNK_ROWS))
+                found.append((index, Tally.concatenate(tallies)))
+            return contents.digests[part], found
+    except FileNotFoundError:
+        return None
+    except (OSError, Damaged, struct.error, msgspec.DecodeError) as error:
+        log.warning("building %s again: %s", path, error)
+        with suppress(OSError):
+            path.unlink()
+        return None
 
 
-def build(catalog: Catalog, cell: str, scope: str, span: int) -> None:
+def build(catalog: Catalog, cell: str, scope: str, view: View, span: int) -> None:
     """Tallies every row of a span. Runs in a worker."""
-    early, late = (_build_part(catalog, cell, scope, span * SPAN + a, span * SPAN + b) for a, b in PARTS[1:])
-    whole = early[0] ^ late[0], Tally.merge([early[1], late[1]])
-    with closing(HourlyCache(catalog, cell)) as hourly:
-        hourly.put(scope, span, [whole, early, late])
+    (early_digest, early), (late_digest, late) = (
+        _tally_all(catalog, cell, scope, view, span * SPAN + first, span * SPAN + end)
+        for first, end in PARTS[1:]
+    )
+    whole = {
+        name: Tally.merge([half[name] for half in (early, late) if name in half]) for name in early | late
+    }
+    digests = [early_digest ^ late_digest, early_digest, late_digest]
+    path = folder_of(catalog, cell) / Key(scope, view, span, digests[0]).file_name
+    compressor, body = zstandard.ZstdCompressor(level=1), bytearray()
+
+    def chunks_of(tally: Tally) -> Iterator[tuple[int, int, int]]:
+        rows = np.arange(len(tally.extremes))
+        for first in rows[::CHUNK_ROWS]:
+            chunk = compressor.compress(tally.take(rows[first : first + CHUNK_ROWS]).to_bytes())
+            yield len(body), len(chunk), zlib.crc32(chunk)
+            body.extend(chunk)
+
+    parts = [
+        [(name, list(chunks_of(tally))) for name, tally in each.items()] for each in (whole, early, late)
+    ]
+    contents = msgspec.msgpack.encode(_Contents(_label(path), parts, digests))
+    try:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        draft = path.with_name(f"draft-{os.getpid()}")
+        draft.write_bytes(_PREFIX.pack(len(contents), zlib.crc32(contents)) + contents + body)
+        draft.replace(path)
+    except OSError as error:
+        log.warning("carrying on without %s: %s", path, error)
 
 
-def _build_part(catalog: Catalog, cell: str, scope: str, first: int, end: int) -> tuple[int, Tally]:
-    rows = np.arange(len(catalog.index(cell).channel[scope]))
-    windows = sorted(catalog.archive(cell).serials(first, end))
-    tally, digest, step = Tally.empty(len(rows)), 0, max(1, BUILD_ROWS // len(rows))
+def tally_of(run: Run, scope: str) -> Tally:
+    """With a row for each of the run's rows."""
+    every, layout = np.arange(len(run.part.mean)), run.index.layout
+    if isinstance(run.part, SensorRows):
+        flat, sizes = Samples.of_sensors(run.part, every), np.ones_like(run.rows)
+    else:
+        flat, sizes = Samples.of_districts(run.part, every), layout.total_size[run.rows]
+    shape = len(run.serials), len(run.rows)
+    samples = Samples(*(column.reshape(*shape, *column.shape[1:]) for column in vars(flat).values()))
+    return Tally.of(
+        samples, run.index.channel[scope][run.rows], sizes, layout.timing.readings, run.part.limits
+    )
+
+
+def _tally_all(
+    catalog: Catalog, cell: str, scope: str, view: View, first: int, end: int
+) -> tuple[int, dict[Name | None, Tally]]:
+    windows, digest = sorted(catalog.archive(cell).serials(first, end)), 0
+    tallies: dict[Name | None, list[Tally]] = defaultdict(list)
+    step = max(1, BUILD_ROWS // max(catalog.site.cell(cell).sensors, 1)) if scope == "sensor" else SPAN
     for at in range(0, len(windows), step):
-        if loaded := list(samples(catalog, cell, scope, rows, windows[at : at + step])):
-            digest ^= digest_of((window, serial) for window, serial, _ in loaded)
-            tally = Tally.merge([tally, tally_of(catalog, cell, scope, rows, [each for *_, each in loaded])])
-    return digest, tally
+        for run in scan(catalog, cell, scope, view, windows[at : at + step], None):
+            digest ^= digest_of(run.serials.items())
+            tallies[run.configuration] = [Tally.merge([*tallies[run.configuration], tally_of(run, scope)])]
+    return digest, {name: each[0] for name, each in tallies.items()}
+
+
+def _label(path: Path) -> str:
+    return f"{path.parent.name}/{path.name}"

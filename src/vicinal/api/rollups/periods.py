@@ -3,20 +3,26 @@
 import itertools
 import math
 from collections.abc import Iterator
+from dataclasses import dataclass
 from datetime import datetime, timedelta
 from zoneinfo import ZoneInfo
 
 import numpy as np
+from msgspec.structs import replace
 
-from vicinal.api.http.params import Selection
 from vicinal.api.node import ReadNode
 from vicinal.api.query.catalog import Catalog
-from vicinal.api.query.requests import Piece, Tallies
-from vicinal.api.rollups.loader import pieces_of
+from vicinal.api.query.coordinator import gather
+from vicinal.api.query.requests import Piece, Tallied, Tallies
+from vicinal.api.rollups.loader import UNCACHED_MAX, pieces_of
 from vicinal.api.rows import GAPS, items, results_of
+from vicinal.api.workers import WORKERS
+from vicinal.core.arrays import Ints
 from vicinal.core.errors import Unavailable
+from vicinal.core.kinds import CHANNELS
 from vicinal.core.timing import Timing
 from vicinal.results.rollup import Rolled, Tally
+from vicinal.results.selection import Selection
 from vicinal.results.table import STATUSES, Values
 
 HOUR_S = 3600
@@ -47,7 +53,7 @@ def windows_of(timing: Timing, period: Period) -> Piece:
 
 async def _oldest_s(node: ReadNode) -> float:
     """Once retention has cut into a period, its version would fall, so it is dropped a little before."""
-    if not (days := node.site.settings.retention_days):
+    if not (days := node.site.shared.retention_days):
         return -math.inf
     status = await node.replica_status()
     if not status.clock_agreed:
@@ -55,83 +61,100 @@ async def _oldest_s(node: ReadNode) -> float:
     return status.now_s - days * DAY_S + HOUR_S
 
 
+@dataclass(frozen=True)
+class Subject:
+    """Whose history is wanted."""
+
+    scope: str
+    ids: tuple[str, ...]
+    selection: Selection
+    homes: dict[str, dict[int, str]]
+    """For each cell that has had any of them, newest first: their ids, by place in `ids`."""
+
+
 async def collect(
-    node: ReadNode, scope: str, name: str, selection: Selection, periods: list[Period], joint: bool = False
-) -> list[list[bytes]]:
+    node: ReadNode, subject: Subject, periods: list[Period], joint: bool = False, final: bool = False
+) -> list[list[Tallied]]:
     """The tallies that make up each period. All of a period's held at one instant; with `joint`, all did.
 
     The states of a period then form a chain, so the sum of its rows' versions can be its version.
     """
-    settings = node.site.settings
-    oldest_s = await _oldest_s(node)
+    timing, oldest_s = node.site.settings.timing, await _oldest_s(node)
     whole = [(periods[0] if joint else period)[0] >= oldest_s for period in periods]
-    ranges = [
-        windows_of(settings.timing, p) if kept else (0, 0) for p, kept in zip(periods, whole, strict=True)
-    ]
+    ranges = [windows_of(timing, p) if kept else (0, 0) for p, kept in zip(periods, whole, strict=True)]
     asked = []
-    for cell in node.catalog.homes(scope, name):
+    for cell, ids in subject.homes.items():
         start, stop = node.site.span(cell)
         pieces = [pieces_of(max(first, start), min(end, stop)) for first, end in ranges]
-        groups = [list(itertools.chain(*pieces))] if joint else pieces
-        if any(groups):
-            asked.append(
-                (cell, pieces, Tallies([group for group in groups if group], scope, name, selection))
-            )
-    shared = [joint or sum(bool(pieces[at]) for _, pieces, _ in asked) > 1 for at in range(len(periods))]
+        groups = [group for group in ([list(itertools.chain(*pieces))] if joint else pieces) if group]
+        if groups:
+            asked.append((cell, pieces, Tallies(groups, subject.scope, ids, subject.selection, final)))
+    recuts = [plan.first_window for plan in node.site.plans[1:]]
+    shared = [any(first < recut < end for recut in recuts) for first, end in ranges]
+    if joint:
+        shared = [any(ranges[0][0] < recut < ranges[-1][1] for recut in recuts)] * len(ranges)
     before = None
     for _ in range(COLLECTS_MAX):
-        tallies: list[list[bytes]] = [[] for _ in periods]
-        for cell, pieces, question in asked:
-            answers = iter(await node.reads.ask(cell, question))
+        tallies: list[list[Tallied]] = [[] for _ in periods]
+        for cell, pieces, request in asked:
+            answers = iter(await _ask(node, cell, request))
             for parts, wanted in zip(tallies, pieces, strict=True):
-                parts += itertools.islice(answers, len(wanted))
+                parts += filter(None, itertools.islice(answers, len(wanted)))
         # No one claim covers two cells. If two collects in a row agree, their states all held between them.
-        across = list(itertools.compress(tallies, shared)) if len(asked) > 1 else []
+        across = list(itertools.compress(tallies, shared))
         if not across or across == before:
             return tallies
         before = across
     raise Unavailable("this period spans a change of plan and is being revised; try again")
 
 
+async def _ask(node: ReadNode, cell: str, request: Tallies) -> list[Tallied | None]:
+    """From a replica that has the hours in its cache. If none has, they share the work."""
+    if sum(map(len, request.groups)) <= UNCACHED_MAX:
+        return list(await node.reads.ask(cell, request))
+    try:
+        return list(await node.reads.ask(cell, replace(request, cached=True)))
+    except Unavailable:
+        size = -(-len(request.groups) // (WORKERS * len(node.site.cell(cell).replicas)))
+        shares = [request.groups[at : at + size] for at in range(0, len(request.groups), size)]
+        asks = (node.reads.ask(cell, replace(request, groups=s), turn) for turn, s in enumerate(shares))
+        return list(itertools.chain(*await gather(asks)))
+
+
 def rolled_of(
-    timing: Timing, channels: list[int], periods: list[Period], tallies: list[list[bytes]]
-) -> Rolled:
-    """A row for each period and channel."""
-    merged = [Tally.merge([Tally.empty(len(channels)), *map(Tally.from_bytes, parts)]) for parts in tallies]
-    lengths = [max(end - first, 1) for first, end in (windows_of(timing, period) for period in periods)]
-    windows = np.repeat(lengths, len(channels))
-    return Tally.concatenate(merged).roll(windows, np.tile(channels, len(periods)), timing.readings)
+    timing: Timing, periods: list[Period], tallies: list[list[Tallied]]
+) -> tuple[Ints, Ints, Rolled]:
+    """A row for each period and key that has a window: the period's place, the key, and the result."""
+    parts = [(at, part) for at, each in enumerate(tallies) for part in each]
+    keys: Ints = np.array([at << 32 | key for at, part in parts for key in part.keys], np.int64)
+    tally = Tally.concatenate([Tally.empty(0), *(Tally.from_bytes(part.tally) for _, part in parts)])
+    keys, tally = tally.merged_by(keys)
+    period, key = np.divmod(keys, 1 << 32)
+    lengths = np.array([max(end - first, 1) for first, end in (windows_of(timing, p) for p in periods)], int)
+    return period, key, tally.roll(lengths[period], key % CHANNELS, timing.readings)
 
 
 def render(
-    catalog: Catalog,
-    scope: str,
-    name: str,
-    selection: Selection,
-    periods: list[Period],
-    tallies: list[list[bytes]],
+    catalog: Catalog, subject: Subject, periods: list[Period], tallies: list[list[Tallied]], final: bool
 ) -> bytes:
     """A JSON fragment. A period with no published window has no rows. Runs in a worker."""
-    channels = selection.channels()
-    if not channels or not periods:
-        return b""
-    rolled = rolled_of(catalog.site.settings.timing, channels, periods, tallies)
-    keep = np.flatnonzero(rolled.version)
-    low, high = rolled.bound(selection.confidence)
+    period, key, rolled = rolled_of(catalog.site.settings.timing, periods, tallies)
+    low, high = rolled.bound(subject.selection.confidence)
     values = Values(
-        scope=scope,
-        confidence=selection.confidence,
-        owner=np.zeros_like(keep),
-        channel=np.array(channels)[keep % len(channels)],
-        readings=np.rint(rolled.readings[keep]).astype(np.int64),
-        status=np.array([STATUSES.index(status) for status in rolled.status])[keep],
-        mean=rolled.mean[keep],
-        lo=low[keep],
-        hi=high[keep],
-        observed=rolled.observed[keep],
-        version=rolled.version[keep],
-        suspect=rolled.suspect[keep],
-        reason=np.full_like(keep, GAPS),
+        scope=subject.scope,
+        confidence=subject.selection.confidence,
+        owner=key // CHANNELS,
+        channel=key % CHANNELS,
+        readings=np.rint(rolled.readings).astype(np.int64),
+        status=np.array([STATUSES.index(status) for status in rolled.status], np.int8),
+        mean=rolled.mean,
+        lo=low,
+        hi=high,
+        observed=rolled.observed,
+        version=rolled.version,
+        suspect=rolled.suspect,
+        reason=np.full_like(key, GAPS),
     )
-    each = [periods[at] for at in (keep // len(channels)).tolist()]
-    return items(results_of([name], each, values, selection.stats))
+    each = [periods[at] for at in period.tolist()]
+    results = results_of(subject.ids, catalog.kinds, each, values, subject.selection.stats)
+    return items([row for row in results if row.status == "exact" or not final])

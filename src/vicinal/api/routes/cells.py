@@ -1,61 +1,23 @@
-"""The city's cells: what they hold, their blocks in bulk, and the questions that nodes ask about them."""
+"""The city's cells: what they hold, and their blocks in bulk."""
 
 import asyncio
-import time
-from typing import Any
+import itertools
 
 import msgspec
 from aiohttp import web
 
-from vicinal.api.http import admission
 from vicinal.api.http.params import flag_of
 from vicinal.api.http.routing import JSON, MSGPACK, Param, Route, json_response
 from vicinal.api.http.streaming import send
 from vicinal.api.node import ReadNode
-from vicinal.api.query.catalog import Index
-from vicinal.api.query.remote import ASK_PATH, PLAN_HEADER
-from vicinal.api.query.requests import AnyRequest, Blocks
+from vicinal.api.query.requests import Blocks
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.replication.store import FOREVER
-from vicinal.results.table import KINDS
-from vicinal.schema.errors import NotFound, Unauthorized
-from vicinal.schema.text import time_s
-
-PLAN_PATIENCE_S = 2.0
-"""Nodes take up a new plan moments apart, so a question may come just ahead of its cell."""
-_questions: "msgspec.msgpack.Decoder[Any]" = msgspec.msgpack.Decoder(AnyRequest)
-
-
-class CellInfo(msgspec.Struct):
-    """It holds the windows [first_window, end_window). Window w starts at w * window_s in Unix seconds."""
-
-    id: str
-    first_window: int
-    end_window: int | None
-    districts: list[str]
-    replicas: list[str]
-    sensors: int
-
-
-class Cells(msgspec.Struct):
-    window_s: int
-    period_s: int
-    nodes: list[str]
-    cells: list[CellInfo]
-
-
-class Sensors(msgspec.Struct):
-    id: list[str]
-    gateway: list[str]
-    district: list[str]
-    kind: list[str]
-    lat: list[float]
-    lon: list[float]
-
-
-class CellSensors(msgspec.Struct):
-    id: str
-    sensors: Sensors
+from vicinal.schema.cells import CellInfo, Cells, CellSensors, Sensors
+from vicinal.schema.errors import NotFound
+from vicinal.schema.limits import BLOCKS_MAX, SUMMARIES_MAX
+from vicinal.schema.text import number, time_s
+from vicinal.site.plan import Configuration
 
 
 async def cells(node: ReadNode, request: web.Request) -> web.StreamResponse:
@@ -63,36 +25,60 @@ async def cells(node: ReadNode, request: web.Request) -> web.StreamResponse:
     for name, first, end in node.catalog.cells_over(0, FOREVER):
         cell = site.cell(name)
         ends = None if end == FOREVER else end
-        infos.append(CellInfo(name, first, ends, list(cell.districts), list(cell.replicas), cell.sensors))
-    return json_response(
-        Cells(site.settings.timing.window_s, site.settings.timing.period_s, site.reader_urls(), infos)
-    )
+        chain = _configurations(node, name)
+        alike = itertools.groupby(chain, lambda each: (each.parts["city"], site.shared_settings(each).kinds))
+        numbers = chain[-1].number, [next(run).number for _, run in alike]
+        infos.append(
+            CellInfo(name, first, ends, list(cell.districts), list(cell.replicas), cell.sensors, *numbers)
+        )
+    timing, kinds = site.settings.timing, list(node.catalog.kinds)
+    return json_response(Cells(timing.window_s, timing.period_s, site.reader_urls(), infos, kinds))
 
 
 async def cell_sensors(node: ReadNode, request: web.Request) -> web.StreamResponse:
-    cell = _cell_of(node, request)
-    body = await node.render((cell,), lambda: asyncio.to_thread(_sensors, cell, node.catalog.index(cell)))
+    cell = cell_of(node, request)
+    configuration = await configuration_of(node, request, cell)
+
+    def make() -> bytes:
+        layout = node.catalog.index(cell, configuration.name).layout
+        city, owned = layout.city, layout.owned
+        sensors = Sensors(
+            city.sensor_ids[:owned],
+            [city.gateway_ids[gateway] for gateway in city.gateway[:owned].tolist()],
+            [city.district_ids[district] for district in city.district[:owned].tolist()],
+            [layout.kinds[kind].name for kind in city.kind[:owned].tolist()],
+            city.lat[:owned].tolist(),
+            city.lon[:owned].tolist(),
+        )
+        return msgspec.json.encode(CellSensors(cell, sensors, configuration.number, list(layout.kinds)))
+
+    body = await node.render((cell, configuration.number), lambda: asyncio.to_thread(make))
     return await send(request, JSON, [body])
 
 
-def _sensors(cell: str, index: Index) -> bytes:
-    city, owned = index.layout.city, index.layout.owned
-    sensors = Sensors(
-        city.sensor_ids[:owned],
-        [city.gateway_ids[gateway] for gateway in city.gateway[:owned].tolist()],
-        [city.district_ids[district] for district in city.district[:owned].tolist()],
-        [KINDS[kind] for kind in city.kind[:owned].tolist()],
-        city.lat[:owned].tolist(),
-        city.lon[:owned].tolist(),
-    )
-    return msgspec.json.encode(CellSensors(cell, sensors))
+async def configuration_of(node: ReadNode, request: web.Request, cell: str) -> Configuration:
+    """The one that the parameter `configuration` numbers, or else that of the cell's newest block."""
+    if (text := request.query.get("configuration")) is None:
+        entry = await node.reads.newest(cell) if len(_configurations(node, cell)) > 1 else None
+        return node.site.named(cell, entry.summary.configuration if entry else None)
+    if (wanted := number("configuration", text)) > node.site.newest.number:
+        node.site.take_up_edits()
+    if found := [each for each in _configurations(node, cell) if each.number == wanted]:
+        return found[0]
+    error = Unavailable if wanted > node.site.newest.number else NotFound
+    raise error(f"this node knows no configuration {text} of cell {cell}")
+
+
+def _configurations(node: ReadNode, cell: str) -> list[Configuration]:
+    plan = node.site.named(cell, None)
+    return node.site.configurations[plan.number - 1 : node.site.last_of(plan).number]
 
 
 async def blocks(node: ReadNode, request: web.Request) -> web.StreamResponse:
-    cell, timing, detail = _cell_of(node, request), node.site.settings.timing, flag_of(request, "detail")
+    cell, timing, detail = cell_of(node, request), node.site.settings.timing, flag_of(request, "detail")
     start_s, end_s = (time_s(request.query.get(side, ""), side) for side in ("from", "to"))
     first, end = timing.window_at(start_s), -timing.window_at(-end_s)
-    most = admission.BLOCKS_MAX if detail else admission.SUMMARIES_MAX
+    most = BLOCKS_MAX if detail else SUMMARIES_MAX
     if not 0 < end - first <= most:
         raise InputError(f"from and to must span 1 to {most} windows, not {end - first}")
     with node.limits.renders:
@@ -101,37 +87,26 @@ async def blocks(node: ReadNode, request: web.Request) -> web.StreamResponse:
 
 
 async def spans(node: ReadNode, request: web.Request) -> web.StreamResponse:
-    held = await node.reads.spans(_cell_of(node, request))
+    held = await node.reads.spans(cell_of(node, request))
     return json_response({span: count for span, (count, _) in sorted(held.items())})
 
 
-async def ask(node: ReadNode, request: web.Request) -> web.StreamResponse:
-    """Answers from this node's replica alone, so that a question cannot go round in circles."""
-    if not node.access.node(request.headers.get("Authorization")):
-        raise Unauthorized("only the site's own nodes may ask this")
-    try:
-        question = _questions.decode(await request.read())
-    except msgspec.DecodeError as error:
-        raise InputError(f"not a question: {error}") from None
-    plan = int(request.headers.get(PLAN_HEADER, len(node.site.plans)))
-    until_s = time.monotonic() + PLAN_PATIENCE_S
-    while not node.catalog.knows(request.match_info["cell"]) and time.monotonic() < until_s:
-        await asyncio.sleep(0.02)
-    answer = await node.replica(request.match_info["cell"]).answer(question)
-    if plan < len(node.site.plans) and node.site.outdates(plan, (await node.upstream.status()).now_s):
-        raise Unavailable("the asking node has yet to learn the newest plan")
-    return await send(request, MSGPACK, [msgspec.msgpack.encode(answer)])
-
-
-def _cell_of(node: ReadNode, request: web.Request) -> str:
+def cell_of(node: ReadNode, request: web.Request) -> str:
     if not node.catalog.knows(cell := request.match_info["cell"]):
         raise NotFound(f"there is no cell {cell!r}")
     return cell
 
 
+CONFIGURATION = Param("configuration", "By default that of the cell's newest block", {"type": "integer"})
 ROUTES = [
     Route("/v1/cells", cells, "The cells of every plan, and the nodes", answer=Cells),
-    Route("/v1/cells/{cell}", cell_sensors, "A cell's sensors, in the order of its rows", answer=CellSensors),
+    Route(
+        "/v1/cells/{cell}",
+        cell_sensors,
+        "A cell's sensors, in the order of its rows",
+        (CONFIGURATION,),
+        answer=CellSensors,
+    ),
     Route(
         "/v1/cells/{cell}/spans",
         spans,
@@ -149,5 +124,4 @@ ROUTES = [
         ),
         media=(MSGPACK,),
     ),
-    Route(ASK_PATH, ask, "For the site's own nodes only", public=True, method="POST", media=(MSGPACK,)),
 ]

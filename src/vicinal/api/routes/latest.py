@@ -7,23 +7,30 @@ import msgspec
 import numpy as np
 from aiohttp import web
 
-from vicinal.api.http.params import SELECTION, Selection, flag_of, selection_of
-from vicinal.api.http.routing import JSON, Param, Route
+from vicinal.api import rows
+from vicinal.api.http.params import SELECTION, flag_of, format_of, selection_of
+from vicinal.api.http.routing import CSV, JSON, Param, Route, json_response
 from vicinal.api.http.streaming import send
 from vicinal.api.node import ReadNode
-from vicinal.api.query.catalog import Index
-from vicinal.api.query.coordinator import Entry
-from vicinal.api.rows import Results, fragment, fragment_of, joined, values_of
+from vicinal.api.query import retired
+from vicinal.api.query.entry import Entry
+from vicinal.api.routes.excerpts import FORMS, Excerpt, assemble, check_final, excerpt_fragment, format_param
 from vicinal.core.arrays import Ints
+from vicinal.results.block import Cause
+from vicinal.results.selection import Selection
 from vicinal.results.table import Values
 from vicinal.schema.errors import NotPublished
-from vicinal.schema.text import time_s
+from vicinal.schema.text import time_s, time_text
 
-ASKS_BEFORE_ALL = 30
-COUNT_ROWS = 100
-"""What a count of asks weighs in the cache, in rows."""
+ROWS_AN_ASK = 500
+"""Working out this many rows together costs as much as one alone."""
 AT = Param("at", "Answers for the window that holds this time, in place of the newest")
-EXPLAIN = Param("explain", "Adds the neighbours that an estimate used", {"type": "boolean", "default": False})
+EXPLAIN = Param(
+    "explain",
+    "Adds the neighbours that an estimate used, and why the sensor is suspect",
+    {"type": "boolean", "default": False},
+)
+FORMAT = format_param("json", "csv")
 
 
 class Neighbours(msgspec.Struct):
@@ -33,93 +40,127 @@ class Neighbours(msgspec.Struct):
     gateways: list[str]
 
 
-class SensorResults(Results):
+class Suspect(msgspec.Struct):
+    """A sensor that is left out of the screened view."""
+
+    id: str
+    kind: str
+    gateway: str
+    district: str
+    cause: str
+    since: str
+    read: float | None
+    """Its average as read. Null if it is silent."""
+    estimate: float | None
+    """What stands for it in the screened view."""
+
+
+class Suspects(msgspec.Struct):
+    suspects: list[Suspect]
+
+
+class SensorResults(rows.Results):
     evidence: Neighbours | None = None
+    suspects: list[Suspect] | None = None
 
 
 async def districts(node: ReadNode, request: web.Request) -> web.StreamResponse:
-    selection = selection_of(request)
-    found = await node.reads.newest_entries()
-    if not found:
-        raise NotPublished("no window has been published yet")
-    fragments = (_districts(node, entry, names, selection) for entry, names in found)
-    return await send(request, JSON, [b'{"results":[', joined(fragments), b"]}"])
+    excerpt = Excerpt(selection_of(request, node.catalog.kinds), format_of(request, list(FORMS)))
+    fragments = []
+    for entry, names in await _newest_entries(node):
+        whole = len(names) == len(node.site.cell(entry.cell).districts)
+        part = excerpt if whole else excerpt._replace(ids=tuple(sorted(names)))
+        fragments.append(await excerpt_fragment(node, entry, "district", part))
+    return await send(request, *assemble(excerpt.form, fragments))
 
 
-def _districts(node: ReadNode, entry: Entry, names: set[str], selection: Selection) -> bytes:
-    if len(names) < len(node.site.cell(entry.cell).districts):
-        return joined(owner_fragment(node, entry, "district", name, selection) for name in sorted(names))
-    key = (entry.key, selection)
-    if (rows := node.rendered.get(key)) is None:
-        index = node.catalog.index(entry.cell)
-        chosen = index.rows_in("district", selection)
-        rows = node.remember(key, fragment(index, entry.summary, "district", chosen, selection, "json"))
-    return rows
-
-
-async def owner(scope: str, node: ReadNode, request: web.Request) -> web.StreamResponse:
-    asked = selection_of(request), request.query.get("at"), flag_of(request, "explain")
-    return web.Response(
-        body=await newest_body(node, scope, request.match_info["id"], *asked), content_type=JSON
+async def suspects(node: ReadNode, request: web.Request) -> web.StreamResponse:
+    entries = await _newest_entries(node)
+    return json_response(
+        Suspects([s for each, names in entries for s in _suspects(each) if s.district in names])
     )
 
 
-async def newest_body(
-    node: ReadNode, scope: str, name: str, selection: Selection, at: str | None = None, explain: bool = False
-) -> bytes:
-    entry, more = await entry_of(node, scope, name, at), b""
-    if explain:
-        more = b',"evidence":' + msgspec.json.encode(_neighbours(node.catalog.index(entry.cell), entry, name))
-    return b'{"results":[%b]%b}' % (owner_fragment(node, entry, scope, name, selection), more)
+async def owner(scope: str, node: ReadNode, request: web.Request) -> web.StreamResponse:
+    name, selection = request.match_info["id"], selection_of(request, node.catalog.kinds)
+    form = format_of(request, ("json", "csv"))
+    entry = await entry_of(node, scope, name, selection, request.query.get("at"))
+    if form == "csv":
+        excerpt = Excerpt(selection, form, ids=(name,))
+        return await send(request, *assemble(form, [await excerpt_fragment(node, entry, scope, excerpt)]))
+    body = b'{"results":[%b]' % owner_fragment(node, entry, scope, name, selection)
+    if flag_of(request, "explain"):
+        why = _neighbours(entry, name), [each for each in _suspects(entry) if each.id == name]
+        body += b',"evidence":%b,"suspects":%b' % tuple(map(msgspec.json.encode, why))
+    return web.Response(body=body + b"}", content_type=JSON)
 
 
-async def entry_of(node: ReadNode, scope: str, name: str, at: str | None = None) -> Entry:
+async def newest_body(node: ReadNode, scope: str, name: str, selection: Selection) -> bytes:
+    entry = await entry_of(node, scope, name, selection)
+    return b'{"results":[%b]}' % owner_fragment(node, entry, scope, name, selection)
+
+
+async def entry_of(
+    node: ReadNode, scope: str, name: str, selection: Selection, at: str | None = None
+) -> Entry:
     """The newest entry that has this sensor or district, or the one that holds the time `at`."""
+    reads, detail = node.reads, scope == "sensor"
     window = None if at is None else node.site.settings.timing.window_at(time_s(at, "at"))
-    for cell in node.catalog.homes(scope, name):
+    for cell in await reads.homes(scope, name):
         if window is None:
-            entry = await node.reads.newest(cell, scope == "sensor")
-        elif window in range(*node.site.span(cell)):
-            entry = await node.reads.window(cell, window, scope == "sensor")
-        else:
+            entry = await reads.newest(cell, detail)
+            if entry and not entry.index.has(scope, name):
+                last = await retired.last_window(node.catalog, reads, entry, scope, name)
+                entry = None if last is None else await reads.window(cell, last, detail)
+        elif window not in range(*node.site.span(cell)):
             continue
-        if entry:
+        elif window < await reads.floor(cell):
+            entry = await reads.final(cell, window, detail)
+            check_final(entry, scope, Excerpt(selection, ids=(name,)))
+        else:
+            entry = await reads.window(cell, window, detail)
+        if entry and entry.index.has(scope, name):
             return entry
     raise NotPublished(f"{scope} {name!r} has no published result {'yet' if at is None else 'at ' + at}")
 
 
 def owner_fragment(node: ReadNode, entry: Entry, scope: str, name: str, selection: Selection) -> bytes:
     key = (entry.key, selection, scope, name)
-    if (rows := node.rendered.get(key)) is None:
-        index = node.catalog.index(entry.cell)
-        chosen = index.rows_of(scope, name, selection)
-        values = _values(node, index, entry, scope, selection.confidence, np.array(chosen, np.intp))
-        rows = node.remember(key, fragment_of(index, entry.window, values, selection, "json"))
-    return rows
+    if (made := node.rendered.get(key)) is None:
+        chosen = np.array(entry.index.rows_of(scope, name, selection), np.intp)
+        made = node.remember(
+            key, rows.fragment(entry, _values(node, entry, scope, selection, chosen), selection.stats)
+        )
+    return made
 
 
-def _values(node: ReadNode, index: Index, entry: Entry, scope: str, confidence: float, rows: Ints) -> Values:
-    """Once a block has been asked often at one confidence, all its rows are worked out at once."""
-    key = (entry.key, scope, confidence)
+async def _newest_entries(node: ReadNode) -> list[tuple[Entry, set[str]]]:
+    if found := await node.reads.newest_entries():
+        return found
+    raise NotPublished("no window has been published yet")
+
+
+def _values(node: ReadNode, entry: Entry, scope: str, selection: Selection, chosen: Ints) -> Values:
+    """Once a block has been asked often in one way, all its rows are worked out at once."""
+    key = (entry.key, scope, selection.confidence, selection.view)
     known = node.values.get(key) or 0
     if isinstance(known, int):
-        if known < ASKS_BEFORE_ALL:
-            node.values.put(key, known + 1, COUNT_ROWS)
-            return values_of(index, entry.part(scope), scope, confidence, rows)
-        every = np.arange(len(index.owner[scope]))
-        known = values_of(index, entry.part(scope), scope, confidence, every)
-        node.values.put(key, known, len(every))
+        if known < len(entry.index.owner[scope]) // ROWS_AN_ASK:
+            node.values[key] = known + 1
+            return entry.values(scope, selection, chosen)
+        node.values[key] = known = entry.values(scope, selection)
     columns: list[Any] = [
-        each[rows] if isinstance(each, np.ndarray) else each for each in vars(known).values()
+        each[chosen] if isinstance(each, np.ndarray) else each for each in vars(known).values()
     ]
     return Values(*columns)
 
 
-def _neighbours(index: Index, entry: Entry, name: str) -> Neighbours | None:
-    city = index.layout.city
-    place = city.sensor_index[name]
-    groups = [group for group in entry.block.evidence if place in group.targets]
-    if not groups or entry.block.sensors.count[place]:
+def _neighbours(entry: Entry, name: str) -> Neighbours | None:
+    layout, block = entry.index.layout, entry.block
+    city, own = layout.city, entry.index.rows_of("sensor", name)
+    silent = [row for row in own if row < layout.owned and not block.sensors.count[row]]
+    groups = [group for group in block.evidence if np.isin(silent, group.targets).any()]
+    if not groups:
         return None
     return Neighbours(
         sorted({city.sensor_ids[sensor] for group in groups for sensor in group.sensors.tolist()}),
@@ -127,20 +168,49 @@ def _neighbours(index: Index, entry: Entry, name: str) -> Neighbours | None:
     )
 
 
+def _suspects(entry: Entry) -> list[Suspect]:
+    layout, listed = entry.index.layout, entry.summary.suspects
+    city, columns = layout.city, (listed.row, listed.cause, listed.since, listed.read, listed.estimate)
+    return [
+        Suspect(
+            city.sensor_ids[row],
+            layout.kinds[city.kind[row]].name,
+            city.gateway_ids[city.gateway[row]],
+            city.district_ids[city.district[row]],
+            Cause(cause).name.lower(),
+            time_text(layout.timing.start_s(since)),
+            read,
+            estimate,
+        )
+        for row, cause, since, read, estimate in zip(*(each.tolist() for each in columns), strict=True)
+        if row < layout.owned
+    ]
+
+
 ROUTES = [
-    Route("/v1/districts", districts, "The newest results of every district", SELECTION, answer=Results),
+    Route(
+        "/v1/districts",
+        districts,
+        "The newest results of every district",
+        (*SELECTION, format_param(*FORMS)),
+        answer=rows.Results,
+        media=tuple(form.media for form in FORMS.values()),
+    ),
     Route(
         "/v1/districts/{id}",
         partial(owner, "district"),
         "A district's newest results",
-        (*SELECTION, AT),
-        answer=Results,
+        (*SELECTION, AT, FORMAT),
+        answer=rows.Results,
+        media=(JSON, CSV),
     ),
     Route(
         "/v1/sensors/{id}",
         partial(owner, "sensor"),
         "A sensor's newest results",
-        (*SELECTION, AT, EXPLAIN),
+        (*SELECTION, AT, EXPLAIN, FORMAT),
         answer=SensorResults,
+        media=(JSON, CSV),
     ),
+    Route("/v1/suspects", suspects, "The sensors that are suspect or muted now, and why", answer=Suspects),
 ]

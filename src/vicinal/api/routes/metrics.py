@@ -10,19 +10,19 @@ from aiohttp import web
 from prometheus_client import CollectorRegistry, ProcessCollector, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
-from vicinal.api.http.params import Selection
-from vicinal.api.http.routing import Route
+from vicinal.api.http.routing import TEXT, Route
 from vicinal.api.node import ReadNode
-from vicinal.api.query.coordinator import Entry, together
+from vicinal.api.query.coordinator import gather
+from vicinal.api.query.entry import Entry
 from vicinal.api.routes.status import node_status
 from vicinal.api.rows import Result, fragment
 from vicinal.core.errors import Unavailable
+from vicinal.results.selection import Selection
 from vicinal.schema.health import coverage_of
 from vicinal.schema.upstream import CellStatus, NodeStatus
 
-TEXT = "text/plain"
 DISTRICT_ROWS = Selection(stats=("avg", "leq"))
-UNIT_NAMES = {"temperature": "celsius", "pm25": "micrograms_per_cubic_meter", "noise": "decibels"}
+UNIT_NAMES = {"°C": "_celsius", "µg/m³": "_micrograms_per_cubic_meter", "dB": "_decibels", "%": "_percent"}
 
 
 class Scrape:
@@ -62,10 +62,11 @@ async def metrics(node: ReadNode, request: web.Request) -> web.StreamResponse:
         _add_node(scrape, status)
         for cell in status.cells:
             _add_cell(scrape, node, status, cell)
-    await together(map(add_results, node.current_cells(status)))
+    await gather(map(add_results, node.current_cells(status)))
     scrape.add("subscribers", "Open streams of changes", node.limits.subscribers.inside)
     scrape.add("read_lag_seconds", "How long a read waits for its turn", max(node.limits.lag_s, 0.0))
     scrape.add("heavy_reads_waiting", "Reads that wait for a worker", node.workers.queued)
+    scrape.add("connections_shed_total", "Reset before their handshake", node.limits.shed)
     scrape.add("borrowed_answers_total", "Answers fetched from other nodes", node.reads.borrowed)
     registry.register(scrape)
     registry.register(node.traffic)
@@ -117,15 +118,14 @@ def _add_cell(scrape: Scrape, node: ReadNode, status: NodeStatus, cell: CellStat
 
 
 def _add_results(scrape: Scrape, node: ReadNode, entry: Entry) -> None:
-    cell, index = entry.cell, node.catalog.index(entry.cell)
+    cell, index = entry.cell, entry.index
     scrape.add("gateways", "Gateways with sensors in the cell", len(node.site.cell(cell).gateways), cell=cell)
     silent = len(entry.summary.silent_gateways)
     scrape.add("silent_gateways", "Those with no report in the newest window", silent, cell=cell)
-    rows = fragment(
-        index, entry.summary, "district", index.rows_in("district", DISTRICT_ROWS), DISTRICT_ROWS, "json"
-    )
+    values = entry.values("district", DISTRICT_ROWS, index.rows_in("district", DISTRICT_ROWS))
+    rows = fragment(entry, values, DISTRICT_ROWS.stats)
     for row in msgspec.json.decode(b"[%b]" % rows, type=list[Result]):
-        name = f"district_{row.kind}_{UNIT_NAMES[row.kind]}"
+        name = f"district_{row.kind}{UNIT_NAMES.get(row.unit, '')}"
         for part, value in (("mean", row.mean), ("lo", row.lo), ("hi", row.hi)):
             scrape.add(
                 name, "The newest result and its 95% bound", value, district=row.id, stat=row.stat, part=part

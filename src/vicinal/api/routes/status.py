@@ -6,9 +6,9 @@ import contextlib
 import msgspec
 from aiohttp import web
 
-from vicinal.api.http.routing import Route, json_response
+from vicinal.api.http.routing import TEXT, Route, json_response
 from vicinal.api.node import ReadNode
-from vicinal.api.query.coordinator import together
+from vicinal.api.query.coordinator import gather
 from vicinal.api.query.requests import Fetch
 from vicinal.api.query.silence import silent_since
 from vicinal.api.routes.alerts import receiver_status
@@ -17,6 +17,7 @@ from vicinal.core.report import CONTENT_TYPE, content_type
 from vicinal.schema.health import SilentGateway, Status
 from vicinal.schema.text import time_text
 from vicinal.schema.upstream import NodeStatus
+from vicinal.site.auth.tokens import Role
 
 SILENCE_WAIT_S = 5.0
 CROWDED_WAIT_S = 0.5
@@ -43,7 +44,7 @@ async def status(node: ReadNode, request: web.Request) -> web.StreamResponse:
 
 async def node_status(node: ReadNode) -> NodeStatus:
     """The replica's, with this process's own problems added."""
-    own = await node.replica_status()
+    own = await node.status()
     failing = [
         f"alerts do not reach {each.type} {each.host}: {each.error}"
         for each in receiver_status(node)
@@ -70,7 +71,7 @@ async def readyz(node: ReadNode, request: web.Request) -> web.StreamResponse:
     try:
         async with asyncio.timeout(Fetch.deadline_s):
             cells = node.current_cells(await node.replica_status() if len(node.site.plans) > 1 else None)
-            await together(node.replica(cell).answer(Fetch(None, False)) for cell in cells)
+            await gather(node.replica(cell).answer(Fetch(None, False)) for cell in cells)
     except TimeoutError:
         raise Unavailable(f"node {node.name} hears no majority") from None
     return json_response({"node": node.name})
@@ -79,8 +80,13 @@ async def readyz(node: ReadNode, request: web.Request) -> web.StreamResponse:
 async def reports(node: ReadNode, request: web.Request) -> web.StreamResponse:
     authorization = request.headers.get("Authorization", "")
     if node.access.gateway(authorization) is None:
-        return web.Response(status=401, text="send the gateway's own token as `Authorization: Bearer TOKEN`")
-    code, answer = await node.upstream.submit(authorization, await request.read())
+        return web.Response(status=401, text=node.access.refusal(Role.GATEWAY, authorization))
+    try:
+        code, answer = await node.upstream.submit(authorization, await request.read())
+    except web.HTTPRequestEntityTooLarge as error:
+        return web.Response(status=error.status, text=error.text)
+    except Unavailable as error:
+        return web.Response(status=503, text=str(error))
     return web.Response(status=code, body=answer, content_type=content_type(answer))
 
 
@@ -95,5 +101,12 @@ ROUTES = [
         public=True,
         method="POST",
         media=(CONTENT_TYPE,),
+        errors={
+            400: ("Not a batch of reports", TEXT),
+            401: ("No valid token of a gateway", TEXT),
+            403: ("The token is another gateway's, or the batch another site's", TEXT),
+            413: ("The batch has too many bytes or reports", TEXT),
+            503: ("Nothing was confirmed; try another node", TEXT),
+        },
     ),
 ]

@@ -2,68 +2,62 @@
 
 import asyncio
 import time
-from dataclasses import dataclass
+from collections.abc import Callable
 
 from aiohttp import web
 
 from vicinal.api.http import admission
-from vicinal.api.http.params import SELECTION, Box, Selection, box_of, format_of, scopes_of, selection_of
-from vicinal.api.http.routing import ARROW, GEOJSON, JSON, Param, Route, choice
+from vicinal.api.http.params import SELECTION, box_of, format_of, scopes_of, selection_of
+from vicinal.api.http.routing import Param, Route
 from vicinal.api.http.streaming import send
 from vicinal.api.node import ReadNode
-from vicinal.api.query.catalog import Catalog
-from vicinal.api.query.coordinator import Entry, together
-from vicinal.api.query.requests import Stored
-from vicinal.api.rows import Results, fragment
+from vicinal.api.query.coordinator import gather
+from vicinal.api.query.entry import Entry
+from vicinal.api.routes.excerpts import FORMS, Excerpt, assemble, check_final, excerpt_fragment, format_param
+from vicinal.api.rows import Results
 from vicinal.core.errors import InputError
-from vicinal.schema.arrow import ARROW_HEAD, ARROW_TAIL
 from vicinal.schema.errors import NotFound, NotPublished
+from vicinal.schema.limits import WAIT_S_MAX
 from vicinal.schema.text import number, time_s, time_text
 from vicinal.site.plan import Plan
 
-INLINE_ROWS_MAX = 1000
-FORMS = {
-    "json": (JSON, b'{"results":[', b",", b"]}"),
-    "geojson": (GEOJSON, b'{"type":"FeatureCollection","features":[', b",", b"]}"),
-    "arrow": (ARROW, ARROW_HEAD, b"", ARROW_TAIL),
-}
-"""The media type, and what goes before, between and after the fragments."""
-
-
-@dataclass(frozen=True)
-class View:
-    """Which of a window's rows, and in what form."""
-
-    selection: Selection
-    form: str = "json"
-    box: Box | None = None
-
 
 async def window(node: ReadNode, request: web.Request) -> web.StreamResponse:
-    view = View(selection_of(request), format_of(request, list(FORMS)), box_of(request))
+    excerpt = Excerpt(
+        selection_of(request, node.catalog.kinds), format_of(request, list(FORMS)), box_of(request)
+    )
     scopes, only = scopes_of(request, "sensor,district"), request.query.get("cell")
     wait_s = number("wait", request.query.get("wait", "0"))
-    if not 0 <= wait_s <= admission.WAIT_S_MAX:
-        raise InputError(f"wait must be from 0 to {admission.WAIT_S_MAX:g} seconds, not {wait_s:g}")
+    if not 0 <= wait_s <= WAIT_S_MAX:
+        raise InputError(f"wait must be from 0 to {WAIT_S_MAX:g} seconds, not {wait_s:g}")
     if only is not None and not node.catalog.knows(only):
         raise NotFound(f"there is no cell {only!r}")
-    start = request.match_info["start"]
-    newest = await _newest(node, view, only, "sensor" in scopes) if start == "latest" else []
-    number_ = min(entry.window for entry in newest) if newest else _window_at(node, start)
-    cells = _cells(node, node.site.plan_at(number_), view, only)
-    if only is not None and only not in (cell.id for cell in node.site.plan_at(number_).cells):
-        raise NotFound(f"cell {only!r} does not hold this window; /v1/cells lists those that do")
-    _check_size(node, cells, scopes, view)
-    until_s, entries, detail = time.monotonic() + wait_s, newest, "sensor" in scopes
-    if [(entry.cell, entry.window) for entry in newest] != [(cell, number_) for cell in cells]:
-        entries = await together(_published(node, cell, number_, detail, until_s) for cell in cells)
-    media, head, comma, tail = FORMS[view.form]
-    parts = [head]
-    for entry in entries:
+    start, detail, until_s = request.match_info["start"], "sensor" in scopes, time.monotonic() + wait_s
+
+    def cells_of(plan: Plan) -> list[str]:
+        cells = [cell.id for cell in plan.cells if only in (None, cell.id)]
+        if (box := excerpt.box) is None:
+            return cells
+        # An empty box still asks one cell, so that it cannot answer for a window that is yet to come.
+        return [cell for cell in cells if node.catalog.reaches_into(cell, box)] or cells[:1]
+
+    async def entry_of(cell: str) -> Entry:
+        if wanted >= await node.reads.floor(cell):
+            return await _published(node, cell, wanted, detail, until_s)
+        entry = await node.reads.final(cell, wanted, detail)
         for scope in scopes:
-            if rows := await view_fragment(node, entry, scope, view):
-                parts += [comma, rows] if len(parts) > 1 else [rows]
-    return await send(request, media, [*parts, tail])
+            check_final(entry, scope, excerpt)
+        return entry
+
+    entries = await newest_of_one_plan(node, cells_of, detail) if start == "latest" else []
+    wanted = min(entry.window for entry in entries) if entries else _window_at(node, start)
+    if not (cells := cells_of(node.site.plan_at(wanted))):
+        raise NotFound(f"cell {only!r} does not hold this window; /v1/cells lists those that do")
+    _check_size(node, cells, scopes, excerpt)
+    if [(entry.cell, entry.window) for entry in entries] != [(cell, wanted) for cell in cells]:
+        entries = await gather(map(entry_of, cells))
+    fragments = [await excerpt_fragment(node, entry, scope, excerpt) for entry in entries for scope in scopes]
+    return await send(request, *assemble(excerpt.form, fragments))
 
 
 def _window_at(node: ReadNode, start: str) -> int:
@@ -76,30 +70,24 @@ def _window_at(node: ReadNode, start: str) -> int:
     return found
 
 
-def _cells(node: ReadNode, plan: Plan, view: View, only: str | None) -> list[str]:
-    cells = [cell.id for cell in plan.cells if only in (None, cell.id)]
-    if view.box is None:
-        return cells
-    # An empty box still asks one cell, so that it cannot answer for a window that is yet to come.
-    return [cell for cell in cells if len(node.catalog.index(cell).sensors_in(view.box))] or cells[:1]
-
-
-async def _newest(node: ReadNode, view: View, only: str | None, detail: bool) -> list[Entry]:
+async def newest_of_one_plan(
+    node: ReadNode, cells_of: Callable[[Plan], list[str]], detail: bool = False
+) -> list[Entry]:
+    """The newest entry of each chosen cell, in the last plan whose chosen cells have all published."""
     for plan in reversed(node.site.plans):
-        entries = await together(node.reads.newest(cell, detail) for cell in _cells(node, plan, view, only))
+        entries = await gather(node.reads.newest(cell, detail) for cell in cells_of(plan))
         if entries and all(entries):
             return list(filter(None, entries))
     raise NotPublished("no window has been published yet")
 
 
-def _check_size(node: ReadNode, cells: list[str], scopes: tuple[str, ...], view: View) -> None:
-    if view.form != "arrow" and "sensor" in scopes and len(cells) > 1:
-        rows = sum(
-            len(node.catalog.index(cell).rows_in("sensor", view.selection, view.box)) for cell in cells
-        )
-        if rows * len(view.selection.stats) > admission.JSON_ROWS_MAX:
+def _check_size(node: ReadNode, cells: list[str], scopes: tuple[str, ...], excerpt: Excerpt) -> None:
+    if excerpt.form != "arrow" and "sensor" in scopes and len(cells) > 1:
+        indexes = (node.catalog.index(cell, node.catalog.last_name(cell)) for cell in cells)
+        rows = sum(len(excerpt.rows(index, "sensor")) for index in indexes)
+        if rows * len(excerpt.selection.stats) > admission.JSON_ROWS_MAX:
             raise InputError(
-                f"an answer in JSON holds at most {admission.JSON_ROWS_MAX} rows; "
+                f"an answer in JSON or CSV holds at most {admission.JSON_ROWS_MAX} rows; "
                 "ask for format=arrow, or for one cell, a bbox, a kind or a stat"
             )
 
@@ -116,32 +104,6 @@ async def _published(node: ReadNode, cell: str, window: int, detail: bool, until
             await asyncio.wait([changed], timeout=until_s - time.monotonic())
 
 
-async def view_fragment(node: ReadNode, entry: Entry, scope: str, view: View) -> bytes:
-    """A few rows are made here, and many in a worker. Arrow is all array work, so a thread will do."""
-
-    key, index = (entry.key, scope, view), node.catalog.index(entry.cell)
-    if (made := node.rendered.get(key)) is not None:
-        return made
-    rows = index.rows_in(scope, view.selection, view.box)
-
-    def make() -> bytes:
-        return fragment(index, entry.part(scope), scope, rows, view.selection, view.form)
-
-    if len(rows) <= INLINE_ROWS_MAX:
-        return node.remember(key, make())
-    if view.form == "arrow":
-        return await node.render(key, lambda: asyncio.to_thread(make))
-    return await node.render(
-        key, lambda: node.workers.run(_make_in_worker, entry.cell, entry.stored, scope, view)
-    )
-
-
-def _make_in_worker(catalog: Catalog, cell: str, stored: Stored, scope: str, view: View) -> bytes:
-    index = catalog.index(cell)
-    rows = index.rows_in(scope, view.selection, view.box)
-    return fragment(index, Entry(cell, stored).part(scope), scope, rows, view.selection, view.form)
-
-
 ROUTES = [
     Route(
         "/v1/windows/{start}",
@@ -152,14 +114,14 @@ ROUTES = [
             Param("scope", "sensor, district, or both separated by a comma. By default both"),
             Param("bbox", "west,south,east,north in degrees: the sensors inside, and their districts"),
             Param("cell", "Only this cell"),
-            Param("format", "The Accept header works too", choice(*FORMS)),
+            format_param(*FORMS),
             Param(
                 "wait",
                 "Seconds to wait for the window to be published",
-                {"type": "number", "minimum": 0, "maximum": admission.WAIT_S_MAX, "default": 0},
+                {"type": "number", "minimum": 0, "maximum": WAIT_S_MAX, "default": 0},
             ),
         ),
         answer=Results,
-        media=(JSON, GEOJSON, ARROW),
+        media=tuple(form.media for form in FORMS.values()),
     )
 ]

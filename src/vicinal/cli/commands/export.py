@@ -2,13 +2,13 @@
 
 import itertools
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, cast, get_args
 
 import typer
 
 from vicinal.core.errors import InputError
 
-TIME_HELP = "A date, a time such as 2027-01-05T13:50, or Unix seconds."
+TIME_HELP = "A date, a time such as 2027-01-05T13:50, or a Unix time."
 
 
 def command(
@@ -21,26 +21,35 @@ def command(
         str | None, typer.Option("--to", metavar="T", help="Not included. By default the newest.")
     ] = None,
     tz: Annotated[
-        str, typer.Option(metavar="ZONE", help="The time zone of a time that has no offset.")
+        str, typer.Option(metavar="ZONE", help="The time zone of days, and of a time that has no offset.")
     ] = "UTC",
     scope: Annotated[str, typer.Option(help="sensor, district or both.")] = "sensor,district",
-    kind: Annotated[str, typer.Option(help="Separated by commas.")] = "temperature,pm25,noise",
+    kind: Annotated[str | None, typer.Option(help="Separated by commas. By default all.")] = None,
     stat: Annotated[str, typer.Option(help="avg, sum or leq, separated by commas.")] = "avg,sum",
     ids: Annotated[
         list[str] | None, typer.Option("--id", metavar="ID", help="Only this one. May be repeated.")
     ] = None,
     confidence: Annotated[float, typer.Option(help="Of the bounds, from 0.5 to 0.999.")] = 0.95,
+    step: Annotated[str, typer.Option(help="window, hour or day.")] = "window",
+    view: Annotated[
+        str,
+        typer.Option(help="read; screened, with suspect sensors estimated; or first, as first published."),
+    ] = "read",
+    coordinates: Annotated[bool, typer.Option("--coordinates", help="Add the columns lat and lon.")] = False,
 ) -> None:
-    """Write the newest version of every result in a period, as Parquet or CSV."""
+    """Write every result in a period, as Parquet or CSV."""
     from rich.console import Console
     from rich.progress import Progress
 
     from vicinal.client import Client
+    from vicinal.client.client import Step
     from vicinal.client.export import Choice, Export, write_csv
     from vicinal.core.spread import check_confidence
+    from vicinal.results.block import View
     from vicinal.results.parquet import write_results
-    from vicinal.results.table import KINDS, SCOPES, STATS
-    from vicinal.schema.text import some_of, time_s, time_text, zone_of
+    from vicinal.results.selection import Selection
+    from vicinal.results.table import SCOPES, STATS
+    from vicinal.schema.text import one_of, some_of, time_s, time_text, zone_of
 
     if out.suffix.lower() not in (".parquet", ".csv") or out.is_dir() or not out.parent.is_dir():
         raise InputError(f"--out must name a .parquet or .csv file in a folder that exists, not {out}")
@@ -49,8 +58,12 @@ def command(
     end_s = None if end is None else time_s(end, "--to", zone)
     if start_s is not None and end_s is not None and start_s >= end_s:
         raise InputError("--from must be before --to; for one whole day, give the next day as --to")
-    chosen = some_of("--scope", scope, SCOPES), some_of("--kind", kind, KINDS), some_of("--stat", stat, STATS)
-    choice, console = Choice(*chosen, ids or (), check_confidence(confidence)), Console(stderr=True)
+    kinds = () if kind is None else tuple(name.strip() for name in kind.split(","))
+    viewed = View(one_of("--view", view, list(View)))
+    selection = Selection(check_confidence(confidence), kinds, some_of("--stat", stat, STATS), viewed)
+    stepped = cast(Step, one_of("--step", step, get_args(Step)))
+    choice = Choice(some_of("--scope", scope, SCOPES), selection, ids or (), stepped, tz, coordinates)
+    console = Console(stderr=True)
 
     with (
         Client.for_site(site, timeout_s=30) as client,

@@ -75,6 +75,7 @@ def reader_server_context(site: "Site", node: str) -> ssl.SSLContext:
     """For the reader port, where `Settings.reader_tls` is set."""
     context = _node_context(site, node, ssl.PROTOCOL_TLS_SERVER)
     context.minimum_version = ssl.TLSVersion.TLSv1_2
+    context.num_tickets = 1
     return context
 
 

@@ -4,8 +4,10 @@ import hashlib
 import logging
 import secrets
 import time
+from collections import defaultdict
 from contextlib import suppress
 from enum import StrEnum
+from itertools import islice
 from pathlib import Path
 from typing import Any
 
@@ -19,6 +21,7 @@ from vicinal.site.shared import read_started
 
 FORMAT = 2
 RELOAD_S = 1.0
+NAMES_MAX = 8
 
 log = logging.getLogger(__name__)
 
@@ -136,8 +139,33 @@ class Access:
         return self._public_reads or self._holder(Role.READER, _bearer_proof(authorization)) is not None
 
     def node(self, authorization: str | None) -> bool:
-        """Whether this header is another node's, on the reader port."""
+        """Whether this header is a node's, with which its bundle may read."""
         return self._holder(Role.NODE, _bearer_proof(authorization)) is not None
+
+    def refusal(self, role: Role, authorization: str | None) -> str:
+        """Why this header is not admitted in that role."""
+        proof = _bearer_proof(authorization)
+        grant = self._grants.get(proof)
+        if not proof:
+            return f"send a {role} token as `Authorization: Bearer TOKEN`"
+        if grant is None:
+            return "this token has ended, was revoked, or is not this site's; ask the operator for a new one"
+        if grant.role is not role or grant.until_s is None:
+            return f"this is a {grant.role}'s token, and a {role}'s is needed"
+        return f"this token was rotated, and ended at {_time_text(grant.until_s)}; use its replacement"
+
+    def warnings(self) -> list[str]:
+        """Of the credentials that have been rotated, and are about to end."""
+        ending: dict[tuple[Role, str], dict[str, None]] = defaultdict(dict)
+        for grant in self._grants.values():
+            if grant.until_s is not None and grant.holds():
+                ending[grant.role, _time_text(grant.until_s)][grant.name] = None
+        return [
+            f"the old credential of {role} {', '.join(islice(names, NAMES_MAX))}"
+            + (f" and {len(names) - NAMES_MAX:,} more" if len(names) > NAMES_MAX else "")
+            + f" ends at {end}; install the new one before then"
+            for (role, end), names in ending.items()
+        ]
 
     def peer(self, peercert: dict[str, Any] | None) -> str | None:
         """The node that this verified certificate proves, unless it was revoked."""
@@ -198,6 +226,10 @@ class Access:
             self.reload()
         grant = self._grants.get(proof)
         return grant.name if grant and grant.role is role and grant.holds() else None
+
+
+def _time_text(seconds: float) -> str:
+    return time.strftime("%Y-%m-%dT%H:%MZ", time.gmtime(seconds))
 
 
 def _bearer_proof(authorization: str | None) -> str:

@@ -1,0 +1,58 @@
+"""A stored block, decoded as far as readers need it."""
+
+import hashlib
+from functools import cached_property
+
+from vicinal.api.query.catalog import Catalog
+from vicinal.api.query.requests import Stored
+from vicinal.core.arrays import Ints
+from vicinal.replication.store import FOREVER, Claim, digest_of
+from vicinal.results.block import Block, SensorRows, Summary, View
+from vicinal.results.codec import decode, decode_sensors, decode_summary
+from vicinal.results.index import Index
+from vicinal.results.selection import Selection
+from vicinal.results.table import Values, district_values, sensor_values
+
+
+class Entry:
+    """One cell's window at one serial. Sensors' rows are there only if the detail was asked for."""
+
+    def __init__(self, catalog: Catalog, cell: str, stored: Stored) -> None:
+        self.cell = cell
+        self.window = stored.window
+        self.serial = stored.serial
+        self.stored = stored
+        self.key = (cell, stored.window, stored.serial)
+        self._catalog = catalog
+        self._sensors: dict[View, SensorRows] = {}
+
+    @cached_property
+    def summary(self) -> Summary:
+        return decode_summary(self.stored.summary)
+
+    @cached_property
+    def block(self) -> Block:
+        return decode(self.stored.summary, self.stored.detail)
+
+    @cached_property
+    def index(self) -> Index:
+        return self._catalog.index(self.cell, self.summary.configuration)
+
+    @cached_property
+    def is_newest(self) -> Claim:
+        return Claim(self.cell, self.window, FOREVER, digest_of([(self.window, self.serial)]))
+
+    @cached_property
+    def content_name(self) -> str:
+        """The same on every node. No other block has it, even after the site is restored from a backup."""
+        digest = hashlib.blake2b(self._catalog.site.id.encode() + self.stored.summary, digest_size=8)
+        return f"{self.window}-{self.serial}-{digest.hexdigest()}"
+
+    def values(self, scope: str, selection: Selection, rows: Ints | None = None) -> Values:
+        """Of these rows, by default all."""
+        layout, view = self.index.layout, selection.view
+        if scope == "district":
+            return district_values(layout, self.summary.view(view), selection.confidence, rows)
+        if view not in self._sensors:
+            self._sensors[view] = decode_sensors(self.stored.detail, None, view)
+        return sensor_values(layout, self._sensors[view], selection.confidence, rows)

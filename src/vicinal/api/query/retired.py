@@ -1,0 +1,50 @@
+"""Finds the last block of a cell that has a sensor or district which its newest block lacks."""
+
+from vicinal.api.query.catalog import Catalog
+from vicinal.api.query.coordinator import Coordinator
+from vicinal.api.query.entry import Entry
+from vicinal.replication.store import SPAN
+from vicinal.site.plan import Configuration
+
+STEP = 30
+"""Windows that are looked at together."""
+
+
+async def last_window(
+    catalog: Catalog, reads: Coordinator, newest: Entry, scope: str, name: str
+) -> int | None:
+    """None if it has yet to appear.
+
+    It left with some edit. A replica that lacked the edit may have gone on publishing it for a few windows,
+    so the search goes forwards from the edit's first window before it goes back.
+    """
+    cell, chain = newest.cell, catalog.site.configurations
+    edit = catalog.site.named(cell, newest.summary.configuration)
+    if scope == "sensor" and name not in edit.retired:
+        return None
+
+    def earliest(configuration: Configuration, has: bool) -> Configuration:
+        """The first of the unbroken run of configurations, up to this one, that have it or that lack it."""
+        while (
+            configuration.edit
+            and catalog.index(cell, chain[configuration.number - 2].name).has(scope, name) == has
+        ):
+            configuration = chain[configuration.number - 2]
+        return configuration
+
+    async def having(first: int, end: int) -> list[int]:
+        return [each.window for each in await reads.windows(cell, first, end) if each.index.has(scope, name)]
+
+    if not (edit := earliest(edit, has=False)).edit:
+        return None
+    found, start = list[int](), min(edit.first_window, newest.window)
+    while later := await having(start + STEP * len(found), start + STEP * (len(found) + 1)):
+        found.append(later[-1])
+    if found:
+        return found[-1]
+    added = earliest(chain[edit.number - 2], has=True)
+    for span in sorted(await reads.spans(cell, added.first_window // SPAN), reverse=True):
+        for end in range(min(start, (span + 1) * SPAN), span * SPAN, -STEP):
+            if windows := await having(max(end - STEP, span * SPAN), end):
+                return windows[-1]
+    return None

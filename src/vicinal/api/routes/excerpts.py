@@ -1,0 +1,100 @@
+"""Some rows of one block, in any of the formats, for the routes that serve whole windows."""
+
+import asyncio
+from collections.abc import Iterable, Mapping
+from typing import NamedTuple
+
+from vicinal.api import rows
+from vicinal.api.http.routing import ARROW, CSV, GEOJSON, JSON, Param, choice
+from vicinal.api.node import ReadNode
+from vicinal.api.query.catalog import Catalog
+from vicinal.api.query.entry import Entry
+from vicinal.api.query.requests import Stored
+from vicinal.core.arrays import Ints
+from vicinal.core.errors import Unavailable
+from vicinal.results.block import View
+from vicinal.results.index import Index
+from vicinal.results.selection import Box, Selection
+from vicinal.results.table import SCHEMA, Status
+from vicinal.schema.arrow import ARROW_HEAD, ARROW_TAIL
+from vicinal.schema.csv import csv_head
+
+INLINE_ROWS_MAX = 1000
+
+
+class Form(NamedTuple):
+    """A media type, and what goes before, between and after the fragments."""
+
+    media: str
+    head: bytes
+    comma: bytes
+    tail: bytes
+
+
+FORMS: Mapping[str, Form] = {
+    "json": Form(JSON, b'{"results":[', b",", b"]}"),
+    "geojson": Form(GEOJSON, b'{"type":"FeatureCollection","features":[', b",", b"]}"),
+    "arrow": Form(ARROW, ARROW_HEAD, b"", ARROW_TAIL),
+    "csv": Form(CSV, csv_head(SCHEMA), b"", b""),
+}
+
+
+class Excerpt(NamedTuple):
+    """Which of a window's rows, and in what form."""
+
+    selection: Selection
+    form: str = "json"
+    box: Box | None = None
+    ids: tuple[str, ...] | None = None
+
+    def rows(self, index: Index, scope: str) -> Ints:
+        if self.ids is None:
+            return index.rows_in(scope, self.selection, self.box)
+        return index.rows_named(scope, self.ids, self.selection)
+
+
+def format_param(*forms: str) -> Param:
+    return Param("format", "The Accept header works too", choice(*forms))
+
+
+def assemble(form: str, fragments: Iterable[bytes]) -> tuple[str, list[bytes]]:
+    """The media type and the parts of an answer."""
+    media, head, comma, tail = FORMS[form]
+    return media, [head, *[part for each in fragments if each for part in (comma, each)][1:], tail]
+
+
+def check_final(entry: Entry, scope: str, excerpt: Excerpt) -> None:
+    """For an entry that could not be confirmed. Screening may change even a result that is exact."""
+    status = entry.values(scope, excerpt.selection, excerpt.rows(entry.index, scope)).status
+    if excerpt.selection.view == View.SCREENED or (status != Status.EXACT).any():
+        raise Unavailable("until more replicas have caught up, only exact results of that window can be read")
+
+
+async def excerpt_fragment(node: ReadNode, entry: Entry, scope: str, excerpt: Excerpt) -> bytes:
+    """A few rows are made here, and many in a worker. Tables are all array work, so a thread will do."""
+    key = (entry.key, scope, excerpt, node.site.newest.number if excerpt.form == "geojson" else 0)
+    if (made := node.rendered.get(key)) is not None:
+        return made
+    chosen = excerpt.rows(entry.index, scope)
+
+    def make() -> bytes:
+        return _fragment(node.catalog, entry, scope, excerpt, chosen)
+
+    if len(chosen) <= INLINE_ROWS_MAX:
+        return node.remember(key, make())
+    if excerpt.form in ("arrow", "csv"):
+        return await node.render(key, lambda: asyncio.to_thread(make))
+    return await node.render(
+        key, lambda: node.workers.run(_in_worker, entry.cell, entry.stored, scope, excerpt)
+    )
+
+
+def _in_worker(catalog: Catalog, cell: str, stored: Stored, scope: str, excerpt: Excerpt) -> bytes:
+    entry = Entry(catalog, cell, stored)
+    return _fragment(catalog, entry, scope, excerpt, excerpt.rows(entry.index, scope))
+
+
+def _fragment(catalog: Catalog, entry: Entry, scope: str, excerpt: Excerpt, chosen: Ints) -> bytes:
+    selection, form = excerpt.selection, excerpt.form
+    districts = catalog.site.newest.districts if form == "geojson" else None
+    return rows.fragment(entry, entry.values(scope, selection, chosen), selection.stats, form, districts)

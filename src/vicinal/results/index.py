@@ -1,0 +1,89 @@
+"""Finds the rows of a cell's blocks, by id, kind and place."""
+
+from collections.abc import Iterable
+from functools import cached_property
+
+import numpy as np
+import pyarrow as pa
+
+from vicinal.core.arrays import Floats, Ints
+from vicinal.core.layout import Layout
+from vicinal.results.selection import Box, Selection
+from vicinal.results.table import ResultTable
+
+
+class Index:
+    """For one layout. An *owner* is a sensor or a district, by its place in the layout's ids."""
+
+    def __init__(self, layout: Layout) -> None:
+        self.layout = layout
+        self.ids = {"sensor": layout.city.sensor_ids, "district": layout.city.district_ids}
+        self.owner = {"sensor": layout.row_sensor, "district": layout.total_district}
+        self.channel = {"sensor": layout.row_channel, "district": layout.total_channel}
+        self._by_hash: dict[str, tuple[Ints, Ints]] = {}
+
+    @cached_property
+    def table(self) -> ResultTable:
+        return ResultTable(self.layout)
+
+    @cached_property
+    def positions(self) -> dict[str, Floats]:
+        """(owners, 2): longitude and latitude. A district lies at the mean of its sensors."""
+        city, owned = self.layout.city, self.layout.owned
+        district, size = city.district[:owned], len(city.district_ids)
+        sensors = np.maximum(np.bincount(district, minlength=size), 1)
+        turn = np.radians(city.lon[:owned])
+        east, north, lat = (
+            np.bincount(district, part, size) for part in (np.cos(turn), np.sin(turn), city.lat[:owned])
+        )
+        middles = np.column_stack([np.degrees(np.arctan2(north, east)), lat / sensors]).round(6)
+        return {"sensor": np.column_stack([city.lon, city.lat]), "district": middles}
+
+    @cached_property
+    def id_arrays(self) -> dict[str, pa.Array]:
+        return {scope: pa.array(ids, pa.string()) for scope, ids in self.ids.items()}
+
+    @cached_property
+    def _districts(self) -> set[str]:
+        return {self.ids["district"][owner] for owner in self.owner["district"].tolist()}
+
+    @cached_property
+    def _latitudes(self) -> tuple[float, float]:
+        lat = self.layout.city.lat[: self.layout.owned]
+        return lat.min(initial=90.0), lat.max(initial=-90.0)
+
+    def has(self, scope: str, name: str) -> bool:
+        return name in self._districts if scope == "district" else bool(self.rows_of(scope, name))
+
+    def rows_of(self, scope: str, name: str, selection: Selection | None = None) -> list[int]:
+        """Empty if the layout does not own it. Sorted hashes take a tenth of a dictionary's memory."""
+        ids, owner, channel = self.ids[scope], self.owner[scope], self.channel[scope]
+        if scope not in self._by_hash:
+            of_row = np.fromiter(map(hash, ids), np.int64, len(ids))[owner]
+            self._by_hash[scope] = np.sort(of_row), np.argsort(of_row, kind="stable").astype(np.int32)
+        (hashes, order), wanted = self._by_hash[scope], hash(name)
+        alike = order[hashes.searchsorted(wanted) : hashes.searchsorted(wanted, "right")].tolist()
+        rows = [row for row in alike if ids[owner.item(row)] == name]
+        if selection is None:
+            return rows
+        channels = selection.channels(self.layout.kinds)
+        return [row for row in rows if channel.item(row) in channels]
+
+    def rows_named(self, scope: str, names: Iterable[str], selection: Selection) -> Ints:
+        return np.array([row for name in names for row in self.rows_of(scope, name, selection)], np.intp)
+
+    def rows_in(self, scope: str, selection: Selection, box: Box | None = None) -> Ints:
+        wanted = np.isin(self.channel[scope], selection.channels(self.layout.kinds))
+        if box is not None:
+            sensors = self.sensors_in(box)
+            owners = sensors if scope == "sensor" else self.layout.city.district[sensors]
+            wanted &= np.isin(self.owner[scope], owners, kind="table")
+        return np.flatnonzero(wanted)
+
+    def sensors_in(self, box: Box) -> Ints:
+        west, south, east, north = box
+        lon, lat = self.layout.city.lon[: self.layout.owned], self.layout.city.lat[: self.layout.owned]
+        if not (south <= self._latitudes[1] and self._latitudes[0] <= north):
+            return np.zeros(0, np.intp)
+        across = (west <= lon) & (lon <= east) if west <= east else (west <= lon) | (lon <= east)
+        return np.flatnonzero(across & (south <= lat) & (lat <= north))

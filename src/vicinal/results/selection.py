@@ -1,0 +1,34 @@
+"""Which rows a reader wants."""
+
+from functools import lru_cache
+
+import msgspec
+
+from vicinal.core.channels import leq_channel
+from vicinal.core.kinds import Kinds
+from vicinal.core.spread import CONFIDENCE_DEFAULT
+from vicinal.results.block import View
+from vicinal.results.table import PLAIN
+
+Box = tuple[float, float, float, float]
+"""West, south, east, north. A box whose west is past its east crosses the 180th meridian."""
+
+
+class Selection(msgspec.Struct, array_like=True, frozen=True, cache_hash=True):
+    """Which rows of a sensor or district, in which view, and at what confidence."""
+
+    confidence: float = CONFIDENCE_DEFAULT
+    kinds: tuple[str, ...] = ()
+    """None of them chooses all."""
+    stats: tuple[str, ...] = PLAIN
+    view: View = View.READ
+
+    def channels(self, table: Kinds) -> list[int]:
+        return _channels(self.kinds, self.stats, table)
+
+
+@lru_cache(maxsize=256)
+def _channels(kinds: tuple[str, ...], stats: tuple[str, ...], table: Kinds) -> list[int]:
+    specs = [spec for spec in table if spec.name in kinds or not kinds]
+    plain = [spec.code for spec in specs if set(PLAIN) & set(stats)]
+    return plain + [leq_channel(spec.code) for spec in specs if spec.has_leq and "leq" in stats]

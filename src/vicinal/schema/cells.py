@@ -1,0 +1,44 @@
+"""The answers of `/v1/cells` and `/v1/cells/{cell}`."""
+
+import msgspec
+
+from vicinal.core.kinds import KindSpec
+
+
+class CellInfo(msgspec.Struct):
+    """It holds the windows [first_window, end_window). Window w starts at w * window_s in Unix seconds."""
+
+    id: str
+    first_window: int
+    end_window: int | None
+    districts: list[str]
+    replicas: list[str]
+    sensors: int
+    configuration: int
+    """The number of its newest. Each block names the configuration that its rows follow."""
+    sensor_lists: list[int]
+    """The configurations at which its sensors or kinds changed, beginning with its plan."""
+
+
+class Cells(msgspec.Struct):
+    window_s: int
+    period_s: int
+    nodes: list[str]
+    cells: list[CellInfo]
+    kinds: list[KindSpec]
+
+
+class Sensors(msgspec.Struct):
+    id: list[str]
+    gateway: list[str]
+    district: list[str]
+    kind: list[str]
+    lat: list[float]
+    lon: list[float]
+
+
+class CellSensors(msgspec.Struct):
+    id: str
+    sensors: Sensors
+    configuration: int
+    kinds: list[KindSpec]

@@ -1,0 +1,32 @@
+"""Results as CSV, for spreadsheets.
+
+The byte order mark makes them read UTF-8. An apostrophe keeps a user's text from running as a formula.
+"""
+
+import codecs
+
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.csv
+
+FORMULA_STARTS = r"^(\s*[=+\-@]|[\t\r'])"
+
+
+def csv_head(schema: pa.Schema) -> bytes:
+    return codecs.BOM_UTF8 + ",".join(f'"{name}"' for name in schema.names).encode() + b"\n"
+
+
+def csv_rows(table: pa.Table) -> bytes:
+    def stamp(times: pa.Array) -> pa.Array:
+        return pc.strftime(times.cast(pa.timestamp("s")), "%Y-%m-%dT%H:%M:%SZ")
+
+    def inert(texts: pa.Array) -> pa.Array:
+        return pc.replace_substring_regex(texts, FORMULA_STARTS, r"'\1")
+
+    for name, rewrite in (("window_start", stamp), ("window_end", stamp), ("id", inert), ("unit", inert)):
+        distinct = table[name].combine_chunks().dictionary_encode()
+        column = rewrite(distinct.dictionary).take(distinct.indices)
+        table = table.set_column(table.schema.get_field_index(name), name, column)
+    sink = pa.BufferOutputStream()
+    pyarrow.csv.write_csv(table, sink, pyarrow.csv.WriteOptions(include_header=False))
+    return bytes(sink.getvalue())

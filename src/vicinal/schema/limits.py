@@ -1,0 +1,9 @@
+"""The limits and names that a client and a node must agree on."""
+
+WAIT_S_MAX = 30.0
+IDS_MAX = 200
+"""In one subscription, or one request for history."""
+BLOCKS_MAX = 30
+SUMMARIES_MAX = 360
+FINAL_BEFORE = "Vicinal-Final-Before"
+"""The header of a history that has only the exact rows of the periods before this time."""
