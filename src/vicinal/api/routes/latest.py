@@ -77,7 +77,7 @@ async def districts(node: ReadNode, request: web.Request) -> web.StreamResponse:
 async def suspects(node: ReadNode, request: web.Request) -> web.StreamResponse:
     entries = await _newest_entries(node)
     return json_response(
-        Suspects([s for each, names in entries for s in _suspects(each) if s.district in names])
+        Suspects([s for each, names in entries for s in suspects_in(each) if s.district in names])
     )
 
 
@@ -90,7 +90,7 @@ async def owner(scope: str, node: ReadNode, request: web.Request) -> web.StreamR
         return await send(request, *assemble(form, [await excerpt_fragment(node, entry, scope, excerpt)]))
     body = b'{"results":[%b]' % owner_fragment(node, entry, scope, name, selection)
     if flag_of(request, "explain"):
-        why = _neighbours(entry, name), [each for each in _suspects(entry) if each.id == name]
+        why = _neighbours(entry, name), [each for each in suspects_in(entry) if each.id == name]
         body += b',"evidence":%b,"suspects":%b' % tuple(map(msgspec.json.encode, why))
     return web.Response(body=body + b"}", content_type=JSON)
 
@@ -168,7 +168,7 @@ def _neighbours(entry: Entry, name: str) -> Neighbours | None:
     )
 
 
-def _suspects(entry: Entry) -> list[Suspect]:
+def suspects_in(entry: Entry) -> list[Suspect]:
     layout, listed = entry.index.layout, entry.summary.suspects
     city, columns = layout.city, (listed.row, listed.cause, listed.since, listed.read, listed.estimate)
     return [
