@@ -1,11 +1,11 @@
-"""The body of a gateway process whose clock can be set wrong, and which notes when it posts each report."""
+"""The body of a gateway process whose clock can be set wrong, and which notes each request that it makes."""
 
 import time
 from pathlib import Path
 
 from vicinal.chaos import fault_shim
-from vicinal.chaos.history import POSTED
-from vicinal.core.report import Batch, Receipt, decode_report
+from vicinal.chaos.history import ACKNOWLEDGED, POSTED, note_reports
+from vicinal.core.report import Batch, Outcome, Receipt
 from vicinal.gateway.uplink.http import Link
 from vicinal.live import gateway_process
 
@@ -24,8 +24,12 @@ def _note_posts(data_dir: Path) -> None:
     post, true_time = Link.post, time.time
 
     async def noting_post(self: Link, replica: int, batch: Batch) -> Receipt:
-        with (data_dir / POSTED).open("a") as file:
-            file.write("".join(f"{decode_report(each).window} {true_time()}\n" for each in batch.reports))
-        return await post(self, replica, batch)
+        note_reports(data_dir, POSTED, batch.reports, true_time())
+        receipt = await post(self, replica, batch)
+        stored = [
+            r for r, outcome in zip(batch.reports, receipt.outcomes, strict=True) if outcome is Outcome.STORED
+        ]
+        note_reports(data_dir, ACKNOWLEDGED, stored, true_time())
+        return receipt
 
     Link.post = noting_post  # type: ignore[method-assign]

@@ -1,7 +1,8 @@
 """The files that a run leaves: what gateways sent, what the webhook got, and when faults struck."""
 
+import hashlib
 import tomllib
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
@@ -16,8 +17,8 @@ WATCH = "watch.json"
 SENT = "sent"
 JOINED = "joined.json"
 RECEIVED = "received.jsonl"
-POSTED = "posted.txt"
-"""In a gateway's folder: a window and a time on each line."""
+POSTED, ACKNOWLEDGED = "posted.txt", "acknowledged.txt"
+"""In a gateway's folder: a report's digest and a time on each line."""
 RESUME_S = 30.0
 
 
@@ -66,7 +67,7 @@ class Sent(msgspec.Struct, frozen=True, array_like=True):
     vouched: bool
     """Whether the clock that it was filed under was ever accepted."""
     posted_s: float | None = None
-    """When a report of this window was first posted."""
+    """When it was first posted."""
 
 
 class Received(msgspec.Struct, frozen=True, array_like=True):
@@ -115,16 +116,37 @@ def load_alert_file(site_path: Path) -> AlertFile:
     return msgspec.convert(tomllib.loads((site_path / paths.ALERTS).read_text()), AlertFile)
 
 
+def note_reports(data_dir: Path, name: str, reports: Sequence[bytes], time_s: float) -> None:
+    if reports:
+        with (data_dir / name).open("a") as file:
+            file.write("".join(f"{_digest(report)} {time_s}\n" for report in reports))
+
+
+def _first_noted_s(path: Path) -> dict[str, float]:
+    lines = path.read_text().splitlines() if path.exists() else []
+    return {digest: float(time_s) for digest, time_s in map(str.split, reversed(lines))}
+
+
+def _digest(report: bytes) -> str:
+    return hashlib.blake2b(report, digest_size=8).hexdigest()
+
+
 def sent_by(gateway: str, data_dir: Path) -> list[Sent]:
+    """A report's first acknowledgement stands, even if the gateway was later told to send it again."""
     entries = read_spool(data_dir)
     accepted = {entry.origin for entry in entries if entry.outcome is Outcome.STORED}
     vouched = {origin + rounding for origin in accepted for rounding in (-1, 0, 1)}
-    lines = (data_dir / POSTED).read_text().splitlines() if (data_dir / POSTED).exists() else []
-    posted_s = {int(window): float(time_s) for window, time_s in map(str.split, reversed(lines))}
-    return [
-        Sent(gateway, e.window, e.report, e.outcome, e.settled_s, e.origin in vouched, posted_s.get(e.window))
-        for e in entries
-    ]
+    posted_s, stored_s = (_first_noted_s(data_dir / name) for name in (POSTED, ACKNOWLEDGED))
+    sent = []
+    for entry in entries:
+        digest = _digest(entry.report)
+        settled = (
+            (Outcome.STORED, stored_s[digest]) if digest in stored_s else (entry.outcome, entry.settled_s)
+        )
+        sent.append(
+            Sent(gateway, entry.window, entry.report, *settled, entry.origin in vouched, posted_s.get(digest))
+        )
+    return sent
 
 
 def save_sent(folder: Path, name: str, data_dirs: Mapping[str, Path]) -> None:
