@@ -1,25 +1,77 @@
-"""Reports a campaign's coverage, run by run.
+"""Reports a campaign's coverage, run by run, and its sharpness beside another campaign on the same seeds.
 
-python -m benchmarks.accuracy.coverage RUNS [--csv FILE]
+python -m benchmarks.accuracy.coverage RUNS [--against OTHER_RUNS] [--csv FILE]
 
-A run holds at a confidence if every kind, scope and statistic is covered that often, less 2 points.
+A run holds if its bounds cover as often as asked, less 2 points, at all four confidences.
 """
 
 import argparse
 import csv
 from collections import defaultdict
 from pathlib import Path
+from statistics import geometric_mean
 
 from benchmarks.accuracy.campaign import Run, load
+from benchmarks.accuracy.cases import FIRES
 from benchmarks.accuracy.tables import show
 from benchmarks.accuracy.tape import CONFIDENCES
-from vicinal.replay.verdict import falls_short
+from vicinal.replay.verdict import COVERAGE_SLACK, Report, falls_short
+from vicinal.results.table import SCOPES
 
 LEVELS = [f"{confidence:g}" for confidence in CONFIDENCES]
 
 
 def held(runs: list[Run], *confidences: float) -> int:
     return sum(not any(score.confidence in confidences for score, _ in run.misses) for run in runs)
+
+
+def holds_pooled(run: Run, *scopes: str) -> bool:
+    scores = [each for each in run.scores if each.scope in scopes]
+    pooled = Report(0, 0, scores, []).pooled
+    return all(each.coverage >= each.confidence - COVERAGE_SLACK for each in pooled)
+
+
+def promises(runs: list[Run]) -> None:
+    fires = [run for run in runs if run.case.scenario in FIRES]
+    groups = {
+        "All": runs,
+        "No fire": [run for run in runs if run.case.scenario not in FIRES],
+        "Any fire": fires,
+        "Upwind of the hole": [run for run in fires if run.case.scenario == "upwind"],
+        "In the hole, or at its edge": [run for run in fires if run.case.scenario != "upwind"],
+        "Of triple strength": [run for run in fires if run.case.strength == 3],
+    }
+    rows = []
+    for name, group in groups.items():
+        pooled = [sum(holds_pooled(run, *scopes) for run in group) for scopes in (SCOPES, ["district"])]
+        rows.append([name, len(group), *pooled, held(group, *CONFIDENCES)])
+    show(
+        "Runs that hold", ["Runs", "Of", "Over all estimates", "Districts apart", "Each kind and scope"], rows
+    )
+    print("\nMiss over all estimates:", *(run.case.name for run in runs if not holds_pooled(run, *SCOPES)))
+
+
+def compare(runs: list[Run], others: list[Run]) -> None:
+    """Geometric means, over runs and kinds, of the averages' interval scores. Unknowns are charged."""
+
+    def scores(some: list[Run]) -> dict[tuple, float]:
+        return {
+            (run.case, each.scope, each.kind, each.confidence): each.interval_score
+            for run in some
+            for each in run.scores
+            if (each.subset, each.stat) == ("all", "avg") and each.interval_score
+        }
+
+    ours, theirs, ratios = scores(runs), scores(others), defaultdict(list)
+    for key in ours.keys() & theirs.keys():
+        case, scope, kind, confidence = key
+        for group in "all", f"kind: {kind}", f"generator: {case.generator}":
+            ratios[group, scope, confidence].append(ours[key] / theirs[key])
+    rows = [
+        [group, scope, *(f"{geometric_mean(ratios[group, scope, each]):.3f}" for each in CONFIDENCES)]
+        for group, scope in sorted({key[:2] for key in ratios})
+    ]
+    show("Interval score over the other campaign's", ["Runs", "Scope", *LEVELS], rows)
 
 
 def unknown_share(scores: list) -> str:
@@ -40,7 +92,7 @@ def by_scenario(runs: list[Run]) -> None:
         counts = [held(group, confidence) for confidence in CONFIDENCES]
         rows.append([name, len(group), *counts, held(group, *CONFIDENCES), *unknown])
     head = ["Scenario", "Runs", *LEVELS, "All four", "Sensors unknown", "Districts unknown"]
-    show("Runs that hold", head, rows)
+    show("Runs that hold for each kind and scope", head, rows)
 
 
 def by_result(runs: list[Run], subset: str) -> None:
@@ -97,10 +149,14 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=Path)
     parser.add_argument("--csv", type=Path)
+    parser.add_argument("--against", type=Path)
     arguments = parser.parse_args()
     runs = load(arguments.folder)
     core_s, errors = sum(run.core_s for run in runs), sum(run.errors for run in runs)
     print(f"{len(runs)} runs, {core_s:.0f} core-seconds, {errors} errors in the estimator.")
+    promises(runs)
+    if arguments.against:
+        compare(runs, load(arguments.against))
     by_scenario(runs)
     for subset in ("all", "mostly_dark", "far"):
         by_result(runs, subset)

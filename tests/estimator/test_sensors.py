@@ -59,7 +59,7 @@ def test_a_districts_total_has_the_variance_of_its_error(loss):
         dark = {"hole": hole(layout, 10), "scattered": scattered(layout, seed)}.get(loss, singles)
         arguments = outage(layout, values, dark, 30)
         field = solve(*arguments)
-        for total in totals(members, arguments[0], field):
+        for total in totals(members, field):
             error = values[-1, field.targets[total.which]].sum() - total.value
             errors.append(error / np.sqrt(total.covariance.sum()))
             homes = field.home[total.which]

@@ -12,6 +12,7 @@ BLOCKS = 56
 SPAN_MAX = 1 << 14
 """Windows. Anything older is forgotten."""
 UNMERGED = 6
+LAST_BLOCKS = 2
 OFFSET_MEMORY = 32
 CLUSTER_QUORUM = 0.6
 REFILL_PASSES = 2
@@ -45,6 +46,13 @@ class Past:
 
     def first(self, columns: int) -> "Past":
         return Past(self.edges, self.total[:, :columns], self.count[:, :columns], self.fullest)
+
+    def last_heard(self, columns: int) -> Floats:
+        """For the last `columns`: the mean of the newest few blocks that hold each. NaN if none does."""
+        total, count = self.total[:, -columns:], self.count[:, -columns:]
+        newest = (count > 0).cumsum(axis=0, dtype=np.int8) <= LAST_BLOCKS
+        heard = (count * newest).sum(axis=0)
+        return np.asarray((total * newest).sum(axis=0) / np.where(heard > 0, heard, np.nan))
 
     def forget(self, windows: int, columns: Ints) -> None:
         """Takes these columns out of the newest `windows`."""

@@ -34,7 +34,6 @@ SPREAD = 0.14
 """Metres of width gained for each metre travelled."""
 POOLS, CALM_M_S = 0.2, 0.3
 """This share of sources stays where it began."""
-ASTRAY = 0.0
 DEPTH_MAX_M, DEPTH_MORE_M = 870, 30
 """Places are drawn by their depth, since a shallow source is soon seen."""
 CELL_M, BAND_M, CELLS_MIN, CELLS_MAX = 150, 800, 8, 400
@@ -165,11 +164,10 @@ class Watch:
 
     def _plumes(self, start: Ints, wind_m_s: complex) -> Plumes:
         """Until the wind is known, it may blow any way."""
-        winds = (1 + 4 * PACE) * np.exp(2j * np.pi * TURN)
         if abs(wind_m_s) > CALM_M_S:
-            winds = np.where(
-                POOL > 1 - ASTRAY, winds, wind_m_s * np.exp(0.8 * (PACE - 0.5) + 0.8j * (TURN - 0.5))
-            )
+            winds = wind_m_s * np.exp(0.8 * (PACE - 0.5) + 0.8j * (TURN - 0.5))
+        else:
+            winds = (1 + 4 * PACE) * np.exp(2j * np.pi * TURN)
         return Plumes(
             (self.xy_m[start] @ (1, 1j)).astype(np.complex64),
             np.where(POOL < POOLS, 0.01, winds).astype(np.complex64),

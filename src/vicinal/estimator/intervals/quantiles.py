@@ -22,7 +22,7 @@ HALF_LIFE_CLUSTERS = 400
 TAILS = (1 - np.array(CONFIDENCES)) / 2
 
 
-def pool_of(depth: Floats, age: Floats) -> Ints:
+def pool_of(depth: Floats | float, age: Floats | float) -> Ints:
     return np.asarray(np.searchsorted(DEPTHS, depth) * (len(AGES) + 1) + np.searchsorted(AGES, age))
 
 

@@ -5,8 +5,6 @@ from dataclasses import dataclass
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.estimator.covariance.geometry import Geometry
-from vicinal.estimator.intervals.quantiles import pool_of
 from vicinal.estimator.kriging.posterior import Field
 from vicinal.estimator.members import Members
 
@@ -25,16 +23,19 @@ class Total:
     covariance: Floats
     age: float
     depth: float
-    pool: int
+    change: float
+    """How far `value` lies above what its targets last read."""
+    aligned: float
+    """The deviation that `value` would have if all their errors went the same way."""
 
 
-def totals(members: Members, geometry: Geometry, field: Field) -> list[Total]:
+def totals(members: Members, field: Field) -> list[Total]:
     found = []
     scale = members.scale
     mean, weights = scale.backward(field.mean), scale.weight(field.mean)
     district = members.district[field.targets]
     own, sd = _own(field, district, weights), np.sqrt(field.variance)
-    common = weights * field.common
+    common, change = weights * field.common, np.broadcast_to(field.change, len(mean))
     for which in by_label(district):
         targets, weight = field.targets[which], weights[which]
         gateways, gateway = np.unique(members.gateway[targets], return_inverse=True)
@@ -47,15 +48,17 @@ def totals(members: Members, geometry: Geometry, field: Field) -> list[Total]:
         shared = np.bincount(gateway, common[which])
         covariance += np.outer(shared, shared)
         depth, age = field.depth[which].mean(), float(np.minimum(field.age[which], 1e6).mean())
+        gain = scale.gain(weight)
         found.append(
             Total(
                 which,
                 scale.total(mean[which], sd[which]),
                 gateways,
-                covariance * scale.gain(weight) ** 2,
+                covariance * gain**2,
                 age,
                 depth,
-                int(pool_of(np.array(depth), np.array(age))),
+                gain * float(weight @ change[which]),
+                gain * float(weight @ sd[which]),
             )
         )
     return found

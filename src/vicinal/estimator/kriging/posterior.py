@@ -62,6 +62,8 @@ class Field:
     """(targets, n): the places of the targets that it was estimated with, and"""
     mutual: Floats | None = None
     """the covariance of its own error with each of theirs."""
+    change: Floats | float = 0.0
+    """How far its mean lies above what it last read."""
     common: Floats | float = 0.0
     """The deviation of a part of its error that all targets share, wherever they are."""
 
@@ -113,9 +115,9 @@ def solve(
     problem = _pose(geometry, history, kernel, window, values, targets, hidden_for)
     if problem is None:
         return None
-    return (
-        _to_sensors(geometry, problem, problem.groups) if problem.groups else _as_clusters(geometry, problem)
-    )
+    groups = problem.groups
+    field = _to_sensors(geometry, problem, groups) if groups else _as_clusters(geometry, problem)
+    return replace(field, change=np.nan_to_num(field.mean - problem.past.last_heard(len(targets))))
 
 
 def _pose(
@@ -250,7 +252,7 @@ def _to_sensors(geometry: Geometry, problem: _Problem, groups: Groups) -> Field:
         ],
         mates,
         fine.mutual * stretch[:, None] * stretch[mates],
-        common,
+        common=common,
     )
 
 
