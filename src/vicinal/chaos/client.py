@@ -9,6 +9,7 @@ import contextlib
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime
 from pathlib import Path
 
 import aiohttp
@@ -91,13 +92,16 @@ class _Recorder:
 
     async def _get(self, question: Question, node: str, timeout_s: float) -> tuple[int, bytes]:
         asked_s, status, body = time.time(), 0, b""
+        ask, path, windows, whole, district = question
         with contextlib.suppress(*FAILURES):
             async with (
                 asyncio.timeout(timeout_s),
                 self._session.get(self._urls[node] + question.path) as reply,
             ):
                 body, status = await reply.read(), reply.status
-        ask, path, windows, whole, district = question
+                if gaps_until := reply.headers.get("Vicinal-Final-Before"):
+                    first = self._story.timing.window_at(datetime.fromisoformat(gaps_until).timestamp())
+                    windows = (max(windows[0], first), windows[1])
         read = Read(ask, node, path, asked_s, time.time(), status, windows, whole, district=district)
         self._writer.submit(self._log.add, read, body)
         return status, body

@@ -38,7 +38,7 @@ class Read(msgspec.Struct, frozen=True, array_like=True):
     status: int
     """Zero if there was no answer."""
     windows: tuple[int, int] = (0, 0)
-    """The range [first, end) that was asked for, if one was."""
+    """The range [first, end) that the answer must cover, if any. A degraded history may leave out its start."""
     whole: bool = False
     """Whether it holds every sensor, and so is large."""
     body: tuple[int, int] = (0, 0)
