@@ -306,7 +306,12 @@ def is_slow_after_a_stall(record):
         answer.asked_s += 16
 
 
+def forgets_a_first_version(record):
+    record.add(Ask.FIRST, "n1", FINAL_S, rows(WINDOW, True), WINDOW)
+
+
 SPOILERS = {
+    Promise.FIRST: [forgets_a_first_version],
     Promise.TOLD: [
         never_warns,
         never_alerts,
@@ -359,6 +364,7 @@ def test_a_bad_history_breaks_its_own_promise(promise, spoil):
 def test_a_good_history_passes_with_its_waits_by_fault():
     record = faultless()
     record.add(Ask.FINAL_SPAN, "n1", FINAL_S, hour(12, 12))
+    record.add(Ask.FIRST, "n1", FINAL_S, rows(WINDOW, False), WINDOW)
     record.faults.append(Fault("pause", CLOSE_S + 0.2, CLOSE_S + 3, ("n1",)))
     record.silence(CLOSE_S, CLOSE_S + 3)
     verdict = record.verdict()

@@ -81,6 +81,7 @@ class Questions:
     def final(self) -> Iterator[Question]:
         for window in self._story.measured:
             yield self.whole(Ask.FINAL, window)
+            yield self._window(Ask.FIRST, window, "&view=first")
         for subject in self._sensors + self._districts:
             yield Question(Ask.FINAL_SPAN, f"{subject}/history?step=hour&from={self._story.start_s}")
 

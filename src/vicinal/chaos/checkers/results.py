@@ -21,7 +21,8 @@ class RowChecks:
 
     def __init__(self, things: Things, reads: Sequence[Read], findings: Findings) -> None:
         self._things, self._reads, self._findings = things, reads, findings
-        self._asked_s = np.array([read.asked_s for read in reads])
+        self._first = np.array([read.ask is Ask.FIRST for read in reads], bool)
+        self._asked_s = np.where(self._first, -np.inf, [read.asked_s for read in reads])
         self._done_s = np.array([read.done_s for read in reads])
         self._final = np.array([read.ask in (Ask.FINAL, Ask.FINAL_SPAN) for read in reads], bool)
         self._fed = np.array([read.ask is Ask.FEED for read in reads], bool)
@@ -35,6 +36,7 @@ class RowChecks:
         result = np.concatenate([[0], np.cumsum(~same)])
         self._well_formed(rows)
         self._one_value(rows, same)
+        self._report(Promise.FIRST, rows, self._first[rows["read"]] & (rows["version"] != 1))
         self._never_back(rows, result, self._done_s, self._asked_s, Promise.VERSION)
         fed = self._fed[rows["read"]]
         in_turn = np.arange(len(self._reads), dtype=np.float64)

@@ -29,6 +29,7 @@ class Promise(StrEnum):
     TOLD = "every due alert and warning reaches the receiver within 15 s"
     TOLD_TRULY = "no message contradicts the results, and no all-clear is out of date"
     HEARD = "at most 0.1% of sensors that reported on time are estimated"
+    FIRST = "the first version of a revised result is kept"
     CLOSED = "no window is published before it closes"
 
 

@@ -26,6 +26,8 @@ class Ask(StrEnum):
     """One event. It counts as asked when its stream was opened."""
     FINAL = "final"
     """A whole window, once everything has settled."""
+    FIRST = "first"
+    """A window as it was first published."""
     FINAL_SPAN = "final span"
 
 
@@ -38,7 +40,7 @@ class Read(msgspec.Struct, frozen=True, array_like=True):
     status: int
     """Zero if there was no answer."""
     windows: tuple[int, int] = (0, 0)
-    """The range [first, end) that the answer must cover, if any. A degraded history may leave out its start."""
+    """The range [first, end) that the answer must cover, if any."""
     whole: bool = False
     """Whether it holds every sensor, and so is large."""
     body: tuple[int, int] = (0, 0)
