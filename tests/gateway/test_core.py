@@ -367,3 +367,10 @@ def test_a_crash_in_a_long_window_keeps_the_drafted_readings(tmp_path):
     core = start(START + 100)
     restore_draft(core, tmp_path / "draft", START + 100)
     assert reports(core, START + 300)[0][2].tolist() == TRUTH[:, 0].tolist()
+
+
+def test_a_window_that_was_spooled_at_a_stop_is_live_at_its_close(tmp_path, core):
+    send(core, START, TRUTH[:, :4])
+    core.spool.vouch(core.clock.origin)
+    core.flush(START + 4)
+    assert reports(open_core(tmp_path, START + 5), START + 10.2)[0][1].tolist() == [4] * 6

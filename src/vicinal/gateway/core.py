@@ -20,6 +20,8 @@ from vicinal.site.gateway_file import GatewayFile
 
 AFTER_JUMP_S = 60.0
 """For this long after a jump, a reading from before it may have been stamped by the old clock."""
+NAME_BYTES = 60
+"""What a sensor's name takes in memory, beside its letters."""
 PIECE_WORK = 5
 WINDOW_WORK = 150
 """What opening and reporting one more window takes, in the units of `FairQueue`."""
@@ -90,7 +92,8 @@ class GatewayCore:
             or sensors > len(self.file.roster.sensors)
             or readings.time_s < now_s - self.timing.window_s
         ):
-            return self.take(readings.sensors[0], readings.pieces(self.timing), len(data), now_s)
+            size = len(data) + NAME_BYTES * sensors
+            return self.take(readings.sensors[0], readings.pieces(self.timing), size, now_s)
         jumped = self._follow_clock(now_s)
         self._file_piece(readings, now_s)
         return jumped or self._is_behind(now_s)

@@ -15,7 +15,7 @@ from paho.mqtt.reasoncodes import ReasonCode
 from vicinal.core.errors import InputError
 from vicinal.gateway.inputs.readings import Message
 from vicinal.gateway.inputs.receiver import Receiver
-from vicinal.gateway.inputs.settings import GATEWAY, MqttSettings, broker_of
+from vicinal.gateway.inputs.settings import MqttSettings, broker_of
 from vicinal.site.settings import authority
 
 KEEP_ALIVE_S = 10
@@ -41,7 +41,7 @@ class Subscriber:
         core = receiver.core
         self._broker = broker = broker_of(settings, core.gateway)
         self._receiver, self._notices, self._loop = receiver, core.notices, asyncio.get_running_loop()
-        self._shared = GATEWAY not in settings.url and bool({"+", "#"} & set(broker.topic))
+        self._shared = bool(settings.shared)
         self._room = threading.Semaphore(WAITING_MAX)
         self._draining_until_s, self._queued, self._closed = 0.0, 0, False
         self._connected_s, self._drops = 0.0, 0

@@ -52,6 +52,8 @@ class MqttSettings(PayloadSettings, frozen=True):
     ca_file: str | None = None
     cert_file: str | None = None
     key_file: str | None = None
+    shared: bool | None = None
+    """Whether the topic has other gateways' sensors too. By default, if the file gives all one wildcard."""
 
 
 class HttpSettings(PayloadSettings, frozen=True):
@@ -128,5 +130,9 @@ def read_inputs(site_path: Path, mqtt_url: str = "", udp_host: str = "") -> Inpu
         inputs = msgspec.convert(table, Inputs)
     except (ValueError, msgspec.ValidationError, InputError) as error:
         raise InputError(f"{path}: {error}") from None
-    mqtt = msgspec.structs.replace(inputs.mqtt or MqttSettings(), url=mqtt_url) if mqtt_url else inputs.mqtt
-    return Inputs(UdpSettings(udp_host or inputs.udp.host), mqtt if mqtt and mqtt.url else None, inputs.http)
+    mqtt = inputs.mqtt or MqttSettings()
+    shared = not mqtt_url and GATEWAY not in mqtt.url and bool({"+", "#"} & set(mqtt.url))
+    mqtt = msgspec.structs.replace(
+        mqtt, url=mqtt_url or mqtt.url, shared=shared if mqtt.shared is None else mqtt.shared
+    )
+    return Inputs(UdpSettings(udp_host or inputs.udp.host), mqtt if mqtt.url else None, inputs.http)

@@ -11,7 +11,7 @@ from vicinal.core.report import REPORT_BYTES_MAX, Outcome
 from vicinal.gateway.clock import Basis
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool.records import Filed, Refiled, Settled, Vouched
-from vicinal.gateway.spool.segment import Segment
+from vicinal.gateway.spool.segment import Item, Segment
 from vicinal.site.files import safe_name
 
 SEGMENT_WINDOWS = 360
@@ -125,6 +125,18 @@ class Spool:
             ):
                 return segment.read(item)
         return None
+
+    def unsent(self, window: int) -> Entry | None:
+        """The window's latest report that waits to be delivered."""
+        if window // SEGMENT_WINDOWS in self._segments:
+            segment = self._segment(window // SEGMENT_WINDOWS)
+            for item in reversed(segment.items.values()):
+                if item.window == window and self._is_due(item) and (record := segment.read(item)):
+                    return Entry(window, record.report, origin=item.origin, offset=item.offset)
+        return None
+
+    def _is_due(self, item: Item) -> bool:
+        return item.outcome is Outcome.RETRY and self.trusts(item.origin)
 
     def due(self, count: int, before: int, busy: Collection[tuple[int, int]]) -> list[Entry]:
         """Up to `count` reports to deliver, oldest first, that fit one batch."""
@@ -246,9 +258,7 @@ class Spool:
             segment = self._segment(number)
             segment.check_length()
             self._tell_loss(segment)
-            items = [
-                i for i in segment.items.values() if i.outcome is Outcome.RETRY and self.trusts(i.origin)
-            ]
+            items = list(filter(self._is_due, segment.items.values()))
             if segment.error:
                 self._tell_damage(segment)
             for item in sorted(items, key=lambda item: item.window):

@@ -40,10 +40,12 @@ class OpenWindows:
 
     def close(self, window: int, now_s: float) -> None:
         sheet, arrivals = self.buffer.sheets.get(window), self.buffer.arrivals
+        arrivals.close(window, (sheet.values == sheet.values).sum(axis=1) > 1 if sheet else None, now_s)
         if window in self.buffer.changed:
             self.report(window, now_s)
-        arrivals.close(window, (sheet.values == sheet.values).sum(axis=1) > 1 if sheet else None, now_s)
-        if not sheet and arrivals.any_in_touch(window) and not self._spool.newest(window, self._clock.origin):
+        elif early := self._spool.unsent(window):
+            self._made.append(early)  # It was spooled before it ended, as at a restart.
+        elif arrivals.any_in_touch(window) and not self._spool.newest(window, self._clock.origin):
             # It spares the centre its wait, and shows that the sensors are only slow or late.
             self._file(window, self._closer.silence(window, self._simulated), b"")
 
@@ -75,8 +77,10 @@ class OpenWindows:
         for row in crowded:
             if len(crowded[row]) > self._timing.readings + 1:
                 self._tally.add("fast", self.buffer.names[row])
-        sheet.final = complete
-        self._file(window, report, b"" if complete.all() and sheet.lags_s is None else sheet.to_bytes())
+        ended = now_s >= self._timing.close_s(window)
+        sheet.final = complete if ended else None
+        done = ended and complete.all() and sheet.lags_s is None
+        self._file(window, report, b"" if done else sheet.to_bytes())
 
     def flush(self, now_s: float) -> None:
         for window in sorted(self.buffer.changed):
@@ -109,7 +113,6 @@ class OpenWindows:
         if not record.sheet:
             return None
         sheet = Sheet.from_bytes(record.sheet, self.shape)
-        sheet.final = complete_rows(sheet.by_period(self._timing))
         if verified or record.origin != origin:
             sheet.lags_s = None
         return sheet

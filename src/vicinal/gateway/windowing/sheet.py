@@ -21,6 +21,7 @@ class _Stored(msgspec.Struct, array_like=True):
     doubtful: set[int]
     simulated: bool
     lags: bytes
+    final: bytes
 
 
 @dataclass(slots=True)
@@ -49,9 +50,8 @@ class Sheet:
     def from_bytes(cls, data: bytes, shape: tuple[int, int]) -> "Sheet":
         cells = shape[0] * shape[1]
         if len(data) == 5 * cells:  # format 1: the values, and a byte for each
-            return cls(
-                np.frombuffer(data, "<f4", cells).reshape(shape).copy(), np.full(shape, UNDATED, "<i4")
-            )
+            values = np.frombuffer(data, "<f4", cells).reshape(shape).copy()
+            return cls(values, np.full(shape, UNDATED, "<i4"), final=complete_rows(values))
         stored = msgspec.msgpack.decode(data, type=_Stored)
         return cls(
             np.frombuffer(stored.values, "<f4").reshape(shape).copy(),
@@ -60,12 +60,13 @@ class Sheet:
             stored.doubtful,
             stored.simulated,
             np.frombuffer(stored.lags, "<f8").copy() if stored.lags else None,
+            np.frombuffer(stored.final, bool) if stored.final else None,
         )
 
     def to_bytes(self) -> bytes:
-        lags = b"" if self.lags_s is None else self.lags_s.tobytes()
+        optional = (b"" if each is None else each.tobytes() for each in (self.lags_s, self.final))
         arrays = self.values.tobytes(), self.stamps.tobytes()
-        return msgspec.msgpack.encode(_Stored(*arrays, self.extra, self.doubtful, self.simulated, lags))
+        return msgspec.msgpack.encode(_Stored(*arrays, self.extra, self.doubtful, self.simulated, *optional))
 
     def count(self, row: int) -> int:
         return int(np.count_nonzero(np.isfinite(self.values[row]))) + len(self.extra.get(row, ()))

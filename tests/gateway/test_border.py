@@ -1,0 +1,49 @@
+"""A gateway with sensors in two cells reports to both, even while their nodes cannot reach each other."""
+
+import time
+
+import pytest
+
+from tests.node.changing import ChangingTier
+from tests.node.tier import until
+from vicinal.core.report import Outcome
+from vicinal.gateway.spool import read_spool
+from vicinal.results import codec
+from vicinal.storage.archive import Archive
+
+
+def is_exact(tier, cell, window):
+    archive = Archive(tier.data(cell.replicas[0]), cell.id)
+    try:
+        value = archive.value(window)
+    finally:
+        archive.close()
+    return value and codec.decode(value.summary, value.detail).sensors.count.all()
+
+
+@pytest.mark.live
+def test_its_reports_reach_both_sides_of_a_partition_between_cells(tmp_path):
+    tier = ChangingTier(tmp_path, nodes=6, gateways=8, sensors_max=250)
+    one, two = tier.site.plans[0].cells
+    border = sorted(set(one.gateways) & set(two.gateways))
+    assert border and not set(one.replicas) & set(two.replicas)
+    try:
+        for ours, theirs in ((one, two), (two, one)):
+            for name in ours.replicas:
+                path = tier.folders(name)[0] / "site.toml"
+                for other in theirs.replicas:
+                    # Each side looks for the other's nodes on a loopback address where they do not listen.
+                    address = f'name = "{other}"\nhost = "127.0.0.'
+                    assert address + "1" in path.read_text()
+                    path.write_text(path.read_text().replace(address + "1", address + "2"))
+        tier.start()
+        tier.start_gateways(tier.files)
+        for cell in (one, two):
+            until(lambda cell=cell: (tier.data(cell.replicas[0]) / "cells" / cell.id / "index.db").exists())
+            until(lambda cell=cell: is_exact(tier, cell, int(time.time()) - 3))
+        first = int(time.time())
+        for window in range(first, first + 10):
+            until(lambda window=window: all(is_exact(tier, cell, window) for cell in (one, two)), 15)
+        assert not any(e.outcome is Outcome.STORED for e in read_spool(tmp_path / "gateways" / border[0]))
+    finally:
+        tier.close()
