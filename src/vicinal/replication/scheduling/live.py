@@ -77,7 +77,7 @@ class Turns:
         self.live: dict[int, bool] = {}
         """Windows that have closed and have no value yet, and whether this replica can see to each."""
 
-    def hear(self, share: Share) -> bool:
+    def hear(self, share: Share, fetched: bool = False) -> bool:
         """Takes note of reports as they arrive. Returns whether any is recent."""
         if (now_s := self._clock.now_s(monotonic_s())) is None:
             return False
@@ -88,7 +88,7 @@ class Turns:
                 recent[report.window][gateway] = report
         for window, reports in recent.items():
             self._reports[window] |= reports
-            self.arrivals.note(window, reports, now_s)
+            self.arrivals.note(window, reports, now_s, fetched)
         return bool(recent)
 
     async def find(self, asked: AskMissing) -> Found:
@@ -262,7 +262,7 @@ class Turns:
         asked = AskMissing(window, list(self.arrivals.missing(window)))
 
         async def ask(peer: str) -> None:
-            self.hear((await self._peers.ask(peer, asked, Found)).share)
+            self.hear((await self._peers.ask(peer, asked, Found)).share, fetched=True)
 
         async with Background() as background:
             asks = {peer: background.spawn(ask(peer)) for peer in self._peers.heard()}

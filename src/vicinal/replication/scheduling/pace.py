@@ -13,6 +13,8 @@ SYNCS, ROUND_TRIPS = 4, 3
 HICCUP_S = 0.4
 """A write in progress counts only for as long as it has lasted beyond this."""
 SLOW_RATIO, SLOW_MARGIN_S = 2.5, 0.5
+MEMORY_S = 15.0
+"""A replica still counts as slow for as long again as it has been so, up to this."""
 LASTING_S = 5.0
 """The operator is told once a replica has been slow for this long."""
 
@@ -24,9 +26,9 @@ class Pace:
         self._peers = peers
         self.builds_s: deque[float] = deque([0.0] * 3, maxlen=3)
         """How long a window's builds would have taken lately. The builder adds to it."""
-        self._syncs_s: deque[float] = deque([0.0], maxlen=5)
+        self._syncs_s: deque[float] = deque([0.0], maxlen=7)
         self._syncing_s: list[float] = []
-        self._slow_since_s = 0.0
+        self._slow_since_s = self._slow_until_s = float("-inf")
         self.slow = False
 
     @contextmanager
@@ -42,9 +44,11 @@ class Pace:
         """How long this replica would take over a window. It also updates `slow`."""
         ours_s = sum(self._parts_s().values())
         theirs_s = max((standing.pace_s for standing in self._peers.heard().values()), default=ours_s)
-        if not self.slow:
-            self._slow_since_s = monotonic_s()
-        self.slow = ours_s > SLOW_RATIO * theirs_s + SLOW_MARGIN_S
+        now_s = monotonic_s()
+        if ours_s > SLOW_RATIO * theirs_s + SLOW_MARGIN_S:
+            self._slow_since_s = self._slow_since_s if self.slow else now_s
+            self._slow_until_s = now_s + min(now_s - self._slow_since_s, MEMORY_S)
+        self.slow = now_s <= self._slow_until_s
         return ours_s
 
     def problem(self) -> str:

@@ -49,12 +49,13 @@ class Arrivals:
         self.grace_s = min(GRACE_S_FIRST, self._limit_s)
         self.complete = Signal()
 
-    def note(self, window: int, gateways: Iterable[str], now_s: float) -> None:
+    def note(self, window: int, gateways: Iterable[str], now_s: float, fetched: bool = False) -> None:
+        """Reports that had to be `fetched` from a peer say nothing of how long the links take."""
         delay_s = now_s - self._timing.close_s(window)
         if delay_s > LIVE_S:
             return
         delays_s = self._delays_s.setdefault(window, {})
-        new = {gateway: delay_s for gateway in gateways if gateway not in delays_s}
+        new = {gateway: LIVE_S if fetched else delay_s for gateway in gateways if gateway not in delays_s}
         delays_s |= new
         if not self.expected.isdisjoint(new):
             self._last_delay_s[window] = delay_s

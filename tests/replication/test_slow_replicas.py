@@ -1,0 +1,119 @@
+"""A replica that is slow or behind never takes live gateways for silent ones."""
+
+import asyncio
+
+import pytest
+
+from tests.replication.test_recovery import play
+from verification.simulation import clients
+from verification.simulation.world import TIMING, true_s
+from vicinal.aio import monotonic_s, outcome
+from vicinal.core.errors import Unavailable
+from vicinal.replication.store import Filed
+
+GATEWAYS = [f"g{number}" for number in range(12)]
+HEDGE_S = 0.3
+
+
+async def deliver(world, hosts, name, report):
+    """As a gateway does: it asks the next replica whenever one has not answered in time."""
+
+    async def post(replica, host):
+        host.clock.hear_gateway(name, true_s(), monotonic_s())
+        await outcome(replica.take([(report, name)]))
+
+    while True:
+        for host in hosts:
+            attempt = world.tasks.spawn(clients.on(host, lambda replica, host=host: post(replica, host)))
+            await asyncio.wait([attempt], timeout=HEDGE_S)
+            if attempt.done() and not isinstance(attempt.exception(), Unavailable):
+                return
+        await asyncio.sleep(world.random.uniform(0.1, 2))
+
+
+class City:
+    """Gateways that all report each window, and each window's first block: its wait and its gateways."""
+
+    def __init__(self, world):
+        self.world, self.first, judged = world, {}, world.judge.commit
+
+        def commit(value, now_s):
+            judged(value, now_s)
+            self.first.setdefault(value.window, (now_s - TIMING.close_s(value.window), len(value.used_ids())))
+
+        world.judge.commit = commit
+        world.tasks.spawn(self._report())
+
+    async def _report(self):
+        hosts = list(self.world.hosts.values())
+        while True:
+            window = TIMING.window_at(true_s())
+            await asyncio.sleep(TIMING.close_s(window) - true_s() + 0.01)
+            for at, name in enumerate(GATEWAYS):
+                report = Filed.of(window, f"{name} {window}".encode())
+                self.world.tasks.spawn(deliver(self.world, (hosts * 2)[at % 3 :][:3], name, report))
+
+    async def watch(self, seconds):
+        """The worst wait of the windows that close in that time, and the fewest gateways in one."""
+        first = TIMING.window_at(true_s())
+        await asyncio.sleep(seconds + 15)
+        waits_s, counts = zip(*[self.first[w] for w in range(first, first + seconds // 2)], strict=True)
+        return max(waits_s), min(counts)
+
+
+def after_a_calm_start(story, seed):
+    async def begin(world, *hosts):
+        city = City(world)
+        await asyncio.sleep(20 + world.random.uniform(0, 2))
+        await story(city, *hosts)
+
+    play(begin, seed)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_replica_with_a_slow_disk_yields_and_says_why(seed):
+    async def story(city, *hosts):
+        slow = hosts[seed % 3]
+        slow.sync_s = 0.45
+        assert (await city.watch(6))[1] == len(GATEWAYS)
+        wait_s, fewest = await city.watch(40)
+        assert wait_s < 2 and fewest == len(GATEWAYS)
+        assert ["disk is slow" in host.replica.pace.problem() for host in hosts] == [h is slow for h in hosts]
+        slow.sync_s = 0.003
+        await asyncio.sleep(60)
+        assert slow.replica.able()
+
+    after_a_calm_start(story, seed)
+
+
+def test_a_disk_that_is_slow_on_every_node_makes_none_yield():
+    async def story(city, *hosts):
+        for host in hosts:
+            host.sync_s = 0.05
+        assert (await city.watch(40))[1] == len(GATEWAYS)
+        assert all(host.replica.able() for host in hosts)
+
+    after_a_calm_start(story, 0)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_reports_that_never_reach_the_first_replica_are_fetched_from_its_peers(seed):
+    async def story(city, first, *_):
+        city.world.deaf = {(first.name, "Share")}
+        wait_s, fewest = await city.watch(40)
+        assert wait_s < 1.5 and fewest == len(GATEWAYS)
+
+    after_a_calm_start(story, seed)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_after_all_are_cut_off_no_window_goes_without_its_gateways(seed):
+    async def story(city, *hosts):
+        links = [(one.name, other.name) for one in hosts for other in hosts]
+        city.world.cut.update(links)
+        await asyncio.sleep(20)
+        city.world.cut.subtract(links)
+        wait_s, fewest = await city.watch(40)
+        assert wait_s < 15 and fewest == len(GATEWAYS)
+
+    after_a_calm_start(story, seed)
