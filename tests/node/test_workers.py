@@ -119,6 +119,7 @@ def test_a_recut_into_many_cells_starts_no_more_workers_than_cores(tmp_path, mon
         node = Node(site, "n1", site.data_dir("n1"))
         async with Background() as background, asyncio.timeout(90):
             background.spawn(node.run())
+            await asyncio.sleep(0)
             while sum((cell.newest_window or 0) >= first for cell in node._status().cells) < cells:
                 await asyncio.sleep(0.1)
             return [each for each in psutil.Process().children() if pool.WORKER in each.cmdline()]
