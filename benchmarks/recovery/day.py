@@ -68,7 +68,6 @@ def publish_without(live: LiveCity, returning: list[str], owed: range) -> None:
             spool.add(
                 window, origin, msgspec.msgpack.encode(msgspec.structs.replace(report, window=window)), b""
             )
-        spool.close()
 
 
 async def commit(live: LiveCity, values: list[Value]) -> None:

@@ -147,13 +147,18 @@ class Batcher(Generic[T]):
     """Gathers items for `linger_s` and handles them together. Batches may overlap in time."""
 
     def __init__(
-        self, background: Background, handle: Callable[[list[T]], Awaitable[None]], linger_s: float
+        self,
+        background: Background,
+        handle: Callable[[list[T]], Awaitable[None]],
+        linger_s: float | Callable[[], float],
     ) -> None:
         self._background = background
         self._handle = handle
         self._linger_s = linger_s
         self._items: list[T] = []
         self._batch: asyncio.Task[None] | None = None
+        self._hurried = False
+        self._wake = Signal()
 
     def add(self, items: Sequence[T]) -> asyncio.Task[None]:
         """Returns the batch's task, which others share: pass it to `outcome`, and never cancel it."""
@@ -162,14 +167,23 @@ class Batcher(Generic[T]):
             self._batch = self._background.spawn(self._flush())
         return self._batch
 
-    async def flushed(self) -> None:
+    def hurry(self) -> None:
+        """Ends the present batch's lingering."""
+        self._hurried = self._batch is not None
+        self._wake.fire()
+
+    async def flush(self) -> None:
         """Returns once the handling of every item added so far has begun."""
-        if self._batch is not None:
-            await asyncio.sleep(self._linger_s + 0.001)
+        batch = self._batch
+        self.hurry()
+        while batch is not None and self._batch is batch and not batch.done():
+            await asyncio.sleep(0)
 
     async def _flush(self) -> None:
-        await asyncio.sleep(self._linger_s)
-        items, self._items, self._batch = self._items, [], None
+        linger_s = self._linger_s() if callable(self._linger_s) else self._linger_s
+        if linger_s and not self._hurried:
+            await self._wake.wait(linger_s)
+        items, self._items, self._batch, self._hurried = self._items, [], None, False
         await self._handle(items)
 
 

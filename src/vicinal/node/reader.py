@@ -26,7 +26,7 @@ from vicinal.site.site import Site
 from vicinal.web import page
 
 log = logging.getLogger(__name__)
-NICENESS = 5
+NICENESS = 9
 CONFIRM_S = 3.0
 SUBMIT_S = 10.0
 HINTS_MAX = 4096

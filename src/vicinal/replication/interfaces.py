@@ -13,8 +13,8 @@ from vicinal.replication.store import FOREVER, Value
 class Intake:
     """What the rest of the node knows of one cell's reports. As it stands here, it knows nothing."""
 
-    linger_s = 0.025
-    """Reports that arrive this close together share their syncs and messages."""
+    cells = 1
+    """How many publish on this node. Each syncs and greets less often if there are many."""
 
     def gateways(self, window: int) -> tuple[Set[str], Set[str]]:
         """Those that have sensors in the cell, and the same together with its halo."""
@@ -23,9 +23,9 @@ class Intake:
     async def drained(self) -> None:
         """Returns once the replica has been given every report that had reached this machine."""
 
-    def idle(self) -> bool:
-        """Whether the node has no reports waiting to be read."""
-        return True
+    def crowded(self) -> bool:
+        """Whether gateways have lately had to queue for their handshakes."""
+        return False
 
     def neighbour_cut_off(self) -> bool:
         """Whether a cell that shares gateways with this one cannot be reached."""

@@ -1,6 +1,7 @@
 """One boot of one replica of one cell."""
 
 import asyncio
+import math
 from collections.abc import Coroutine, Iterable, Sequence
 from contextlib import suppress
 from random import Random
@@ -34,11 +35,14 @@ from vicinal.replication.recovery.voting_floor import Trust
 from vicinal.replication.scheduling.backfill import LateWork
 from vicinal.replication.scheduling.live import Turns
 from vicinal.replication.scheduling.pace import Pace
+from vicinal.replication.scheduling.watermark import Regulars
 from vicinal.replication.store import FOREVER, Claim, Filed, Store
 
-HEARTBEAT_S = 0.15
+HEARTBEAT_S, HEARTBEAT_S_MAX = 0.15, 0.4
 CALM_HEARTBEAT_S = 1.0
 """Between windows, nothing depends on noticing a dead peer quickly."""
+LINGER_S, LINGER_S_MAX, CROWDED_LINGER_S = 0.05, 0.12, 0.6
+"""Reports that arrive this close together share their syncs and messages, unless the last has come."""
 CHECK_HEDGE_S = 0.06
 CHECK_PATIENCE_S = 0.04
 """A claim often runs just ahead of the commit that makes it true, so a peer waits this long for one."""
@@ -76,7 +80,8 @@ class Replica:
         self.turns = turns = Turns(seat, clock, ledger, peers, proposer, background, self.able, self._drained)
         self.repair = anti_entropy.Repair(seat, ledger, peers, trust, turns.give_way)
         self._late = LateWork(seat, clock, ledger, peers, trust, proposer, turns, self.able)
-        self._intake: Batcher[tuple[Filed, str]] = Batcher(background, self._replicate, seat.intake.linger_s)
+        self._intake: Batcher[tuple[Filed, str]] = Batcher(background, self._replicate, self._linger_s)
+        self._regulars = Regulars()
         self._unsynced = 0
 
     async def load(self) -> None:
@@ -116,7 +121,8 @@ class Replica:
 
     def wants_backlog(self) -> bool:
         """Whether to take reports for old windows now. If not, their gateways keep them and try again."""
-        return self.ledger.waiting_reports < WAITING_REPORTS_MAX and not self.turns.rush()
+        room = self.ledger.waiting_reports < WAITING_REPORTS_MAX
+        return room and not (self.turns.rush() or self.seat.intake.crowded())
 
     def take(self, reports: Sequence[tuple[Filed, str]]) -> asyncio.Task[None]:
         """Takes reports, each with its gateway. Await the `outcome` of the task, which others share.
@@ -124,7 +130,11 @@ class Replica:
         It ends once a majority has them on disk. That holds for a repeated report too.
         """
         self.peers.check_reachable()
-        return self._intake.add(reports)
+        stored = self._intake.add(reports)
+        for report, gateway in reports:
+            if self._regulars.is_last(report.window, gateway):
+                self._intake.hurry()
+        return stored
 
     def hear_halo(self, window: int, gateways: Iterable[str]) -> None:
         """Publishing waits for a neighbouring cell's gateways as it does for this cell's."""
@@ -203,9 +213,13 @@ class Replica:
         if self._clock.timeline.retractions != self._retractions:
             raise Unavailable(f"{self.seat.node} is about to start again, to retract windows")
 
+    def _linger_s(self) -> float:
+        intake = self.seat.intake
+        return CROWDED_LINGER_S if intake.crowded() else min(LINGER_S * math.sqrt(intake.cells), LINGER_S_MAX)
+
     async def _drained(self) -> None:
         await self.seat.intake.drained()
-        await self._intake.flushed()
+        await self._intake.flush()
 
     async def _replicate(self, reports: list[tuple[Filed, str]]) -> None:
         """Our copy first. A peer that confirms, loses its disk and catches up then finds it again here."""
@@ -265,6 +279,7 @@ class Replica:
             self.repair.suspect(min(false))
 
     async def _greet(self, peer: str) -> None:
+        quick_s = min(HEARTBEAT_S * math.sqrt(self.seat.intake.cells), HEARTBEAT_S_MAX)
         while True:
             asked_s = monotonic_s()
             with suppress(Unavailable):
@@ -274,9 +289,9 @@ class Replica:
                 self._clock.hear_peer(peer, standing.wall_s, asked_s, monotonic_s(), standing.witnessed_s)
                 self.trust.hear_peer(standing, asked_s, newest, monotonic_s())
             urgent = self.turns.live or not (self.trust.first < FOREVER and self.peers.heard())
-            gap_s = HEARTBEAT_S if urgent or self.turns.calm_s() < HEARTBEAT_S else CALM_HEARTBEAT_S
+            gap_s = quick_s if urgent or self.turns.calm_s() < quick_s else CALM_HEARTBEAT_S
             # On a grid, so that the heartbeats of a node's cells share their packets.
-            await asyncio.sleep(min(gap_s - monotonic_s() % gap_s, max(self.turns.calm_s(), HEARTBEAT_S)))
+            await asyncio.sleep(min(gap_s - monotonic_s() % gap_s, max(self.turns.calm_s(), quick_s)))
 
 
 def _all_hold(reply: Reply) -> bool:

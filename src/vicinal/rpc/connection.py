@@ -49,6 +49,7 @@ class Channel(asyncio.Protocol):
         self._handler = handler
         self._frame_bytes_max = frame_bytes_max
         self._buffer = bytearray()
+        self._unsent: list[bytes] = []
         self._calls: dict[int, asyncio.Future[Any]] = {}
         self._cancellable: dict[int, asyncio.Task[None]] = {}
         self._number = 0
@@ -164,4 +165,12 @@ class Channel(asyncio.Protocol):
         payload = _encode(message)
         if len(payload) > FRAME_BYTES_MAX:
             raise Unavailable(f"a message of {len(payload)} bytes is too large to send to {self._name}")
-        transport.write(_HEADER.pack(len(payload), number, kind) + payload)
+        if not self._unsent:
+            asyncio.get_running_loop().call_soon(self._write, transport)
+        self._unsent += _HEADER.pack(len(payload), number, kind), payload
+
+    def _write(self, transport: asyncio.Transport) -> None:
+        """The frames of one turn of the loop share a system call."""
+        frames, self._unsent = self._unsent, []
+        if not transport.is_closing():
+            transport.write(b"".join(frames))

@@ -29,7 +29,7 @@ class Forwarder:
         self, site: Site, node: str, cells: Mapping[str, HeldCell], mesh: Mesh, background: Background
     ) -> None:
         self._site = site
-        self._node = node
+        self.node = node
         self._cells = cells
         self._mesh = mesh
         self._background = background
@@ -92,24 +92,24 @@ class Forwarder:
         if (key := (configuration.number, begun)) not in self._tables:
             if len(self._tables) >= TABLES_KEPT:
                 del self._tables[min(self._tables)]
-            self._tables[key] = HaloTable(configuration.cells, self._node, begun)
+            self._tables[key] = HaloTable(configuration.cells, self.node, begun)
         return self._tables[key]
 
     async def _forward(self, cell: str, reports: list[tuple[Filed, str]]) -> None:
         """It fails at once for a cell that is cut off, so that the gateway moves on to that cell's nodes."""
         forward = Forward(Share.of(reports))
-        nodes = [node for node in self._site.cell(cell).replicas if node != self._node]
+        nodes = [node for node in self._site.cell(cell).replicas if node != self.node]
         calls = [
             partial(self._mesh.call, node, cell, forward, FORWARD_S)
             for node in nodes
             if self._mesh.hears(node)
         ]
         if not calls:
-            raise Unavailable(f"{self._node} cannot reach any replica of cell {cell}")
+            raise Unavailable(f"{self.node} cannot reach any replica of cell {cell}")
         await first_good(self._background, calls, stagger_s=FORWARD_HEDGE_S)
 
     async def _send_halo(self, node: str, reports: list[tuple[Filed, str]]) -> None:
-        if node == self._node:
+        if node == self.node:
             self.hear_halo(Share.of(reports))
         else:
             await self._mesh.call(node, SITE, Halo(Share.of(reports)), HALO_S)

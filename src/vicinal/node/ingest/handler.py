@@ -29,12 +29,14 @@ from vicinal.replication.clock import AgreedClock
 from vicinal.replication.store import Filed
 from vicinal.schema.upstream import GatewayStatus
 from vicinal.site.auth.tokens import Access
+from vicinal.site.cells import REPLICAS
 from vicinal.site.site import Site
 
 BEHIND_S_MAX = 30.0
 """A batch that claims to have been sent longer ago than this comes from a slow clock."""
 LIVE_WINDOWS = 2
-BACKLOG_RETRY_S = 1.0
+RETRIES_PER_S = 1000
+"""A gateway whose backlog is refused is told to wait so long that all together would ask this often."""
 NOTICES_MAX = 8
 NOTICE_CHARACTERS_MAX = 300
 STATUS_MEMORY_S = 120.0
@@ -77,6 +79,8 @@ class Ingest:
         self._routes = routes
         self._registry = registry
         self.orders = orders
+        held = [cell for cell in site.newest.cells if forwarder.node in cell.replicas]
+        self._retry_s = max(sum(len(cell.gateways) for cell in held) / RETRIES_PER_S / REPLICAS, 1.0)
         self._statuses: dict[str, GatewayStatus] = {}
         self._outcomes = Counter(dict.fromkeys(Outcome, 0))
 
@@ -192,7 +196,7 @@ class Ingest:
             self._outcomes[each] += 1
         status, retry_s = HTTPStatus.OK, 0.0
         if Outcome.RETRY in outcomes:
-            status, retry_s = HTTPStatus.SERVICE_UNAVAILABLE, BACKLOG_RETRY_S
+            status, retry_s = HTTPStatus.SERVICE_UNAVAILABLE, self._retry_s
         elif Outcome.REFUSED in outcomes:
             status = HTTPStatus.UNPROCESSABLE_ENTITY
         now_s = self._clock.now_s(monotonic_s()) or 0.0

@@ -1,6 +1,5 @@
 """What a node's ingest tells one cell's replica."""
 
-import math
 from collections.abc import Set
 
 from vicinal.node.ingest.forwarder import Forwarder
@@ -10,8 +9,6 @@ from vicinal.replication.interfaces import Intake, Seat
 from vicinal.replication.messages import Share
 from vicinal.site.plan import Cell
 from vicinal.site.site import Site
-
-LINGER_S_MAX = 0.06
 
 
 class CellIntake(Intake):
@@ -24,8 +21,7 @@ class CellIntake(Intake):
         self._gateways: tuple[Set[str], Set[str]] = frozenset(), frozenset()
         self._others: list[tuple[str, ...]] = []
         """The replicas of each cell that shares gateways with this one, and is on other nodes."""
-        held = sum(seat.node in cell.replicas for cell in site.plan_at(seat.first_window).cells)
-        self.linger_s = min(Intake.linger_s * math.sqrt(held), LINGER_S_MAX)
+        self.cells = sum(seat.node in cell.replicas for cell in site.plan_at(seat.first_window).cells)
 
     def gateways(self, window: int) -> tuple[Set[str], Set[str]]:
         cells = self._site.due(window).cells
@@ -43,8 +39,8 @@ class CellIntake(Intake):
     async def drained(self) -> None:
         await self._server.drained()
 
-    def idle(self) -> bool:
-        return self._server.idle()
+    def crowded(self) -> bool:
+        return self._server.crowded()
 
     def neighbour_cut_off(self) -> bool:
         return any(2 * sum(map(self._mesh.hears, nodes)) < len(nodes) for nodes in self._others)

@@ -25,8 +25,10 @@ log = logging.getLogger(__name__)
 BACKLOG = 4096
 ACCEPTS_MAX = 128
 SLICE_S = 0.006
-HANDSHAKE_SLICE_S = 0.001
-"""The handshakes' share of a slice in which open connections also wait."""
+HANDSHAKES_S_MAX = 0.04
+"""Waiting handshakes get as much time as all else has had since their last slice, up to this."""
+CROWD, CROWDED_MEMORY_S = 500, 2.0
+"""With this many handshakes waiting, the rest of the node does less."""
 HELLO_S = 18.0
 """A client whose handshake has waited this long is about to give up."""
 FIRST_REQUEST_S = 0.1
@@ -132,6 +134,7 @@ class GatewayServer:
         self._readable: list[Stream] = []
         """The next is last."""
         self._polled_s = self._read_until_s = self._shook_s = float("-inf")
+        self._sliced_s = self._crowded_s = float("-inf")
         self._progress = Signal()
         self._next_slice: asyncio.Handle | None = None
         self._files_max = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
@@ -155,8 +158,8 @@ class GatewayServer:
             self._schedule()
             await self._progress.wait(FIRST_REQUEST_S)
 
-    def idle(self) -> bool:
-        return not (self._readable or self._hellos)
+    def crowded(self) -> bool:
+        return monotonic() - self._crowded_s < CROWDED_MEMORY_S
 
     def problems(self) -> list[str]:
         if monotonic() - self._short_s > SHORTAGE_MEMORY_S:
@@ -246,14 +249,21 @@ class GatewayServer:
         readable = self._readable
         while readable and monotonic() < began_s + SLICE_S:
             self._serve(readable.pop())
-        end_s = max(began_s + SLICE_S, monotonic() + HANDSHAKE_SLICE_S)
-        while self._hellos and monotonic() < end_s:
-            self._begin_handshake(self._hellos.pop())
+        if self._hellos and not readable:
+            self._shake_hands_for(min(max(monotonic() - self._sliced_s, SLICE_S), HANDSHAKES_S_MAX))
         if not readable:
+            self._sliced_s = monotonic()
             self._read_until_s = self._polled_s
             self._progress.fire()
         if readable or self._hellos:
             self._schedule()
+
+    def _shake_hands_for(self, time_s: float) -> None:
+        end_s = monotonic() + time_s
+        if len(self._hellos) > CROWD:
+            self._crowded_s = end_s
+        while self._hellos and monotonic() < end_s:
+            self._begin_handshake(self._hellos.pop())
 
     def _serve(self, stream: Stream) -> None:
         try:

@@ -27,7 +27,7 @@ from vicinal.rpc.connection import Channel
 
 log = logging.getLogger(__name__)
 WORKER = "vicinal.node.workers.main"
-NICENESS = 3
+NICENESS = 7
 """When the machine is short of CPU, taking reports in comes first: each one saves estimating it."""
 JOB_S = 60.0
 RESTART_S = 1.0

@@ -34,6 +34,8 @@ RECONNECT_S = 3.3
 """Gateways that could not deliver try again within this."""
 RECONNECT_UNTIL_S = 13.0
 """After a close. The rest of the time is for a build without estimates."""
+SLOW_PEER_S = 1.5
+"""After a close. Reports may be on their way through a slow peer until then."""
 CUT_OFF_S = 1.5
 """Added while a neighbouring cell is cut off, for the gateways on its border to come to this one."""
 HELD_UP_S = 1.0
@@ -173,7 +175,7 @@ class Turns:
     def _saw_all_of(self, window: int) -> bool:
         """Whether it has heard as many reports as a peer's block took."""
         ledger = self._ledger
-        if window != ledger.newest_window or window == self._cut_short:
+        if window != ledger.newest_window or window == self._cut_short or self._seat.intake.crowded():
             return False
         return 0 < ledger.newest_reports <= len(self._reports.get(window, ()))
 
@@ -222,7 +224,7 @@ class Turns:
             or self.lacks(window, len(self._reports[window]))
         ):
             return False
-        return self._due_s(window) - self.age_s(window) > POLL_S and self._seat.intake.idle()
+        return self._due_s(window) - self.age_s(window) > POLL_S and not self._seat.intake.crowded()
 
     async def _draft_stands(self, window: int, missing: int) -> bool:
         await self._gather(window)
@@ -251,11 +253,16 @@ class Turns:
 
     def _due_s(self, window: int) -> float:
         due_s = self.arrivals.due_s(window, self._peer_quiet())
+        if self._healthy_peers() < len(self._peers.heard()):
+            due_s = max(due_s, SLOW_PEER_S)
         due_s += CUT_OFF_S * self._seat.intake.neighbour_cut_off()
         return max(due_s, self.age_s(window) - self.taking_s() + RECONNECT_S)
 
     def _peer_quiet(self) -> bool:
-        return sum(not peer.slow for peer in self._peers.prompt().values()) < len(self._seat.peers)
+        return self._healthy_peers() < len(self._seat.peers)
+
+    def _healthy_peers(self) -> int:
+        return sum(not peer.slow for peer in self._peers.prompt().values())
 
     async def _search(self, window: int) -> None:
         """One peer's answer shows every report that was acknowledged. Another is awaited if it is prompt."""

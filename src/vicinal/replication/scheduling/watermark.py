@@ -113,3 +113,24 @@ class Arrivals:
         seen = len(self._slowest_s)
         usual_s = sorted(self._slowest_s)[-1 - int(seen * min(0.25, MISSED_SHARE * len(habit)))]
         self.grace_s = min(max(usual_s * (1.2 + 1 / seen) + 0.05, GRACE_S_MIN), limit_s)
+
+
+class Regulars:
+    """The gateways that brought the last window's reports to this replica, and not to a peer."""
+
+    def __init__(self) -> None:
+        self._window = -1
+        self._seen: set[str] = set()
+        self._awaited: set[str] = set()
+
+    def is_last(self, window: int, gateway: str) -> bool:
+        """Notes a report. Returns whether, with it, all of them have brought the newest window's."""
+        if window > self._window:
+            self._window, self._awaited, self._seen = window, self._seen, set()
+        if window < self._window:
+            return False
+        self._seen.add(gateway)
+        if gateway not in self._awaited:
+            return False
+        self._awaited.remove(gateway)
+        return not self._awaited
