@@ -95,6 +95,26 @@ def test_up_lists_its_processes_and_leaves_none_behind(up, ending):
     assert not listing.exists()
 
 
+def test_a_fed_device_of_several_kinds_is_published_under_each(up, tmp_path):
+    kinds, folder = {"pm25": 12.0, "humidity": 55.0, "no2": 31.0}, tmp_path / "recording"
+    folder.mkdir()
+    rows = [f"box,g,d,{kind},51.5,0.1" for kind in kinds]
+    (folder / "sensors.csv").write_text("\n".join(["sensor_id,gateway_id,district_id,kind,lat,lon", *rows]))
+    rows = [f"{1_800_000_000 + s},box,{kind},{value}" for s in range(4) for kind, value in kinds.items()]
+    (folder / "readings.csv").write_text("\n".join(["time,sensor_id,kind,value", *rows]))
+    site, _ = up(Recording.open(folder).city)
+
+    fed = subprocess.run([*VICINAL, "feed", site.path, folder], capture_output=True, text=True, check=True)
+    start_s = 1_800_000_002 + int(fed.stdout.partition("shift_s ")[2].split()[0])
+    with Client.for_site(site.path) as client:
+
+        def published():
+            rows = client.window(start_s, scope="sensor", stat="avg", wait=15).to_pylist()
+            return {row["kind"]: row["mean"] for row in rows if row["status"] == "exact"}
+
+        eventually(lambda: published() == kinds)
+
+
 def test_a_fed_recording_is_published_as_its_shift_says(up, tmp_path):
     folder = tmp_path / "recording"
     subprocess.run([*VICINAL, "synth", "radio", folder, "--gateways", "4", "--minutes", "0.5"], check=True)

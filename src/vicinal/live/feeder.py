@@ -13,6 +13,7 @@ import numpy as np
 from vicinal.core.arrays import Floats
 from vicinal.core.city import City
 from vicinal.core.errors import InputError
+from vicinal.core.kinds import DEFAULT_KINDS, Kinds
 from vicinal.core.roster import Roster
 from vicinal.gateway import control, datagram
 from vicinal.live.schedule import Agenda
@@ -43,7 +44,9 @@ class Fed(msgspec.Struct):
 class Feeder:
     """A silent gateway has its uplink held. One that is `late` goes on hearing its sensors meanwhile."""
 
-    def __init__(self, site_path: Path, city: City, data_dir: Callable[[str], Path]) -> None:
+    def __init__(
+        self, site_path: Path, city: City, data_dir: Callable[[str], Path], kinds: Kinds = DEFAULT_KINDS
+    ) -> None:
         settings = read_settings(site_path)
         self.timing = settings.timing
         self.fed = Fed()
@@ -52,7 +55,7 @@ class Feeder:
         self._names, self._addresses = list[tuple[str, ...]](), []
         for gateway in range(len(city.gateway_ids)):
             file = GatewayFile.load(site_path, city.gateway_ids[gateway], settings)
-            self._names.append(_names(city.roster(gateway), file))
+            self._names.append(_names(city.roster(gateway), kinds, file))
             self._addresses.append((LOOPBACK if file.udp_host == "0.0.0.0" else file.udp_host, file.udp_port))
         self._order = np.concatenate(city.members)
         self._bounds = [0, *itertools.accumulate(map(len, self._names))]
@@ -125,21 +128,17 @@ class Feeder:
         self.fed.lag_s_max = max(self.fed.lag_s_max, now_s - due_s)
 
 
-def _names(roster: Roster, file: GatewayFile) -> tuple[str, ...]:
-    """What the gateway calls each of these sensors. It may have others besides."""
-    known = dict(
-        zip(
-            zip(file.roster.sensors, file.roster.kinds, strict=True),
-            file.roster.names(file.kind_table),
-            strict=True,
-        )
-    )
-    keys = list(zip(roster.sensors, roster.kinds, strict=True))
-    if strangers := set(keys) - known.keys():
-        raise InputError(
-            f"in the site, sensor {min(strangers)[0]!r} is not on gateway {roster.gateway!r} with that kind"
-        )
-    return tuple(known[key] for key in keys)
+def _names(roster: Roster, kinds: Kinds, file: GatewayFile) -> tuple[str, ...]:
+    """What the gateway calls each of these sensors. It may have others, and may number kinds differently."""
+
+    def keys(each: Roster, table: Kinds) -> list[tuple[str, str]]:
+        return [(sensor, table[code].name) for sensor, code in zip(each.sensors, each.kinds, strict=True)]
+
+    known = dict(zip(keys(file.roster, file.kind_table), file.roster.names(file.kind_table), strict=True))
+    if strangers := set(keys(roster, kinds)) - known.keys():
+        sensor, kind = min(strangers)
+        raise InputError(f"in the site, {kind} sensor {sensor!r} is not on gateway {roster.gateway!r}")
+    return tuple(known[key] for key in keys(roster, kinds))
 
 
 def from_now(feeder: Feeder, source: Source) -> tuple[int, Iterator[Frame], list[Outage]]:

@@ -22,7 +22,7 @@ def command(
 
     interrupt_on_termination()
     source = Recording.open(recording)
-    feeder = Feeder(site, source.city, lambda gateway: gateway_data(site, gateway))
+    feeder = Feeder(site, source.city, lambda gateway: gateway_data(site, gateway), source.kinds)
     shift_s, frames, outages = from_now(feeder, source)
     start, end = format_time(source.start_s + shift_s), format_time(source.end_s + shift_s)
     print(f"Playing {len(source.city):,} sensors from {start} to {end}.\nshift_s {shift_s}")
