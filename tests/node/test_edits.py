@@ -8,10 +8,11 @@ import signal
 import psutil
 import pytest
 
-from tests.node.changing import RULES, exact_throughout, history, level, now, sleep_until
+from tests.node.changing import RULES, city_of, exact_throughout, history, level, now, sleep_until
 from tests.node.tier import until
 from tests.site.cities import vicinal
 from vicinal.gateway import control
+from vicinal.recording.sensors import write_sensors
 from vicinal.site.port_allocation import loopback_addresses
 from vicinal.site.site import Site
 
@@ -127,6 +128,22 @@ def test_a_mute_is_listed_and_marks_its_sensor_until_it_is_removed(tier):
     vicinal("mute", "remove", tier.site.path, "--sensor", sensor)
     assert "Nothing is muted" in vicinal("mute", "list", tier.site.path)
     until(lambda: not suspect())
+
+
+def test_a_gain_and_offset_apply_from_their_date_and_can_be_undone(tier):
+    client, began, sensor = tier.client(), now() + 1, tier.temperature_sensor(next(iter(tier.files)))
+    write_sensors(city_of(tier.rows), path := tier.root / "list.csv")
+    header, *lines = path.read_text().splitlines()
+    lines = [line + (f",0.5,2,{began + 8}" if line.startswith(f"{sensor},") else ",,,") for line in lines]
+    path.write_text("\n".join([f"{header},gain,offset,calibrated_from", *lines]))
+    assert "Gains and offsets added: 1" in vicinal("apply", tier.site.path, "--sensors", path)
+    exact_throughout(client, sensor, began, began + 8)
+    rows = until(lambda: len(found := history(client, sensor, began + 8, began + 11)) == 3 and found)
+    read = [level(sensor, window) for window in range(began, began + 11)]
+    assert [row["mean"] for row in rows.values()] == pytest.approx([v / 2 + 2 for v in read[8:]], 1e-4)
+    asked = {"from": began, "to": began + 11, "stat": "avg", "raw": "true"}
+    raw = client.get(f"/v1/sensors/{sensor}/history", **asked)["results"]
+    assert [row["mean"] for row in raw] == pytest.approx(read, 1e-4)
 
 
 def test_two_nodes_publish_after_a_blackout_although_only_the_third_has_the_edit(tier):

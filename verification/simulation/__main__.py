@@ -1,4 +1,4 @@
-"""python -m verification.simulation [--schedules N] [--first SEED] [--mutants]"""
+"""python -m verification.simulation [--schedules N] [--first SEED] [--mutants] [--changes]"""
 
 import argparse
 import multiprocessing
@@ -6,27 +6,32 @@ import sys
 from collections import Counter
 from functools import partial
 
-from verification.simulation.mutants import MUTANTS
-from verification.simulation.schedule import run
+from verification.simulation import mutants, schedule
+from verification.simulation.changes import mutants as changes_mutants
+from verification.simulation.changes import run as changes
+
+SUITES = {False: (schedule.run, mutants.MUTANTS), True: (changes.run, changes_mutants.MUTANTS)}
+"""By whether the configuration changes."""
 
 
-def first_failure(seeds, name):
-    with MUTANTS[name]():
+def first_failure(changing, seeds, name):
+    run, removals = SUITES[changing]
+    with removals[name]():
         return name, next((verdict for verdict in map(run, seeds) if verdict.violations), None)
 
 
-def check_mutants(pool, seeds):
+def check_mutants(pool, changing, seeds):
     missed = 0
-    for name, verdict in pool.imap(partial(first_failure, seeds), MUTANTS):
+    for name, verdict in pool.imap(partial(first_failure, changing, seeds), SUITES[changing][1]):
         missed += verdict is None
         print(f"{name}: " + (f"seed {verdict.seed}, {verdict.violations[0]}" if verdict else "NOT CAUGHT"))
     return missed
 
 
-def check_protocol(pool, seeds):
+def check_protocol(pool, changing, seeds):
     totals = Counter(schedules=0, failed=0)
-    for verdict in pool.imap_unordered(run, seeds, chunksize=8):
-        counts = {name: getattr(verdict, name) for name in ("faults", "commits", "acknowledged", "reads")}
+    for verdict in pool.imap_unordered(SUITES[changing][0], seeds, chunksize=8):
+        counts = {name: count for name, count in vars(verdict).items() if name not in ("seed", "violations")}
         totals.update(counts, schedules=1, failed=int(bool(verdict.violations)))
         if verdict.violations:
             print(f"seed {verdict.seed}: {verdict.violations[0]}", flush=True)
@@ -42,10 +47,11 @@ def main():
     parser.add_argument(
         "--mutants", action="store_true", help="take out each rule, and find a seed that fails"
     )
+    parser.add_argument("--changes", action="store_true", help="make edits, recuts and handovers meanwhile")
     options = parser.parse_args()
     check = check_mutants if options.mutants else check_protocol
     with multiprocessing.Pool(options.processes) as pool:
-        sys.exit(bool(check(pool, range(options.first, options.first + options.schedules))))
+        sys.exit(bool(check(pool, options.changes, range(options.first, options.first + options.schedules))))
 
 
 if __name__ == "__main__":

@@ -46,6 +46,12 @@ class Verdict:
     commits: int
 
 
+class _Loop(VirtualLoop):
+    def call_at(self, when, *arguments, **options):
+        """Every timer takes some time, as on a real clock."""
+        return super().call_at(max(when, self.time() + 1e-6), *arguments, **options)
+
+
 @cache
 def _template():
     folder = tempfile.TemporaryDirectory()
@@ -109,7 +115,7 @@ class ChangingWorld(World):
 
 
 def run(seed):
-    loop, log = VirtualLoop(), logging.getLogger("vicinal")
+    loop, log = _Loop(), logging.getLogger("vicinal")
     with tempfile.TemporaryDirectory() as folder:
         world = ChangingWorld(seed, Path(folder))
         bugs = logging.Handler(logging.ERROR)

@@ -109,6 +109,8 @@ class Series(Heavy, frozen=True, tag="Series"):
     ids: tuple[str, ...]
     selection: Selection
     final: bool = False
+    raw: bool = False
+    """Whether to undo each sensor's gain and offset."""
 
 
 class Tallied(msgspec.Struct, array_like=True, frozen=True):

@@ -11,7 +11,7 @@ from zoneinfo import ZoneInfo
 import msgspec
 from aiohttp import web
 
-from vicinal.api.http.params import SELECTION, VIEWS, confidence_of, format_of, selection_of
+from vicinal.api.http.params import SELECTION, VIEWS, confidence_of, flag_of, format_of, selection_of
 from vicinal.api.http.routing import ARROW, CSV, JSON, Param, Route, choice, json_response
 from vicinal.api.http.streaming import content_type, send, write
 from vicinal.api.node import ReadNode
@@ -85,6 +85,7 @@ class _Query:
     published_s: int
     floor_s: int
     """Periods that begin before it cannot be confirmed."""
+    raw: bool
 
 
 async def history(scope: str | None, node: ReadNode, request: web.Request) -> web.StreamResponse:
@@ -183,7 +184,9 @@ async def _query_of(node: ReadNode, request: web.Request, scope: str | None) -> 
     start_s = next(_periods_from(node, step, zone, start_s))[0] if start_s < end_s else end_s
     cells = [cell for cell in subject.homes if node.site.span(cell)[1] > timing.window_at(start_s)]
     floor_s = timing.start_s(max([await node.reads.floor(cell) for cell in cells], default=0))
-    return _Query(subject, step, zone, max(start_s, 0), end_s, published_s, floor_s)
+    if (raw := flag_of(request, "raw")) and (scope, step) != ("sensor", "window"):
+        raise InputError("raw is for sensors, with step=window")
+    return _Query(subject, step, zone, max(start_s, 0), end_s, published_s, floor_s, raw)
 
 
 def _periods_from(node: ReadNode, step: str, zone: ZoneInfo, start_s: float) -> Iterator[Period]:
@@ -208,7 +211,7 @@ async def _page(node: ReadNode, query: _Query) -> tuple[bytes, int | None]:
         itertools.islice(itertools.takewhile(lambda period: period[0] < until_s, coming), length + 1)
     )
     rest_s = chosen.pop()[0] if len(chosen) > length else None
-    read = _windows if step == "window" else _periods
+    read = partial(_windows, query.raw) if step == "window" else _periods
     parts = itertools.groupby(chosen, lambda period: 0 < query.floor_s > period[0])
     rows = [
         await _unless_refused(read(node, subject, list(part), final), b"", final) for final, part in parts
@@ -270,12 +273,12 @@ async def _skip_empty(node: ReadNode, subject: Subject, start_s: float, final: b
     return start_s
 
 
-async def _windows(node: ReadNode, subject: Subject, chosen: list[Period], final: bool) -> bytes:
+async def _windows(raw: bool, node: ReadNode, subject: Subject, chosen: list[Period], final: bool) -> bytes:
     fragments, whole = [], periods.windows_of(node.site.settings.timing, (chosen[0][0], chosen[-1][1]))
     for cell, first, end in node.catalog.cells_over(*whole):
         if ids := tuple(subject.homes.get(cell, {}).values()):
             fragments += await node.reads.ask(
-                cell, Series(first, end, subject.scope, ids, subject.selection, final)
+                cell, Series(first, end, subject.scope, ids, subject.selection, final, raw)
             )
     return joined(fragments)
 
@@ -295,6 +298,7 @@ HISTORY = (
     Param("to", "RFC 3339, or Unix seconds or milliseconds. By default the close of the newest window"),
     Param("step", "The length of each result's period", choice(*STEPS)),
     Param("tz", "The IANA time zone whose midnights bound days", {"type": "string", "default": "UTC"}),
+    Param("raw", "For sensors by window: undo their gain and offset", {"type": "boolean"}),
     format_param("json", "arrow", "csv"),
 )
 ROUTES = [
