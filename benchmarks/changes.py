@@ -1,7 +1,8 @@
-"""What a change of plan costs. Run from the repository's root: python -m benchmarks.changes switch|ended|size
+"""What a change costs. Run from the repository's root: python -m benchmarks.changes edit|recut|ended|size
 
-switch  The wait of each window around a change, and the reads that were refused, on real nodes.
-ended   A node's CPU and memory before any change, and after several.
+edit    The wait of each window around an edit that is made with a node down, on real nodes.
+recut   The same around a recut, with every node up.
+ended   A node's CPU and memory before any recut, and after several.
 size    The time of the steps that grow with the sensor list, with no nodes.
 """
 
@@ -9,18 +10,20 @@ import argparse
 import tempfile
 import threading
 import time
+from functools import partial
 from pathlib import Path
 
+import numpy as np
 import psutil
 
 from tests.node.changing import ChangingTier
 from tests.node.tier import until
+from vicinal.admin.changes import Request, work_out
 from vicinal.core.timing import Timing
 from vicinal.node.ingest.routing_table import routes_of
-from vicinal.site import changes
+from vicinal.site import enrolment
 from vicinal.site.auth.ca import Authority
-from vicinal.site.cells import cut_cells
-from vicinal.site.plan import Header, checked_header, pack_plan, write_packed_plan
+from vicinal.site.plan import Configuration, Contents, checked_header, pack_plan, write_packed_plan
 from vicinal.site.site import create_site
 from vicinal.synth import make_city
 
@@ -31,7 +34,7 @@ def started(root, gateways, timing):
     return tier
 
 
-def switch(root, gateways):
+def switch(root, gateways, recut):
     tier, waits = started(root, gateways, timing := Timing()), {}
 
     def time_windows(first):
@@ -43,16 +46,21 @@ def switch(root, gateways):
     try:
         tier.start_gateways(tier.files)
         tier.ready()
-        time.sleep(40)
+        if not recut:
+            tier.always = ()
+            tier.kill("n1")
+        time.sleep(60)
         timer = threading.Thread(target=time_windows, args=[timing.window_at(time.time())])
         timer.start()
         tier.watch()
         time.sleep(40)
         began_s = time.monotonic()
-        tier.apply(dict(list(tier.rows.items())[100:]), "--in-seconds", 40)
+        rows = dict(list(tier.rows.items())[100:])
+        rows |= {name: [*row[:3], row[3] + 0.0005, row[4]] for name, row in list(rows.items())[:100]}
+        tier.apply(rows, "--in-seconds", 40)
         print(f"apply took {time.monotonic() - began_s:.1f} s")
         timer.join()
-        first = tier.site.plans[1].first_window
+        first = tier.site.newest.first_window
         print("waits:", ", ".join(f"{window - first:+d}: {wait_s:.2f}" for window, wait_s in waits.items()))
         print(f"{len(tier.seen)} reads, in order: {tier.seen == sorted(tier.seen)}, refused: {tier.refusals}")
     finally:
@@ -92,22 +100,26 @@ def size(root, gateways):
 
     city = make_city(gateways, 1)
     site = create_site(root / "site", city, [f"c{at}.invalid:8400" for at in range(16)])
-    nodes = site.settings.nodes
-    cells = timed("cut", cut_cells, city, [node.name for node in nodes], 2)
-    timed("compare", changes.describe, site, city, nodes, cells)
-    header = Header(site.id, site.settings.timing, 2, 9, cells, tuple(nodes))
-    packed = timed("pack", pack_plan, header, city, Authority.load(site.path).sign)
+    request = Request(lambda _: Contents(city.take(np.arange(100, len(city)))))
+    change = timed("compare", work_out, site, request, site.shared, site.shared)
+    packed = timed("pack", pack_plan, change.header(site, 9), change.contents, Authority.load(site.path).sign)
     timed("check", checked_header, packed, site.plans[0], site.path)
     print(f"{len(city):,} sensors in {len(packed) / 1e6:.1f} MB")
-    site.extend([timed("store", write_packed_plan, site.path, packed)])
-    timed("a node's routes", routes_of, site.plans[1])
-    timed("gateways' files", changes.follow_plan, site)
+    site.extend([Configuration.read(timed("store", write_packed_plan, site.path, packed), site.newest)])
+    timed("a node's routes", routes_of, site.newest)
+    timed("gateways' files", enrolment.update_gateways, site)
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("what", choices=["switch", "ended", "size"])
+    parser.add_argument("what", choices=["edit", "recut", "ended", "size"])
     parser.add_argument("--gateways", type=int, default=800)
     options = parser.parse_args()
+    runs = {
+        "edit": partial(switch, recut=False),
+        "recut": partial(switch, recut=True),
+        "ended": ended,
+        "size": size,
+    }
     with tempfile.TemporaryDirectory() as folder:
-        {"switch": switch, "ended": ended, "size": size}[options.what](Path(folder), options.gateways)
+        runs[options.what](Path(folder), options.gateways)

@@ -1,0 +1,23 @@
+import pytest
+
+from verification.simulation.changes.mutants import MUTANTS
+from verification.simulation.changes.run import run
+
+# Seeds that last caught the rarer mutants. If the protocol's timing changes, the search goes on from zero.
+LIKELY_SEEDS = {"an edit takes seals": [32], "a recut takes no seals": [51]}
+
+
+@pytest.mark.parametrize("first", [0, 12])
+def test_no_schedule_of_changes_breaks_a_promise(first):
+    verdicts = [run(seed) for seed in range(first, first + 12)]
+    assert [(verdict.seed, verdict.violations) for verdict in verdicts if verdict.violations] == []
+    assert all(sum(getattr(each, kind) for each in verdicts) for kind in ("edits", "recuts", "handovers"))
+
+
+@pytest.mark.parametrize("name", MUTANTS)
+def test_the_removal_of_each_rule_of_changes_is_caught(name):
+    with MUTANTS[name]():
+        verdicts = map(run, [*LIKELY_SEEDS.get(name, []), *range(400)])
+        violation = next((verdict.violations[0] for verdict in verdicts if verdict.violations), None)
+    assert violation is not None
+    assert not violation.startswith("a bug")
