@@ -245,7 +245,7 @@ class Turns:
                 await arrivals.complete.wait(min(due_s - age_s + 0.001, RETRY_S))
                 continue
             with suppress(TimeoutError):
-                async with asyncio.timeout(left_s):
+                async with asyncio.timeout(left_s + 0.001):
                     await self._search(window)
                 if len(arrivals.missing(window)) == missing and self._due_s(window) <= self.age_s(window):
                     break
