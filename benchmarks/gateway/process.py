@@ -56,7 +56,7 @@ async def measure(folder, loss):
         )
 
     try:
-        await waits("starting", 1)
+        await waits("starting", 2)
         process, began_s = psutil.Process(child.pid), time.time()
         cpu_s = sum(process.cpu_times()[:2])
         await waits("healthy", 4)

@@ -374,3 +374,10 @@ def test_a_window_that_was_spooled_at_a_stop_is_live_at_its_close(tmp_path, core
     core.spool.vouch(core.clock.origin)
     core.flush(START + 4)
     assert reports(open_core(tmp_path, START + 5), START + 10.2)[0][1].tolist() == [4] * 6
+
+
+def test_a_reading_stamped_a_month_ago_is_named(core):
+    send(core, START - 30 * 86_400, [20.0], START, ["s004"])
+    assert len(reports(core, START + 2)) == 1
+    core.tell_troubles(START + 2)
+    assert "'s004'" in core.notices.current()["old"]

@@ -18,6 +18,7 @@ _TROUBLES = {
     "surplus": "readings were dropped because their sensor's window was already exact",
     "fast": "windows had more readings than periods, and their sums count one a period",
     "undated": "readings were dropped because the broker replayed them, and they have no time",
+    "old": "windows of over a day ago were given readings, so check these clocks",
     "flood": "readings or messages were dropped because a sensor sends too much",
 }
 

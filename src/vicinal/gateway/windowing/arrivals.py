@@ -30,7 +30,8 @@ class Arrivals:
         self._prompt_s, self._off_s, self._since_s = np.full((3, sensors), -np.inf)
         """When it was last on time, when it last was not, and since when it has had `lag_s`."""
         self.lag_s = np.zeros(sensors)
-        self._overruns_s = deque([WAIT_S_MAX] * (WAIT_WINDOWS - 3) + [-np.inf], WAIT_WINDOWS)
+        self._overruns_s = deque([WAIT_S_MAX] * 2 + [-np.inf] * (WAIT_WINDOWS - 2), WAIT_WINDOWS)
+        """The longest of each window. The first two closes wait in full."""
         self._closed_s = -np.inf
         self._heard = np.full(sensors, -np.inf)
         """The last window in which it was heard."""

@@ -17,6 +17,7 @@ LATE_GATHER_S = 1.0
 DELAYED_GATHER_S = 10.0
 """For this long instead if sensors are steadily late, since the rest of the window is then on its way."""
 LATE_AT_ONCE_MAX = 16
+OLD_S = 86_400
 
 
 class OpenWindows:
@@ -77,6 +78,8 @@ class OpenWindows:
         for row in crowded:
             if len(crowded[row]) > self._timing.readings + 1:
                 self._tally.add("fast", self.buffer.names[row])
+        if now_s - self._timing.close_s(window) > OLD_S and not self._clock.error_s:
+            self._tally.add("old", self.buffer.names[(values == values).any(axis=1).argmax()])
         ended = now_s >= self._timing.close_s(window)
         sheet.final = complete if ended else None
         done = ended and complete.all() and sheet.lags_s is None
