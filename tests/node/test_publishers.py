@@ -1,0 +1,156 @@
+"""A worker builds and revises blocks across edits."""
+
+import asyncio
+
+import numpy as np
+import pytest
+
+from tests.admin.editing import decide
+from tests.node.changing import city_of, rows_of
+from vicinal.core.errors import Unavailable
+from vicinal.core.estimates import Reason
+from vicinal.core.kinds import Kind
+from vicinal.core.timing import Timing
+from vicinal.gateway.windowing.aggregate import Closer
+from vicinal.node.messages import worker as jobs
+from vicinal.node.workers.main import CellState
+from vicinal.replication.store import Value
+from vicinal.results import codec
+from vicinal.results.table import sensor_values
+from vicinal.site import paths
+from vicinal.site.rosters import Rosters
+from vicinal.site.site import Site, create_site
+from vicinal.storage.store import SqliteStore
+from vicinal.synth import make_city
+
+CELL, START, TIMING = "p1-c1", 180_000_000, Timing(10, 10)
+
+
+class Node:
+    """The operator's site, and one worker that learns of edits from its data folder."""
+
+    def __init__(self, root, gateways=9):
+        self.site, self.data = (
+            create_site(root / "site", make_city(gateways, 1), timing=TIMING),
+            root / "data",
+        )
+        self.rows, self.blocks, self.random = rows_of(self.site.newest.city), {}, np.random.default_rng(1)
+        assert self.site.founding
+        self._runner = asyncio.Runner()
+        self._store = self._runner.run(SqliteStore.open(self.data, CELL))
+        own = Site.open(self.site.path, self.data)
+        assert own.founding
+        self.worker = CellState(own, CELL, self.data, Rosters(own))
+
+    def edit(self, window, rows=None, told=True):
+        decide(
+            self.site, window, rows and city_of(rows), self.data / (paths.LEARNED if told else "elsewhere")
+        )
+
+    def reports(self, window, under=None, value=lambda sensor: 20.0, only=None):
+        configuration = self.site.configurations[under - 1] if under else self.site.due(window)
+        city, kinds = configuration.city, self.site.shared_settings(configuration).kinds
+        rosters = [city.roster(at) for at, name in enumerate(city.gateway_ids) if not only or only(name)]
+        return [
+            Closer(roster, TIMING, kinds).close(window, np.float32([[value(s)] for s in roster.sensors]))
+            for roster in rosters
+        ]
+
+    def publish(self, window, reports):
+        before = self.blocks.get(window)
+        built = self.worker.handle(
+            jobs.Build(window, before and (before.summary, before.detail), reports, [])
+        )
+        self.blocks[window] = Value(
+            window, before.serial + 1 if before else 1, b"", built.summary, built.detail
+        )
+        self._runner.run(self._store.commit([self.blocks[window]]))
+        return self.worker.handle(jobs.Absorb(window, [])).health
+
+    def row(self, window, sensor):
+        """None if the block has no such row."""
+        block = codec.decode(self.blocks[window].summary, self.blocks[window].detail)
+        layout = self.site.layout(CELL, block.summary.configuration)
+        if not (places := layout.city.places(sensor)):
+            return None
+        values = sensor_values(layout, block.sensors, 0.95, np.array(places))
+        return {name: getattr(values, name).item() for name in ("mean", "lo", "hi", "observed", "reason")}
+
+    def thermometer(self, gateway):
+        return next(
+            name for name, row in self.rows.items() if (row[0], row[2]) == (gateway, Kind.TEMPERATURE)
+        )
+
+    def close(self):
+        self.worker.close()
+        self._runner.run(self._store.close())
+        self._runner.close()
+
+
+@pytest.fixture
+def node(tmp_path):
+    yield (node := Node(tmp_path))
+    node.close()
+
+
+def own_value(sensor):
+    return 20 + sum(sensor.encode()) % 64 / 64
+
+
+def test_a_reading_counts_once_whichever_roster_and_gateway_it_came_under(node):
+    first, second = node.site.newest.city.gateway_ids[:2]
+    retired, moved = node.thermometer(first), node.thermometer(second)
+    rows = {name: row for name, row in node.rows.items() if name != retired}
+    node.edit(START + 1, rows | {moved: [first, *rows[moved][1:]], "added": node.rows[retired]})
+
+    node.publish(START, [])
+    health = node.publish(START + 1, node.reports(START + 1, under=1, value=own_value))
+    assert health["readings_without_row"] == 1
+    assert (node.row(START + 1, retired), node.row(START + 1, "added")["observed"]) == (None, 0)
+    node.publish(START + 1, node.reports(START + 1, value=own_value))
+    node.publish(START, node.reports(START, under=2, value=own_value))
+    assert (node.row(START, "added"), node.row(START, retired)["observed"]) == (None, 0)
+    for window, sensor in [(START + 1, "added"), *((w, name) for w in (START, START + 1) for name in rows)]:
+        row = node.row(window, sensor)
+        assert (row["mean"], row["observed"]) == (pytest.approx(own_value(sensor), abs=0.01), 1)
+
+
+def test_a_report_under_a_list_that_the_node_lacks_is_not_used_up(node):
+    node.edit(START, dict(list(node.rows.items())[1:]), told=False)
+    with pytest.raises(Unavailable, match="lacks the sensor list"):
+        node.publish(START, node.reports(START))
+
+
+def test_a_reading_outside_a_narrowed_range_counts_as_missing(node):
+    settings, hot = node.site.path / "site.toml", node.thermometer(node.site.newest.city.gateway_ids[0])
+    settings.write_text(settings.read_text().replace("[-60.0, 70.0]", "[-60.0, 50.0]"))
+    node.edit(START)
+    node.publish(START, node.reports(START, under=1, value=lambda sensor: 60.0 if sensor == hot else 20.0))
+    assert [name for name in node.rows if not node.row(START, name)["observed"]] == [hot]
+
+
+def test_the_model_outlasts_an_edit_but_a_moved_sensor_starts_afresh(node):
+    gateways = node.site.newest.city.gateway_ids
+    moved, stays, far = map(node.thermometer, (gateways[0], gateways[4], gateways[-1]))
+
+    def air(window):
+        return 20 + np.sin((window - START) / 30)
+
+    def read(window, silent=()):
+        def value(sensor):
+            warm_spot = 3 * (sensor in (moved, stays))
+            return np.nan if sensor in silent else air(window) + warm_spot + node.random.normal(0, 0.1)
+
+        node.publish(window, node.reports(window, value=value))
+        while node.worker.handle(jobs.Learn()).more:
+            pass
+
+    node.edit(switch := START + 30, node.rows | {moved: [*node.rows[far][:4], node.rows[far][4] + 0.0001]})
+    for window in range(START, switch):
+        read(window)
+    for window in range(switch, switch + 4):
+        read(window, silent=(moved, stays))
+        row = node.row(window, stays)
+        assert row["lo"] < air(window) + 3 < row["hi"] < row["lo"] + 2
+        row = node.row(window, moved)
+        assert row["reason"] != Reason.KNOWN or row["lo"] < air(window) < row["hi"]
