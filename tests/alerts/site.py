@@ -1,14 +1,15 @@
 """A real site folder whose confirmed reads come from hand-written cells."""
 
+import asyncio
 import time
 from types import SimpleNamespace
 
 from tests.alerts.town import HEAT, Cell, town
-from vicinal.alerts.evaluator import Watch
-from vicinal.alerts.lines import inherited_since
-from vicinal.alerts.query import Book
+from vicinal.alerts.past import Past
+from vicinal.alerts.standing import Follower
+from vicinal.alerts.tenure import stays_by_cell
 from vicinal.core.errors import Unavailable
-from vicinal.replication.store import SPAN
+from vicinal.core.timing import SPAN
 from vicinal.site.cells import cut_cells
 from vicinal.site.plan import Header, read_plans, write_plan
 from vicinal.site.site import Site, create_site
@@ -40,10 +41,10 @@ class Reads:
         return self.cells[cell].summaries
 
 
-def make_site(path, districts=("north", "south"), rules=(HEAT,), windows_ago=100, **options):
+def make_site(path, districts=("north", "south"), rules=(HEAT,), windows_ago=100, start=None, **options):
     """The site, and a publisher for each of its cells by id."""
     site = create_site(path / "site", town(districts).city, **options)
-    start = site.settings.timing.window_at(time.time()) - windows_ago
+    start = start or site.settings.timing.window_at(time.time()) - windows_ago
     return site, {cell.id: Cell(rules, site.layout(cell.id), start) for cell in site.plans[0].cells}
 
 
@@ -54,23 +55,37 @@ def add_plan(site, districts, first_window, **options):
     return Site(site.path, site.settings, read_plans(site.path))
 
 
-def replan(site, cells, districts):
-    """The site with a new plan from the next window, and that plan's publisher."""
+def replan(site, cells, districts, *forebears):
+    """The site with a new plan from the next window, and that plan's publisher, which reads these cells."""
     old = list(cells.values())[-1]
     site = add_plan(site, districts, old.window)
     [cell] = site.plans[-1].cells
     cells[cell.id] = Cell(old.rules, site.layout(cell.id), old.window)
+    cells[cell.id].evaluator = heir(site, cells, cell.id, forebears)
     return site, cells[cell.id]
 
 
-def shared_watch(site, cell_id, rules):
-    """As a node's worker makes it."""
-    return Watch(site.layout(cell_id), rules, shared=True, since=inherited_since(site, cell_id))
+def heir(site, cells, name, forebears=(), **disk):
+    """The cell's evaluator, as a node's worker makes it."""
+    since = {stay.district: stay.first for stay in stays_by_cell(site)[name]}
+    return cells[name].replica(forebears=forebears, first_window=site.span(name)[0], since=since, **disk)
 
 
-def make_book(site, cells):
-    reads = Reads(cells)
-    return Book(lambda: site, reads), reads
+class Reader:
+    """One node's view."""
+
+    def __init__(self, site, cells):
+        self.reads = Reads(cells)
+        self.follower, self.past = Follower(lambda: site, self.reads), Past(lambda: site, self.reads)
+
+    async def look(self, now_s, end=None, limit=1000):
+        standing = await self.follower.standing(now_s)
+        page = await self.past.page(standing, lambda *key: True, 0, end, limit)
+        alerts = [alert for _, alert in standing.open]
+        return SimpleNamespace(standing=standing, open=alerts, page=page, recent=page.links)
+
+    def read(self, now_s, **page):
+        return asyncio.run(self.look(now_s, **page))
 
 
 def just_after(cell):

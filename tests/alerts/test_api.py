@@ -96,7 +96,7 @@ def test_verdicts_show_what_was_known_beside_its_correction(city):
 def test_every_cap_message_of_the_feed_and_its_references_can_be_fetched(city):
     async def story(get):
         entries = ElementTree.fromstring(await get("/v1/alerts/cap")).findall("{*}entry")
-        assert len(entries) == 6
+        assert len(entries) == 3, "the all-clears of a district that is over again are left out"
         for entry in entries:
             message = ElementTree.fromstring(await get(entry.find("{*}link").get("href")))
             assert ElementTree.tostring(message) == ElementTree.tostring(entry.find("{*}content")[0])

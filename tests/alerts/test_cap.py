@@ -1,11 +1,16 @@
 import re
 from xml.etree import ElementTree
 
+import numpy as np
 import pytest
 
 from tests.alerts.site import make_site
-from tests.alerts.town import UNKNOWN, open_alerts
+from tests.alerts.town import NORTH, UNKNOWN, WARY, open_alerts
 from vicinal.alerts.notify import cap
+from vicinal.alerts.notify.areas import outline, shapes_of
+from vicinal.alerts.state import Level
+from vicinal.alerts.views import Views
+from vicinal.core.configuration import District
 
 ALERT = """identifier sender sent status msgType source scope restriction addresses code note references
     incidents info"""
@@ -17,7 +22,11 @@ REQUIRED = "identifier sender sent status msgType scope category event urgency s
 
 def parse(site, link):
     """Checks the order of the schema's sequences, and returns each element's text."""
-    root = ElementTree.fromstring(cap.Writer(site, "city@example.org").message(link))
+    root = ElementTree.fromstring(
+        cap.Writer(
+            site, "city@example.org", Views(site.settings.timing, "http://map", site.shared.simulated)
+        ).message(link)
+    )
     assert root.tag == f"{{{cap.CAP}}}alert"
     for parent, order in ((root, ALERT), (root.find("{*}info"), INFO), (root.find(".//{*}area"), AREA)):
         places = [order.split().index(child.tag.partition("}")[2]) for child in parent]
@@ -68,8 +77,76 @@ def test_notices_corrections_and_withdrawals_are_valid_whatever_the_districts_na
     cell.run(6, only=None, **UNKNOWN)
     cell.revise(cell.window - 1, mean=40, only=None)
     cell.run(6, mean=40, only=None)
-    cell.watch = cell.replica(rules=[])
+    cell.run(3, mean=40, only=None)
+    cell.evaluator = cell.replica(rules=[])
     cell.run(1)
     messages = [parse(site, link) for link in cell.records()]
     assert [message["msgType"] for message in messages] == ["Alert", "Update", "Cancel"]
     assert {message["areaDesc"] for message in messages} == {f"District {name}"}
+
+
+def test_a_warning_is_possible_or_likely_and_the_all_clear_names_every_message(tmp_path):
+    site, cells = make_site(tmp_path, rules=(WARY,))
+    [cell], sent = cells.values(), {}
+    for windows, values in [
+        (1, {"mean": 34.9, "sd": 1, "observed": 0.5}),
+        *[(7, {"mean": 36}), (1, UNKNOWN)] * 4,
+    ]:
+        for _ in range(windows):
+            state = cell.run(1, **values)
+            message = parse(
+                site, cap.link_of((open_alerts(state) or open_alerts(state, Level.WARNING))[NORTH])
+            )
+            sent[message["identifier"]] = message
+    first, second, *_ = sent.values()
+    assert [(m["msgType"], m["certainty"]) for m in (first, second)] == [
+        ("Alert", "Possible"),
+        ("Update", "Observed"),
+    ]
+    cleared = parse(site, cell.run(6).records[0])
+    assert len(sent) > 6 and [each.split(",")[1] for each in cleared["references"].split()] == list(sent)
+    assert cleared["web"] == "http://map/#district=north&kind=temperature"
+
+
+def test_fed_readings_are_an_exercise_on_a_real_site(tmp_path):
+    site, cells = make_site(tmp_path)
+    [cell] = cells.values()
+    [alert] = open_alerts(cell.run(3, mean=50, simulated=True)).values()
+    assert parse(site, cap.link_of(alert))["status"] == "Exercise"
+
+
+def corners(text):
+    return np.array([corner.split(",") for corner in text.split()], float)
+
+
+@pytest.mark.parametrize("lon", [179.999, -179.999, 0.0, -70.0])
+@pytest.mark.parametrize("lat", [-16.8, 0.0, 78.2])
+def test_an_outline_is_small_and_has_its_sensors_wherever_it_is(lat, lon):
+    north, east = np.random.default_rng(0).uniform(-0.01, 0.01, (2, 50))
+    rings = [corners(text) for _, text in outline(lat + north, (lon + east + 180) % 360 - 180)]
+    assert len(rings) == 1 + (abs(lon) > 179)
+    for ring in rings:
+        assert (
+            (ring[0] == ring[-1]).all()
+            and np.ptp(ring, axis=0).max() <= 0.02
+            and abs(ring[:, 1]).max() <= 180
+        )
+    area = sum(
+        abs(r[:-1, 0] @ r[1:, 1] - r[1:, 0] @ r[:-1, 1]) / 2 for r in (ring - ring[0] for ring in rings)
+    )
+    assert 0.7 < area / 0.02**2 < 1
+
+
+def test_sensors_in_a_row_or_around_a_pole_get_a_circle():
+    assert outline(np.zeros(2), np.array([179.99, -179.99])) == [("circle", "0.00000,180.00000 1.21")]
+    [(tag, text)] = outline(np.full(3, -89.99), np.array([0.0, 120, -120]))
+    assert (tag, text[:9], text[-5:]) == ("circle", "-90.00000", " 1.21")
+
+
+def test_a_districts_own_boundary_is_used_without_its_holes():
+    square, hole = [(4, 50), (5, 50), (5, 51), (4, 50)], [(4.6, 50.1), (4.8, 50.1), (4.8, 50.2), (4.6, 50.1)]
+    configuration = type(
+        "Configuration", (), {"districts": {"north": District("Nord", [[square, hole], [hole]])}}
+    )()
+    first, _ = (corners(text) for _, text in shapes_of(configuration, "north"))
+    assert first.tolist() == [[50, 4], [50, 5], [51, 5], [50, 4]]

@@ -1,6 +1,7 @@
-"""Couriers against a webhook on loopback, and against a real Alertmanager."""
+"""Dispatchers against a webhook on loopback, and against a real Alertmanager."""
 
 import asyncio
+import base64
 import contextlib
 import json
 import shutil
@@ -12,14 +13,18 @@ import aiohttp
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer as Server
+from msgspec.structs import replace as edit
 
-from tests.alerts.site import make_book, make_site
-from tests.alerts.town import UNKNOWN
-from vicinal.alerts import query as book_module
-from vicinal.alerts.notify.dispatcher import Courier, Pace
-from vicinal.alerts.rules import AlertSettings
+from tests.alerts.site import Reads, just_after, make_site
+from tests.alerts.town import HEAT, UNKNOWN, WARY, broken
+from vicinal.alerts.notify import dispatcher
+from vicinal.alerts.notify.dispatcher import Dispatcher, Host
+from vicinal.alerts.notify.drill import send_test
+from vicinal.alerts.notify.outbox import Pace
+from vicinal.alerts.notify.receiver import DeliveryLog
+from vicinal.site.alerts_file import AlertSettings
 
-PACE = Pace(poll_s=0.02, resend_s=0.3, turn_s=0.5, retry_s_max=0.1, post_s_max=5)
+PACE = Pace(resend_s=0.3, rank_s=0.5, retry_s=0.02, retry_s_max=0.1, post_s_max=5)
 ALERTMANAGER = shutil.which("prometheus-alertmanager") or shutil.which("alertmanager")
 
 
@@ -40,7 +45,7 @@ class Hook:
 
     async def handle(self, request):
         message = json.loads(await request.read())
-        self.tries.append((request.headers.get("Idempotency-Key"), message))
+        self.tries.append((request.headers, message))
         if self.refuse(message):
             return web.Response(status=500)
         self.accepted.append(message)
@@ -55,126 +60,188 @@ class Hook:
 
 
 class Nodes:
-    """Three nodes' couriers over one cell."""
+    """Three nodes' dispatchers over one cell. Their clock is `late_s` after its newest window."""
 
-    def __init__(self, path, windows_ago=100, **settings):
+    def __init__(self, path, rule=HEAT, windows_ago=100, **settings):
         self.path, self.settings = path, AlertSettings(**{"webhook_watchdog_s": 0} | settings)
-        self.site, self.cells = make_site(path, windows_ago=windows_ago)
-        [self.cell] = self.cells.values()
-        self.running, self.reads = {}, {}
+        self.site, self.cells = make_site(path, rules=(rule,), windows_ago=windows_ago)
+        [(self.name, self.cell)] = self.cells.items()
+        self.names, self.running, self.late_s = self.site.cell(self.name).replicas, {}, 0
+        self.cell.on_commit = lambda: [each.wake() for each, _ in self.running.values()]
 
-    def start(self, *turns):
-        async def ask_peers():
-            return [status for courier, _ in self.running.values() for status in courier.status]
+    def start(self, *ranks):
+        async def ask(peer, receiver, keys):
+            found = self.running.get(self.names.index(peer))
+            return found[0].delivered(receiver, keys) if found else []
 
-        for turn in turns:
-            (data_dir := self.path / str(turn)).mkdir(exist_ok=True)
-            book, self.reads[turn] = make_book(self.site, self.cells)
-            courier = Courier(book, self.settings, data_dir, turn, ask_peers, PACE)
-            self.running[turn] = courier, asyncio.create_task(courier.run())
+        for rank in ranks:
+            (data_dir := self.path / str(rank)).mkdir(exist_ok=True)
+            host = Host(
+                self.site, self.names[rank], data_dir, Reads(self.cells), self.now_s, ask, self.newest
+            )
+            each = Dispatcher(host, self.settings, PACE)
+            self.running[rank] = each, asyncio.create_task(each.run())
 
-    async def stop(self, *turns):
-        for turn in turns or list(self.running):
-            (task := self.running.pop(turn)[1]).cancel()
+    def now_s(self):
+        return just_after(self.cell) + self.late_s
+
+    def newest(self):
+        return {self.name: self.cell.window - 1}
+
+    async def stop(self, *ranks):
+        for rank in ranks or list(self.running):
+            (task := self.running.pop(rank)[1]).cancel()
             with contextlib.suppress(asyncio.CancelledError):
                 await task
 
-    def all_know(self, count):
-        return all(len(courier.status[0].delivered) == count for courier, _ in self.running.values())
+    async def all_know(self, hook, count):
+        def know():
+            keys = [message["key"] for message in hook.accepted]
+            known = (each.delivered(each.receivers[0].id, keys) for each, _ in self.running.values())
+            return all(len(found) == count for found in known)
+
+        await until(know)
 
 
-def test_each_step_reaches_the_webhook_once_through_failovers(tmp_path):
-    async def story():
-        hook = Hook()
-        async with hook.server:
-            nodes = Nodes(tmp_path, webhooks=(hook.url,))
-            nodes.start(0, 1, 2)
-            nodes.cell.run(3, mean=36)
-            await until(lambda: nodes.all_know(1))
-            await nodes.stop(0)
-            nodes.cell.run(2, **UNKNOWN)
-            await until(lambda: nodes.all_know(2))
-            await nodes.stop(1)
-            shutil.rmtree(tmp_path / "0")
-            nodes.start(0)
-            nodes.cell.run(3)
-            await until(lambda: nodes.all_know(3))
-            await nodes.stop()
-        assert hook.events() == ["opened", "data_lost", "cleared"]
-        assert len({message["alert"]["id"] for message in hook.accepted}) == 1
+def with_webhook(story):
+    """Runs the story with a webhook and its nodes."""
 
-    asyncio.run(story())
+    def test(tmp_path):
+        async def run():
+            hook = Hook()
+            async with hook.server:
+                nodes = Nodes(tmp_path, WARY, webhooks=(hook.url,))
+                try:
+                    await story(hook, nodes)
+                finally:
+                    await nodes.stop()
+
+        asyncio.run(run())
+
+    return test
 
 
-def test_a_webhook_that_was_down_gets_everything_in_order_under_the_same_keys(tmp_path):
-    async def story():
-        hook = Hook()
-        hook.refuse = lambda message: True
-        async with hook.server:
-            nodes = Nodes(tmp_path, webhooks=(hook.url,))
-            nodes.start(0)
-            nodes.cell.run(3, mean=36)
-            await until(lambda: len(hook.tries) >= 2)
-            assert nodes.running[0][0].status[0].error == "it answered 500"
-            await nodes.stop()
-            nodes.cell.run(3)
-            nodes.cell.run(3, mean=36)
-            nodes.cell.revise(nodes.cell.window - 5, mean=40)
-            nodes.cell.run(5, mean=36)
-            hook.refuse = lambda message: False
-            nodes.start(1)
-            await until(lambda: len(hook.accepted) == 4)
-            await nodes.stop()
-        assert [message["event"] for message in hook.accepted] == [
-            "opened",
-            "cleared",
-            "opened",
-            "correction",
-        ]
-        assert all(key == message["key"] for key, message in hook.tries)
-        assert hook.tries[0][1] == hook.tries[1][1] == hook.accepted[0]
-
-    asyncio.run(story())
+@with_webhook
+async def test_each_step_reaches_the_webhook_once_through_failovers(hook, nodes):
+    nodes.start(0, 1, 2)
+    nodes.cell.run(3, mean=36)
+    await nodes.all_know(hook, 2)
+    await nodes.stop(0)
+    nodes.cell.run(2, **UNKNOWN)
+    await nodes.all_know(hook, 3)
+    await nodes.stop(1)
+    shutil.rmtree(nodes.path / "0")
+    nodes.start(0)
+    nodes.cell.run(6)
+    await nodes.all_know(hook, 4)
+    assert hook.events() == ["warned", "opened", "data_lost", "cleared"]
+    assert len({message["alert"]["id"] for message in hook.accepted}) == 1
+    assert all(headers["Idempotency-Key"] == message["key"] for headers, message in hook.tries)
+    for told in ("is over 35 °C", "36.0 °C (exact)", "100% of readings", "/#district=north&kind=temperature"):
+        assert told in hook.accepted[1]["text"]
 
 
-def test_a_restarted_node_repeats_nothing_and_a_refused_message_blocks_no_other(tmp_path):
-    async def story():
-        hook = Hook()
-        hook.refuse = lambda message: message["alert"]["district"] == "north"
-        async with hook.server:
-            nodes = Nodes(tmp_path, webhooks=(hook.url,))
-            nodes.start(0)
-            nodes.cell.run(3, mean=36, only=None)
-            await until(lambda: len(hook.tries) >= 3)
-            await nodes.stop()
-            nodes.start(0)
-            nodes.cell.run(3)
-            await until(lambda: "cleared" in hook.events())
-            await nodes.stop()
-        assert hook.events() == ["opened", "cleared"]
+@with_webhook
+async def test_an_all_clear_is_held_while_it_is_out_of_date_and_failures_are_logged(hook, nodes):
+    hook.refuse = lambda message: True
+    nodes.start(0)
+    nodes.cell.run(3, mean=36)
+    await until(lambda: len(hook.tries) >= 2)
+    assert nodes.running[0][0].receivers[0].error == "it answered 500"
+    nodes.cell.run(6)
+    nodes.cell.run(3, mean=36)
+    hook.refuse = lambda message: False
+    await until(lambda: len(hook.accepted) == 4 and nodes.running[0][0].receivers[0].error is None)
+    assert hook.events() == ["warned", "opened"] * 2
+    assert ["since ended" in message["text"] for message in hook.accepted] == [True, True, False, False]
+    nodes.cell.run(6)
+    await until(lambda: hook.events().count("cleared") == 2)
+    logged = list(DeliveryLog(nodes.path / "0").read(0, 2e9))
+    assert [(each.event, each.error) for each in logged[:2]] == [
+        ("warned", "it answered 500"),
+        ("warned", None),
+    ]
+    assert [each.key for each in logged[1:]] == [message["key"] for message in hook.accepted]
 
-    asyncio.run(story())
+
+@with_webhook
+async def test_a_node_that_is_behind_sends_no_all_clear_and_one_far_behind_sends_nothing(hook, nodes):
+    nodes.cell.run(3, mean=36)
+    nodes.cell.run(6)
+    nodes.late_s = 600
+    nodes.start(0)
+    await asyncio.sleep(3 * PACE.resend_s)
+    assert not hook.tries
+    nodes.late_s = 30
+    await nodes.all_know(hook, 2)
+    await asyncio.sleep(3 * PACE.resend_s)
+    assert hook.events() == ["warned", "opened"]
+    nodes.late_s = 0
+    await until(lambda: "cleared" in hook.events())
 
 
-def test_the_webhooks_watchdog_comes_only_while_windows_are_published(tmp_path):
-    async def story():
-        hook = Hook()
-        async with hook.server:
-            nodes = Nodes(tmp_path, webhooks=(hook.url,), webhook_watchdog_s=60)
-            nodes.start(0)
-            nodes.cell.run(3, mean=36)
-            await until(lambda: hook.accepted)
-            await asyncio.sleep(0.5)
-            assert len(hook.accepted) == 1
-            nodes.cell.run(97, mean=36)
-            await until(lambda: hook.accepted[-1]["event"] == "watchdog")
-            await nodes.stop()
+@with_webhook
+async def test_a_past_window_that_cannot_be_read_stops_nothing(hook, nodes):
+    nodes.cell.run(3, mean=36)
+    nodes.cell.run(50)
+    del nodes.cell.summaries[nodes.cell.records()[0].window]
+    nodes.start(0)
+    nodes.cell.run(3, mean=36)
+    await until(lambda: hook.events() == ["warned", "opened"])
 
-    asyncio.run(story())
+
+@with_webhook
+async def test_a_restarted_node_repeats_nothing_and_a_refused_message_blocks_no_other(hook, nodes):
+    hook.refuse = lambda message: message["alert"]["district"] == "north"
+    nodes.start(0)
+    nodes.cell.run(3, mean=36, only=None)
+    await until(lambda: len(hook.tries) >= 5)
+    await nodes.stop()
+    nodes.start(0)
+    nodes.cell.run(6)
+    await until(lambda: "cleared" in hook.events())
+    assert hook.events() == ["warned", "opened", "cleared"]
+
+
+@with_webhook
+async def test_a_notice_names_its_sensors_and_only_corrections_that_are_news_are_sent(hook, nodes):
+    nodes.start(0)
+    nodes.cell.run(2, mean=20, sd=9, observed=0.5)
+    nodes.cell.revise(nodes.cell.window - 2, mean=20)
+    nodes.cell.revise(nodes.cell.window - 1, mean=40)
+    nodes.cell.run(6, suspects=[broken(900, 0)])
+    await nodes.all_know(hook, 2)
+    notice, correction = sorted(hook.accepted, key=lambda message: message["event"], reverse=True)
+    assert (notice["event"], notice["alert"]["rule"]) == ("notice", "suspect") and "north-0-0" in notice[
+        "text"
+    ]
+    assert correction["correction"]["now"] == "over" and "No alert was open" in correction["text"]
+    assert len(nodes.cell.records()) == 2
+
+
+@with_webhook
+async def test_the_webhooks_watchdog_comes_only_while_windows_are_published(hook, nodes):
+    nodes.settings = edit(nodes.settings, webhook_watchdog_s=60)
+    nodes.cell.run(3)
+    nodes.late_s = 70
+    nodes.start(0)
+    await asyncio.sleep(3 * PACE.resend_s)
+    assert not hook.tries
+    nodes.late_s = 0
+    await until(lambda: hook.accepted and hook.accepted[-1]["event"] == "watchdog")
+
+
+@with_webhook
+async def test_any_password_is_sent_and_a_test_is_marked(hook, nodes):
+    settings = AlertSettings(webhooks=(hook.url.replace("//", "//ops:пароль%40€@"), hook.url + "/gone"))
+    assert [each.error for each in await send_test(settings, "http://map/")] == [None, "it answered 404"]
+    [(headers, message)] = hook.tries
+    assert base64.b64decode(headers["Authorization"].split()[1]).decode() == "ops:пароль@€"
+    assert (message["event"], message["simulated"], message["text"][:4]) == ("test", True, "TEST")
 
 
 CONFIG = """
-route: {{receiver: hook, group_by: [alertname], group_wait: 0s, group_interval: 1s}}
+route: {{receiver: hook, group_by: [alertname, severity], group_wait: 0s, group_interval: 1s}}
 receivers: [{{name: hook, webhook_configs: [{{url: "{url}", send_resolved: true}}]}}]
 """
 
@@ -199,20 +266,26 @@ async def alertmanagers(path, count):
 
 
 async def firing(url):
-    """Alerts by name, or None if Alertmanager is not up yet."""
+    """The alerts, or None if Alertmanager is not up yet."""
     with contextlib.suppress(aiohttp.ClientError):
         async with aiohttp.request("GET", url + "/api/v2/alerts") as answer:
-            alerts = await answer.json()
-        assert len({alert["labels"]["alertname"] for alert in alerts}) == len(alerts)
-        return {alert["labels"]["alertname"]: alert for alert in alerts}
+            return await answer.json()
 
 
-async def all_firing(urls, *names):
-    async def there():
-        return all([(alerts := await firing(url)) is not None and set(alerts) == set(names) for url in urls])
+async def all_firing(urls, *names, label="alertname"):
+    """Waits until these alone fire. Returns them by name."""
 
-    await until(there)
-    return await firing(urls[0])
+    async def listed(url):
+        alerts = await firing(url)
+        return alerts and [alert for alert in alerts if alert["labels"]["alertname"] != "watchdog"]
+
+    async def there(url):
+        alerts = await listed(url)
+        return alerts is not None and sorted(alert["labels"][label] for alert in alerts) == sorted(names)
+
+    for url in urls:
+        await until(lambda url=url: there(url))
+    return {alert["labels"][label]: alert for alert in await listed(urls[0])}
 
 
 def test_alertmanager_notifies_once_through_darkness_and_failover_and_resolves_on_evidence(tmp_path):
@@ -234,23 +307,47 @@ def test_alertmanager_notifies_once_through_darkness_and_failover_and_resolves_o
             dark = (await all_firing(urls, "heat", "dark"))["heat"]
             assert (dark["fingerprint"], dark["startsAt"]) == (first["fingerprint"], first["startsAt"])
             assert dark["annotations"]["lacking_data"] == "true"
-            await asyncio.sleep(1.5)
             await until(notified)
-            assert notified() == ["firing"]
+            await nodes.stop()
 
-            nodes.reads[2].down = set(nodes.cells)
-            await asyncio.sleep(0.2)
-            nodes.cell.revise(nodes.cell.window - 1, mean=40)
+            nodes.cell.revise(nodes.cell.window - 1, mean=20)
             nodes.cell.run(10)
             nodes.start(0)
             await all_firing(urls, "correction")
             await until(lambda: len(notified()) > 1)
-            await asyncio.sleep(3 * PACE.resend_s)
-            assert set(await firing(urls[0])) == {"correction"}
             assert notified() == ["firing", "resolved"]
             nodes.cell.run(3, mean=36)
             again = (await all_firing(urls, "heat", "correction"))["heat"]
             assert again["annotations"]["id"] != first["annotations"]["id"]
+            await nodes.stop()
+
+    asyncio.run(story())
+
+
+def test_in_alertmanager_a_warning_gives_way_to_its_alert_and_a_new_sender_leaves_nothing_firing(tmp_path):
+    async def story():
+        async with alertmanagers(tmp_path, 1) as (urls, _):
+            nodes = Nodes(tmp_path, WARY, alertmanagers=tuple(urls))
+            nodes.start(0)
+            nodes.cell.run(1, mean=36)
+            await all_firing(urls, "warning", label="severity")
+            nodes.cell.run(2, mean=36)
+            await all_firing(urls, "moderate", label="severity")
+            await nodes.stop()
+            nodes.settings = edit(nodes.settings, sender="town")
+            nodes.start(0)
+            await all_firing(urls, "town", label="sender")
+            nodes.cell.run(2, mean=20.6)
+
+            async def says_it_is_under():
+                summary = (await all_firing(urls, "heat"))["heat"]["annotations"]["summary"]
+                return "is now under" in summary and "20.6 °C" in summary
+
+            await until(says_it_is_under)
+            nodes.cell.run(4)
+            await all_firing(urls)
+            await send_test(nodes.settings, "http://map/")
+            await all_firing(urls, "test")
             await nodes.stop()
 
     asyncio.run(story())
@@ -261,9 +358,14 @@ def test_when_publishing_stops_every_alertmanager_loses_the_watchdog_but_no_aler
         async with alertmanagers(tmp_path, 2) as (urls, _):
             nodes = Nodes(tmp_path, windows_ago=3, alertmanagers=tuple(urls))
             nodes.cell.run(3, mean=36)
-            monkeypatch.setattr(book_module, "STALE_AFTER_S", time.time() + 4 - (nodes.cell.window + 1) * 10)
+            monkeypatch.setattr(dispatcher, "STALE_AFTER_S", time.time() + 4 - (nodes.cell.window + 1) * 10)
             nodes.start(0)
-            await all_firing(urls, "heat", "watchdog")
+
+            async def count_is(count):
+                return all([len(await firing(url)) == count for url in urls])
+
+            await until(lambda: count_is(2))
+            await until(lambda: count_is(1))
             heat = (await all_firing(urls, "heat"))["heat"]
             await nodes.stop()
             assert heat["endsAt"] > time.strftime("%Y-%m-%dT%H", time.gmtime(time.time() + 20 * 3600))

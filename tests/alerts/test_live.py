@@ -13,6 +13,7 @@ from vicinal.live.harness import LiveCity, prepare
 SETTINGS = """
 webhooks = ["{url}"]
 webhook_watchdog_s = 2
+default_rules = false
 
 [[rules]]
 name = "mild"
@@ -20,6 +21,7 @@ kind = "temperature"
 threshold = -50
 average_s = 2
 duration_s = 4
+warn = false
 """
 
 

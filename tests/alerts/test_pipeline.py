@@ -4,10 +4,10 @@ from dataclasses import replace
 
 import numpy as np
 
-from tests.alerts.town import open_alerts
-from vicinal.alerts.rules import Rule
+from tests.alerts.town import Cell, open_alerts
 from vicinal.alerts.state import Correction, Verdict, decode
 from vicinal.core.kinds import Kind
+from vicinal.core.rules import Rule
 from vicinal.core.timing import Timing
 from vicinal.recording.periods import Outage
 from vicinal.replay.run import Replay
@@ -15,7 +15,7 @@ from vicinal.synth.scenarios import build
 from vicinal.synth.weather import Fault, Release
 from vicinal.synth.world import World
 
-SMOKE = Rule("smoke", "pm25", 35.5, average_s=60, duration_s=30, clear_s=60)
+SMOKE = Rule("smoke", "pm25", 35.5, average_s=60, duration_s=30, clear_s=60, warn=False)
 CALM = build("calm", gateways=4, minutes=15, seed=3)
 CITY, START_S = CALM.city, CALM.start_s
 DISTRICT = CITY.district_ids[0]
@@ -40,9 +40,15 @@ def all_dark(start_s, end_s, late):
 
 
 def published(outages=(), **world):
-    """The first version of each window."""
+    """The first version of each window, with alerts that could read every stored version."""
     scenario = replace(CALM, world=World(CITY, 3, **world), outages=list(outages))
-    return [each.block for each in Replay(scenario, Timing(), rules=[SMOKE]) if each.frame]
+    replay, blocks = Replay(scenario, Timing(), rules=[SMOKE]), []
+    cell = Cell([SMOKE], replay.layouts[0])
+    replay.publishers[0].alerts = cell.evaluator
+    for each in replay:
+        cell.commit(each.block.summary)
+        blocks += [each.block] if each.frame else []
+    return blocks
 
 
 def states(blocks):
@@ -55,7 +61,7 @@ def test_a_blocked_sensor_raises_no_alert_but_a_real_plume_does():
     stuck = blocks[21:60]
     assert all(block.sensors.suspect[PM25[0]] for block in stuck)
     assert all(block.summary.districts.mean[Kind.PM25] > SMOKE.threshold for block in stuck)
-    assert not any(state.tracks for state in states(blocks[:60]))
+    assert {track.rule for state in states(blocks[:60]) for track in state.tracks} == {"suspect:pm25"}
     assert KEY in open_alerts(states(blocks)[80])
 
 
@@ -70,7 +76,7 @@ def test_a_plume_that_only_a_few_sensors_see_still_fires():
 def test_a_district_that_goes_dark_in_an_alert_gets_no_all_clear_and_no_second_firing():
     run = states(published(all_dark(400, 700, late=False), sources=[fire(100, 2000)]))
     assert {open_alerts(state)[KEY].id for state in run[39:]} == {open_alerts(run[39])[KEY].id}
-    assert all(open_alerts(state)[KEY].lacking_data for state in run[41:70])
+    assert all(open_alerts(state)[KEY].lacking_data for state in run[42:70])
     assert ("dark", DISTRICT) in open_alerts(run[60])
     assert not open_alerts(run[-1])[KEY].lacking_data
     assert {link.record.rule for state in run for link in state.records} == {"dark"}

@@ -1,6 +1,6 @@
 """Seeded schedules of plans, stalls, restarts and cells that cannot be read, judged by the history check.
 
-Each spell of faults is shorter than the chain's patience, so no event may be told twice.
+Each spell of faults is shorter than `LOOK_BACK_WINDOWS`, so no alert may end twice.
 """
 
 import asyncio
@@ -13,10 +13,10 @@ import msgspec
 import pytest
 from msgspec.structs import replace as edit
 
-from tests.alerts.site import add_plan, make_book, make_site, shared_watch
+from tests.alerts.site import Reader, add_plan, heir, make_site
 from tests.alerts.town import HEAT, Cell
-from vicinal.alerts.notify.snapshot import open_views
-from vicinal.alerts.state import decode
+from vicinal.alerts.notify.bulletin import Bulletin
+from vicinal.alerts.state import Alert, decode
 from vicinal.alerts.views import Views
 from vicinal.chaos.checkers.alerts import alerts_tell_one_story
 from vicinal.chaos.checkers.verdict import Findings
@@ -31,7 +31,9 @@ SEEDS = int(os.environ.get("ALERT_SCHEDULES", "40"))
 class Schedule:
     def __init__(self, path, seed):
         self.rng = rng = random.Random(seed)
-        site, cells = make_site(path, DISTRICTS, RULES, sensors_max=rng.choice([12, 24, 48]))
+        site, cells = make_site(
+            path, DISTRICTS, RULES, start=180_000_000, sensors_max=rng.choice([12, 24, 48])
+        )
         self.start = window = next(iter(cells.values())).window
         self.end = self.start + CALM + SPELLS * (SPELL + CALM)
         window += CALM
@@ -42,7 +44,7 @@ class Schedule:
         self.cells = {c.id: Cell(RULES, site.layout(c.id)) for plan in site.plans for c in plan.cells}
         """Their summaries are those that a majority can confirm."""
         self.decided, self.undecided, self.builders = {}, [], {}
-        self.readers = [make_book(site, self.cells) for _ in range(3)]
+        self.readers = [Reader(site, self.cells) for _ in range(3)]
         self.answers, self.counts = [], Counter()
 
     async def run(self):
@@ -63,46 +65,48 @@ class Schedule:
         """By either of two replicas, which may have restarted on an old disk, or be cut off from a cell."""
         rng, turn = self.rng, (name, self.rng.randrange(2))
         if turn not in self.builders or (faulty and rng.random() < 0.15):
-            self.builders[turn] = shared_watch(self.site, name, RULES), set()
-        watch, noted = self.builders[turn]
+            self.builders[turn] = heir(self.site, self.cells, name, hidden=range(1 << 48)), set()
+        evaluator, noted = self.builders[turn]
         cut_off = {cell for cell in self.cells if faulty and rng.random() < 0.15}
         begins, districts = self.site.span(name)[0], set(self.site.cell(name).districts)
         for cell, at in rng.sample(list(self.decided), len(self.decided)):
             ours = cell == name or (at < begins and districts.intersection(self.site.cell(cell).districts))
             if ours and (cell, at) not in noted and cell not in cut_off:
                 noted.add((cell, at))
-                watch.note(self.decided[cell, at], None if cell == name else self.cells[cell].layout)
+                evaluator.note(self.decided[cell, at], None if cell == name else self.cells[cell].layout)
         heat = {"mean": rng.choice([25, 40]), "only": rng.choice([None, None, *DISTRICTS])}
-        self.undecided.append((name, self.cells[name].build(window, watch, **heat)))
+        self.undecided.append((name, self.cells[name].build(window, evaluator, **heat)))
 
     async def read(self, number, window, faulty):
         rng, timing = self.rng, self.site.settings.timing
         if rng.random() < 0.3:
-            self.readers[number] = make_book(self.site, self.cells)
-        book, reads = self.readers[number]
+            self.readers[number] = Reader(self.site, self.cells)
+        reader = self.readers[number]
+        reads = reader.reads
         struck = [cell for cell in self.cells if faulty and rng.random() < rng.choice([0, 0.1, 0.5])]
         reads.down = {cell for cell in struck if rng.random() < 0.3}
         fresh = window - rng.randrange(4)
         reads.trusted = {cell: fresh for cell in struck if self.site.span(cell)[0] < fresh}
-        views = Views(timing)
+        views = Views(timing, "http://map")
         try:
-            standing = await book.standing(timing.close_s(window) + rng.choice([1, 1, -3600, 3600]))
+            seen = await reader.look(timing.close_s(window) + rng.choice([1, 1, -3600, 3600]))
         except Unavailable:
             assert faulty
             return
-        assert faulty or not standing.unavailable
-        try:
-            past, more = (await book.past(standing, lambda *key: True, 0, None, 1000))[0], None
-        except Unavailable:
-            assert faulty
-            past, more = [], "as with state=open"
-        self.counts["sure under faults"] += bool(struck) and not standing.unavailable
-        as_of = standing.as_of
-        answer = {"as_of": as_of and views.time(as_of), "unavailable": standing.unavailable, "next": more}
-        answer |= {"open": open_views(book, standing), "past": [views.record(link) for link in past]}
+        standing, past = seen.standing, [link for link in seen.recent if isinstance(link.record, Alert)]
+        unavailable = sorted(standing.unavailable | standing.doubtful | seen.page.unread)
+        assert faulty or not unavailable
+        self.counts["sure under faults"] += bool(struck) and not unavailable
+        answer = {
+            "as_of": standing.as_of and views.time(standing.as_of),
+            "unavailable": unavailable,
+            "next": None,
+        }
+        bulletin = Bulletin(0, standing, [], views, 0)
+        answer |= {"open": list(map(bulletin.view, seen.open)), "past": list(map(views.record, past))}
         when = len(self.answers)
         self.answers.append((SimpleNamespace(asked_s=when, done_s=when), msgspec.json.encode(answer)))
-        self.last = standing, past
+        self.last = seen.open, past
 
 
 @pytest.mark.parametrize("seed", range(SEEDS))
@@ -114,8 +118,10 @@ def test_every_node_tells_one_story_or_refuses(tmp_path, seed):
     assert findings.evidence["alerts"] >= 5 and schedule.counts["sure under faults"] >= 5
 
     states = [decode(summary.alerts) for summary in schedule.decided.values()]
-    closings = Counter(link.record.id for state in states for link in state.records)
+    closings = Counter(
+        link.record.id for state in states for link in state.records if isinstance(link.record, Alert)
+    )
     opened = {track.alert.id for state in states for track in state.tracks if track.alert}
-    standing, past = schedule.last
+    still_open, past = schedule.last
     assert set(closings.values()) == {1}
-    assert sorted(each.id for each in (*standing.open, *(link.record for link in past))) == sorted(opened)
+    assert sorted(each.id for each in (*still_open, *(link.record for link in past))) == sorted(opened)

@@ -7,8 +7,8 @@ from tests.alerts.site import add_plan
 from tests.alerts.town import open_alerts, town
 from tests.publisher.town import WINDOW, make_publisher, make_readings, reports
 from tests.site.cities import grid_city
-from vicinal.alerts.rules import DEFAULT_RULES
 from vicinal.alerts.state import decode
+from vicinal.core.rules import DEFAULT_RULES
 from vicinal.core.timing import Timing
 from vicinal.node.messages import worker as jobs
 from vicinal.node.rpc.peers import Legacy
@@ -47,7 +47,10 @@ def test_a_worker_that_started_on_an_empty_disk_keeps_the_alerts_of_before_a_lon
         return built.summary
 
     assert alerts_in(values[-1].summary)
-    assert alerts_in(asyncio.run(catch_up_and_build())) == alerts_in(values[-1].summary)
+    before, after = alerts_in(values[-1].summary), alerts_in(asyncio.run(catch_up_and_build()))
+    assert {key: (a.id, a.opening) for key, a in after.items()} == {
+        key: (a.id, a.opening) for key, a in before.items()
+    }
 
 
 def test_a_new_cells_worker_asks_again_for_a_window_that_its_forebear_decides_late(tmp_path):
@@ -55,11 +58,11 @@ def test_a_new_cells_worker_asks_again_for_a_window_that_its_forebear_decides_la
     [old], begins, late = site.plans[0].cells, WINDOW + 8, WINDOW + 5
     site = add_plan(site, ("north", "south"), begins)
     [new] = site.plans[1].cells
-    publisher, summaries = Publisher(site.layout(old.id), DEFAULT_RULES, shared=True), {}
+    publisher, summaries = Publisher(site.layout(old.id), DEFAULT_RULES), {}
     for window in range(WINDOW, begins):
         summaries[window] = publisher.build(window, None, [], [])[0]
         if window != late:
-            publisher.recall(summaries[window])
+            publisher.alerts.note(decode_summary(summaries[window]))
     decided, worker = set(summaries) - {late}, CellState(site, new.id, tmp_path / "data", Rosters(site))
 
     async def ask(node, cell, asked, timeout_s):
@@ -69,10 +72,10 @@ def test_a_new_cells_worker_asks_again_for_a_window_that_its_forebear_decides_la
     async def do(job):
         return worker.handle(job)
 
-    async def chained():
+    async def whole():
         await asyncio.sleep(0.05)
         built = worker.handle(jobs.Build(begins, None, [], []))
-        return decode(decode_summary(built.summary).alerts).chained
+        return not decode(decode_summary(built.summary).alerts).missed
 
     async def story():
         replica = SimpleNamespace(
@@ -82,10 +85,10 @@ def test_a_new_cells_worker_asks_again_for_a_window_that_its_forebear_decides_la
         )
         link = SimpleNamespace(do=do, history_windows=SPAN, run=lambda _, beside: beside())
         running = asyncio.create_task(LifelongBuilder(link, site, ask, lambda: False).run(replica))
-        assert not await chained()
+        assert not await whole()
         decided.add(late)
         async with asyncio.timeout(60):
-            while not await chained():
+            while not await whole():
                 assert not running.done()
         running.cancel()
 

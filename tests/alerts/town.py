@@ -1,21 +1,23 @@
 """A small town whose district results are written by hand, and a cell that publishes them."""
 
+from copy import copy
 from dataclasses import replace
 
 import numpy as np
 
-from vicinal.alerts.evaluator import Watch
-from vicinal.alerts.rules import Rule
-from vicinal.alerts.state import decode
-from vicinal.alerts.verdicts import lines_of
+from vicinal.alerts.evaluator import Evaluator
+from vicinal.alerts.state import Level, decode
 from vicinal.core.city import City
 from vicinal.core.layout import Layout
+from vicinal.core.rules import Rule
 from vicinal.core.spread import NORMAL_CURVE
-from vicinal.core.timing import Timing
-from vicinal.results.block import DistrictRows, Summary
+from vicinal.core.timing import SPAN, Timing
+from vicinal.results.block import Cause, DistrictRows, Heard, Summary, Suspects
 
 START = 180_000_000
-HEAT = Rule("heat", "temperature", 35.0, average_s=10, duration_s=30, clear_s=30)
+HEAT = Rule("heat", "temperature", 35.0, average_s=10, duration_s=30, clear_s=30, warn=False)
+WARY = Rule("heat", "temperature", 35.0, average_s=10, duration_s=30, clear_s=60)
+NORTH = ("heat", "north")
 UNKNOWN = {"mean": np.nan, "observed": 0.0}
 
 
@@ -33,22 +35,82 @@ def town(districts=("north", "south"), timing=None, kinds=(0, 1, 2), each=4):
     return Layout(city, len(city), timing or Timing())
 
 
-def rows(layout, mean=20.0, sd=0.0, observed=1.0, version=1, clean=None, fleeting=0.0, only=None):
-    """Every row at `mean`; or with `only`, that district's rows, and the rest exact at 20."""
-    chosen = np.array([only in (None, layout.city.district_ids[d]) for d in layout.total_district])
-    means = np.where(chosen, mean, 20.0)
-    offsets = np.where(chosen, sd, 0.0)[:, None, None] * NORMAL_CURVE
-    return DistrictRows(
+def summary_of(
+    layout,
+    window,
+    mean=20.0,
+    sd=0.0,
+    observed=1.0,
+    version=1,
+    only=None,
+    *,
+    heard=np.nan,
+    suspects=(),
+    reporting=None,
+    simulated=False,
+):
+    """Every row at `mean`; or with `only`, that district's rows, and the rest exact at 20.
+
+    `suspects` are (read, since, cause) for a row's first sensors, and `mean` is then the screened value.
+    `heard` is the mean of the sensors that were heard. Gateways report if there are readings, or `reporting`.
+    """
+    city, size = layout.city, layout.total_size
+    chosen = np.array([only in (None, city.district_ids[d]) for d in layout.total_district])
+    means, share = np.where(chosen, mean, 20.0), np.where(chosen, observed, 1.0)
+    rows = DistrictRows(
         mean=means,
-        count=(np.where(chosen, observed, 1.0) * layout.total_size * layout.timing.readings).astype(int),
+        count=np.rint(share * size * layout.timing.readings).astype(int),
         reason=np.where(np.isnan(means), 2, 0),
-        suspect=chosen & (clean is not None),
+        suspect=chosen & bool(suspects),
         version=np.where(chosen, version, 1),
-        offsets=offsets,
-        fleeting_sd=np.where(chosen, fleeting, 0.0),
-        clean_mean=means if clean is None else np.where(chosen, clean, means),
-        clean_offsets=offsets,
+        offsets=np.where(chosen, sd, 0.0)[:, None, None] * NORMAL_CURVE,
+        fleeting_sd=np.zeros(len(size)),
     )
+    quiet = not (observed > 0 if reporting is None else reporting)
+    silent = np.unique(city.gateway[layout.row_sensor[chosen[layout.row_total] & quiet]])
+    sensors = np.ceil(share * size).astype(int) if reporting is None else np.minimum(rows.count, size)
+    live = Heard(sensors, np.where(np.isnan(means), heard, means), chosen & simulated)
+    summary = Summary(window, rows, silent, b"", heard=live)
+    if not suspects:
+        return summary
+    listed = sorted(
+        (np.flatnonzero(layout.row_total == total)[place], cause, since, read, mean)
+        for total in np.flatnonzero(chosen)
+        for place, (read, since, cause) in enumerate(suspects)
+    )
+    as_read = means + chosen * sum(read - mean for read, _, _ in suspects) / size
+    found = Suspects(*map(np.array, zip(*listed, strict=True)))
+    return replace(summary, districts=replace(rows, mean=as_read), screened=rows, suspects=found)
+
+
+def broken(read, since, cause=Cause.APART):
+    return read, since, cause
+
+
+class Disk:
+    """An `alerts.history.History` over some of a cell's windows, and over earlier cells."""
+
+    site_id = "site"
+
+    def __init__(self, cell, hidden=(), forebears=(), first_window=0, since=None):
+        self.cells, self.hidden, self.first_window = [*forebears, cell], copy(hidden), first_window
+        self.since = since or dict.fromkeys(cell.layout.city.district_ids, 0)
+
+    def summaries(self, first, end):
+        for window in sorted(self.serials(first, end)):
+            yield from (
+                (cell.summaries[window], cell.layout) for cell in self.cells if window in cell.summaries
+            )
+
+    def serials(self, first, end):
+        held = {w for cell in self.cells for w in cell.summaries if first <= w < end and w not in self.hidden}
+        return {w: sum(cell.serials.get(w, 0) for cell in self.cells) for w in held}
+
+    def digests(self):
+        found = {}
+        for window, serial in self.serials(0, 1 << 48).items():
+            found[window // SPAN] = found.get(window // SPAN, 0) + serial
+        return found
 
 
 class Cell:
@@ -56,43 +118,52 @@ class Cell:
 
     def __init__(self, rules=(HEAT,), layout=None, window=START):
         self.layout, self.rules, self.window = layout or town(), rules, window
-        self.watch = Watch(self.layout, rules)
-        self.summaries, self.serials = {}, {}
+        self.summaries, self.serials, self.on_commit = {}, {}, lambda: None
+        self.evaluator = self.replica()
 
-    def build(self, window, watch=None, **values):
-        districts = rows(self.layout, **{"only": "north"} | values)
-        return Summary(window, districts, np.array([], int), (watch or self.watch).decide(window, districts))
+    def build(self, window, evaluator=None, **values):
+        summary = summary_of(self.layout, window, **{"only": "north"} | values)
+        return replace(summary, alerts=(evaluator or self.evaluator).decide(summary))
 
     def commit(self, summary):
         self.summaries[summary.window] = summary
         self.serials[summary.window] = self.serials.get(summary.window, 0) + 1
-        self.watch.note(summary)
         self.window = max(self.window, summary.window + 1)
+        self.evaluator.note(summary)
+        self.evaluator.review()
+        self.on_commit()
         return decode(summary.alerts)
 
     def run(self, windows, **values):
         return [self.commit(self.build(self.window, **values)) for _ in range(windows)][-1]
 
     def revise(self, window, **values):
-        old = self.summaries[window]
-        districts = rows(self.layout, **{"only": "north", "version": self.serials[window] + 1} | values)
-        alerts = self.watch.correct(window, districts, old.alerts)
-        return self.commit(replace(old, districts=districts, alerts=alerts))
+        summary = summary_of(
+            self.layout, window, **{"only": "north", "version": self.serials[window] + 1} | values
+        )
+        return self.commit(replace(summary, alerts=self.summaries[window].alerts))
 
-    def replica(self, windows=None, rules=None):
-        """A new process that has read these windows: by default, as many as it asks for."""
-        watch = Watch(self.layout, self.rules if rules is None else rules)
-        for window in sorted(self.summaries)[-watch.history_windows :] if windows is None else windows:
-            watch.note(self.summaries[window])
-        return watch
+    def replica(self, rules=None, **disk):
+        """A new process, on a disk that has every window but the `hidden`."""
+        evaluator = Evaluator(self.layout, self.rules if rules is None else rules, Disk(self, **disk))
+        evaluator.review()
+        return evaluator
+
+    def cut_off(self):
+        """A new process that sees only what has been committed so far."""
+        return self.replica(hidden=range(self.window, self.window + 500))
 
     def judged(self, state, rule="heat", district="north"):
-        keys = [(terms.name, name) for terms, name, _ in lines_of(self.layout, state.rules)]
+        keys = [(terms.name, name) for terms, name in state.lines.keys(state.rules)]
         return state.judged[keys.index((rule, district))]
 
     def records(self):
         return [link for _, s in sorted(self.summaries.items()) for link in decode(s.alerts).records]
 
 
-def open_alerts(state):
-    return {(track.rule, track.district): track.alert for track in state.tracks if track.alert}
+def open_alerts(state, level=Level.ALERT):
+    return {track.key: track.alert for track in state.tracks if track.alert and track.level == level}
+
+
+def events(alert):
+    return [step.event.value for step in alert.steps]

@@ -110,10 +110,30 @@ def windows(path):
 
 
 def alerts(path):
+    """In the fields that 0.1.0 had."""
+
+    def known(each):
+        return astuple(each)[:6]
+
+    def terms(each):
+        return each and astuple(each)[:7]
+
+    def record(each):
+        if isinstance(each, state.Correction):
+            return [1, *astuple(each)[:3], terms(each.terms), *astuple(each)[4:8], known(each.known)]
+        steps = each and [[s.number, s.event, known(s.known), s.lacking_data] for s in each.steps]
+        return each and [0, *astuple(each)[:3], terms(each.terms), steps]
+
     states = [state.decode(block.summary.alerts) for block in blocks_of(*opened(path))]
     return plain(
         [
-            [s.window, s.chained, s.verdicts, [[t.phase, t.alert] for t in s.tracks], s.records]
+            [
+                s.window,
+                s.live and not s.missed,
+                s.verdicts,
+                [[t.phase, record(t.alert)] for t in s.tracks],
+                [[link.window, link.previous, record(link.record)] for link in s.records],
+            ]
             for s in states[::6] + [s for s in states if s.records]
         ]
     )

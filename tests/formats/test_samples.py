@@ -9,7 +9,7 @@ import shutil
 import pytest
 
 from tests.formats.reading import EXPECTED, NODE, SAMPLES, VIEWS, opened
-from vicinal.alerts.rules import DEFAULT_RULES
+from vicinal.core.rules import DEFAULT_RULES
 from vicinal.publisher.publisher import Publisher
 from vicinal.storage import checkpoint
 

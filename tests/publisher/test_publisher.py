@@ -110,7 +110,7 @@ def test_late_data_raises_the_version_of_a_result_over_several_windows():
 def test_a_failing_estimator_and_failing_alerts_do_not_hold_back_real_readings(caplog):
     publisher = make_publisher(LAYOUT)
     publisher.estimator.estimate = publisher.estimator.observe = publisher.estimator.learn = fail
-    publisher.watch.decide = publisher.watch.correct = publisher.watch.note = fail
+    publisher.alerts.decide = publisher.alerts.revised = publisher.alerts.note = fail
     block = publisher.build(WINDOW, None, reports(LAYOUT, READINGS, without=[0]), [])
     outcomes = {(row["status"], row["reason"]) for row in seen_by_reader(LAYOUT, block).values()}
     assert outcomes == {("exact", None), ("unknown", "failed")}

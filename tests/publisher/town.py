@@ -2,11 +2,11 @@
 
 import numpy as np
 
-from vicinal.alerts.rules import DEFAULT_RULES
 from vicinal.core.city import City
 from vicinal.core.estimates import Estimates, Evidence, Hole, Reason
 from vicinal.core.kinds import LEQ
 from vicinal.core.layout import Layout
+from vicinal.core.rules import DEFAULT_RULES
 from vicinal.core.spread import NORMAL_CURVE
 from vicinal.gateway.windowing.aggregate import Closer
 from vicinal.publisher.publisher import Publisher

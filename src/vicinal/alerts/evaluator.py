@@ -1,243 +1,225 @@
 """Decides one cell's alerts, a window at a time.
 
-Everything here follows from committed summaries, so any replica can publish the next window. `decide`
-and `correct` change nothing, since their block may lose the vote.
+Everything here follows from committed summaries, so any replica can publish the next window. It never waits
+for a window that it lacks: an alert told twice is better than one missed, and `merge` joins the tellings.
 """
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections import deque
+from collections.abc import Mapping, Sequence
 from functools import partial
 
 import numpy as np
 from msgspec.structs import replace
-from numpy.typing import NDArray
 
-from vicinal.alerts import chain, lifecycle
-from vicinal.alerts.chain import PATIENCE_WINDOWS, Chain, Place
-from vicinal.alerts.corrections import Unannounced
-from vicinal.alerts.ledger import Key, is_lasting
-from vicinal.alerts.lifecycle import Policy
-from vicinal.alerts.rules import DARK, DEFAULT_RULES, Rule
+from vicinal.alerts.assessment import Assessment
+from vicinal.alerts.corrections import Reviewer, may_differ
+from vicinal.alerts.history import History
+from vicinal.alerts.merge import LOOK_BACK_WINDOWS, is_lasting, merge_into
+from vicinal.alerts.recent import Recent
 from vicinal.alerts.state import (
-    JUDGED,
-    Change,
-    Event,
-    Known,
+    Alert,
+    Key,
     Link,
     Phase,
     State,
     Track,
-    Verdict,
     decode,
     encode,
 )
 from vicinal.alerts.verdicts import Judge, lines_of, terms_of, windows_in
-from vicinal.core.arrays import Bools
-from vicinal.core.estimates import Reason
-from vicinal.core.kinds import LEQ
 from vicinal.core.layout import Layout
-from vicinal.results.block import DistrictRows, Summary
+from vicinal.core.rules import DEFAULT_RULES, Rule
+from vicinal.core.timing import FOREVER, SPAN
+from vicinal.results.block import Summary
 
-DARK_AFTER_S = 60
-TRUST_AFTER_S = 60
-VERDICTS = tuple(Verdict)
+MEMORY_S = 1800
+"""Holds are counted over at least this long."""
 
 
-class Watch:
+class Evaluator:
     def __init__(
-        self,
-        layout: Layout,
-        rules: Sequence[Rule] = DEFAULT_RULES,
-        shared: bool = False,
-        since: Mapping[str, int] | None = None,
+        self, layout: Layout, rules: Sequence[Rule] = DEFAULT_RULES, history: History | None = None
     ) -> None:
-        """`shared` says that others publish this cell too, so a window not yet seen may hold anything.
-
-        A cell that follows others is given `since`: see `lines.inherited_since`.
-        """
-        self._shared = shared
-        self._era, self._begun = 0, since is not None
-        self._layout = layout
-        self._terms = tuple(map(terms_of, rules))
-        self._judge = Judge(layout, self._terms)
-        self._districts, self._row_district = np.unique(layout.total_district, return_inverse=True)
-        names = [layout.city.district_ids[district] for district in self._districts.tolist()]
-        self._keys = [(terms.name, name) for terms, name, _ in self._judge.lines] + [(DARK, n) for n in names]
-        self._line = {key: line for line, key in enumerate(self._keys)}
-        windows = partial(windows_in, layout)
-        trust = windows(TRUST_AFTER_S)
-        self._policies = {DARK: Policy(None, windows(DARK_AFTER_S), trust, trust)} | {
-            rule.name: Policy(terms, windows(rule.duration_s), windows(rule.clear_s), trust)
-            for rule, terms in zip(rules, self._terms, strict=True)
-        }
-        self._chains = {name: Chain(since[name] if since else 0) for name in names}
-        self._origin: int | None = None
-        self._unannounced = Unannounced(layout.timing.window_s)
-
-    @property
-    def history_windows(self) -> int:
-        """How many of the newest summaries to `note` at start-up. With fewer, verdicts are less sure."""
-        return max([average.windows for average in self._judge.averages], default=1) + 2
+        """With a `history` it reads what it needs from there, and issues corrections."""
+        self._layout, self._history = layout, history
+        terms = tuple(terms_of(rule, layout) for rule in rules)
+        self._judge = judge = Judge(
+            layout, terms, lines_of(layout, terms, [rule.districts for rule in rules])
+        )
+        holds = (max(2 * rule.duration_s, 2 * rule.clear_s) for rule in rules)
+        self._recent = Recent(judge, max(windows_in(layout, max([MEMORY_S, *holds])), LOOK_BACK_WINDOWS) + 2)
+        self.reach = max(self._recent.length, judge.reach)
+        """How many windows back it looks."""
+        self._tracks: dict[Key, Track] = {}
+        self._newest = -1
+        """Of the live windows that were noted."""
+        self._root: int | None = None
+        """The oldest that needs none before it: its builder had missed nothing, or began the site."""
+        self._serials: Mapping[int, int] = {}
+        self._noted: dict[int, set[int]] = {}
+        self._proposals: deque[tuple[int, dict[str, Alert]]] = deque(maxlen=LOOK_BACK_WINDOWS)
+        self._reviewer = Reviewer(judge, history, self._tracks) if history else None
+        self._reviewed = -1
+        self._is_warm = False
 
     def note(self, summary: Summary, layout: Layout | None = None) -> None:
-        """Takes every committed summary, in any order. For one of an earlier cell, pass its `layout`."""
-        layout = layout or self._layout
-        for average in self._judge.averages:
-            average.note(summary.window, summary.districts, layout)
-        state, chains = decode(summary.alerts), self._chains
-        if inherited := layout is not self._layout:
-            held = {layout.city.district_ids[district] for district in set(layout.total_district.tolist())}
-            chains = {
-                name: chains[name] for name in held & chains.keys() if chains[name].first <= summary.window
-            }
-        chain.note(chains, summary.window, state)
-        if state is None:
+        """Takes committed summaries in any order. Pass the `layout` of one that has another."""
+        window, layout = summary.window, layout or self._layout
+        edition = hash((summary.districts.version.tobytes(), summary.alerts))
+        if edition in self._noted.setdefault(window, set()):
             return
-        self._era = max(self._era, state.era)
-        self._begun |= state.live and state.begun
-        if inherited:
-            state = replace(state, changes=tuple(c for c in state.changes if c.district in chains))
-        elif state.live:
-            self._origin = state.origin if self._origin is None else min(self._origin, state.origin)
-        self._unannounced.note(state, self._tracks)
+        self._noted[window].add(edition)
+        if len(self._noted) > 2 * self.reach:
+            del self._noted[min(self._noted)]
+        sample = self._judge.sampler.sample(summary, layout)
+        self._judge.note(window, sample)
+        self._recent.note_sample(window, sample, whole=not self._is_inherited(window))
+        if (state := decode(summary.alerts)) is None:
+            return
+        ours, theirs = self._judge.match(state, layout)
+        marks = np.frombuffer(state.marks, np.uint8) if state.marks else np.zeros(len(state.judged), np.uint8)
+        self._recent.note_verdicts(window, ours, state.judged["verdict"][theirs], marks[theirs])
+        if state.live:
+            self._note_tracks(state)
+        if self._reviewer:
+            self._reviewer.note(state)
+            if may_differ(summary, state):
+                self._reviewer.touch(window, window, max(window, self._newest))
 
-    def owed(self, begins: int) -> int | None:
-        """The oldest window of the cells before `begins` that alerts may still be waiting for."""
-        waiting = [each for each in self._chains.values() if each.run_before(begins) is not None]
-        return min((each.head + 1 for each in waiting), default=None)
+    def review(self) -> None:
+        """Call it between windows. The first call reads the history, and later ones look for corrections."""
+        if not self._is_warm:
+            self._pull(self._newest + 1)
+        elif self._reviewer and self._newest > self._reviewed:
+            self._reviewed = self._newest
+            self._pull(self._newest + 1)
+            self._reviewer.work(self._newest, self._followed_from(self._newest + 1))
 
-    def wanted(self, window: int) -> list[int]:
-        """The windows to `note` before `correct` can judge this one in full."""
-        return sorted(
-            {
-                earlier
-                for average in self._judge.averages
-                for earlier in range(max(0, window - average.windows + 1), window)
-                if not average.holds(earlier)
-            }
+    def decide(self, summary: Summary) -> bytes:
+        """The state for a block's first version, which may yet lose the vote."""
+        window, judge = summary.window, self._judge
+        if window > self._newest:
+            self._pull(window + 1)
+        now = Assessment(judge, self._recent, self._tracks, summary)
+        as_read = now.judgement.as_read
+        state = State(
+            window,
+            window > self._newest,
+            judge.rules,
+            now.judgement.judged.tobytes(),
+            lines=judge.lines,
+            marks=now.marks.tobytes(),
+            as_read=b"" if np.isnan(as_read).all() else as_read.astype("<f4").tobytes(),
         )
-
-    def lacks_since(self, window: int) -> int | None:
-        """If this window cannot yet move alerts on, the oldest window that is worth a `note` now.
-
-        A long gap is read in full when it is met and before it is given up, not in each window between.
-        """
-        if (place := self._place(window)) == Place.NEXT:
-            return None
-        chains = self._chains.values()
-        head = min(each.head for each in chains)
-        waiting = place == Place.APART and head >= 0 and all(each.holds(window - 1) for each in chains)
-        return max(head + 1, window - 2 * PATIENCE_WINDOWS) if waiting else head + 1
-
-    def decide(self, window: int, districts: DistrictRows) -> bytes:
-        """The state for a block's first version."""
-        judged = self._judge.judge(window, districts)
-        origin = window if self._origin is None else self._origin
-        state = State(window, window > self._newest, origin, self._terms, judged.tobytes())
         if not state.live:
             return encode(state)
-        tracks, records = self._tracks, []
-        if (place := self._place(window)) != Place.NEXT:
-            apart = place == Place.APART
-            era = window if self._begun and not apart else self._era
-            begun = self._begun or not apart
-            return encode(replace(state, tracks=_kept(tracks), apart=apart, era=era, begun=begun))
-        for key, track, record in self._advance(window, districts, judged, origin):
-            opened = track.alert is not None and track.alert.steps[0].known.window == window
-            tracks[key] = replace(track, era=self._era) if opened or record else track
+        missed = self._has_missed(window)
+        state = replace(state, founding=not (self._noted or (self._history and self._history.first_window)))
+        tracks, records = dict(self._tracks), list[Link]()
+        for track, record in now.advance(partial(self._series, window), may_end=not missed):
+            tracks[track.key] = track
             records += [record] if record else []
-        for key in self._unannounced.due(window):
-            tracks[key], issued = self._unannounced.announce(tracks.get(key) or Track(*key), window)
-            records += issued
-        return encode(replace(state, tracks=_kept(tracks), records=tuple(records), era=self._era))
-
-    def correct(self, window: int, districts: DistrictRows, previous: bytes) -> bytes:
-        """The state for a revision: `previous`, plus any verdict that late data has changed to a sure one."""
-        if (state := decode(previous)) is None:
-            return previous
-        judged = self._judge.judge(window, districts)
-        standing = self._standing(state, judged)
-        changed = (judged["verdict"] != standing) & (judged["verdict"] != Verdict.UNDECIDED.value)
-        changed &= districts.version[self._judge.rows] > 1
-        if not changed.any():
-            return previous
-        changes = [
-            Change(
-                self._keys[line][0],
-                self._keys[line][1],
-                VERDICTS[standing[line]],
-                VERDICTS[judged["verdict"][line]],
-                Known.of(window, judged[line]),
-                noticed=max(window, self._newest),
+        self._keep_to_proposals(window, tracks)
+        self._recent.propose(window, now.judgement.judged["verdict"])
+        if self._reviewer:
+            records += () if missed else self._corrections(self._reviewer, window, tracks)
+            announced = {(r.first, r.last) for link in records if not isinstance(r := link.record, Alert)}
+            state = replace(
+                state, unreviewed=tuple(s for s in self._reviewer.unreviewed if s not in announced)
             )
-            for line in np.flatnonzero(changed).tolist()
-        ]
-        return encode(replace(state, changes=(*state.changes, *changes)))
+        kept = (
+            track for _, track in sorted(tracks.items()) if track.phase != Phase.QUIET or is_lasting(track)
+        )
+        return encode(replace(state, tracks=tuple(kept), records=tuple(records), missed=missed))
 
-    @property
-    def _newest(self) -> int:
-        return max(each.window for each in self._chains.values())
+    def revised(self, previous: bytes) -> bytes:
+        """The state for a revision. It changes only from format 1, whose corrected verdicts are now stale."""
+        if (state := decode(previous)) is None or state.lines is not None:
+            return previous
+        return encode(replace(state, lines=lines_of(self._layout, state.rules), changes=()))
 
-    @property
-    def _tracks(self) -> dict[Key, Track]:
-        return {key: track for each in self._chains.values() for key, track in each.tracks.items()}
+    def _is_inherited(self, window: int) -> bool:
+        return self._history is not None and window < self._history.first_window
 
-    def _place(self, window: int) -> Place:
-        if not self._shared:
-            return Place.NEXT
-        return max(each.place(window, self._begun) for each in self._chains.values())
+    def _has_missed(self, window: int) -> bool:
+        history = self._history
+        first = max(0 if self._root is None else self._root, window - LOOK_BACK_WINDOWS)
+        return not self._recent.holds(first, window, history.since if history else {})
 
-    def _standing(self, state: State, judged: NDArray[np.void]) -> NDArray[np.uint8]:
-        """Each line's verdict on record. A rule that has been edited since cannot correct it."""
-        standing: NDArray[np.uint8] = state.judged["verdict"].copy()
-        if state.rules != self._terms:
-            recorded = dict(zip(lines_of(self._layout, state.rules), standing.tolist(), strict=True))
-            lines = zip(self._judge.lines, judged["verdict"].tolist(), strict=True)
-            standing = np.array([recorded.get(line, verdict) for line, verdict in lines], np.uint8)
-        unedited = {terms.name for terms in state.rules if terms in self._terms}
-        for change in state.changes:
-            if change.rule in unedited:
-                standing[self._line[change.rule, change.district]] = change.now
-        return standing
+    def _series(self, window: int, district: str) -> str:
+        """With the day in it, an id is not used again soon even if a track's past is lost."""
+        history, day = self._history, self._layout.timing.start_s(window) // 86_400
+        return f"{history.site_id} {history.since.get(district)} {day}" if history else str(day)
 
-    def _advance(
-        self, window: int, districts: DistrictRows, judged: NDArray[np.void], origin: int
-    ) -> Iterator[tuple[Key, Track, Link | None]]:
-        rows = self._judge.rows
-        blind = (districts.reason[rows] != Reason.KNOWN.value) | np.isnan(districts.clean_mean[rows])
-        lacking = blind | (districts.count[rows] == 0) | np.isnan(judged["mean"])
-        judged = np.concatenate([judged, self._darkness(districts, blind)])
-        verdicts, lacks = judged["verdict"].tolist(), lacking.tolist() + [False] * len(self._districts)
+    def _note_tracks(self, state: State) -> None:
+        window, history = state.window, self._history
+        tracks: Sequence[Track] = state.tracks
+        if history and self._is_inherited(window):
+            tracks = [track for track in tracks if history.since.get(track.district, FOREVER) <= window]
+        merge_into(self._tracks, tracks, newer=window > self._newest)
+        self._newest = max(self._newest, window)
+        if state.founding or not state.missed:
+            self._root = window if self._root is None else min(self._root, window)
+        self._proposals = deque((p for p in self._proposals if p[0] != window), LOOK_BACK_WINDOWS)
 
-        over = np.flatnonzero(judged["verdict"] == Verdict.OVER.value).tolist()
-        tracks = self._tracks
-        stirring = {key for key, track in tracks.items() if track.phase != Phase.QUIET}
-        for key in sorted(stirring.union(self._keys[line] for line in over)):
-            track = tracks.get(key) or Track(*key)
-            if (line := self._line.get(key)) is None:
-                yield key, *lifecycle.close(track, Event.WITHDRAWN, Known(window))
+    def _followed_from(self, end: int) -> int:
+        return max(0, end - self.reach) // SPAN * SPAN
+
+    def _warm(self, history: History) -> None:
+        if (newest := _newest_before(history, FOREVER)) is None:
+            return
+        self._serials = history.serials(self._followed_from(newest + 1), newest + 1)
+        for summary, layout in history.summaries(newest + 1 - self.reach, newest + 1):
+            self.note(summary, layout)
+            if summary.window == newest and self._reviewer and (state := decode(summary.alerts)):
+                for first, last in state.unreviewed:
+                    self._reviewer.touch(first, last, newest)
+
+    def _pull(self, end: int) -> None:
+        """Notes what has reached the disk since the last look, and after a long gap what came before it."""
+        if (history := self._history) is None:
+            return
+        if not self._is_warm:
+            self._is_warm = True
+            self._warm(history)
+            end = max(end, self._newest + 1)
+        known, first = self._serials, self._followed_from(end)
+        self._serials = history.serials(first, end)
+        wanted = [window for window, serial in self._serials.items() if known.get(window) != serial]
+        if self._has_missed(end - 1):
+            last = _newest_before(history, first)
+            wanted += [last] if last is not None and last not in self._noted else []
+        wanted.sort()
+        for run in np.split(wanted, np.flatnonzero(np.diff(wanted) > 1) + 1) if wanted else ():
+            for summary, layout in history.summaries(int(run[0]), int(run[-1]) + 1):
+                self.note(summary, layout)
+
+    def _keep_to_proposals(self, window: int, tracks: dict[Key, Track]) -> None:
+        """After a stall, several windows are built before any is decided. Only one of them opens an alert."""
+        begun = {}
+        for key, track in tracks.items():
+            if (alert := track.alert) is None or (alert.opening or alert.steps[0]).known.window != window:
                 continue
-            verdict, known = VERDICTS[verdicts[line]], partial(_known, window, judged, line)
-            yield key, *lifecycle.advance(track, self._policies[key[0]], verdict, lacks[line], known, origin)
+            others = ((at, each.get(alert.id)) for at, each in self._proposals if at != window)
+            at, other = next(((at, o) for at, o in others if o and o.level == alert.level), (window, None))
+            if other is None:
+                begun[alert.id] = alert
+            elif at < window:
+                tracks[key] = replace(track, alert=other)
+            else:
+                tracks[key] = self._tracks.get(key) or Track(*key)
+        self._proposals.append((window, begun))
 
-    def _darkness(self, districts: DistrictRows, blind: Bools) -> NDArray[np.void]:
-        """`JUDGED`: a district is over if nothing is heard from it, or a rule cannot see it."""
-        plain = self._layout.total_channel != LEQ
-        heard = np.bincount(self._row_district, districts.count * plain)
-        sensors = np.bincount(self._row_district, self._layout.total_size * plain)
-        dark = heard == 0
-        dark[self._row_district[self._judge.rows[blind]]] = True
-        darkness = np.empty(len(dark), JUDGED)
-        darkness[:] = (0, np.nan, np.nan, np.nan, np.nan, 0.0)
-        darkness["verdict"] = dark * Verdict.OVER.value
-        darkness["observed"] = heard / (sensors * self._layout.timing.readings)
-        return darkness
-
-
-def _kept(tracks: dict[Key, Track]) -> tuple[Track, ...]:
-    return tuple(
-        track for _, track in sorted(tracks.items()) if track.phase != Phase.QUIET or is_lasting(track)
-    )
+    def _corrections(self, reviewer: Reviewer, window: int, tracks: dict[Key, Track]) -> list[Link]:
+        links = [Link(window, finding.after, finding.correction) for finding in reviewer.findings]
+        for key in {(link.record.rule, link.record.district) for link in links}:
+            tracks[key] = replace(tracks.get(key) or Track(*key), corrected_at=window)
+        return links
 
 
-def _known(window: int, judged: NDArray[np.void], line: int) -> Known:
-    return Known.of(window, judged[line])
+def _newest_before(history: History, end: int) -> int | None:
+    """`end` begins a span."""
+    for span in sorted((span for span in history.digests() if span < end / SPAN), reverse=True):
+        if serials := history.serials(span * SPAN, (span + 1) * SPAN):
+            return max(serials)
+    return None

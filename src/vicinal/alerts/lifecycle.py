@@ -1,12 +1,10 @@
 """The life of an alert, for one rule in one district.
 
-QUIET     Nothing is wrong, as far as anyone knows.
-PENDING   The district has been surely over, but not yet for the rule's duration.
-OPEN      The alert is firing.
-CLEARING  Still firing, but the district has been surely under for a while.
+    quiet --likely--> warning --surely over for `duration_s`--> alert --surely under for `clear_s`--> quiet
+                         +--unlikely for a minute--> quiet
 
-Doubt never moves toward the all-clear: an undecided window keeps a pending alert's count, and restarts a
-clearing one's. A district that lacks data is never taken to be under.
+Doubt never moves toward the all-clear. An undecided or missing window keeps the count of one that is to
+open, and restarts the count of one that is to end.
 """
 
 import hashlib
@@ -16,81 +14,87 @@ from dataclasses import dataclass
 import msgspec
 from msgspec.structs import replace
 
-from vicinal.alerts.state import Alert, Event, Known, Link, Phase, Step, Terms, Track, Verdict
+from vicinal.alerts.state import Alert, Event, Known, Link, Phase, Step, Terms, Track
 
-MOVES = {
-    Phase.QUIET: {Verdict.OVER: Phase.PENDING, Verdict.UNDECIDED: Phase.QUIET, Verdict.UNDER: Phase.QUIET},
-    Phase.PENDING: {
-        Verdict.OVER: Phase.PENDING,
-        Verdict.UNDECIDED: Phase.PENDING,
-        Verdict.UNDER: Phase.QUIET,
-    },
-    Phase.OPEN: {Verdict.OVER: Phase.OPEN, Verdict.UNDECIDED: Phase.OPEN, Verdict.UNDER: Phase.CLEARING},
-    Phase.CLEARING: {Verdict.OVER: Phase.OPEN, Verdict.UNDECIDED: Phase.OPEN, Verdict.UNDER: Phase.CLEARING},
-}
-COUNTS = {Phase.PENDING: (Verdict.OVER, Phase.OPEN), Phase.CLEARING: (Verdict.UNDER, Phase.QUIET)}
-"""The verdict that a phase counts, and where it leads once it has enough."""
 LATER_STEPS_MAX = 2
+_KEPT = (Event.WARNED, Event.OPENED)
 
 
 @dataclass(frozen=True)
-class Policy:
-    """A rule's times, in windows."""
+class Evidence:
+    """What the recent windows say of one track, with the rule's hold times already counted."""
 
     terms: Terms | None
-    to_open: int
-    to_clear: int
-    to_trust: int
-    """Windows with data before an alert stops being marked as lacking it."""
+    known: Callable[[], Known]
+    simulated: bool
+    likely: bool = False
+    pending: bool = False
+    sure: bool = False
+    """Over for long enough to open."""
+    receded: bool = False
+    """Unlikely for long enough to end a warning."""
+    clearing: bool = False
+    clear: bool = False
+    lacking: bool = False
+    restored: bool = False
+    """Data has been back for long enough to say so."""
 
 
-def identity(prefix: str, *parts: str | int) -> str:
+def identity(prefix: str, *parts: str | int | None) -> str:
     return f"{prefix}-{hashlib.blake2b(msgspec.json.encode(parts), digest_size=8).hexdigest()}"
 
 
-def advance(
-    track: Track, policy: Policy, verdict: Verdict, lacking: bool, known: Callable[[], Known], origin: int
-) -> tuple[Track, Link | None]:
-    """One window on. Also returns the record of the alert, if it has just closed."""
-    if lacking and verdict == Verdict.UNDER:
-        verdict = Verdict.UNDECIDED
-    phase = MOVES[track.phase][verdict]
-    held = track.held if phase == track.phase else 0
-    if phase in COUNTS and verdict == COUNTS[phase][0]:
-        held += 1
-        if held >= (policy.to_open if phase == Phase.PENDING else policy.to_clear):
-            phase, held = COUNTS[phase][1], 0
-    if (phase, held) != (track.phase, track.held):
-        track = replace(track, phase=phase, held=held)
+def advance(track: Track, now: Evidence, series: str) -> tuple[Track, Link | None]:
+    """One window on. Also returns the record of the alert, if it has just ended."""
+    alert = track.alert
+    if alert is None:
+        if now.sure or now.likely:
+            track = begin(track, Event.OPENED if now.sure else Event.WARNED, now, series)
+    elif alert.opening is None and now.sure:
+        alert = replace(alert, terms=now.terms)
+        track = replace(track, alert=_stepped(alert, Event.OPENED, now.known(), now.lacking))
+    elif now.clear if alert.opening else now.receded:
+        return close(track, _ending(alert, now), now.known())
+    elif now.restored if alert.lacking_data else now.lacking:
+        event = Event.DATA_LOST if now.lacking else Event.DATA_BACK
+        track = replace(track, alert=_stepped(alert, event, now.known(), now.lacking))
+    if track.alert and track.alert.opening:
+        phase = Phase.CLEARING if now.clearing else Phase.OPEN
+    else:
+        phase = Phase.PENDING if now.pending else Phase.QUIET
+    return (track if phase == track.phase else replace(track, phase=phase)), None
 
-    if track.alert is None:
-        return (_open(track, policy, lacking, known(), origin) if phase == Phase.OPEN else track), None
-    if phase == Phase.QUIET:
-        return close(track, Event.CLEARED, known())
-    if lacking != track.alert.lacking_data and (lacking or track.seen + 1 >= policy.to_trust):
-        event = Event.DATA_LOST if lacking else Event.DATA_BACK
-        return replace(track, seen=0, alert=_stepped(track.alert, event, known(), lacking)), None
-    seen = track.seen + 1 if track.alert.lacking_data and not lacking else 0
-    return (track if seen == track.seen else replace(track, seen=seen)), None
+
+def begin(track: Track, event: Event, now: Evidence, series: str) -> Track:
+    """`series` keeps apart the ids of tracks that start afresh."""
+    name = identity(track.rule.replace(":", "-"), track.district, series, track.closings)
+    steps = (Step(0, event, now.known(), now.lacking),)
+    return replace(track, alert=Alert(name, *track.key, now.terms, steps, (), now.simulated))
 
 
 def close(track: Track, event: Event, known: Known) -> tuple[Track, Link | None]:
-    quiet = replace(track, phase=Phase.QUIET, held=0, seen=0, alert=None)
+    quiet = replace(track, phase=Phase.QUIET, alert=None)
     if track.alert is None:
         return quiet, None
     record = Link(known.window, track.closed_at, _stepped(track.alert, event, known, lacking=False))
     return replace(quiet, closings=track.closings + 1, closed_at=known.window), record
 
 
-def _open(track: Track, policy: Policy, lacking: bool, known: Known, origin: int) -> Track:
-    series = track.series if track.closings else origin
-    alert_id = identity(track.rule, track.district, series, track.closings)
-    alert = Alert(
-        alert_id, track.rule, track.district, policy.terms, (Step(0, Event.OPENED, known, lacking),)
-    )
-    return replace(track, series=series, alert=alert)
+def _ending(alert: Alert, now: Evidence) -> Event:
+    """If an edit has eased the rule, the value may still be over the threshold that the alert names."""
+    old, new = alert.terms, now.terms
+    if old and new:
+        eased = new.threshold < old.threshold if old.below else new.threshold > old.threshold
+        if eased or (old.channel, old.below) != (new.channel, new.below):
+            return Event.WITHDRAWN
+    return Event.CLEARED if alert.opening else Event.WARNING_ENDED
 
 
 def _stepped(alert: Alert, event: Event, known: Known, lacking: bool) -> Alert:
-    first, *later = (*alert.steps, Step(alert.steps[-1].number + 1, event, known, lacking))
-    return replace(alert, steps=(first, *later[-LATER_STEPS_MAX:]))
+    steps = (*alert.steps, Step(alert.steps[-1].number + 1, event, known, lacking))
+    dropped = [step for step in steps if step.event not in _KEPT][:-LATER_STEPS_MAX]
+    return replace(
+        alert,
+        steps=tuple(step for step in steps if step not in dropped),
+        dropped=(*alert.dropped, *(step.known.window for step in dropped)),
+    )

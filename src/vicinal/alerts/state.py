@@ -1,10 +1,10 @@
 """The alert state that a block carries, and its stored form.
 
-Fields are stored by position: add new ones at the end, with a default. Rules and districts are named by
-id, so that a state means the same after the rules or the sensors have changed.
+Fields are stored by position: add new ones at the end, with a default. A state names its rules and
+districts, so it means the same after the configuration has changed.
 """
 
-from enum import IntEnum, StrEnum
+from enum import IntEnum, IntFlag, StrEnum
 from typing import Any
 
 import msgspec
@@ -13,11 +13,18 @@ import zstandard
 from numpy.typing import NDArray
 
 from vicinal.core.errors import Damaged
+from vicinal.core.kinds import DEFAULT_KINDS
+from vicinal.core.rules import SUSPECT
 
-FORMAT = b"\x01"
+FORMAT = 2
+
+Key = tuple[str, str]
+"""A rule's name and a district's id."""
 
 
 class Verdict(IntEnum):
+    """`OVER` is the hazard's side of the threshold, also where that is the low side."""
+
     UNDER = 0
     UNDECIDED = 1
     OVER = 2
@@ -27,24 +34,51 @@ class Verdict(IntEnum):
         return self.name.lower()
 
 
-class Phase(IntEnum):
-    """See `lifecycle`."""
+class Mark(IntFlag):
+    """What a window shows beside its verdict."""
 
+    CLEAR = 1
+    """Under at the confidence that an all-clear needs, even with the sensors that have turned suspect."""
+    UNLIKELY = 2
+    """Well short of the chance that warns."""
+    SUSPECT = 4
+    """Over as read, but not as screened."""
+    LACKING = 8
+    """The district has lately given the rule too little to go on."""
+
+
+class Phase(IntEnum):
     QUIET = 0
     PENDING = 1
+    """Surely over, but not yet for the rule's duration."""
     OPEN = 2
     CLEARING = 3
+    """Still open, but surely back under for a while."""
+
+
+class Level(StrEnum):
+    NONE = "none"
+    WARNING = "warning"
+    ALERT = "alert"
+
+
+LEVELS = tuple(Level)
 
 
 class Event(StrEnum):
+    WARNED = "warned"
     OPENED = "opened"
     DATA_LOST = "data_lost"
     DATA_BACK = "data_back"
     CLEARED = "cleared"
+    WARNING_ENDED = "warning_ended"
     WITHDRAWN = "withdrawn"
     """Its rule, or the district's sensors of that kind, were removed. This is no all-clear."""
+    NOTICE = "notice"
+    NOTICE_ENDED = "notice_ended"
 
 
+ENDINGS = frozenset({Event.CLEARED, Event.WARNING_ENDED, Event.WITHDRAWN, Event.NOTICE_ENDED})
 JUDGED = np.dtype(
     [("verdict", "u1"), *((name, "<f4") for name in ("mean", "lo", "hi", "probability", "observed"))]
 )
@@ -61,6 +95,25 @@ class Terms(msgspec.Struct, frozen=True, array_like=True):
     duration_s: int
     severity: str
     confidence: float
+    below: bool = False
+    clear_s: int | None = None
+    chance: float | None = None
+    """None if it does not warn."""
+    quantity: tuple[str, str] | None = None
+    """The kind's name and unit. Format 1 had only the shipped kinds."""
+
+    @property
+    def kind(self) -> str:
+        return self.quantity[0] if self.quantity else DEFAULT_KINDS[self.channel].name
+
+    @property
+    def unit(self) -> str:
+        return self.quantity[1] if self.quantity else DEFAULT_KINDS[self.channel].unit
+
+    @property
+    def question(self) -> tuple[object, ...]:
+        """Verdicts can be compared only if this is the same."""
+        return self.name, self.channel, self.threshold, self.average_s, self.confidence, self.below
 
 
 class Known(msgspec.Struct, frozen=True, array_like=True):
@@ -72,13 +125,16 @@ class Known(msgspec.Struct, frozen=True, array_like=True):
     hi: float | None = None
     probability: float | None = None
     observed: float = 0.0
+    as_read: float | None = None
+    """The average with the suspect sensors' own readings. None if it has no such reading."""
+    suspects: tuple[str, ...] = ()
 
     @classmethod
-    def of(cls, window: int, judged: Any) -> "Known":
+    def of(cls, window: int, judged: Any, as_read: float = np.nan, suspects: tuple[str, ...] = ()) -> "Known":
         """From one element of a `JUDGED` array."""
         _, *numbers, observed = judged.item()
-        mean, lo, hi, probability = (None if np.isnan(number) else round(number, 4) for number in numbers)
-        return cls(window, mean, lo, hi, probability, round(observed, 4))
+        mean, lo, hi, chance, read = (None if x != x else round(x, 4) for x in (*numbers, float(as_read)))
+        return cls(window, mean, lo, hi, chance, round(observed, 4), read, suspects)
 
 
 class Step(msgspec.Struct, frozen=True, array_like=True):
@@ -89,13 +145,18 @@ class Step(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Alert(msgspec.Struct, frozen=True, array_like=True, tag=0):
+    """An alert, a warning that may become one, or a notice for the operator."""
+
     id: str
     rule: str
     district: str
     terms: Terms | None
-    """None for a dark district's notice."""
+    """None for a dark district."""
     steps: tuple[Step, ...]
-    """The opening, and the latest few after it."""
+    """The warning, the opening, and the latest few after them."""
+    dropped: tuple[int, ...] = ()
+    """The windows of the other steps, so that a CAP message can name every earlier one."""
+    simulated: bool = False
 
     @property
     def lacking_data(self) -> bool:
@@ -103,23 +164,33 @@ class Alert(msgspec.Struct, frozen=True, array_like=True, tag=0):
 
     @property
     def is_open(self) -> bool:
-        return self.steps[-1].event not in (Event.CLEARED, Event.WITHDRAWN)
+        return self.steps[-1].event not in ENDINGS
+
+    @property
+    def is_notice(self) -> bool:
+        return self.steps[0].event == Event.NOTICE
+
+    @property
+    def opening(self) -> Step | None:
+        return next((step for step in self.steps if step.event == Event.OPENED), None)
+
+    @property
+    def level(self) -> Level:
+        """The highest that it has reached."""
+        return Level.NONE if self.is_notice else Level.ALERT if self.opening else Level.WARNING
 
 
-class Change(msgspec.Struct, frozen=True, array_like=True):
-    """Late data gave this block's window another verdict."""
+def notice_rule(terms: Terms) -> str:
+    """Names the track of the notices about this rule's kind. No rule's name has a colon."""
+    return f"{SUSPECT}:{terms.kind}"
 
-    rule: str
-    district: str
-    was: Verdict
-    now: Verdict
-    known: Known
-    noticed: int
-    """The newest window at the time."""
+
+def public_rule(rule: str) -> str:
+    return rule.partition(":")[0]
 
 
 class Correction(msgspec.Struct, frozen=True, array_like=True, tag=1):
-    """Announces like changes to the windows from `first` to `last`, inclusive."""
+    """Late data gave one verdict, which had not been told, to the windows from `first` to `last`."""
 
     id: str
     rule: str
@@ -130,7 +201,10 @@ class Correction(msgspec.Struct, frozen=True, array_like=True, tag=1):
     first: int
     last: int
     known: Known
-    """The revised average that lies furthest past the threshold."""
+    """The revised average that lies furthest from the threshold."""
+    told: Level | None = None
+    """The highest level that receivers had in those windows. Format 1 does not say."""
+    simulated: bool = False
 
 
 class Track(msgspec.Struct, frozen=True, array_like=True):
@@ -143,20 +217,19 @@ class Track(msgspec.Struct, frozen=True, array_like=True):
     rule: str
     district: str
     phase: Phase = Phase.QUIET
-    held: int = 0
-    """Windows counted toward leaving the phase."""
-    seen: int = 0
-    """Windows in a row with data, while an alert is marked as lacking it."""
     alert: Alert | None = None
-    series: int = 0
     closings: int = 0
-    """These two number the next alert, so replicas that open it in different windows give it one id."""
+    """Numbers the next alert, so replicas that open it in different windows give it one id."""
     closed_at: int | None = None
     corrected_at: int | None = None
-    corrected_through: int = -1
-    """Changes noticed up to this window have been announced."""
-    era: int = 0
-    """Of the block that last opened or closed its alert."""
+
+    @property
+    def key(self) -> Key:
+        return self.rule, self.district
+
+    @property
+    def level(self) -> Level:
+        return self.alert.level if self.alert else Level.NONE
 
 
 class Link(msgspec.Struct, frozen=True, array_like=True):
@@ -167,49 +240,106 @@ class Link(msgspec.Struct, frozen=True, array_like=True):
     record: Alert | Correction
 
 
+class Lines(msgspec.Struct, frozen=True, array_like=True):
+    """The order of a state's verdicts: by rule, and then by district."""
+
+    districts: tuple[str, ...]
+    places: tuple[tuple[int, ...], ...]
+    """For each rule, those of `districts` that it watches."""
+
+    def keys(self, rules: tuple[Terms, ...]) -> list[tuple[Terms, str]]:
+        watched = zip(rules, self.places, strict=True)
+        return [(terms, self.districts[place]) for terms, places in watched for place in places]
+
+
+class Change(msgspec.Struct, frozen=True, array_like=True):
+    """A corrected verdict, as format 1 stored it."""
+
+    rule: str
+    district: str
+    was: Verdict
+    now: Verdict
+    known: Known
+
+
 class State(msgspec.Struct, frozen=True, array_like=True):
-    """Only `changes` differs between the versions of a block."""
+    """What was decided when a window was first published. Revisions keep it as it is."""
 
     window: int
     live: bool
     """False if the window was filled in after later ones. It then has verdicts and nothing else."""
-    origin: int
     rules: tuple[Terms, ...]
     verdicts: bytes
-    """`JUDGED`: for each rule, the layout's district rows of its channel."""
+    """`JUDGED`, for each line."""
     tracks: tuple[Track, ...] = ()
     records: tuple[Link, ...] = ()
+    missed: bool = False
+    """Whether its builder lacked one of the last few windows, whose tracks a reader must then merge in."""
+    lines: Lines | None = None
+    """None in format 1, whose lines are the layout's district rows of each rule's channel."""
+    marks: bytes = b""
+    """`Mark`, for each line."""
+    as_read: bytes = b""
+    """A float32 for each line, or nothing if no average has a suspect reading."""
+    unreviewed: tuple[tuple[int, int], ...] = ()
+    """The first and last of each run of revised windows whose corrections are still owed."""
+    founding: bool = False
+    """Whether its builder, in the first plan, knew of no earlier block."""
     changes: tuple[Change, ...] = ()
-    apart: bool = False
-    """True if its builder had missed a window, so that it only repeats older tracks. See `chain`."""
-    era: int = 0
-    """The window at which the chain last started again after a gap."""
-    begun: bool = True
-    """False while a new site's chain has yet to begin."""
-
-    @property
-    def chained(self) -> bool:
-        return self.live and not self.apart
+    """Format 1 only. Corrected verdicts now follow from the stored results."""
 
     @property
     def judged(self) -> NDArray[np.void]:
         return np.frombuffer(self.verdicts, JUDGED)
 
 
-_DECODER = msgspec.msgpack.Decoder(State)
+class _Track1(msgspec.Struct, array_like=True):
+    rule: str
+    district: str
+    phase: Phase
+    held: int
+    seen: int
+    alert: Alert | None
+    series: int
+    closings: int
+    closed_at: int | None
+    corrected_at: int | None
+
+
+class _State1(msgspec.Struct, array_like=True):
+    window: int
+    live: bool
+    origin: int
+    rules: tuple[Terms, ...]
+    verdicts: bytes
+    tracks: tuple[_Track1, ...]
+    records: tuple[Link, ...]
+    changes: tuple[Change, ...]
+    apart: bool
+
+    def lifted(self) -> State:
+        tracks = tuple(
+            Track(*(getattr(old, name) for name in Track.__struct_fields__)) for old in self.tracks
+        )
+        head = (self.window, self.live, self.rules, self.verdicts)
+        return State(*head, tracks, self.records, self.apart, changes=self.changes)
+
+
+_DECODER, _DECODER_1 = msgspec.msgpack.Decoder(State), msgspec.msgpack.Decoder(_State1)
 
 
 def encode(state: State) -> bytes:
-    return FORMAT + zstandard.compress(msgspec.msgpack.encode(state), 1)
+    return bytes([FORMAT]) + zstandard.compress(msgspec.msgpack.encode(state), 1)
 
 
 def decode(data: bytes) -> State | None:
     """None for a block that was published without alerts."""
     if not data:
         return None
-    if data[:1] != FORMAT:
+    if not 1 <= data[0] <= FORMAT:
         raise Damaged(f"the alert state has format {data[0]}, which needs a later release")
     try:
-        return _DECODER.decode(zstandard.decompress(data[1:]))
+        body = zstandard.decompress(data[1:])
+        return _DECODER_1.decode(body).lifted() if data[0] == 1 else _DECODER.decode(body)
     except (zstandard.ZstdError, msgspec.DecodeError) as error:
         raise Damaged(f"the alert state cannot be read: {error}") from error

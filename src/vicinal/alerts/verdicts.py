@@ -1,26 +1,42 @@
-"""Whether each district is over, under or undecided for each rule, and how likely it is to be over."""
+"""Whether each district is over, under or undecided for each rule, and how likely it is to be over.
+
+An average goes on over a gap with the windows that exist, and its bound has room for the rest. That is
+enough to be over. To be under, nearly all of the span must have been seen.
+"""
 
 from collections.abc import Sequence
+from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
 from scipy.special import ndtr
 
-from vicinal.alerts.average import Average, row_keys
-from vicinal.alerts.rules import Rule
-from vicinal.alerts.state import JUDGED, Terms, Verdict
+from vicinal.alerts import samples
+from vicinal.alerts.average import Average
+from vicinal.alerts.samples import Sample, Sampler, row_keys, shared_places
+from vicinal.alerts.state import JUDGED, Lines, State, Terms, Verdict
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.channels import leq_channel
-from vicinal.core.kinds import DEFAULT_KINDS
+from vicinal.core.channels import is_leq, leq_channel, limits_of
 from vicinal.core.layout import Layout
+from vicinal.core.rules import Rule
 from vicinal.core.spread import KNOT_Z, KNOTS, offsets_at
-from vicinal.results.block import DistrictRows
+from vicinal.results import rollup
+
+CLEAR_CONFIDENCE = 0.99
+"""At 95%, fires hidden in an outage gave false all-clears."""
+GAP_S_MAX = 600
+"""A span that lacks more than this, and more than a quarter of itself, has no average."""
+LAG_S = 30
+"""Readings may be this late without casting doubt on a verdict."""
+CADENCE_S_MAX = 900
+"""Slow sensors may be this long between readings."""
 
 _Z_STEPS = np.diff(KNOT_Z, prepend=0.0)
 
 
-def terms_of(rule: Rule) -> Terms:
-    spec = DEFAULT_KINDS.named(rule.kind)
+def terms_of(rule: Rule, layout: Layout) -> Terms:
+    """A kind in decibels is judged by its energy average."""
+    spec = layout.kinds.named(rule.kind)
     return Terms(
         rule.name,
         leq_channel(spec.code) if spec.has_leq else spec.code,
@@ -29,53 +45,146 @@ def terms_of(rule: Rule) -> Terms:
         rule.duration_s,
         rule.severity,
         rule.confidence,
+        rule.below,
+        rule.clear_s,
+        rule.chance if rule.warn else None,
+        (spec.name, spec.unit),
     )
 
 
-def lines_of(layout: Layout, rules: Sequence[Terms]) -> list[tuple[Terms, str, int]]:
-    """The rule, district id and district row of each of a state's verdicts."""
+def lines_of(layout: Layout, rules: Sequence[Terms], named: Sequence[Sequence[str]] = ()) -> Lines:
+    """Each rule watches the districts that have its kind: all of them, or those in its entry of `named`."""
     keys = row_keys(layout)
-    return [(rule, name, row) for rule in rules for row, (name, of) in enumerate(keys) if of == rule.channel]
+    place = {name: i for i, name in enumerate(dict.fromkeys(name for name, _ in keys))}
+    places = (
+        tuple(
+            place[name] for name, channel in keys if channel == terms.channel and (not only or name in only)
+        )
+        for terms, only in zip(rules, named or [()] * len(rules), strict=True)
+    )
+    return Lines(tuple(place), tuple(places))
 
 
 def windows_in(layout: Layout, span_s: int) -> int:
     return max(1, -(-span_s // layout.timing.window_s))
 
 
+@dataclass(frozen=True)
+class Judgement:
+    """Each array has an entry for each line."""
+
+    judged: NDArray[np.void]
+    as_read: Floats
+    """NaN unless the span has a suspect reading."""
+    worst: Floats
+    """The end of the bound that is nearest the hazard, at the confidence that an all-clear needs."""
+
+
 class Judge:
     """Rules that average over the same span share one `Average`."""
 
-    def __init__(self, layout: Layout, rules: Sequence[Terms]) -> None:
-        self.lines = lines_of(layout, rules)
-        self.rows = np.array([row for _, _, row in self.lines], dtype=np.int64)
-        self._threshold = np.array([rule.threshold for rule, _, _ in self.lines])
-        self._knot_weights = np.array(
-            [offsets_at(np.eye(KNOTS), rule.confidence) for rule, _, _ in self.lines]
-        ).reshape(-1, 1, KNOTS)
-        spans = np.array([windows_in(layout, rule.average_s) for rule, _, _ in self.lines])
-        self.averages: list[Average] = []
-        self._places: list[tuple[Ints, Ints]] = []
+    def __init__(self, layout: Layout, rules: tuple[Terms, ...], lines: Lines) -> None:
+        self.layout, self.rules, self.lines = layout, rules, lines
+        self.keys = lines.keys(rules)
+        self.line_of = {(terms.name, name): line for line, (terms, name) in enumerate(self.keys)}
+        row_of = {key: row for row, key in enumerate(row_keys(layout))}
+        rows = np.array([row_of[name, terms.channel] for terms, name in self.keys], dtype=np.int64)
+        self.rows, self.line_row = np.unique(rows, return_inverse=True)
+        """The district rows that are watched, and each line's place among them."""
+        self.sampler = Sampler(layout, self.rows)
+        self.threshold = np.array([terms.threshold for terms, _ in self.keys])
+        self.chance = np.array([terms.chance or np.nan for terms, _ in self.keys])
+        self.side = np.array([-1.0 if terms.below else 1.0 for terms, _ in self.keys])
+        self._weights = self._knot_weights(0.0)
+        self._clear_weights = self._knot_weights(CLEAR_CONFIDENCE)
+        spans = np.array([windows_in(layout, terms.average_s) for terms, _ in self.keys])
+        self._averages: list[tuple[Average, Ints, Ints]] = []
         for span in np.unique(spans).tolist():
-            lines = np.flatnonzero(spans == span)
-            rows, places = np.unique(self.rows[lines], return_inverse=True)
-            self.averages.append(Average(layout, rows, span))
-            self._places.append((lines, places))
+            chosen = np.flatnonzero(spans == span)
+            summed, places = np.unique(self.line_row[chosen], return_inverse=True)
+            average = Average(summed, len(self.rows), span, windows_in(layout, CADENCE_S_MAX))
+            self._averages.append((average, chosen, places))
+        self.span = int(spans.max(initial=1))
+        self.reach = max((average.reach for average, _, _ in self._averages), default=1)
+        """How many windows a verdict can depend on."""
 
-    def judge(self, window: int, districts: DistrictRows) -> NDArray[np.void]:
-        """`JUDGED`, for each of `lines`."""
-        judged = np.empty(len(self.lines), JUDGED)
-        mean, offsets = np.empty(len(judged)), np.empty((len(judged), 2, KNOTS))
-        for average, (lines, places) in zip(self.averages, self._places, strict=True):
-            rolled = average.ending_with(window, districts)
-            mean[lines], offsets[lines] = rolled.mean[places], rolled.offsets[places]
-            judged["observed"][lines] = rolled.observed[places]
-        down, up = (offsets * self._knot_weights).sum(-1).T
-        # Means are stored as float32, so one that equals the threshold may come back a hair under it.
-        excess = mean - self._threshold + 2e-7 * np.abs(self._threshold)
-        judged["verdict"] = Verdict.UNDECIDED.value + (excess >= down).astype(int) - (-excess > up)
+    def note(self, window: int, sample: Sample) -> None:
+        for average, _, _ in self._averages:
+            average.note(window, sample)
+
+    def judge(self, window: int, sample: Sample | None = None) -> Judgement:
+        """From the windows that were noted. `sample` stands for this one, and is not kept."""
+        count = len(self.keys)
+        judged, offsets = np.empty(count, JUDGED), np.empty((count, 2, KNOTS))
+        mean, as_read, can_be = np.empty(count), np.empty(count), np.empty((count, 2), bool)
+        for average, lines, places in self._averages:
+            rolled = self._roll(average, *average.ending_with(window, sample))
+            for column, values in zip(
+                (mean, offsets, judged["observed"], as_read, can_be), rolled, strict=True
+            ):
+                column[lines] = values[places]
+        down, up = (offsets * self._weights).sum(-1).T
         judged["mean"], judged["lo"], judged["hi"] = mean, mean - down, mean + up
+        # From here on, up is toward the hazard.
+        offsets = np.where(self.side[:, None, None] > 0, offsets, offsets[:, ::-1])
+        down, up = (offsets * self._weights).sum(-1).T
+        excess = self.excess(mean)
+        under, over = (-excess > up) & can_be[:, 0], (excess >= down) & can_be[:, 1]
+        judged["verdict"] = Verdict.UNDECIDED.value + over.astype(int) - under
         judged["probability"] = probability_over(excess, offsets)
-        return judged
+        return Judgement(judged, as_read, mean + self.side * (offsets * self._clear_weights).sum(-1)[:, 1])
+
+    def excess(self, values: Floats, lines: slice | int = slice(None)) -> Floats:
+        """How far past their thresholds they are. One that equals it may be stored a hair short of it."""
+        threshold = self.threshold[lines]
+        return np.asarray(self.side[lines] * (values - threshold) + 2e-7 * np.abs(threshold))
+
+    def match(self, state: State, layout: Layout) -> tuple[Ints | slice, Ints | slice]:
+        """The lines that put the same question as one of the state's, and which that is."""
+        if (state.rules, state.lines) == (self.rules, self.lines):
+            return slice(None), slice(None)
+        keys = (state.lines or lines_of(layout, state.rules)).keys(state.rules)
+        theirs = {(terms.question, name): line for line, (terms, name) in enumerate(keys)}
+        return shared_places([theirs.get((terms.question, name), -1) for terms, name in self.keys])
+
+    def _roll(self, average: Average, sums: Floats, extremes: Floats) -> tuple[Floats, ...]:
+        """The mean, offsets, share observed, mean as read, and whether it may be under and may be over."""
+        layout, span = self.layout, average.windows
+        channel = layout.total_channel[self.rows[average.rows]]
+        windows = np.maximum(span, sums[:, rollup.WINDOWS])
+        rolled = rollup.roll(
+            sums[:, : rollup.TERMS], extremes, windows, channel, layout.timing.readings, 1 - 1e-9
+        )
+        seen, glimpsed = sums[:, samples.SEEN], sums[:, samples.GLIMPSED]
+        unseen, allowed = span - seen - sums[:, samples.IDLE], span * rollup.GAP_SHARE_MAX
+        void = unseen - glimpsed > max(allowed, GAP_S_MAX // layout.timing.window_s)
+        may_be_over = 3 * glimpsed <= seen
+        may_be_under = may_be_over & (unseen <= max(allowed, LAG_S // layout.timing.window_s))
+        known = np.where(sums[:, rollup.SUSPECT] > 0, sums[:, samples.READ_KNOWN], 0)
+        as_read = samples.level(sums[:, samples.READ_TOTAL] / np.where(known, known, np.nan), is_leq(channel))
+        mean = np.where(void, np.nan, rolled.mean)
+        return (
+            mean,
+            self._possible(rolled, sums, windows, channel),
+            rolled.observed,
+            as_read,
+            np.column_stack([may_be_under, may_be_over]),
+        )
+
+    def _possible(self, rolled: rollup.Rolled, sums: Floats, windows: Floats, channel: Ints) -> Floats:
+        """The offsets, given that a window which nobody saw cannot lie outside its kind's range."""
+        size = np.maximum(sums[:, rollup.SENSORS], 1) / np.maximum(sums[:, rollup.WINDOWS], 1) * windows
+        gap_share = 1 - sums[:, rollup.KNOWN] / size
+        if not (gapped := (gap_share > 1e-9) & ~is_leq(channel)).any():
+            return rolled.offsets
+        seen = sums[:, rollup.LASTING].reshape(-1, 2, KNOTS) + sums[:, rollup.FLEETING, None, None] * KNOT_Z
+        room = np.abs(limits_of(self.layout.kinds)[channel] - rolled.mean[:, None]) * gap_share[:, None]
+        most = seen / size[:, None, None] + room[:, :, None]
+        return np.where(gapped[:, None, None], np.minimum(rolled.offsets, most), rolled.offsets)
+
+    def _knot_weights(self, least: float) -> Floats:
+        by_rule = {terms: offsets_at(np.eye(KNOTS), max(least, terms.confidence)) for terms in self.rules}
+        return np.array([by_rule[terms] for terms, _ in self.keys]).reshape(-1, 1, KNOTS)
 
 
 def probability_over(excess: Floats, offsets: Floats) -> Floats:
@@ -86,4 +195,5 @@ def probability_over(excess: Floats, offsets: Floats) -> Floats:
     reach = np.where(excess[:, None] >= 0, offsets[:, 0], offsets[:, 1])
     widths = np.maximum(np.diff(reach, prepend=0.0), 1e-12)
     z = np.clip((np.abs(excess)[:, None] - reach) / widths + 1, 0, 1) @ _Z_STEPS
-    return np.asarray(ndtr(np.copysign(np.where(reach[:, -1] == 0, np.inf, z), excess)))
+    chance = ndtr(np.copysign(np.where(reach[:, -1] == 0, np.inf, z), excess))
+    return np.where(np.isnan(excess), np.nan, chance)

@@ -1,18 +1,37 @@
 """Alerts as readers and receivers see them. Every time is the close of a window."""
 
+from collections.abc import Callable
 from datetime import UTC, datetime
 from typing import Any, Literal
+from urllib.parse import urlencode
 
 import msgspec
+import numpy as np
 
-from vicinal.alerts.state import Alert, Correction, Event, Known, Link, State, Terms, Verdict
-from vicinal.alerts.verdicts import lines_of
-from vicinal.core.kinds import LEQ, Kind
-from vicinal.core.layout import Layout
+from vicinal.alerts import wording
+from vicinal.alerts.state import (
+    Alert,
+    Correction,
+    Event,
+    Key,
+    Known,
+    Level,
+    Lines,
+    Link,
+    Mark,
+    Phase,
+    State,
+    Terms,
+    Track,
+    Verdict,
+    public_rule,
+)
+from vicinal.core.channels import is_leq
 from vicinal.core.timing import Timing
+from vicinal.site.alerts_file import AlertSettings
+from vicinal.site.site import Site
 
-SUBJECTS = ("air temperature", "PM2.5", "noise", "noise (Leq)")
-"""By channel."""
+_STATES = {Event.CLEARED: "cleared", Event.WITHDRAWN: "withdrawn"}
 
 
 class RuleView(msgspec.Struct):
@@ -23,10 +42,14 @@ class RuleView(msgspec.Struct):
     average_s: int
     duration_s: int
     confidence: float
+    below: bool
+    clear_s: int | None
+    chance: float | None
+    severity: str
 
 
 class KnownView(msgspec.Struct):
-    """A district's rolling average, its bound at the rule's confidence, and its chance of being over."""
+    """A district's screened rolling average, its bound, and its chance of being over."""
 
     time: datetime
     mean: float | None
@@ -34,6 +57,10 @@ class KnownView(msgspec.Struct):
     hi: float | None
     probability: float | None
     observed: float
+    as_read: float | None
+    """The average with the suspect sensors' own readings, if it has any."""
+    suspects: tuple[str, ...]
+    """Up to 20."""
 
 
 class StepView(KnownView):
@@ -44,6 +71,11 @@ class VerdictView(KnownView):
     rule: str
     district: str
     verdict: str
+    """`over`, `under` or `undecided`. For a rule that fires below its threshold, `over` is the cold side."""
+    level: Level = Level.NONE
+    pending: bool = False
+    """Surely over, but not yet for the rule's duration."""
+    lacking_data: bool = False
     corrected: "VerdictView | None" = None
     """What late data has since shown. The rest is what was known at the time."""
 
@@ -54,14 +86,34 @@ class AlertView(msgspec.Struct, tag="alert"):
     district: str
     severity: str
     state: str
-    """`open`, `cleared` or `withdrawn`."""
+    """`open`, `cleared` or `withdrawn`. A warning or a notice is `ended`, not cleared."""
     opened: datetime
+    warned: datetime | None
     closed: datetime | None
+    clearing: bool
     lacking_data: bool
+    simulated: bool
     summary: str
+    detail: str
+    """The value, its bound and the share heard, in words."""
+    link: str
     terms: RuleView | None
     steps: list[StepView]
     latest: VerdictView | None = None
+    provisional: bool = False
+    """It opened while earlier windows were missing. If one of those opened it too, `opened` moves back."""
+
+    @property
+    def text(self) -> str:
+        return f"{self.summary} {self.detail}"
+
+
+class WarningView(AlertView, tag="warning"):
+    """It may be over. Once that is sure it becomes an alert, with the same id."""
+
+
+class NoticeView(AlertView, tag="notice"):
+    """For the operator: it is over only by its suspect sensors."""
 
 
 class CorrectionView(msgspec.Struct, tag="correction"):
@@ -71,49 +123,105 @@ class CorrectionView(msgspec.Struct, tag="correction"):
     issued: datetime
     was: str
     now: str
+    told: Level | None
     start: datetime
     end: datetime
+    simulated: bool
     summary: str
+    detail: str
+    link: str
     terms: RuleView
     furthest: KnownView
 
+    @property
+    def text(self) -> str:
+        return f"{self.summary} {self.detail}"
+
+
+class Verdicts:
+    """One state's verdicts, by rule and district."""
+
+    def __init__(
+        self, state: State, lines: Lines | None, suspects: Callable[[Terms, str], tuple[str, ...]] | None
+    ):
+        self.state, self._suspects = state, suspects
+        self.keys = lines.keys(state.rules) if lines else []
+        self._line = {(terms.name, district): line for line, (terms, district) in enumerate(self.keys)}
+        self._judged, self._as_read = state.judged, np.frombuffer(state.as_read, "<f4")
+
+    def line(self, key: Key) -> int | None:
+        return self._line.get(key)
+
+    def known(self, line: int) -> Known:
+        as_read = self._as_read[line] if len(self._as_read) else np.nan
+        suspects = self._suspects(*self.keys[line]) if self._suspects else ()
+        return Known.of(self.state.window, self._judged[line], as_read, suspects)
+
+    def verdict(self, line: int) -> Verdict:
+        return Verdict(self._judged["verdict"][line])
+
+    def has(self, line: int, mark: Mark) -> bool:
+        return bool(self.state.marks and self.state.marks[line] & mark)
+
 
 class Views:
-    def __init__(self, timing: Timing) -> None:
-        self.timing = timing
+    def __init__(self, timing: Timing, url: str, simulated: bool = False) -> None:
+        """`simulated` says that the whole site is."""
+        self.timing, self._map_url, self.simulated = timing, url.rstrip("/"), simulated
 
     def time(self, window: int) -> datetime:
         return datetime.fromtimestamp(self.timing.close_s(window), UTC)
+
+    def link(self, district: str | None = None, terms: Terms | None = None) -> str:
+        choice = {"district": district, "kind": terms.kind if terms else None}
+        return f"{self._map_url}/#{urlencode({k: v for k, v in choice.items() if v})}".removesuffix("#")
 
     def record(self, link: Link) -> AlertView | CorrectionView:
         record = link.record
         return self.alert(record) if isinstance(record, Alert) else self.correction(record, link.window)
 
-    def alert(self, alert: Alert, latest: VerdictView | None = None, stale: bool = False) -> AlertView:
+    def alert(self, alert: Alert) -> AlertView:
+        """As it stood at its last step."""
+        last, opening = alert.steps[-1], alert.opening
+        view = NoticeView if alert.is_notice else AlertView if opening else WarningView
         steps = [StepView(*self._numbers(step.known), step.event) for step in alert.steps]
-        lacking = alert.is_open and (alert.lacking_data or stale)
-        return AlertView(
+        return view(
             id=alert.id,
-            rule=alert.rule,
+            rule=public_rule(alert.rule),
             district=alert.district,
-            severity=alert.terms.severity if alert.terms else "moderate",
-            state="open" if alert.is_open else steps[-1].event.value,
-            opened=steps[0].time,
+            severity="minor" if alert.is_notice else alert.terms.severity if alert.terms else "moderate",
+            state="open" if alert.is_open else _STATES.get(last.event, "ended"),
+            opened=self.time((opening or alert.steps[0]).known.window),
+            warned=steps[0].time if steps[0].event == Event.WARNED else None,
             closed=None if alert.is_open else steps[-1].time,
-            lacking_data=lacking,
-            summary=_summary(alert, lacking),
-            terms=_rule_view(alert.terms) if alert.terms else None,
+            clearing=False,
+            lacking_data=alert.lacking_data,
+            simulated=alert.simulated or self.simulated,
+            summary=wording.summary(alert, alert.terms, last.known, alert.lacking_data),
+            detail=wording.detail(alert.terms, last.known, steps[-1].time),
+            link=self.link(alert.district, alert.terms),
+            terms=rule_view(alert.terms) if alert.terms else None,
             steps=steps,
-            latest=latest,
         )
+
+    def present(self, alert: Alert, track: Track, verdicts: Verdicts | None, stale: bool) -> AlertView:
+        """With the newest value. An open alert's words are about that, and not about its opening."""
+        view = self.alert(alert)
+        view.lacking_data = alert.is_open and (view.lacking_data or stale)
+        view.clearing = alert.is_open and track.phase == Phase.CLEARING
+        terms, known = alert.terms, alert.steps[-1].known
+        if verdicts and terms and (line := verdicts.line((terms.name, alert.district))) is not None:
+            view.latest = self.verdict(verdicts, line, track)
+            terms, known = verdicts.keys[line][0], verdicts.known(line)
+            if not known.suspects and known.as_read is not None:
+                known = msgspec.structs.replace(known, suspects=alert.steps[-1].known.suspects)
+            view.detail = wording.detail(terms, known, view.latest.time)
+        if alert.is_open:
+            view.summary = wording.summary(alert, terms, known, view.lacking_data)
+        return view
 
     def correction(self, correction: Correction, issued: int) -> CorrectionView:
         start, end = self.time(correction.first - 1), self.time(correction.last)
-        summary = (
-            f"Late data shows that {_subject(correction.terms, correction.district)} was "
-            f"{correction.now.label} {_threshold(correction.terms)} between {start:%Y-%m-%d %H:%M:%S} and "
-            f"{end:%Y-%m-%d %H:%M:%S} UTC, where the verdict at the time was {correction.was.label}."
-        )
         return CorrectionView(
             id=correction.id,
             rule=correction.rule,
@@ -121,68 +229,50 @@ class Views:
             issued=self.time(issued),
             was=correction.was.label,
             now=correction.now.label,
+            told=correction.told,
             start=start,
             end=end,
-            summary=summary,
-            terms=_rule_view(correction.terms),
+            simulated=correction.simulated or self.simulated,
+            summary=wording.correction(correction, start, end),
+            detail=wording.detail(correction.terms, correction.known, self.time(correction.known.window)),
+            link=self.link(correction.district, correction.terms),
+            terms=rule_view(correction.terms),
             furthest=KnownView(*self._numbers(correction.known)),
         )
 
-    def verdicts(self, layout: Layout, state: State) -> list[VerdictView]:
-        corrected = {
-            (change.rule, change.district): VerdictView(
-                *self._numbers(change.known), change.rule, change.district, change.now.label
-            )
-            for change in state.changes
-        }
-        return [
-            VerdictView(
-                *self._numbers(Known.of(state.window, judged)),
-                terms.name,
-                district,
-                Verdict(judged["verdict"]).label,
-                corrected.get((terms.name, district)),
-            )
-            for (terms, district, _), judged in zip(lines_of(layout, state.rules), state.judged, strict=True)
-        ]
+    def verdict(self, verdicts: Verdicts, line: int, track: Track | None) -> VerdictView:
+        terms, district = verdicts.keys[line]
+        view = self.bare_verdict((terms.name, district), verdicts.verdict(line), verdicts.known(line))
+        view.lacking_data = verdicts.has(line, Mark.LACKING)
+        if track:
+            view.level, view.pending = track.level, track.phase == Phase.PENDING
+        return view
 
-    def _numbers(self, known: Known) -> tuple[datetime, Any, Any, Any, Any, float]:
-        return self.time(known.window), known.mean, known.lo, known.hi, known.probability, known.observed
+    def bare_verdict(self, key: Key, verdict: Verdict, known: Known) -> VerdictView:
+        return VerdictView(*self._numbers(known), *key, verdict.label)
+
+    def _numbers(self, known: Known) -> tuple[datetime, Any, Any, Any, Any, float, Any, tuple[str, ...]]:
+        bound = (known.mean, known.lo, known.hi, known.probability)
+        return self.time(known.window), *bound, known.observed, known.as_read, known.suspects
 
 
-def _rule_view(terms: Terms) -> RuleView:
-    kind = _kind(terms)
-    stat: Literal["avg", "leq"] = "leq" if terms.channel == LEQ else "avg"
+def map_url(site: Site, settings: AlertSettings, node: str | None = None) -> str:
+    """Without the setting, that node's own address, or the first node's."""
+    names = [each.name for each in site.settings.nodes]
+    return settings.map_url or site.reader_urls()[names.index(node or names[0])]
+
+
+def rule_view(terms: Terms) -> RuleView:
     return RuleView(
-        kind.label, stat, kind.unit, terms.threshold, terms.average_s, terms.duration_s, terms.confidence
+        terms.kind,
+        "leq" if is_leq(terms.channel) else "avg",
+        terms.unit,
+        terms.threshold,
+        terms.average_s,
+        terms.duration_s,
+        terms.confidence,
+        terms.below,
+        terms.clear_s,
+        terms.chance,
+        terms.severity,
     )
-
-
-def _kind(terms: Terms) -> Kind:
-    return Kind.NOISE if terms.channel == LEQ else Kind(terms.channel)
-
-
-def _subject(terms: Terms, district: str) -> str:
-    return f"{SUBJECTS[terms.channel]} in district {district}"
-
-
-def _threshold(terms: Terms) -> str:
-    span = f"{terms.average_s} s" if terms.average_s % 60 else f"{terms.average_s // 60} min"
-    return f"{terms.threshold:g} {_kind(terms).unit} ({span} average)"
-
-
-def _summary(alert: Alert, lacking: bool) -> str:
-    event = alert.steps[-1].event
-    if event == Event.WITHDRAWN:
-        return f"District {alert.district} is no longer watched for {alert.rule}. This is not an all-clear."
-    if alert.terms is None:
-        if event == Event.CLEARED:
-            return f"District {alert.district} can be seen again."
-        return f"District {alert.district} is dark: its readings are missing, so a hazard may go unseen."
-    subject, threshold = _subject(alert.terms, alert.district), _threshold(alert.terms)
-    subject = subject[0].upper() + subject[1:]
-    if event == Event.CLEARED:
-        return f"{subject} is back under {threshold}."
-    if lacking:
-        return f"{subject} was over {threshold}. Data is lacking, so the alert stays open."
-    return f"{subject} is over {threshold}."

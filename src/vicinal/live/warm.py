@@ -6,7 +6,6 @@ from pathlib import Path
 
 import numpy as np
 
-from vicinal.alerts import rules
 from vicinal.gateway.windowing.aggregate import Closer
 from vicinal.live.scenario import Scene, Story
 from vicinal.publisher.publisher import Publisher
@@ -25,7 +24,7 @@ SLACK = 1.3
 class _Past:
     def __init__(self, site: Site, story: Story, cell_id: str) -> None:
         layout = site.layout(cell_id)
-        self.publisher = Publisher(layout, rules.load(site.path, layout.kinds).rules)
+        self.publisher = Publisher(layout, site.shared.rules)
         self._city, self._own = layout.city, set(site.cell(cell_id).gateways)
         self._scene = Scene(story, layout.city, 0, 0)
         rosters = map(layout.city.roster, range(len(layout.city.gateway_ids)))

@@ -19,6 +19,7 @@ import uvloop
 from vicinal.aio import Background, monotonic_s, together
 from vicinal.core.errors import Unavailable
 from vicinal.core.logs import start_logging
+from vicinal.node.alerting.notifier import Notifier
 from vicinal.node.cell import HeldCell, seat_of
 from vicinal.node.cluster.config_repair import Mender
 from vicinal.node.cluster.config_state import Registry
@@ -28,6 +29,7 @@ from vicinal.node.ingest.intake import CellIntake
 from vicinal.node.ingest.orders import GatewayOrders
 from vicinal.node.ingest.routing_table import Routes
 from vicinal.node.messages import reader
+from vicinal.node.messages.alerts import AlertRequest
 from vicinal.node.messages.cluster import SiteRequest
 from vicinal.node.reads import ReadProcess
 from vicinal.node.rpc.listener import Link
@@ -86,6 +88,16 @@ class Node:
             self._ingest.submit,
             registry.check_read,
         )
+        self._notifier = Notifier(
+            site,
+            name,
+            data_dir,
+            now_s=lambda: self._clock.now_s(monotonic_s()) or time.time(),
+            newest=lambda: {
+                key: each.newest_window for key, cell in self._cells.items() for each in cell.ledgers
+            },
+            call=lambda peer, request, timeout_s: mesh.call(peer, SITE, request, timeout_s),
+        )
         self._failed: asyncio.Queue[asyncio.Task[None]] = asyncio.Queue()
 
     async def run(self) -> None:
@@ -96,6 +108,7 @@ class Node:
             log.info("holding cells %s in %s", ", ".join(self._cells) or "(none)", self._data_dir)
             await together(
                 self._reads.run(),
+                self._notifier.run(),
                 self._registry.run(),
                 self._mender.run(),
                 self._timekeeper.run(),
@@ -156,6 +169,8 @@ class Node:
         if isinstance(routed.request, Halo):
             self._forwarder.hear_halo(routed.request.share)
             return Done()
+        if isinstance(routed.request, AlertRequest):
+            return self._notifier.answer(routed.request)
         if routed.cell == SITE and not isinstance(routed.request, reader.PeerRequest):
             return await registry.handle(cast(SiteRequest, routed.request))
         return await registry.on_level_terms(routed.holds, routed.uses, partial(self._about_a_cell, routed))
@@ -171,6 +186,7 @@ class Node:
     def _committed(self, cell: str, value: Value) -> None:
         self._registry.note_window(value.window)
         self._reads.committed(cell, value)
+        self._notifier.committed(value)
 
     def _status(self) -> NodeStatus:
         wall_s, agreed_s = time.time(), self._clock.now_s(monotonic_s())
@@ -178,7 +194,7 @@ class Node:
         problems = [problem for cell in self._cells.values() for problem in cell.problems()]
         problems += [*self._registry.problems(), *self._mender.problems.values()]
         awake = [cell for cell in self._cells.values() if not cell.resting]
-        problems += [*self._timekeeper.problems(), *self._server.problems()]
+        problems += [*self._timekeeper.problems(), *self._server.problems(), *self._notifier.problems()]
         peers = {peer: False for cell in awake for peer in cell.seat.peers}
         for cell in awake:
             with suppress(Unavailable):
@@ -194,6 +210,7 @@ class Node:
             warnings=self._registry.warnings,
             counters=dict(self._ingest.counters),
             clock_agreed=agreed_s is not None,
+            receivers=self._notifier.receivers(),
         )
 
 

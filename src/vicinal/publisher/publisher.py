@@ -2,7 +2,7 @@
 
 import logging
 from collections import Counter
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
 from functools import cached_property
@@ -10,12 +10,13 @@ from functools import cached_property
 import msgspec
 import numpy as np
 
-from vicinal.alerts.evaluator import Watch
-from vicinal.alerts.rules import Rule
+from vicinal.alerts.evaluator import Evaluator
+from vicinal.alerts.history import History
 from vicinal.core.arrays import Bools
 from vicinal.core.configuration import CellConfiguration
 from vicinal.core.estimates import Evidence, Hole, Reason
 from vicinal.core.layout import Layout
+from vicinal.core.rules import Rule
 from vicinal.estimator.engine import Estimator
 from vicinal.publisher.blocks import first_block, revised_block
 from vicinal.publisher.district_errors import first_holes
@@ -27,7 +28,7 @@ from vicinal.publisher.sensors import (
     with_received,
 )
 from vicinal.results import codec
-from vicinal.results.block import NO_STANDING, Block, SensorRows, Standing
+from vicinal.results.block import NO_STANDING, Block, SensorRows, Standing, Summary
 from vicinal.results.columns import Column
 from vicinal.screening.memory import Memory
 from vicinal.screening.screen import Screen
@@ -50,12 +51,11 @@ class Publisher:
         self,
         layout: Layout,
         rules: Sequence[Rule],
-        shared: bool = False,
-        since: Mapping[str, int] | None = None,
+        history: History | None = None,
     ) -> None:
-        """`shared` says that other replicas publish this cell too. `since` is as for `Watch`."""
+        """Without a `history`, the alerts know only what is absorbed, and issue no corrections."""
         self.layout = layout
-        self.watch = Watch(layout, rules, shared, since)
+        self.alerts = Evaluator(layout, rules, history)
         self.errors = Counter(estimator=0, screen=0, alerts=0)
         self.skipped_reports = 0
         self.skipped: list[int] = []
@@ -104,7 +104,7 @@ class Publisher:
         block = first_block(window, received, standing, estimated, holes, evidence, outside)
         block = replace(block, summary=replace(block.summary, configuration=self.configuration.name))
         with self._guard("alerts", window):
-            return _with_alerts(block, self.watch.decide(window, block.summary.districts))
+            return _with_alerts(block, self.alerts.decide(block.summary))
         return block
 
     def revise(self, block: Block, reports: list[bytes]) -> Block:
@@ -117,9 +117,7 @@ class Publisher:
         block = revised_block(block, received, standing)
         if block.summary.districts is not before.districts:
             with self._guard("alerts", window):
-                block = _with_alerts(
-                    block, self.watch.correct(window, block.summary.districts, before.alerts)
-                )
+                block = _with_alerts(block, self.alerts.revised(before.alerts))
         return block
 
     def absorb_block(self, block: Block, halo: list[bytes]) -> None:
@@ -133,16 +131,17 @@ class Publisher:
         with self._guard("screen", window):
             self.screen.memory.observe(window, received.mean, block.standing)
         with self._guard("alerts", window):
-            self.watch.note(block.summary)
+            self.alerts.note(block.summary)
 
-    def recall(self, summary: bytes, layout: Layout | None = None) -> None:
-        """Gives the alerts an older window, with its `layout` if it is of an earlier plan's cell.
+    def inherit(self, summary: Summary, layout: Layout) -> None:
+        """Gives the alerts a window of an earlier plan's cell."""
+        with self._guard("alerts", summary.window):
+            self.alerts.note(summary, layout)
 
-        They need `watch.history_windows` at start-up, and `watch.wanted(window)` before an old revision.
-        """
-        decoded = codec.decode_summary(summary)
-        with self._guard("alerts", decoded.window):
-            self.watch.note(decoded, layout)
+    def review(self) -> None:
+        """Between windows: lets the alerts read their history, and look for corrections."""
+        with self._guard("alerts", None):
+            self.alerts.review()
 
     def learn(self) -> None:
         with self._guard("estimator", None):

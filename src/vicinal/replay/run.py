@@ -6,8 +6,8 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
-from vicinal.alerts.rules import DEFAULT_RULES, Rule
 from vicinal.core.layout import Layout
+from vicinal.core.rules import DEFAULT_RULES, Rule
 from vicinal.core.timing import Timing
 from vicinal.publisher.publisher import Publisher
 from vicinal.recording.source import Frame, Source, kinds_of

@@ -34,6 +34,18 @@ class GatewayStatus(msgspec.Struct, frozen=True):
     notices: list[str]
 
 
+class ReceiverStatus(msgspec.Struct, frozen=True):
+    """How this node's deliveries to one Alertmanager or webhook stand."""
+
+    id: str
+    type: str
+    host: str
+    """Not the whole address, which may hold a secret."""
+    accepted_s: float | None
+    error: str | None
+    pending: int
+
+
 class NodeStatus(msgspec.Struct, frozen=True):
     node: str
     now_s: float
@@ -50,6 +62,7 @@ class NodeStatus(msgspec.Struct, frozen=True):
     """False if no other clock has vouched for the time yet. `now_s` is then this machine's."""
     warnings: list[str] = []
     """What will become a problem unless someone acts."""
+    receivers: list[ReceiverStatus] = []
 
 
 class Upstream(Protocol):

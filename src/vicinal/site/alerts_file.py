@@ -1,5 +1,6 @@
 """The alert settings that an operator may edit, in `alerts.toml`: rules, and who is told."""
 
+import logging
 import re
 import tomllib
 from pathlib import Path
@@ -13,8 +14,12 @@ from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
 from vicinal.core.rules import DEFAULT_RULES, SPAN_S_MAX, Rule, check_kinds
 from vicinal.site import paths
+from vicinal.site.files import SECRET, make_folder, write_atomic
 
+log = logging.getLogger(__name__)
 RULES_MAX = 32
+KEPT = "alerts"
+"""The folder in a node's data with the last sound copy of the file, and the log of deliveries."""
 
 
 class AlertSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -66,6 +71,22 @@ def load(site_path: Path, kinds: Kinds | None = None) -> AlertSettings:
         return AlertSettings()
     except (OSError, ValueError, msgspec.ValidationError, InputError) as error:
         raise InputError(f"{path}: {error}") from error
+    return settings
+
+
+def load_kept(site_path: Path, data_dir: Path) -> AlertSettings:
+    """What the node goes by, whatever has happened to the site's file since."""
+    return load(data_dir / KEPT if (data_dir / KEPT / paths.ALERTS).exists() else site_path)
+
+
+def keep(site_path: Path, data_dir: Path) -> AlertSettings:
+    """Loads the site's file, and copies it for `load_kept` if it is sound."""
+    settings, source = load(site_path), site_path / paths.ALERTS
+    try:
+        make_folder(data_dir / KEPT)
+        write_atomic(data_dir / KEPT / paths.ALERTS, source.read_bytes() if source.exists() else b"", SECRET)
+    except OSError as error:
+        log.warning("cannot keep a copy of %s: %s", source, error)
     return settings
 
 

@@ -1,72 +1,199 @@
-"""What to post to an Alertmanager's `/api/v2/alerts`.
+"""Keeps an Alertmanager's list of firing alerts equal to ours.
 
-Labels are an alert's identity there, so they name neither the node nor a value: every node sends the same
+Labels are an alert's identity there, so they name neither the node nor a value: every replica sends the same
 alerts, and Alertmanager keeps one of each. It resolves an alert by itself at `endsAt`. So that a dead
 pipeline is not an all-clear, open alerts are given a day, and are resolved by an explicit message. Only the
 watchdog is left to expire.
 """
 
-from collections.abc import Container
+import asyncio
+from collections.abc import Iterator
 from datetime import UTC, datetime
 from typing import Any
 
-from vicinal.alerts.notify.snapshot import RECENT_S, Bulletin
-from vicinal.alerts.rules import CORRECTION, WATCHDOG
-from vicinal.alerts.views import AlertView, CorrectionView, Views
+import msgspec
+from cachetools import LRUCache
 
-PATH = "/api/v2/alerts"
+from vicinal.alerts.notify.bulletin import RECENT_MAX, RECENT_S, Bulletin, is_news
+from vicinal.alerts.notify.outbox import Outbox
+from vicinal.alerts.notify.receiver import About, Receiver, recall, remember
+from vicinal.alerts.state import Alert, Correction, Level, Link
+from vicinal.alerts.views import AlertView, NoticeView, WarningView
+from vicinal.core.rules import CORRECTION, WATCHDOG
+
 RESOLVED_RESEND_S = 300
 CORRECTION_SHOWN_S = 3600
+FORGET_S = 30 * RECENT_S
+"""What was posted for a district that has moved to other nodes is dropped after this long."""
+LOGGED_MAX = 8 * RECENT_MAX
 
 
-def postable(
-    bulletin: Bulletin, views: Views, site_labels: dict[str, str], resolved: Container[str]
-) -> list[dict[str, Any]]:
-    """`resolved` holds the ids of the closed alerts that this Alertmanager has already accepted."""
-    now_s = bulletin.now_s
-    # A clock that is far behind must not resolve them.
-    ends_s = max(now_s, bulletin.standing.fresh_until_s) + RECENT_S
-    posts = [_alert(alert, ends_s) for alert in bulletin.open]
-    taken = {tuple(post["labels"].values()) for post in posts}
-    for view in map(views.record, bulletin.recent):
-        if isinstance(view, CorrectionView):
-            posts += [_correction(view)] if now_s < view.issued.timestamp() + CORRECTION_SHOWN_S else []
-        elif view.closed:
-            post = _alert(view, view.closed.timestamp())
-            labels = tuple(post["labels"].values())
-            due = view.id not in resolved or now_s < view.closed.timestamp() + RESOLVED_RESEND_S
-            posts += [post] if due and labels not in taken else []
-            taken.add(labels)
-    if bulletin.publishing:
-        summary = "Vicinal is publishing. If this alert stops, silence is not an all-clear."
-        labels_ = {"alertname": WATCHDOG, "severity": "none"}
-        posts.append(_post(labels_, {"summary": summary}, now_s - 60, bulletin.standing.fresh_until_s))
-    return [post | {"labels": post["labels"] | site_labels} for post in posts]
+class Post(msgspec.Struct, rename="camel"):
+    labels: dict[str, str]
+    annotations: dict[str, str]
+    starts_at: datetime
+    ends_at: datetime
+    generator_url: str = msgspec.field(name="generatorURL")
+
+    @property
+    def identity(self) -> str:
+        return msgspec.json.encode(self.labels, order="sorted").decode()
 
 
-def _alert(alert: AlertView, ends_s: float) -> dict[str, Any]:
-    labels = {"alertname": alert.rule, "district": alert.district, "severity": alert.severity}
-    notes: dict[str, Any] = {"id": alert.id, "summary": alert.summary, "state": alert.state}
-    notes["lacking_data"] = "true" if alert.lacking_data else "false"
-    if alert.terms:
-        labels["kind"] = alert.terms.kind
-        known = alert.latest or alert.steps[-1]
+class _Firing(msgspec.Struct):
+    """A set of labels that this node has posted, and must resolve even if the settings change."""
+
+    rule: str
+    district: str
+    is_alert: bool
+    post: Post
+
+
+def post_of(labels: dict[str, str], notes: dict[str, Any], starts_s: float, ends_s: float, link: str) -> Post:
+    annotations = {name: str(value) for name, value in notes.items() if value is not None}
+    starts, ends = (datetime.fromtimestamp(time_s, UTC) for time_s in (starts_s, ends_s))
+    return Post(labels, annotations, starts, ends, link)
+
+
+class AlertmanagerSender:
+    def __init__(self, receiver: Receiver, outbox: Outbox) -> None:
+        self.receiver, self._outbox = receiver, outbox
+        self._path = outbox.data_dir / f"alertmanager-{receiver.id}.json"
+        self._firing = recall(self._path, dict[str, _Firing]) or {}
+        self._posted: dict[str | None, tuple[int, float]] = {}
+        """For each district, the window that was last accepted, and when. None stands for the watchdog."""
+        self._logged: LRUCache[str, str | None] = LRUCache(LOGGED_MAX)
+        """The outcome of each recent message."""
+
+    async def send(self) -> float | None:
+        """One round. Returns how soon it wants the next, if it has not failed."""
+        bulletin, pace = await self._outbox.bulletin(), self._outbox.pace
+        due, firing = self._due(bulletin), dict(self._firing)
+        posts: dict[str, tuple[Post, About]] = {}
+        for post, about in self._posts(bulletin, due, firing):
+            posts.setdefault(post.identity, (post, about))
+        body = [post for post, _ in posts.values()]
+        if None in due:
+            summary = "Vicinal is publishing. If this alert stops, silence is not an all-clear."
+            labels = self._labels(bulletin.views.simulated, alertname=WATCHDOG, severity="none")
+            until_s, link = bulletin.publishing_until_s, bulletin.views.link()
+            body.append(post_of(labels, {"summary": summary}, bulletin.now_s - 60, until_s, link))
+        # A post that seems to fail may yet have arrived.
+        await self._keep(self._firing | firing)
+        error = await self.receiver.post(self._outbox.session, body) if body else None
+        for post, about in posts.values():
+            if about[0] not in self._logged or (self._logged[about[0]] and not error):
+                self._outbox.log.add(bulletin.now_s, self.receiver, about, post.annotations["summary"], error)
+                self._logged[about[0]] = error
+        self.receiver.pending = len(body) if error else 0
+        if error:
+            self.receiver.fail(error)
+            return None
+        self.receiver.error = None if body else self.receiver.error
+        self._posted |= {district: (window, bulletin.now_s) for district, window in due.items()}
+        await self._keep(firing)
+        return pace.resend_s / 3
+
+    def _due(self, bulletin: Bulletin) -> dict[str | None, int]:
+        """A block that is no longer fresh is posted only once, as it could undo a peer's all-clear."""
+        standing, due = bulletin.standing, dict[str | None, int]()
+        windows: dict[str | None, int] = {track.district: 0 for track in standing.ended}
+        windows |= {name: tip.summary.window for name, tip in standing.tips.items()}
+        windows |= {None: 0} if bulletin.now_s < bulletin.publishing_until_s else {}
+        for name, window in windows.items():
+            last, at_s = self._posted.get(name, (-1, 0.0))
+            again = not 0 <= bulletin.now_s - at_s < self._outbox.pace.resend_s * 2 / 3
+            if name is None or bulletin.is_fresh(name):
+                due |= {name: window} if again or window != last else {}
+            elif window != last and bulletin.is_current(name):
+                due[name] = window
+        return due
+
+    def _posts(
+        self, bulletin: Bulletin, due: dict[str | None, int], firing: dict[str, _Firing]
+    ) -> Iterator[tuple[Post, About]]:
+        """Of two with the same labels, the first stands. Brings `firing` up to date."""
+        now_s, wanted = bulletin.now_s, set()
+        for _, alert in bulletin.standing.open:
+            if alert.district in due:
+                # A clock that is far behind must not resolve them.
+                newest_s = bulletin.views.timing.close_s(due[alert.district])
+                post = self._alert(view := bulletin.view(alert), max(now_s, newest_s) + RECENT_S)
+                wanted.add(post.identity)
+                firing[post.identity] = _Firing(alert.rule, alert.district, alert.level == Level.ALERT, post)
+                yield post, _about(alert, view)
+        for link in bulletin.recent:
+            if link.record.district in due and (found := self._past(link, bulletin)):
+                yield found
+        for identity, each in list(firing.items()):
+            key, post = (each.rule, each.district), each.post
+            replaced = bulletin.is_fresh(each.district) and bulletin.track(key).level == Level.ALERT
+            over = replaced or (bulletin.is_clear(key) if each.is_alert else bulletin.is_fresh(each.district))
+            if not bulletin.is_current(each.district) and post.ends_at.timestamp() < now_s - FORGET_S:
+                del firing[identity]
+            elif identity not in wanted and over and each.district in due:
+                del firing[identity]
+                going_on = bulletin.track(key).alert is not None
+                summary = (
+                    "This has been replaced by another. It is not an all-clear."
+                    if going_on
+                    else "This has ended."
+                )
+                notes = post.annotations | {"summary": summary, "state": "replaced" if going_on else "ended"}
+                starts_s = post.starts_at.timestamp()
+                ended = post_of(post.labels, notes, starts_s, max(starts_s, now_s - 1), post.generator_url)
+                yield (
+                    ended,
+                    (f"{notes['id']}.{notes['state']}", notes["state"], post.labels["alertname"], key[1]),
+                )
+
+    def _past(self, link: Link, bulletin: Bulletin) -> tuple[Post, About] | None:
+        record, issued_s = link.record, bulletin.views.timing.close_s(link.window)
+        key = (record.rule, record.district)
+        if isinstance(record, Correction):
+            if bulletin.now_s > issued_s + CORRECTION_SHOWN_S or not is_news(record):
+                return None
+            if self._logged.get(record.id, "") is None and bulletin.now_s > issued_s + RESOLVED_RESEND_S:
+                return None
+            told = bulletin.views.correction(record, link.window)
+            labels = self._labels(
+                told.simulated, alertname=CORRECTION, rule=told.rule, district=told.district
+            )
+            labels |= {"id": told.id, "severity": "info", "was": told.was, "now": told.now}
+            post = post_of(labels, {"summary": told.text}, issued_s, issued_s + CORRECTION_SHOWN_S, told.link)
+            return post, (record.id, CORRECTION, *key)
+        accepted = self._logged.get(f"{record.id}.{record.steps[-1].event}", "") is None
+        true = bulletin.is_clear(key) if record.opening else bulletin.is_quiet(key)
+        if not true or (accepted and bulletin.now_s > issued_s + RESOLVED_RESEND_S):
+            return None
+        return self._alert(view := bulletin.view(record), issued_s), _about(record, view)
+
+    def _alert(self, view: AlertView, ends_s: float) -> Post:
+        labels = self._labels(
+            view.simulated, alertname=view.rule, district=view.district, severity=view.severity
+        )
+        labels |= {"severity": "warning"} if isinstance(view, WarningView) else {}
+        labels |= {"severity": "info"} if isinstance(view, NoticeView) else {}
+        notes: dict[str, Any] = {"id": view.id, "summary": view.text, "state": view.state, "link": view.link}
+        notes["lacking_data"] = "true" if view.lacking_data else "false"
+        known = view.latest or view.steps[-1]
         notes |= {name: getattr(known, name) for name in ("mean", "lo", "hi", "probability", "observed")}
-        notes |= {name: getattr(alert.terms, name) for name in ("unit", "threshold", "confidence")}
-    return _post(labels, notes, alert.opened.timestamp(), ends_s)
+        if view.terms:
+            labels["kind"] = view.terms.kind
+            notes |= {name: getattr(view.terms, name) for name in ("unit", "threshold", "confidence")}
+        return post_of(labels, notes, view.opened.timestamp(), ends_s, view.link)
+
+    def _labels(self, simulated: bool, **labels: str) -> dict[str, str]:
+        return (
+            labels | {"sender": self._outbox.settings.sender} | ({"simulated": "true"} if simulated else {})
+        )
+
+    async def _keep(self, firing: dict[str, _Firing]) -> None:
+        changed, self._firing = firing.keys() != self._firing.keys(), firing
+        if changed:
+            await asyncio.to_thread(remember, self._path, msgspec.json.encode(firing))
 
 
-def _correction(view: CorrectionView) -> dict[str, Any]:
-    labels = {"alertname": CORRECTION, "rule": view.rule, "district": view.district, "id": view.id}
-    labels |= {"severity": "info", "was": view.was, "now": view.now}
-    issued_s = view.issued.timestamp()
-    return _post(labels, {"summary": view.summary}, issued_s, issued_s + CORRECTION_SHOWN_S)
-
-
-def _post(labels: dict[str, str], notes: dict[str, Any], starts_s: float, ends_s: float) -> dict[str, Any]:
-    return {
-        "labels": labels,
-        "annotations": {name: str(value) for name, value in notes.items() if value is not None},
-        "startsAt": datetime.fromtimestamp(starts_s, UTC),
-        "endsAt": datetime.fromtimestamp(ends_s, UTC),
-    }
+def _about(alert: Alert, view: AlertView) -> About:
+    event = (alert.opening or alert.steps[0] if alert.is_open else alert.steps[-1]).event
+    return f"{alert.id}.{event}", event, view.rule, view.district

@@ -78,7 +78,7 @@ async def serve(
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(node.limits.watch_lag())
             tasks.create_task(connections.sweep())
-            for job in (_warm_up, _pass_on_commits, builder.keep_built, alerts.background):
+            for job in (_warm_up, _pass_on_commits, builder.keep_built):
                 tasks.create_task(_keep_running(job, node))
     finally:
         if acceptor:

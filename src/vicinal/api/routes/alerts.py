@@ -1,30 +1,39 @@
-"""Alerts as JSON and as CAP, and the task that delivers them."""
+"""Alerts, warnings and verdicts, as JSON and as CAP, and this node's deliveries."""
 
 import asyncio
+import itertools
 import time
 from dataclasses import dataclass
 from datetime import UTC, datetime
-from weakref import WeakKeyDictionary
 
 import msgspec
 from aiohttp import web
 
-from vicinal.alerts import rules
 from vicinal.alerts.notify import cap
-from vicinal.alerts.notify.dispatcher import Courier, ReceiverStatus
-from vicinal.alerts.notify.snapshot import open_views, read_bulletin
-from vicinal.alerts.query import Book, Standing
-from vicinal.alerts.state import Link
-from vicinal.alerts.views import AlertView, CorrectionView, VerdictView, Views
+from vicinal.alerts.notify.bulletin import RECENT_S, Bulletin
+from vicinal.alerts.notify.receiver import Delivery, DeliveryLog
+from vicinal.alerts.standing import Standing, Tip
+from vicinal.alerts.state import Alert, Event, Link, Mark, Verdict, public_rule
+from vicinal.alerts.views import (
+    AlertView,
+    CorrectionView,
+    NoticeView,
+    RuleView,
+    VerdictView,
+    WarningView,
+    rule_view,
+)
 from vicinal.api.http.params import confidence_of
 from vicinal.api.http.routing import Param, Route, choice, json_response
 from vicinal.api.node import ReadNode
+from vicinal.api.query.alerts import AlertReader, reader_of
 from vicinal.core.errors import InputError, Unavailable
+from vicinal.core.rules import DARK, SUSPECT
 from vicinal.schema.errors import NotFound, NotPublished
 from vicinal.schema.text import number, one_of, time_s
+from vicinal.schema.upstream import ReceiverStatus
 
 LIMIT_DEFAULT, LIMIT_MAX = 100, 1000
-PEER_S_MAX = 2.0
 RECEIVERS_PATH = "/v1/alerts/receivers"
 STATES = ("all", "open", "past")
 ATOM, CAP = "application/atom+xml", "application/cap+xml"
@@ -36,62 +45,59 @@ class Answer(msgspec.Struct):
     stale: list[str]
     """Districts with no fresh verdicts. That they have no alert means nothing."""
     unavailable: list[str]
-    """Districts that this node cannot confirm now. Their open alerts are as it last saw them."""
+    """Districts that this node cannot confirm now. Their alerts are as far as it knows them."""
 
 
 class Alerts(Answer):
+    clear: bool
+    """Whether all that was asked about is surely under, with nothing open."""
+    undecided: list[str]
+    """Districts that are not surely under, for a rule that has no alert open there."""
     open: list[AlertView]
-    past: list[AlertView | CorrectionView]
+    warnings: list[WarningView]
+    notices: list[NoticeView]
+    past: list[AlertView | WarningView | NoticeView | CorrectionView]
     next: datetime | None
     """The `to` of the next page of `past`."""
 
 
-class Verdicts(Answer):
+class VerdictList(Answer):
+    rules: dict[str, RuleView]
     verdicts: list[VerdictView]
 
 
-@dataclass
-class _Office:
-    """What one node keeps between requests."""
-
-    settings: rules.AlertSettings
-    book: Book
-    courier: Courier | None = None
-    writer: cap.Writer | None = None
-
-    def cap_writer(self) -> cap.Writer:
-        if self.writer is None or self.writer.site is not self.book.site:
-            self.writer = cap.Writer(self.book.site, self.settings.sender)
-        return self.writer
-
-
-_offices: WeakKeyDictionary[ReadNode, _Office] = WeakKeyDictionary()
-
-
-def _office(node: ReadNode) -> _Office:
-    if node not in _offices:
-        catalog = node.catalog
-        _offices[node] = _Office(rules.load(node.site.path), Book(lambda: catalog.site, node.reads))
-    return _offices[node]
+class Deliveries(msgspec.Struct):
+    deliveries: list[Delivery]
+    next: datetime | None
+    """The `from` of the next page."""
 
 
 async def alerts(node: ReadNode, request: web.Request) -> web.Response:
-    book, views = _office(node).book, Views(node.site.settings.timing)
-    state = one_of("state", request.query.get("state"), STATES)
-    limit = int(number("limit", request.query.get("limit", str(LIMIT_DEFAULT))))
-    if not 1 <= limit <= LIMIT_MAX:
-        raise InputError(f"limit must be from 1 to {LIMIT_MAX}, not {limit}")
+    reader, state = reader_of(node), one_of("state", request.query.get("state"), STATES)
     first, end = _closing_from(node, request, "from") or 0, _closing_from(node, request, "to")
-    chosen = _Chosen.of(node, request)
-    standing = await book.standing(time.time())
-    past, following = (
-        ([], None) if state == "open" else await book.past(standing, chosen.has, first, end, limit)
-    )
-    now_open = [] if state == "past" else open_views(book, standing)
+    limit, standing, views = _limit(request), await reader.standing(), reader.views()
+    chosen = _Chosen.of(node, request, standing)
+    unsure, past, following = set(standing.doubtful), list[Link](), None
+    if state != "open":
+        page = await reader.past.page(standing, chosen.has, first, end, limit)
+        if page.unread and (state == "past" or end is not None):
+            raise Unavailable(f"some past alerts of district {min(page.unread)} cannot be confirmed")
+        unsure, past, following = unsure | page.unread, page.links, page.following
+    unseen = standing.stale | standing.unavailable
+    present = [
+        reader.view(standing, track, alert) for track, alert in standing.open if chosen.has(*track.key)
+    ]
+    listed = [] if state == "past" else present
+    undecided = _undecided(reader, standing, chosen)
+    doubts = [district for district in unseen | standing.doubtful if chosen.has(None, district)]
     return json_response(
         Alerts(
-            *_freshness(views, standing),
-            open=[alert for alert in now_open if chosen.has(alert.rule, alert.district)],
+            *_freshness(reader, standing, unsure),
+            clear=not (present or undecided or doubts),
+            undecided=undecided,
+            open=[view for view in listed if type(view) is AlertView],
+            warnings=[view for view in listed if isinstance(view, WarningView)],
+            notices=[view for view in listed if isinstance(view, NoticeView)],
             past=[views.record(link) for link in past],
             next=None if following is None else views.time(following),
         )
@@ -99,81 +105,86 @@ async def alerts(node: ReadNode, request: web.Request) -> web.Response:
 
 
 async def verdicts(node: ReadNode, request: web.Request) -> web.Response:
-    book, views = _office(node).book, Views(node.site.settings.timing)
-    chosen = _Chosen.of(node, request)
+    reader = reader_of(node)
     if (at := request.query.get("at")) is None:
-        standing = await book.standing(time.time())
-        # Late data may have revised the newest window since the book first read it.
-        fresh = await asyncio.gather(*(book.state(cell, s.window) for cell, s in standing.states.items()))
-        standing.states = {cell: state for cell, state in zip(standing.states, fresh, strict=True) if state}
+        standing = await reader.standing()
     else:
-        window = views.timing.window_at(time_s(at, "at")) - 1
-        standing = Standing(await book.states_at(window), as_of=window)
-        if not standing.states:
-            raise NotPublished(f"no verdicts were published at {views.time(window).isoformat()}")
-        missing = [cell for cell in node.site.plan_at(window).cells if cell.id not in standing.states]
-        standing.stale = [district for cell in missing for district in cell.districts]
-    found = [
-        verdict
-        for cell, state in standing.states.items()
-        for verdict in views.verdicts(node.site.layout(cell), state)
-        if chosen.has(verdict.rule, verdict.district) and verdict.district not in standing.unavailable
-    ]
-    return json_response(Verdicts(*_freshness(views, standing), found))
+        window = node.site.settings.timing.window_at(time_s(at, "at")) - 1
+        if not (standing := await reader.standing_at(window)).tips:
+            raise NotPublished(f"no verdicts were published at {reader.views().time(window).isoformat()}")
+    chosen, views = _Chosen.of(node, request, standing), reader.views()
+    rules, found = dict[str, RuleView](), list[VerdictView]()
+    for tip in _tips(standing, chosen):
+        if (judged := reader.verdicts(tip)) is None:
+            continue
+        corrected = {} if at is None else await reader.corrected(tip, judged)
+        rules |= {terms.name: rule_view(terms) for terms in judged.state.rules}
+        for line, (terms, district) in enumerate(judged.keys):
+            key = (terms.name, district)
+            if (
+                chosen.has(*key)
+                and standing.tips.get(district) is tip
+                and district not in standing.unavailable
+            ):
+                found.append(views.verdict(judged, line, standing.tracks.get(key)))
+                found[-1].corrected = views.bare_verdict(key, *corrected[key]) if key in corrected else None
+    return json_response(VerdictList(*_freshness(reader, standing, set()), rules, found))
 
 
 async def cap_feed(node: ReadNode, request: web.Request) -> web.Response:
-    office = _office(node)
-    bulletin = await read_bulletin(office.book, time.time())
-    if bulletin.standing.unavailable:
+    reader, now_s = reader_of(node), time.time()
+    standing, views = await reader.standing(), reader.views()
+    if standing.unavailable:
         raise Unavailable("a cell cannot be confirmed, and a feed that lacked its alerts would mislead")
-    links = [*map(cap.link_of, bulletin.standing.open), *bulletin.recent[:LIMIT_DEFAULT]]
-    updated = _freshness(Views(node.site.settings.timing), bulletin.standing)[0]
-    feed = office.cap_writer().feed(links, updated or datetime.fromtimestamp(0, UTC))
+    first = views.timing.window_at(now_s - RECENT_S)
+    page = await reader.past.page(
+        standing, lambda rule, _: public_rule(rule or "") != SUSPECT, first, None, LIMIT_MAX
+    )
+    # A confirmed block is the newest there is, whatever this machine's clock says.
+    judged_s = 0 if standing.as_of is None else views.timing.close_s(standing.as_of)
+    bulletin = Bulletin(judged_s, standing, page.links, views, 0.0)
+    past = [link for link in page.links if not _misleads(link, bulletin)][:LIMIT_DEFAULT]
+    links = [*(cap.link_of(alert) for _, alert in standing.open), *past]
+    feed = reader.cap_writer().feed(list(filter(cap.is_public, links)), datetime.fromtimestamp(judged_s, UTC))
     return web.Response(body=feed, content_type=ATOM, charset="utf-8")
 
 
 async def cap_message(node: ReadNode, request: web.Request) -> web.Response:
-    office, wanted = _office(node), request.match_info["identifier"]
-    window = wanted.rpartition(".")[2]
-    standing = await office.book.standing(time.time())
-    links: list[Link] = list(standing.orphans)
+    reader, wanted = reader_of(node), request.match_info["identifier"]
+    window, standing = wanted.rpartition(".")[2], await reader.standing()
+    links = [*standing.orphans, *(cap.link_of(alert) for _, alert in standing.open)]
     if window.isascii() and window.isdigit() and len(window) <= 12:
-        for state in (await office.book.states_at(int(window))).values():
+        for state in (await reader.past.states_at(int(window))).values():
             links += [*state.records, *(cap.link_of(track.alert) for track in state.tracks if track.alert)]
-    for link in links:
+    for link in filter(cap.is_public, links):
         if cap.identifier(link) == wanted:
-            return web.Response(body=office.cap_writer().message(link), content_type=CAP, charset="utf-8")
+            return web.Response(body=reader.cap_writer().message(link), content_type=CAP, charset="utf-8")
     if standing.unavailable or standing.unread:
         raise Unavailable("a cell cannot be confirmed, and may have that message")
     raise NotFound(f"there is no CAP message {wanted!r}")
 
 
-def receiver_status(node: ReadNode) -> list[ReceiverStatus]:
-    courier = _office(node).courier
-    return courier.status if courier else []
-
-
 async def receivers(node: ReadNode, request: web.Request) -> web.Response:
-    return json_response(receiver_status(node))
+    return json_response((await node.replica_status()).receivers)
 
 
-async def background(node: ReadNode) -> None:
-    async def ask(peer: str) -> list[ReceiverStatus]:
-        try:
-            async with asyncio.timeout(PEER_S_MAX):
-                return msgspec.json.decode(b"[]", type=list[ReceiverStatus])
-        except (Unavailable, TimeoutError, msgspec.DecodeError):
-            return []
+async def deliveries(node: ReadNode, request: web.Request) -> web.Response:
+    query, limit = request.query, _limit(request)
+    first_s = time_s(query["from"], "from") if "from" in query else time.time() - RECENT_S
+    end_s = time_s(query["to"], "to") if "to" in query else float("inf")
 
-    async def ask_peers() -> list[ReceiverStatus]:
-        peers = [peer.name for peer in node.site.settings.nodes if peer.name != node.name]
-        return [status for answer in await asyncio.gather(*map(ask, peers)) for status in answer]
+    def read() -> Deliveries:
+        """Entries of one instant are never split between pages."""
+        page = Deliveries([], None)
+        for at, entries in itertools.groupby(
+            DeliveryLog(node.data_dir).read(first_s, end_s), lambda e: e.time
+        ):
+            if len(page.deliveries) >= limit:
+                return Deliveries(page.deliveries, at)
+            page.deliveries += entries
+        return page
 
-    office = _office(node)
-    turn = [peer.name for peer in node.site.settings.nodes].index(node.name)
-    office.courier = Courier(office.book, office.settings, node.data_dir, turn, ask_peers)
-    await office.courier.run()
+    return json_response(await asyncio.to_thread(read))
 
 
 @dataclass(frozen=True)
@@ -182,16 +193,60 @@ class _Chosen:
     district: str | None
 
     @classmethod
-    def of(cls, node: ReadNode, request: web.Request) -> "_Chosen":
+    def of(cls, node: ReadNode, request: web.Request, standing: Standing) -> "_Chosen":
+        """A name that is unknown, or a pair that no rule watches, must not read as an all-clear."""
         confidence_of(request)
-        district = request.query.get("district")
-        cells = (cell for plan in node.site.plans for cell in plan.cells)
-        if district is not None and not any(district in cell.districts for cell in cells):
-            raise NotFound(f"there is no district {district!r}")
-        return cls(request.query.get("rule"), district)
+        site, chosen = node.site, cls(request.query.get("rule"), request.query.get("district"))
+        if chosen.district is not None and not site.homes("district", chosen.district):
+            raise NotFound(f"there is no district {chosen.district!r}")
+        if chosen.rule is not None:
+            states = (tip.state for tip in set(standing.tips.values()) if tip.state)
+            known = {DARK, SUSPECT, *(rule.name for rule in site.shared.rules)}
+            known |= {terms.name for state in states for terms in state.rules}
+            known |= {public_rule(track.rule) for track in (*standing.tracks.values(), *standing.ended)}
+            if chosen.rule not in known:
+                raise NotFound(f"there is no rule {chosen.rule!r}; there are {', '.join(sorted(known))}")
+        return chosen
 
     def has(self, rule: str | None, district: str) -> bool:
-        return (rule is None or self.rule in (None, rule)) and self.district in (None, district)
+        return (rule is None or self.rule in (None, public_rule(rule))) and self.district in (None, district)
+
+
+def _tips(standing: Standing, chosen: _Chosen) -> list[Tip]:
+    return list(dict.fromkeys(tip for district, tip in standing.tips.items() if chosen.has(None, district)))
+
+
+def _undecided(reader: AlertReader, standing: Standing, chosen: _Chosen) -> list[str]:
+    """A district that was asked about, and that none of the chosen rules watches, is undecided too."""
+    found, watched = set(), set()
+    for tip in _tips(standing, chosen):
+        judged = reader.verdicts(tip)
+        for line, (terms, district) in enumerate(judged.keys if judged else ()):
+            if judged and chosen.has(terms.name, district) and standing.tips.get(district) is tip:
+                watched.add(district)
+                track = standing.tracks.get((terms.name, district))
+                under = judged.verdict(line) == Verdict.UNDER and not judged.has(line, Mark.LACKING)
+                found |= set() if under or (track and track.alert and track.alert.opening) else {district}
+        if judged is None:
+            found |= {name for name, each in standing.tips.items() if each is tip and chosen.has(None, name)}
+    if chosen.district is not None and chosen.district not in watched and chosen.rule not in (DARK, SUSPECT):
+        found.add(chosen.district)
+    return sorted(found)
+
+
+def _misleads(link: Link, bulletin: Bulletin) -> bool:
+    """An all-clear is left out of the feed while its district is not clear."""
+    record = link.record
+    cleared = isinstance(record, Alert) and record.steps[-1].event == Event.CLEARED
+    stale = record.district in bulletin.standing.stale
+    return cleared and (stale or not bulletin.is_clear((record.rule, record.district)))
+
+
+def _limit(request: web.Request) -> int:
+    limit = int(number("limit", request.query.get("limit", str(LIMIT_DEFAULT))))
+    if not 1 <= limit <= LIMIT_MAX:
+        raise InputError(f"limit must be from 1 to {LIMIT_MAX}, not {limit}")
+    return limit
 
 
 def _closing_from(node: ReadNode, request: web.Request, name: str) -> int | None:
@@ -201,30 +256,30 @@ def _closing_from(node: ReadNode, request: web.Request, name: str) -> int | None
     return max(0, -node.site.settings.timing.window_at(-time_s(text, name)) - 1)
 
 
-def _freshness(views: Views, standing: Standing) -> tuple[datetime | None, list[str], list[str]]:
-    return (
-        None if standing.as_of is None else views.time(standing.as_of),
-        standing.stale,
-        standing.unavailable,
-    )
+def _freshness(
+    reader: AlertReader, standing: Standing, unsure: set[str]
+) -> tuple[datetime | None, list[str], list[str]]:
+    as_of = None if standing.as_of is None else reader.views().time(standing.as_of)
+    return as_of, sorted(standing.stale), sorted(standing.unavailable | unsure)
 
 
-CHOICE = (Param("district", "Only this district"), Param("rule", "Only this rule, or `dark`"))
+CHOICE = (Param("district", "Only this district"), Param("rule", "Only this rule, `dark` or `suspect`"))
+LIMIT = Param(
+    "limit",
+    "The length of a page. Records of one time are never split between pages",
+    {"type": "integer", "minimum": 1, "maximum": LIMIT_MAX, "default": LIMIT_DEFAULT},
+)
 ROUTES = [
     Route(
         "/v1/alerts",
         alerts,
-        "Alerts that are open, and past alerts and corrections, newest first",
+        "Alerts, warnings and notices that are open, and past ones and corrections, newest first",
         (
             Param("state", "Which to list", choice(*STATES)),
             *CHOICE,
             Param("from", "Only past ones that ended, or were issued, at or after this time"),
             Param("to", "Only past ones before this time"),
-            Param(
-                "limit",
-                "The length of a page of past ones. A window's records are never split between pages",
-                {"type": "integer", "minimum": 1, "maximum": LIMIT_MAX, "default": LIMIT_DEFAULT},
-            ),
+            LIMIT,
         ),
         answer=Alerts,
     ),
@@ -233,9 +288,16 @@ ROUTES = [
         verdicts,
         "Whether each district is over, under or undecided for each rule",
         (*CHOICE, Param("at", "What was known at this time, with any corrections. By default the newest")),
-        answer=Verdicts,
+        answer=VerdictList,
     ),
     Route("/v1/alerts/cap", cap_feed, "An Atom feed of CAP 1.2 messages", media=(ATOM,)),
     Route("/v1/alerts/cap/{identifier}", cap_message, "One CAP 1.2 message", media=(CAP,)),
     Route(RECEIVERS_PATH, receivers, "How this node's deliveries stand", answer=list[ReceiverStatus]),
+    Route(
+        "/v1/alerts/deliveries",
+        deliveries,
+        "What this node has sent to receivers, and when, oldest first",
+        (Param("from", "By default a day ago"), Param("to", "Only those before this time"), LIMIT),
+        answer=Deliveries,
+    ),
 ]

@@ -10,13 +10,14 @@ from aiohttp import web
 from prometheus_client import CollectorRegistry, ProcessCollector, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
+from vicinal.alerts.state import LEVELS, decode
 from vicinal.api.http.routing import TEXT, Route
 from vicinal.api.node import ReadNode
 from vicinal.api.query.coordinator import gather
 from vicinal.api.query.entry import Entry
-from vicinal.api.routes.status import node_status
 from vicinal.api.rows import Result, fragment
 from vicinal.core.errors import Unavailable
+from vicinal.core.rules import DARK
 from vicinal.results.selection import Selection
 from vicinal.schema.health import coverage_of
 from vicinal.schema.upstream import CellStatus, NodeStatus
@@ -53,10 +54,11 @@ async def metrics(node: ReadNode, request: web.Request) -> web.StreamResponse:
         scrape.add("readable", "Whether a read of the cell succeeds here", confirmed, cell=cell)
         if entry:
             _add_results(scrape, node, entry)
+            _add_verdicts(scrape, entry)
 
     scrape, registry, status = Scrape(), CollectorRegistry(), None
     with contextlib.suppress(Unavailable):
-        status = await node_status(node)
+        status = await node.status()
     scrape.add("replica_up", "Whether this node's replica process answers", status is not None)
     if status:
         _add_node(scrape, status)
@@ -84,6 +86,10 @@ def _add_node(scrape: Scrape, status: NodeStatus) -> None:
     scrape.add("gateways_with_notices", "Gateways that report a trouble of their own", noticed)
     for peer, heard in status.peers.items():
         scrape.add("peer_up", "Whether this node hears the peer", heard, peer=peer)
+    for to in status.receivers:
+        about = {"receiver": to.id, "type": to.type, "host": to.host}
+        scrape.add("receiver_up", "Whether this node's alerts reach the receiver", to.error is None, **about)
+        scrape.add("receiver_pending_messages", "Messages that it has yet to accept", to.pending, **about)
     for name, count in status.counters.items():
         scrape.add(f"{re.sub('[^a-z0-9]+', '_', name)}_total", f"{name} since the node started", count)
 
@@ -134,6 +140,21 @@ def _add_results(scrape: Scrape, node: ReadNode, entry: Entry) -> None:
             labels = {"district": row.id, "kind": row.kind}
             scrape.add("district_observed_ratio", "The share of readings received", row.observed, **labels)
             scrape.add("district_unknown", "Whether the result is unknown", row.status == "unknown", **labels)
+
+
+def _add_verdicts(scrape: Scrape, entry: Entry) -> None:
+    if (state := decode(entry.summary.alerts)) is None or state.lines is None:
+        return
+    levels = {track.key: LEVELS.index(track.level) for track in state.tracks}
+    meaning = "0 for none, 1 for a warning and 2 for an alert"
+    for (terms, district), judged in zip(state.lines.keys(state.rules), state.judged.tolist(), strict=True):
+        labels, (verdict, mean, _, _, probability, _) = {"rule": terms.name, "district": district}, judged
+        scrape.add("alert_level", meaning, levels.get((terms.name, district), 0), **labels)
+        scrape.add("alert_verdict", "0 for under, 1 for undecided and 2 for over", verdict, **labels)
+        scrape.add("alert_probability", "The chance that the average is over", probability, **labels)
+        scrape.add("alert_average", "The screened average that the rule judges", mean, **labels)
+    for district in state.lines.districts:
+        scrape.add("alert_level", meaning, levels.get((DARK, district), 0), rule=DARK, district=district)
 
 
 ROUTES = [Route("/metrics", metrics, "Prometheus metrics", media=(TEXT,))]

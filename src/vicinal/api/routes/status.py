@@ -11,12 +11,10 @@ from vicinal.api.node import ReadNode
 from vicinal.api.query.coordinator import gather
 from vicinal.api.query.requests import Fetch
 from vicinal.api.query.silence import silent_since
-from vicinal.api.routes.alerts import receiver_status
 from vicinal.core.errors import Unavailable, VicinalError
 from vicinal.core.report import CONTENT_TYPE, content_type
 from vicinal.schema.health import SilentGateway, Status
 from vicinal.schema.text import time_text
-from vicinal.schema.upstream import NodeStatus
 from vicinal.site.auth.tokens import Role
 
 SILENCE_WAIT_S = 5.0
@@ -25,7 +23,7 @@ CROWDED_WAIT_S = 0.5
 
 
 async def status(node: ReadNode, request: web.Request) -> web.StreamResponse:
-    own = await node_status(node)
+    own = await node.status()
     cells, silent = node.current_cells(own), None
     with contextlib.suppress(VicinalError, TimeoutError):
         async with asyncio.timeout(CROWDED_WAIT_S if node.workers.queued else SILENCE_WAIT_S):
@@ -42,17 +40,6 @@ async def status(node: ReadNode, request: web.Request) -> web.StreamResponse:
     )
 
 
-async def node_status(node: ReadNode) -> NodeStatus:
-    """The replica's, with this process's own problems added."""
-    own = await node.status()
-    failing = [
-        f"alerts do not reach {each.type} {each.host}: {each.error}"
-        for each in receiver_status(node)
-        if each.error
-    ]
-    return msgspec.structs.replace(own, problems=[*own.problems, *failing])
-
-
 async def _silent_gateways(node: ReadNode, cells: list[str]) -> list[SilentGateway]:
     start_s = node.site.settings.timing.start_s
     return [
@@ -67,14 +54,19 @@ async def healthz(node: ReadNode, request: web.Request) -> web.StreamResponse:
 
 
 async def readyz(node: ReadNode, request: web.Request) -> web.StreamResponse:
-    """Borrows nothing from peers, so that an operator can wait on it before stopping the next node."""
+    """Borrows nothing from peers, so that an operator can wait on it before stopping the next node.
+
+    A receiver that is down is counted, but fails no probe: that would take every node's reads away at once.
+    """
     try:
         async with asyncio.timeout(Fetch.deadline_s):
-            cells = node.current_cells(await node.replica_status() if len(node.site.plans) > 1 else None)
+            own = await node.replica_status()
+            cells = node.current_cells(own if len(node.site.plans) > 1 else None)
             await gather(node.replica(cell).answer(Fetch(None, False)) for cell in cells)
     except TimeoutError:
         raise Unavailable(f"node {node.name} hears no majority") from None
-    return json_response({"node": node.name})
+    failing = sum(receiver.error is not None for receiver in own.receivers)
+    return json_response({"node": node.name} | ({"failing_receivers": failing} if failing else {}))
 
 
 async def reports(node: ReadNode, request: web.Request) -> web.StreamResponse:

@@ -17,6 +17,7 @@ class Alert(msgspec.Struct, frozen=True):
     district: str
     opened: datetime | None = None
     closed: datetime | None = None
+    provisional: bool = False
 
 
 class _Answer(msgspec.Struct, frozen=True):
@@ -72,9 +73,12 @@ def alerts_tell_one_story(answers: Iterable[tuple[Read, bytes]], findings: Findi
 
 
 def _contradictions(answer: _Answer, firsts: dict[object, Alert]) -> list[str]:
-    """An id stands for one opening, and an opening has one id and one end."""
-    found = []
-    for alert in answer.open + answer.past:
+    """An id stands for one opening, and an opening has one id and one end.
+
+    An opening that says it is provisional is held only to its id, and must not be listed as past.
+    """
+    found = [f"{alert} has ended, yet is provisional" for alert in answer.past if alert.provisional]
+    for alert in (alert for alert in answer.open + answer.past if not alert.provisional):
         opening = (alert.rule, alert.district, alert.opened)
         for key in (alert.id, opening, *([(alert.id, "closed")] if alert.closed else [])):
             first = firsts.setdefault(key, alert) if alert.type == "alert" else alert

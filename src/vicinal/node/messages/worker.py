@@ -49,27 +49,12 @@ class Absorb(Message, frozen=True, tag="Absorb"):
     halo: list[bytes]
 
 
-class Recall(Message, frozen=True, tag="Recall"):
-    """Give the alerts the summaries of these older windows. Answered by `Done`."""
-
-    windows: list[int]
-
-
 class Inherit(Message, frozen=True, tag="Inherit"):
     """Take over summaries, or the model, from a cell of an earlier plan. Answered by `Done`."""
 
     cell: str
     summaries: list[bytes]
     snapshot: bytes | None
-
-
-class AskOwed(Message, frozen=True, tag="AskOwed"):
-    """Answered by `Owed`."""
-
-
-class Owed(Message, frozen=True, tag="Owed"):
-    first: int | None
-    """The oldest window of earlier plans that the alerts may still be waiting for."""
 
 
 class Learn(Message, frozen=True, tag="Learn"):
@@ -113,22 +98,8 @@ class Unreadable(Message, frozen=True, tag="Unreadable"):
     window: int
 
 
-Job = (
-    Open
-    | Close
-    | Restore
-    | Build
-    | Absorb
-    | Recall
-    | Inherit
-    | AskOwed
-    | Learn
-    | AskFit
-    | Fit
-    | Save
-    | Snapshot
-)
-Answer = Opened | Built | Owed | Learned | Fit | Health | Snapped | Unreadable | Done
+Job = Open | Close | Restore | Build | Absorb | Inherit | Learn | AskFit | Fit | Save | Snapshot
+Answer = Opened | Built | Learned | Fit | Health | Snapped | Unreadable | Done
 
 
 class ForCell(msgspec.Struct, array_like=True, frozen=True):

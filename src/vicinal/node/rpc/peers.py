@@ -8,6 +8,7 @@ import msgspec
 
 from vicinal.aio import Background, monotonic_s, outcome
 from vicinal.core.errors import Unavailable
+from vicinal.node.messages.alerts import AlertReply, AlertRequest
 from vicinal.node.messages.cluster import SiteReply, SiteRequest
 from vicinal.node.messages.reader import PeerReply, PeerRequest
 from vicinal.node.messages.worker import Fit
@@ -62,7 +63,7 @@ class Legacy(Message, frozen=True, tag="Legacy"):
 
 
 CellRequest = Request | Forward | AskModel | Fit | AskLegacy
-AnyRequest = CellRequest | SiteRequest | PeerRequest | Halo
+AnyRequest = CellRequest | SiteRequest | PeerRequest | AlertRequest | Halo
 
 
 class ToCell(msgspec.Struct, array_like=True, frozen=True):
@@ -78,7 +79,7 @@ class ToCell(msgspec.Struct, array_like=True, frozen=True):
 
 REQUESTS = msgspec.msgpack.Decoder(ToCell)
 _REPLIES: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(
-    Reply | Model | Legacy | SiteReply | PeerReply
+    Reply | Model | Legacy | SiteReply | PeerReply | AlertReply
 )
 
 

@@ -12,6 +12,7 @@ from functools import partial
 from typing import Any
 
 from vicinal.aio import Background, Signal, first_good, monotonic_s, together
+from vicinal.alerts.merge import LOOK_BACK_WINDOWS
 from vicinal.core.errors import Unavailable
 from vicinal.node.messages import worker as jobs
 from vicinal.node.rpc.peers import AskLegacy, Legacy
@@ -106,10 +107,10 @@ class LifelongBuilder:
                 break
             await asyncio.sleep(self._window_s * (POLL_SHARE if replica.ledger.newest_window < 0 else 1))
         # A window below those that they have given may be decided late, and may have moved the alerts on.
-        while forebears and (first := (await self.worker.do(jobs.AskOwed())).first) is not None:
-            for cell, oldest in forebears.items():
-                await self._recall(site.cell(cell), max(first, oldest), replica)
+        while forebears and replica.ledger.newest_window < begins + LOOK_BACK_WINDOWS:
             await asyncio.sleep(self._window_s)
+            for cell, oldest in forebears.items():
+                await self._recall(site.cell(cell), max(begins - LOOK_BACK_WINDOWS, oldest), replica)
         await asyncio.Event().wait()
 
     async def _recall(self, cell: Cell, first: int, replica: Replica) -> int:

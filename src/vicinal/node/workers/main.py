@@ -7,16 +7,15 @@ from pathlib import Path
 
 import msgspec
 
-from vicinal.alerts.lines import inherited_since
 from vicinal.core.configuration import CellConfiguration
 from vicinal.core.errors import Damaged, Unavailable
 from vicinal.core.logs import start_logging
+from vicinal.node.alerting.disk import LocalHistory
 from vicinal.node.messages import worker as jobs
 from vicinal.node.workers.publishers import Publishers
 from vicinal.node.workers.remap import Remapper
 from vicinal.publisher.publisher import Publisher
 from vicinal.replication.messages import Done
-from vicinal.replication.store import SPAN
 from vicinal.results import codec
 from vicinal.rpc.child import join_parent, run_child
 from vicinal.rpc.connection import Channel
@@ -26,7 +25,6 @@ from vicinal.storage import checkpoint
 from vicinal.storage.archive import Archive
 
 log = logging.getLogger(__name__)
-CHAIN_SPANS_MAX = 4
 
 
 class Cells:
@@ -60,6 +58,7 @@ class CellState:
         self._cell = cell
         self._data_dir = data_dir
         self._archive = Archive(data_dir, cell)
+        self._history = LocalHistory(site, cell, data_dir)
         self._reading = 0
         self._remapper = Remapper(site, rosters, cell)
         extent = self._archive.extent()
@@ -70,16 +69,13 @@ class CellState:
         return self._publishers.current
 
     def _new_publisher(self, configuration: CellConfiguration) -> Publisher:
-        since = inherited_since(self._site, self._cell)
-        publisher = Publisher(configuration.layout, configuration.settings.rules, shared=True, since=since)
+        publisher = Publisher(configuration.layout, configuration.settings.rules, self._history)
         publisher.configuration = configuration
-        if extent := self._archive.extent():
-            end = extent[1] + 1
-            self._recall(list(range(end - publisher.watch.history_windows, end)), publisher)
         return publisher
 
     def close(self) -> None:
         self._archive.close()
+        self._history.close()
 
     def handle(self, job: jobs.Job) -> jobs.Answer:
         try:
@@ -91,14 +87,13 @@ class CellState:
         publisher = self._publisher
         match job:
             case jobs.Open():
-                return jobs.Opened(publisher.watch.history_windows)
+                publisher.review()
+                return jobs.Opened(publisher.alerts.reach)
             case jobs.Build(window, previous, reports, halo, overloaded):
                 if previous is not None:
                     publisher = self._publishers.for_revision(codec.decode_summary(previous[0]).configuration)
-                    self._recall(sorted(publisher.watch.wanted(window)), publisher)
                 else:
                     publisher = self._publishers.for_first_block(window)
-                    self._recall_chain(window)
                 reports = self._remapper.reports(reports, publisher.configuration)
                 return jobs.Built(*publisher.build(window, previous, reports, halo, overloaded=overloaded))
             case jobs.Absorb(window, halo):
@@ -106,12 +101,8 @@ class CellState:
                 return jobs.Health(
                     self._publisher.health() | {"readings_without_row": self._remapper.without_row}
                 )
-            case jobs.Recall(windows):
-                self._recall(windows, publisher)
             case jobs.Inherit(cell, summaries, snapshot):
                 self._inherit(cell, summaries, snapshot)
-            case jobs.AskOwed():
-                return jobs.Owed(publisher.watch.owed(self._site.span(self._cell)[0]))
             case _:
                 return self._tend_model(job)
         return Done()
@@ -135,8 +126,8 @@ class CellState:
         return Done()
 
     def _inherit(self, cell: str, summaries: list[bytes], snapshot: bytes | None) -> None:
-        for summary in summaries:
-            self._recall_one(self._publisher, cell, summary)
+        for summary in map(codec.decode_summary, summaries):
+            self._publisher.inherit(summary, self._site.layout(cell, summary.configuration))
         if snapshot:
             self._publisher.restore(snapshot)
 
@@ -147,32 +138,7 @@ class CellState:
             if publisher := self._publishers.for_absorbing(block.summary.configuration):
                 publisher.absorb_block(block, halo)
             self._publishers.prepare(window + 1)
-
-    def _recall(self, windows: list[int], publisher: Publisher) -> None:
-        """The windows are in rising order."""
-        wanted = set(windows)
-        for first in range(windows[0], windows[-1] + 1, SPAN) if windows else ():
-            self._reading = first
-            for window, _, summary in self._archive.summaries(first, min(first + SPAN, windows[-1] + 1)):
-                if window in wanted:
-                    self._recall_one(publisher, self._cell, summary)
-
-    def _recall_one(self, publisher: Publisher, cell: str, summary: bytes) -> None:
-        layout = self._site.layout(cell, codec.decode_summary(summary).configuration)
-        publisher.recall(summary, None if layout is publisher.layout else layout)
-
-    def _recall_chain(self, window: int) -> None:
-        """Blocks that are on this disk but not yet absorbed, back to the last that moved the alerts on."""
-        watch = self._publisher.watch
-        if watch.lacks_since(window) is None:
-            return
-        for span in sorted(self._archive.spans(), reverse=True)[:CHAIN_SPANS_MAX]:
-            first = watch.lacks_since(window)
-            if first is None or first >= (span + 1) * SPAN:
-                return
-            self._reading = span * SPAN
-            for _, _, summary in self._archive.summaries(max(first, span * SPAN), (span + 1) * SPAN):
-                self._recall_one(self._publisher, self._cell, summary)
+            self._publisher.review()
 
     def _save(self) -> None:
         try:

@@ -109,7 +109,7 @@ class WorkerBuilder:
     def committed(self, value: Value) -> None:
         self._on_commit(value)
         self._newest = max(self._newest, value.window)
-        if value.window > self._newest - self.history_windows:
+        if value.window > self._newest - SPAN:
             self._unseen.add(value.window)
             self._fresh.fire()
 
@@ -206,10 +206,8 @@ class WorkerBuilder:
                 continue
             async with self._worker.queue.turn(Urgency.UPKEEP, jobs.Absorb):
                 recent = [window for window in self._unseen if window > self._newest - CHECKPOINT_WINDOWS]
-                if recent:
-                    await self._absorb(min(recent))
-                elif self._unseen:
-                    await self._absorb_older()
+                if self._unseen:
+                    await self._absorb(min(recent or self._unseen))
             if len(recent) <= 1:
                 self._absorbed.set()
 
@@ -220,16 +218,6 @@ class WorkerBuilder:
         if self._warm.is_set():
             cells_led = max(len(self._worker.seats) / len(self._replica.seat.replicas), 1)
             self._replica.pace.builds_s.append(cells_led * BUILD_ABSORBS * (monotonic_s() - began_s))
-
-    async def _absorb_older(self) -> None:
-        """The estimator looks back one span at most. The alerts look further, but only at summaries."""
-        oldest = min(self._unseen)
-        if oldest > self._newest - SPAN:
-            await self._absorb(oldest)
-            return
-        windows = sorted(w for w in self._unseen if w < oldest + SPAN and w <= self._newest - SPAN)
-        self._unseen.difference_update(windows)
-        await self._call(jobs.Recall(windows))
 
     async def _learn(self) -> None:
         """Only the replica with the first turn learns. The others adopt what it has fitted."""

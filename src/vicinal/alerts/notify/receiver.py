@@ -1,0 +1,125 @@
+"""One Alertmanager or webhook: how to post to it, and the log of what it was sent."""
+
+import hashlib
+import logging
+import time
+from base64 import b64encode
+from collections.abc import Iterator
+from contextlib import suppress
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import TypeVar
+from urllib.parse import unquote_to_bytes, urlsplit
+
+import aiohttp
+import msgspec
+
+from vicinal.site.alerts_file import KEPT, AlertSettings
+from vicinal.site.files import make_folder, write_atomic
+
+log = logging.getLogger(__name__)
+T = TypeVar("T")
+About = tuple[str, str, str, str]
+"""A message's key, event, rule and district."""
+
+
+class Receiver:
+    def __init__(self, kind: str, url: str) -> None:
+        parts = urlsplit(url)
+        self.kind, self.host = kind, parts.hostname or ""
+        """Not the whole address, which may hold a secret."""
+        self.id = hashlib.blake2b(f"{kind} {url}".encode(), digest_size=8).hexdigest()
+        self.accepted_s: float | None = None
+        self.error: str | None = None
+        self.pending = 0
+        self._headers = {"Content-Type": "application/json"}
+        if parts.username is not None:
+            # As curl does. aiohttp would refuse a password that is not Latin-1.
+            secret = unquote_to_bytes(f"{parts.username}:{parts.password or ''}")
+            self._headers["Authorization"] = f"Basic {b64encode(secret).decode()}"
+        self._url = parts._replace(netloc=parts.netloc.rpartition("@")[2]).geturl()
+        if kind == "alertmanager":
+            self._url = self._url.rstrip("/").removesuffix("/api/v2/alerts") + "/api/v2/alerts"
+
+    async def post(self, session: aiohttp.ClientSession, body: object, key: str | None = None) -> str | None:
+        """Returns what went wrong, if anything did."""
+        headers = self._headers | ({"Idempotency-Key": key} if key else {})
+        data = msgspec.json.encode(body)
+        try:
+            async with session.post(self._url, data=data, headers=headers, allow_redirects=False) as answer:
+                error = None if 200 <= answer.status < 300 else f"it answered {answer.status}"
+        except (aiohttp.ClientError, TimeoutError, ValueError) as failure:
+            error = f"it cannot be reached: {type(failure).__name__}"
+        if error is None:
+            self.accepted_s = time.time()
+        return error
+
+    def fail(self, error: str) -> None:
+        if error != self.error:
+            log.warning("retrying the %s at %s: %s", self.kind, self.host, error)
+        self.error = error
+
+
+def receivers_of(settings: AlertSettings) -> list[Receiver]:
+    listed = (("alertmanager", settings.alertmanagers), ("webhook", settings.webhooks))
+    return [Receiver(kind, url) for kind, urls in listed for url in dict.fromkeys(urls)]
+
+
+class Delivery(msgspec.Struct):
+    time: datetime
+    receiver: str
+    type: str
+    host: str
+    key: str
+    event: str
+    rule: str
+    district: str
+    text: str
+    error: str | None = None
+    """None if it was accepted. Of a message's failures, only the first is logged."""
+
+
+class DeliveryLog:
+    """A file of JSON lines for each day. A disk that fails never holds back a message."""
+
+    def __init__(self, data_dir: Path) -> None:
+        self._folder = data_dir / KEPT
+        self.error: str | None = None
+
+    def add(self, now_s: float, to: Receiver, about: About, text: str, error: str | None) -> None:
+        entry = Delivery(datetime.fromtimestamp(now_s, UTC), to.id, to.kind, to.host, *about, text, error)
+        try:
+            make_folder(self._folder)
+            with (self._folder / f"deliveries-{entry.time:%Y-%m-%d}.jsonl").open("ab") as file:
+                # A line that a crash cut short must not swallow the next.
+                file.write(b"\n" + msgspec.json.encode(entry))
+            self.error = None
+        except OSError as failure:
+            self.error = f"the log of deliveries cannot be written: {failure}"
+
+    def read(self, first_s: float, end_s: float) -> Iterator[Delivery]:
+        """Oldest first."""
+        for path in sorted(self._folder.glob("deliveries-????-??-??.jsonl")):
+            day_s = (
+                datetime.fromisoformat(path.stem.removeprefix("deliveries-")).replace(tzinfo=UTC).timestamp()
+            )
+            for line in path.read_bytes().splitlines() if first_s - 86_400 < day_s < end_s else ():
+                with suppress(msgspec.DecodeError):
+                    entry = msgspec.json.decode(line, type=Delivery)
+                    if first_s <= entry.time.timestamp() < end_s:
+                        yield entry
+
+
+def recall(path: Path, kind: type[T]) -> T | None:
+    """What a sender remembers of a receiver. Losing it costs only repeats."""
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=kind)
+    except (OSError, msgspec.DecodeError):
+        return None
+
+
+def remember(path: Path, data: bytes) -> None:
+    try:
+        write_atomic(path, data)
+    except OSError as error:
+        log.warning("cannot save %s, so a restart may repeat messages: %s", path, error)

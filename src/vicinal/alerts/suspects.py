@@ -1,0 +1,56 @@
+"""The suspect sensors behind a verdict, and what they would do to it."""
+
+from functools import cached_property
+
+import numpy as np
+
+from vicinal.alerts.samples import level, linear
+from vicinal.core.arrays import Ints
+from vicinal.core.channels import is_leq
+from vicinal.core.layout import Layout
+from vicinal.results.block import Cause, Summary
+
+NAMED_MAX = 20
+
+
+class Doubted:
+    """One window's suspects, by district row."""
+
+    def __init__(self, summary: Summary, layout: Layout) -> None:
+        self._suspects, self._layout = summary.suspects, layout
+
+    def __bool__(self) -> bool:
+        return len(self._suspects.row) > 0
+
+    @cached_property
+    def _total(self) -> Ints:
+        return self._layout.row_total[self._suspects.row]
+
+    def in_district(self, district: str, channel: int) -> tuple[str, ...]:
+        layout = self._layout
+        ours = layout.total_district == layout.city.district_index[district]
+        return self.names(int(np.argmax(ours & (layout.total_channel == channel))))
+
+    def names(self, row: int) -> tuple[str, ...]:
+        """Those that are furthest from their estimates come first, and the muted last."""
+        suspects, layout = self._suspects, self._layout
+        if not len(found := np.flatnonzero(self._total == row)):
+            return ()
+        distance = np.nan_to_num(np.abs(suspects.read[found] - suspects.estimate[found]))
+        found = found[np.lexsort((-distance, suspects.cause[found] == Cause.MUTED.value))][:NAMED_MAX]
+        return tuple(layout.city.sensor_ids[i] for i in layout.row_sensor[suspects.row[found]].tolist())
+
+    def believing(self, row: int, value: float, after: int = -1) -> float | None:
+        """The district's value if it believed those that turned suspect after that window, and are not muted.
+
+        None if there is no such sensor.
+        """
+        suspects = self._suspects
+        chosen = (self._total == row) & (suspects.cause != Cause.MUTED.value) & (suspects.since > after)
+        chosen &= np.isfinite(suspects.read)
+        if not chosen.any():
+            return None
+        leq, screened = is_leq(int(self._layout.total_channel[row])), np.array(value)
+        estimates = np.where(np.isnan(suspects.estimate[chosen]), screened, suspects.estimate[chosen])
+        shift = (linear(suspects.read[chosen], leq) - linear(estimates, leq)).sum()
+        return float(level(linear(screened, leq) + shift / self._layout.total_size[row], leq))

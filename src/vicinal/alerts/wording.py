@@ -1,0 +1,99 @@
+"""The sentences of every message. Each says only what its numbers show."""
+
+from datetime import datetime
+
+from vicinal.alerts.state import Alert, Correction, Event, Known, Level, Terms, Verdict
+from vicinal.core.channels import is_leq
+
+_SUBJECTS = {"temperature": "air temperature", "pm25": "PM2.5", "pm10": "PM10", "no2": "NO2"}
+_TOLD = {
+    Level.NONE: "No alert was open",
+    Level.WARNING: "Only a warning was given",
+    Level.ALERT: "An alert was open",
+}
+
+
+def subject(terms: Terms) -> str:
+    return _SUBJECTS.get(terms.kind, terms.kind) + (" (Leq)" if is_leq(terms.channel) else "")
+
+
+def summary(alert: Alert, terms: Terms | None, known: Known, lacking: bool) -> str:
+    """What an alert means, given these numbers."""
+    event, district = alert.steps[-1].event, alert.district
+    if event == Event.WITHDRAWN:
+        return f"District {district} is no longer watched for {alert.rule}. This is not an all-clear."
+    if terms is None:
+        if event == Event.CLEARED:
+            return f"District {district} can be seen again."
+        return f"District {district} is dark: its readings are missing, so a hazard may go unseen."
+    what = f"{subject(terms)} in district {district}"
+    what, (past, short), threshold = what[0].upper() + what[1:], _sides(terms), _threshold(terms)
+    if event == Event.NOTICE_ENDED:
+        return f"{what} is no longer {past} {threshold} by suspect sensors alone."
+    if alert.is_notice:
+        named = ", ".join(known.suspects or alert.steps[0].known.suspects)
+        return (
+            f"{what} went {past} {threshold} by suspect sensors alone. This is not an alert. Check {named}."
+        )
+    if event == Event.CLEARED:
+        return f"{what} is back {short} {threshold}."
+    if event == Event.WARNING_ENDED:
+        return f"{what} is no longer likely to be {past} {threshold}, so the warning has ended."
+    verdict, name = _verdict(terms, known), alert.level.value
+    if alert.opening is None and verdict != Verdict.UNDER and known.mean is not None:
+        return f"Warning: {subject(terms)} in district {district} may be {past} {threshold}."
+    was = f"was {past}" if alert.opening else f"may have been {past}"
+    if lacking or known.mean is None:
+        return f"{what} {was} {threshold}. Data is lacking, so the {name} stays open."
+    if verdict == Verdict.OVER:
+        return f"{what} is {past} {threshold}."
+    if verdict == Verdict.UNDER:
+        return f"{what} {was} {threshold} and is now {short} it. The {name} stays open until that has lasted."
+    return f"{what} {was} {threshold} and may still be."
+
+
+def detail(terms: Terms | None, known: Known, time: datetime) -> str:
+    at, heard = f"At {time:%Y-%m-%d %H:%M:%S} UTC", f"{known.observed:.0%} of readings heard"
+    if terms is None or known.mean is None:
+        return f"{at}: {'no value, ' if terms else ''}{heard}."
+    bound = (
+        "exact" if known.lo == known.hi else f"{terms.confidence:.0%} bound {known.lo:.1f} to {known.hi:.1f}"
+    )
+    parts = [f"{known.mean:.1f} {terms.unit} ({bound})", heard]
+    if known.probability is not None and _verdict(terms, known) == Verdict.UNDECIDED:
+        parts.append(f"{known.probability:.0%} chance of being {_sides(terms)[0]}")
+    if known.as_read is not None:
+        parts.append(f"{known.as_read:.1f} with suspect sensors")
+    return f"{at}: {', '.join(parts)}."
+
+
+def correction(record: Correction, start: datetime, end: datetime) -> str:
+    past, short = _sides(record.terms)
+    side = {Verdict.OVER: f"was {past}", Verdict.UNDER: f"was {short}"}.get(
+        record.now, f"may not have been {past}"
+    )
+    shown = (
+        f"Late data shows that {subject(record.terms)} in district {record.district} {side} "
+        f"{_threshold(record.terms)} between {start:%Y-%m-%d %H:%M:%S} and {end:%Y-%m-%d %H:%M:%S} UTC"
+    )
+    if record.told is None:
+        return f"{shown}, where the verdict at the time was {record.was.label}."
+    return f"{shown}. {_TOLD[record.told]} at the time."
+
+
+def _verdict(terms: Terms, known: Known) -> Verdict:
+    if known.lo is None or known.hi is None:
+        return Verdict.UNDECIDED
+    over = known.hi <= terms.threshold if terms.below else known.lo >= terms.threshold
+    under = known.lo > terms.threshold if terms.below else known.hi < terms.threshold
+    return Verdict.OVER if over else Verdict.UNDER if under else Verdict.UNDECIDED
+
+
+def _sides(terms: Terms) -> tuple[str, str]:
+    """The hazard's side, and the other."""
+    return ("under", "over") if terms.below else ("over", "under")
+
+
+def _threshold(terms: Terms) -> str:
+    span = f"{terms.average_s} s" if terms.average_s % 60 else f"{terms.average_s // 60} min"
+    return f"{terms.threshold:g} {terms.unit} ({span} average)"

@@ -1,0 +1,1 @@
+"""Connects the alerts to a node: its disk, its peers and its status."""

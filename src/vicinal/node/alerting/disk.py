@@ -1,0 +1,130 @@
+"""This node's committed summaries, as the evaluator and the dispatcher read them."""
+
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+from vicinal.alerts.tenure import stays_by_cell
+from vicinal.core.errors import VicinalError
+from vicinal.core.layout import Layout
+from vicinal.core.timing import SPAN
+from vicinal.results.block import Summary
+from vicinal.results.codec import decode_summary
+from vicinal.site.site import Site
+from vicinal.storage.archive import Archive
+
+
+def _readable(archive: Archive, first: int, end: int) -> Iterator[Summary]:
+    """Goes round damage, which the replica's own checks repair."""
+    try:
+        yield from [decode_summary(summary) for _, _, summary in archive.summaries(first, end)]
+    except VicinalError:
+        for window in range(first, end) if end - first > 1 else ():
+            yield from _readable(archive, window, window + 1)
+
+
+class LocalHistory:
+    """A cell's `alerts.history.History`. Earlier cells that this node did not hold read as empty."""
+
+    def __init__(self, site: Site, cell: str, data_dir: Path) -> None:
+        stays = stays_by_cell(site)
+        self.site_id, self.first_window = site.id, site.span(cell)[0]
+        self.since = {stay.district: stay.first for stay in stays[cell]}
+        self._site, self._cell = site, cell
+        self._archives = {
+            other: Archive(data_dir, other)
+            for other, theirs in stays.items()
+            if other == cell or (site.span(other)[1] <= self.first_window and set(theirs) & set(stays[cell]))
+        }
+
+    def summaries(self, first: int, end: int) -> Iterator[tuple[Summary, Layout]]:
+        for start in range(max(first, 0), end, SPAN):
+            found = [
+                (summary, cell)
+                for cell, archive in self._over(start, min(start + SPAN, end))
+                for summary in _readable(archive, start, min(start + SPAN, end))
+            ]
+            for summary, cell in sorted(found, key=lambda each: each[0].window):
+                with suppress(VicinalError):
+                    yield summary, self._site.layout(cell, summary.configuration)
+
+    def serials(self, first: int, end: int) -> dict[int, int]:
+        return self._summed(first, end, lambda archive: archive.serials(first, end))
+
+    def digests(self) -> dict[int, int]:
+        """Earlier cells are left out once no late data can reach them."""
+        timing, days = self._site.settings.timing, self._site.shared.lateness_days
+        newest = 0
+        with suppress(VicinalError):
+            newest = (self._archives[self._cell].extent() or (0, 0))[1]
+        first = max(newest, self.first_window) - days * 86_400 // timing.window_s
+        return self._summed(
+            first,
+            self.first_window + 1,
+            lambda archive: {span: d for span, (_, d) in archive.spans().items()},
+        )
+
+    def close(self) -> None:
+        for archive in self._archives.values():
+            archive.close()
+
+    def _over(self, first: int, end: int) -> list[tuple[str, Archive]]:
+        spans = {cell: self._site.span(cell) for cell in self._archives}
+        return [
+            (cell, each)
+            for cell, each in self._archives.items()
+            if spans[cell][0] < end and first < spans[cell][1]
+        ]
+
+    def _summed(self, first: int, end: int, read: Callable[[Archive], Mapping[int, int]]) -> dict[int, int]:
+        total: dict[int, int] = {}
+        for _, archive in self._over(first, end):
+            with suppress(VicinalError):
+                total |= {key: total.get(key, 0) + value for key, value in read(archive).items()}
+        return total
+
+
+@dataclass(frozen=True)
+class _Entry:
+    window: int
+    summary: Summary
+
+
+class LocalReads:
+    """The dispatcher's `alerts.standing.Reads`. It blocks, so the dispatcher has a thread of its own."""
+
+    def __init__(self, data_dir: Path, newest: Callable[[], Mapping[str, int]]) -> None:
+        """`newest` gives each cell's newest window on this disk."""
+        self._data_dir, self._newest = data_dir, newest
+        self._archives: dict[str, Archive] = {}
+        self._last: dict[str, _Entry] = {}
+
+    async def newest(self, cell: str) -> _Entry | None:
+        """If that cannot be read, the last that could."""
+        window, last = self._newest().get(cell, -1), self._last.get(cell)
+        if (
+            window >= 0
+            and not (last and last.window == window)
+            and (entry := await self.window(cell, window))
+        ):
+            self._last[cell] = entry
+        return self._last.get(cell)
+
+    async def window(self, cell: str, window: int) -> _Entry | None:
+        return next(iter(await self.windows(cell, window, window + 1)), None)
+
+    async def windows(self, cell: str, first: int, end: int) -> list[_Entry]:
+        return [_Entry(summary.window, summary) for summary in _readable(self._archive(cell), first, end)]
+
+    async def spans(self, cell: str, first_span: int) -> list[int]:
+        return [span for span in self._archive(cell).spans() if span >= first_span]
+
+    def close(self) -> None:
+        for archive in self._archives.values():
+            archive.close()
+
+    def _archive(self, cell: str) -> Archive:
+        if cell not in self._archives:
+            self._archives[cell] = Archive(self._data_dir, cell)
+        return self._archives[cell]

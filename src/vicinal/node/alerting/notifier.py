@@ -1,0 +1,198 @@
+"""Runs a node's dispatcher, follows edits to `alerts.toml`, and reports what does not get through.
+
+The dispatcher has a thread of this process, and reads the blocks on this disk. So it does not depend on the
+read process, which is at its busiest just when an alert has sent residents to the map.
+"""
+
+import asyncio
+import hashlib
+from collections.abc import Awaitable, Callable, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import msgspec
+
+from vicinal.aio import together
+from vicinal.core.errors import InputError, Unavailable
+from vicinal.node.messages.alerts import (
+    AlertReply,
+    AlertRequest,
+    AskDelivered,
+    AskOutlook,
+    Delivered,
+    Outlook,
+)
+from vicinal.replication.store import Value
+from vicinal.schema.upstream import ReceiverStatus
+from vicinal.site import alerts_file, paths
+from vicinal.site.site import Site
+
+if TYPE_CHECKING:
+    from vicinal.alerts.notify.dispatcher import Dispatcher
+
+ASK_S = 1.0
+FILE_POLL_S = 2.0
+SURVEY_S = 10.0
+_LOCAL_SETTINGS = ("alertmanagers", "webhooks", "webhook_watchdog_s", "sender", "map_url")
+
+
+class Notifier:
+    def __init__(
+        self,
+        site: Site,
+        name: str,
+        data_dir: Path,
+        now_s: Callable[[], float],
+        newest: Callable[[], dict[str, int]],
+        call: Callable[[str, AlertRequest, float], Awaitable[Any]],
+    ) -> None:
+        """`newest` gives the newest window of each cell on this disk.
+
+        A mistake in the file stops only a node that has no sound copy of it.
+        """
+        self._site, self._name, self._data_dir, self._now_s, self._call = site, name, data_dir, now_s, call
+        self._stamp, self._mistake = self._file_stamp(), ""
+        try:
+            self._settings = alerts_file.keep(site.path, data_dir)
+        except InputError as error:
+            self._settings, self._mistake = alerts_file.load_kept(site.path, data_dir), str(error)
+        self._newest = newest
+        self._own: dict[str, int] = {}
+        self._theirs: dict[str, int] = {}
+        """Each cell's newest window, here and on other nodes. The thread reads them: replace them whole."""
+        self._differing: dict[str, list[str]] = {}
+        self._running: tuple[asyncio.AbstractEventLoop, Dispatcher] | None = None
+
+    def committed(self, value: Value) -> None:
+        """A revision changes no alert, but a window that was missing may."""
+        own, self._own = self._own, self._newest()
+        if (running := self._running) and (value.serial == 1 or own != self._own):
+            with suppress(RuntimeError):  # It has just stopped.
+                running[0].call_soon_threadsafe(running[1].wake)
+
+    def answer(self, request: AlertRequest) -> AlertReply:
+        if isinstance(request, AskOutlook):
+            return Outlook(self._own, self._digests())
+        return Delivered(self._running[1].delivered(request.receiver, request.keys) if self._running else [])
+
+    def receivers(self) -> list[ReceiverStatus]:
+        receivers = self._running[1].receivers if self._running else []
+        return [ReceiverStatus(r.id, r.kind, r.host, r.accepted_s, r.error, r.pending) for r in receivers]
+
+    def problems(self) -> list[str]:
+        found = [f"alerts do not reach {r.type} {r.host}: {r.error}" for r in self.receivers() if r.error]
+        if self._mistake:
+            found.append(f"alerts go by the last sound copy of the settings, since {self._mistake}")
+        if self._running and (error := self._running[1].log.error):
+            found.append(error)
+        for peer, names in self._differing.items():
+            found.append(
+                f"node {peer} has another {', '.join(names)} in {paths.ALERTS}; give all the same file"
+            )
+        return found
+
+    async def run(self) -> None:
+        await together(self._deliver(), self._survey())
+
+    async def _deliver(self) -> None:
+        while True:
+            if self._settings.alertmanagers or self._settings.webhooks:
+                await together(self._dispatch(), self._until_edited())
+            else:
+                await self._until_edited()
+
+    async def _until_edited(self) -> None:
+        before = self._digests()
+        while self._digests() == before:
+            await asyncio.sleep(FILE_POLL_S)
+            if (stamp := self._file_stamp()) != self._stamp:
+                self._stamp = stamp
+                try:
+                    self._settings = await asyncio.to_thread(
+                        alerts_file.keep, self._site.path, self._data_dir
+                    )
+                    self._mistake = ""
+                except InputError as error:
+                    self._mistake = str(error)
+
+    async def _dispatch(self) -> None:
+        """Cancelling this stops the thread, and waits for it."""
+        home, loop = asyncio.get_running_loop(), asyncio.new_event_loop()
+
+        async def ask(peer: str, receiver: str, keys: list[str]) -> list[str]:
+            return await asyncio.wrap_future(
+                asyncio.run_coroutine_threadsafe(self._ask(peer, receiver, keys), home)
+            )
+
+        async def dispatch() -> None:
+            # A node with no receivers never pays for these.
+            from vicinal.alerts.notify.dispatcher import Dispatcher, Host
+            from vicinal.node.alerting.disk import LocalReads
+
+            with closing(LocalReads(self._data_dir, lambda: self._own)) as reads:
+                host = Host(self._site, self._name, self._data_dir, reads, self._now_s, ask, self._heard)
+                self._running = loop, Dispatcher(host, self._settings)
+                await self._running[1].run()
+
+        task, thread = loop.create_task(dispatch()), ThreadPoolExecutor(1, "alerts")
+        ended = home.run_in_executor(thread, loop.run_until_complete, asyncio.wait([task]))
+        try:
+            await asyncio.shield(ended)
+            task.result()
+        finally:
+            loop.call_soon_threadsafe(task.cancel)
+            await ended
+            self._running = None
+            loop.close()
+            thread.shutdown(wait=False)
+
+    async def _ask(self, peer: str, receiver: str, keys: list[str]) -> list[str]:
+        with suppress(Unavailable, TimeoutError):
+            async with asyncio.timeout(ASK_S):
+                return list((await self._call(peer, AskDelivered(receiver, keys), ASK_S)).keys)
+        return []
+
+    async def _survey(self) -> None:
+        """The nodes that send the watchdog keep an eye on all the others."""
+
+        async def ask(peer: str) -> None:
+            with suppress(Unavailable):
+                outlook: Outlook = await self._call(peer, AskOutlook(), SURVEY_S / 2)
+                theirs.update(_joined(theirs, outlook.newest))
+                ours = self._digests()
+                if names := [name for name in ours if outlook.settings.get(name) != ours[name]]:
+                    differing[peer] = names
+
+        while True:
+            await asyncio.sleep(min(SURVEY_S, self._site.settings.timing.window_s * 2))
+            differing, theirs = dict[str, list[str]](), dict[str, int]()
+            cells = self._site.plan_at(max(self._heard().values(), default=0)).cells
+            if self._name in cells[0].replicas:
+                await asyncio.gather(
+                    *map(ask, {name for cell in cells for name in cell.replicas} - {self._name})
+                )
+            self._differing, self._theirs = differing, self._theirs | theirs
+
+    def _heard(self) -> dict[str, int]:
+        return _joined(self._own, self._theirs)
+
+    def _digests(self) -> dict[str, bytes]:
+        values = {name: getattr(self._settings, name) for name in _LOCAL_SETTINGS}
+        values = {name: sorted(each) if isinstance(each, tuple) else each for name, each in values.items()}
+        return {
+            name: hashlib.blake2b(msgspec.json.encode(each), digest_size=8).digest()
+            for name, each in values.items()
+        }
+
+    def _file_stamp(self) -> tuple[int, int] | None:
+        try:
+            found = (self._site.path / paths.ALERTS).stat()
+        except OSError:
+            return None
+        return found.st_mtime_ns, found.st_size
+
+
+def _joined(ours: Mapping[str, int], theirs: Mapping[str, int]) -> dict[str, int]:
+    return {cell: max(ours.get(cell, -1), theirs.get(cell, -1)) for cell in {*ours, *theirs}}

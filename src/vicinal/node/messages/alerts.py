@@ -1,0 +1,29 @@
+"""What nodes ask each other about the delivery of alerts."""
+
+from vicinal.replication.messages import Message
+
+
+class AskDelivered(Message, frozen=True, tag="AskDelivered"):
+    """Which of these messages has the receiver accepted? Answered by `Delivered`."""
+
+    receiver: str
+    keys: list[str]
+
+
+class Delivered(Message, frozen=True, tag="Delivered"):
+    keys: list[str]
+
+
+class AskOutlook(Message, frozen=True, tag="AskOutlook"):
+    """Answered by `Outlook`."""
+
+
+class Outlook(Message, frozen=True, tag="Outlook"):
+    newest: dict[str, int]
+    """The newest window of each cell on the node's disk."""
+    settings: dict[str, bytes]
+    """A digest of each alert setting that the node has its own copy of."""
+
+
+AlertRequest = AskDelivered | AskOutlook
+AlertReply = Delivered | Outlook

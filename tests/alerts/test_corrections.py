@@ -1,0 +1,191 @@
+"""What late data changes is announced as the rule, run on the final results, would have it."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace as edit
+
+from tests.alerts.town import HEAT, NORTH, START, UNKNOWN, WARY, Cell, Disk, open_alerts
+from vicinal.alerts.corrections import corrected_verdicts
+from vicinal.alerts.state import Correction, Level, Verdict, decode
+from vicinal.alerts.verdicts import Judge
+
+VAGUE = {"mean": 30, "sd": 20, "observed": 0.5}
+
+
+def corrections(cell):
+    records = (link.record for link in cell.records() if link.record.district == "north")
+    return [record for record in records if isinstance(record, Correction)]
+
+
+def spells(cell, now=Verdict.OVER):
+    return [(each.first - START, each.last - START) for each in corrections(cell) if each.now == now]
+
+
+def test_late_data_issues_one_correction_and_the_record_keeps_what_was_known():
+    cell = Cell()
+    cell.run(20, mean=30, sd=1, observed=0.5)
+    before = {window: decode(summary.alerts) for window, summary in cell.summaries.items()}
+    for window in range(START, START + 20):
+        state = cell.revise(window, mean=37 + (window == START + 8) if 5 <= window - START < 15 else 31)
+        assert state == before[window]
+        if window % 7 == 0:
+            cell.run(1)
+    assert not open_alerts(cell.run(10))
+    cell.evaluator = cell.replica()
+    cell.run(10)
+    [correction] = corrections(cell)
+    assert (correction.was, correction.now, correction.told) == (Verdict.UNDER, Verdict.OVER, Level.NONE)
+    assert (correction.first, correction.last, correction.known.mean) == (START + 5, START + 14, 38)
+
+
+def test_a_correction_can_itself_be_corrected_but_is_not_repeated():
+    cell = Cell()
+    cell.run(1, mean=30, sd=1, observed=0.2)
+    for values in (
+        {"mean": 38, "sd": 1, "observed": 0.5},
+        {"mean": 38, "sd": 1, "observed": 0.6},
+        {"mean": 34},
+    ):
+        cell.revise(START, **values)
+        cell.run(10)
+    assert [correction.now for correction in corrections(cell)] == [Verdict.OVER, Verdict.UNDER]
+
+
+def test_a_long_backlog_is_announced_while_it_drains():
+    cell = Cell()
+    cell.run(100, **VAGUE)
+    for window in range(START, START + 100):
+        cell.revise(window, mean=36)
+        cell.run(1)
+    assert len(corrections(cell)) == 1
+    cell.run(5)
+    assert {w for first, last in spells(cell) for w in range(first, last + 1)} == set(range(100))
+
+
+@pytest.mark.parametrize("restart", [False, True])
+def test_a_window_long_past_is_corrected_with_those_whose_averages_hold_it(restart):
+    cell = Cell([edit(HEAT, average_s=40)])
+    cell.run(50)
+    cell.run(1, mean=20, sd=1, observed=0.5)
+    cell.run(800)
+    cell.revise(START + 50, mean=100)
+    cell.run(1)
+    cell.evaluator = cell.replica() if restart else cell.evaluator
+    cell.run(12)
+    assert spells(cell) == [(50, 53)]
+
+
+def test_an_edited_rule_does_not_correct_the_old_ones_verdicts():
+    cell = Cell()
+    cell.run(1, mean=30, sd=1, observed=0.5)
+    cell.evaluator = cell.replica(rules=[edit(HEAT, threshold=25)])
+    cell.revise(START, mean=30)
+    cell.run(10)
+    assert not corrections(cell)
+
+
+def test_minutes_under_an_open_alert_are_not_announced_as_missed():
+    cell = Cell()
+    cell.run(3, mean=36)
+    cell.run(20, **UNKNOWN)
+    for window in range(START + 3, START + 23):
+        cell.revise(window, mean=36 if window < START + 15 else 30)
+    cell.run(10, mean=36)
+    [only] = corrections(cell)
+    assert (only.was, only.now, only.told, only.first) == (
+        Verdict.OVER,
+        Verdict.UNDER,
+        Level.ALERT,
+        START + 15,
+    )
+
+
+def test_a_spell_in_windows_that_were_filled_in_afterwards_is_announced():
+    cell = Cell()
+    cell.run(5)
+    cell.window += 20
+    cell.run(1)
+    for window in reversed(range(START + 5, START + 25)):
+        cell.commit(cell.build(window, mean=40 if 10 <= window - START < 20 else 20))
+    assert not open_alerts(cell.run(10))
+    assert (spells(cell), len(corrections(cell))) == ([(10, 19)], 1)
+
+
+def stormy_run(rng, span, count):
+    """Windows come exact, vague, wrong, unknown or not at all, and are mended in any order, amid restarts."""
+    cell = Cell([edit(WARY, average_s=10 * span)])
+    truth = np.repeat(rng.choice([24.0, 31.0, 38.37, 47.113], count), rng.integers(2, 15, count))[:count]
+    truth[:15] = 20
+    ways, owed = np.repeat(rng.integers(5, size=count), rng.integers(1, 25, count))[:count], []
+    ways[:15] = 0
+
+    def mend(share):
+        for _ in range(rng.binomial(len(owed), share)):
+            at = owed.pop(rng.integers(len(owed)))
+            if START + at not in cell.summaries:
+                cell.commit(cell.build(START + at, mean=truth[at]))
+            elif rng.random() < 0.3:
+                cell.revise(START + at, mean=rng.uniform(20, 50), sd=1, observed=0.7)
+                owed.append(at)
+            else:
+                cell.revise(START + at, mean=truth[at])
+
+    def go_on(**values):
+        cell.evaluator = cell.replica() if rng.random() < 0.03 else cell.evaluator
+        cell.run(1, **values)
+
+    for at, way in enumerate(ways):
+        wrong = {"mean": 70 - truth[at], "sd": 0.5, "observed": 0.5}
+        if way == 4:
+            cell.window += 1
+        else:
+            go_on(**[{"mean": truth[at]}, VAGUE, UNKNOWN, wrong][way])
+            mend(rng.choice([0, 0, 0, 0.3]))
+        owed += [at] * bool(way)
+    cell.run(1)
+    while owed:
+        mend(rng.choice([0, 0.5]))
+        go_on()
+    for _ in range(40):
+        go_on()
+    return cell, truth
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_once_data_has_settled_what_was_told_is_the_rule_run_on_the_final_results(seed):
+    span, count = (1, 3, 12)[seed % 3], 120
+    cell, truth = stormy_run(np.random.default_rng(seed), span, count)
+    final = np.convolve(truth, np.ones(span) / span)[:count] >= 35
+    told, alerted, open_now = np.zeros(count, bool), np.zeros(count, bool), False
+    for at in range(count):
+        state = decode(cell.summaries[START + at].alerts)
+        first = cell.judged(state)["verdict"]
+        alerted[at] = open_now = NORTH in open_alerts(state) if state.live else open_now
+        told[at] = (state.live and first == Verdict.OVER) or (
+            open_now and not (state.live and first == Verdict.UNDER)
+        )
+        if at >= 15 and at % 5 == seed % 5:
+            judge = Judge(cell.layout, state.rules, state.lines)
+            stored = Disk(cell).summaries(state.window + 1 - judge.reach, state.window + 1)
+            now = corrected_verdicts(judge, state, stored).get(NORTH, [first])[0]
+            assert now == (Verdict.OVER if final[at] else Verdict.UNDER)
+    for each in corrections(cell):
+        told[each.first - START : each.last + 1 - START] = each.now == Verdict.OVER
+    assert not (told & ~final).any()
+    assert not (final & ~told & ~alerted).any()
+    assert len({each.id for each in corrections(cell)}) == len(corrections(cell))
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_separate_spells_in_one_outage_are_told_apart_and_whole(order):
+    cell = Cell([edit(HEAT, average_s=30)])
+    cell.run(10)
+    cell.run(108, **UNKNOWN)
+    for at in list(range(10, 118))[::order]:
+        cell.revise(START + at, mean=60 if 20 <= at < 60 or 80 <= at < 90 else 20)
+        if at % 30 == 0:
+            cell.run(1)
+    cell.run(10)
+    assert spells(cell) == [(21, 60), (81, 90)]
+    under = {w for first, last in spells(cell, Verdict.UNDER) for w in range(first, last + 1)}
+    assert under.isdisjoint([*range(21, 61), *range(81, 91)])

@@ -1,0 +1,333 @@
+import tracemalloc
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from msgspec.structs import replace as edit
+from scipy.special import ndtr
+
+from tests.alerts.town import HEAT, NORTH, START, UNKNOWN, WARY, Cell, broken, events, open_alerts, town
+from vicinal.alerts.evaluator import Evaluator
+from vicinal.alerts.state import Level, Verdict, decode
+from vicinal.core.errors import Damaged
+from vicinal.core.rules import DEFAULT_RULES, Rule
+from vicinal.core.timing import Timing
+from vicinal.results.block import Cause
+
+SLOW = edit(HEAT, average_s=600)
+DARK = ("dark", "north")
+
+
+def warnings(state):
+    return open_alerts(state, Level.WARNING)
+
+
+def notices(state):
+    return open_alerts(state, Level.NONE)
+
+
+@pytest.mark.parametrize(
+    ("mean", "sd", "verdict"),
+    [
+        (37.0, 1, Verdict.OVER),
+        (36.9, 1, Verdict.UNDECIDED),
+        (35.0, 1, Verdict.UNDECIDED),
+        (33.1, 1, Verdict.UNDECIDED),
+        (33.0, 1, Verdict.UNDER),
+    ],
+)
+def test_a_verdict_is_sure_only_when_the_bound_is_on_one_side(mean, sd, verdict):
+    cell = Cell()
+    judged = cell.judged(cell.run(1, mean=mean, sd=sd, observed=0.5))
+    assert judged["verdict"] == verdict
+    assert judged["probability"] == pytest.approx(ndtr(mean - 35), abs=1e-4)
+
+
+def test_an_exact_value_at_the_threshold_is_over():
+    cell = Cell([edit(HEAT, threshold=35.1)])
+    assert cell.judged(cell.run(1, mean=float(np.float32(35.1))))[["verdict", "probability"]].item() == (2, 1)
+    assert cell.judged(cell.run(1, mean=35.099))[["verdict", "probability"]].item() == (0, 0)
+
+
+def test_an_alert_opens_after_its_duration_and_clears_after_its_own():
+    cell = Cell()
+    assert not open_alerts(cell.run(2, mean=36))
+    assert not open_alerts(cell.run(1, mean=30))
+    assert not open_alerts(cell.run(2, mean=36))
+    alert = open_alerts(cell.run(1, mean=36))[NORTH]
+    assert open_alerts(cell.run(2, mean=30)) == {NORTH: alert}
+    assert not open_alerts(cell.run(1, mean=30))
+    assert [(link.record.id, events(link.record)) for link in cell.records()] == [
+        (alert.id, ["opened", "cleared"])
+    ]
+    assert open_alerts(cell.run(3, mean=36))[NORTH].id != alert.id
+
+
+def test_doubt_keeps_a_pending_count_and_restarts_a_clearing_one():
+    cell, doubt = Cell(), {"mean": 35, "sd": 1, "observed": 0.5}
+    cell.run(2, mean=36)
+    assert not open_alerts(cell.run(5, **doubt))
+    assert open_alerts(cell.run(1, mean=36))
+    cell.run(2, mean=30)
+    cell.run(1, **doubt)
+    assert open_alerts(cell.run(2, mean=30))
+
+
+@pytest.mark.parametrize("dark", [UNKNOWN, {"mean": 20, "sd": 1, "observed": 0}])
+def test_a_district_that_goes_dark_keeps_its_alert_and_raises_a_notice(dark):
+    cell = Cell()
+    alert = open_alerts(cell.run(3, mean=36))[NORTH]
+    during = open_alerts(cell.run(500, **dark))
+    assert set(during) == {NORTH, ("dark", "north")}
+    assert (during[NORTH].id, during[NORTH].lacking_data) == (alert.id, True)
+    [after] = open_alerts(cell.run(10, mean=36)).values()
+    assert (after.id, after.lacking_data) == (alert.id, False)
+    assert events(after) == ["opened", "data_lost", "data_back"]
+    assert [link.record.rule for link in cell.records()] == ["dark"]
+
+
+def test_a_warning_comes_at_once_and_becomes_the_alert():
+    cell = Cell([WARY])
+    assert not cell.run(5, mean=34, sd=1, observed=0.5).tracks
+    warning = warnings(cell.run(1, mean=35, sd=1, observed=0.5))[NORTH]
+    assert warnings(cell.run(2, mean=36)) == {NORTH: warning}
+    alert = open_alerts(cell.run(1, mean=36))[NORTH]
+    assert (alert.id, events(alert)) == (warning.id, ["warned", "opened"])
+
+
+def test_a_value_that_hovers_at_the_threshold_gives_one_warning():
+    cell = Cell([WARY])
+    for _ in range(20):
+        cell.run(1, mean=35.1)
+        assert warnings(cell.run(5, mean=34.9))
+    assert not warnings(cell.run(1, mean=34.9))
+    assert [events(link.record) for link in cell.records()] == [["warned", "warning_ended"]]
+
+
+def test_an_alert_clears_only_at_99_percent():
+    cell = Cell()
+    cell.run(3, mean=36)
+    state = cell.run(10, mean=32.7, sd=1, observed=0.5)
+    assert cell.judged(state)["verdict"] == Verdict.UNDER and open_alerts(state)
+    assert not open_alerts(cell.run(3, mean=32.3, sd=1, observed=0.5))
+
+
+def test_a_rule_can_fire_below_its_threshold_in_named_districts():
+    cell = Cell([edit(WARY, threshold=-10, below=True, districts=("south",))])
+    assert cell.judged(cell.run(1, mean=-9, sd=1, observed=0.5, only=None), district="south")[
+        "probability"
+    ] == pytest.approx(ndtr(-1), abs=1e-4)
+    assert set(open_alerts(cell.run(3, mean=-10, only=None))) == {("heat", "south")}
+    assert open_alerts(cell.run(10, mean=-7.7, sd=1, observed=0.5, only=None))
+    assert not open_alerts(cell.run(6, mean=-9, only=None))
+
+
+def test_a_rule_can_watch_any_kind():
+    cell = Cell([Rule("ozone", "ozone", 180, 10, 0)], town(kinds=(0, 7)))
+    [alert] = open_alerts(cell.run(1, mean=200)).values()
+    assert (alert.terms.kind, alert.terms.unit) == ("ozone", "µg/m³")
+
+
+def test_a_broken_sensor_raises_no_alert_but_a_notice_that_names_it():
+    cell = Cell([WARY])
+    [(key, notice)] = notices(state := cell.run(10, suspects=[broken(900, START)])).items()
+    assert len(state.tracks) == 1 and key == ("suspect:temperature", "north")
+    assert (notice.steps[0].known.suspects, notice.steps[0].known.as_read) == (("north-0-0",), 240)
+    assert not notices(cell.run(6, suspects=[broken(900, START, Cause.MUTED)]))
+
+
+@pytest.mark.parametrize(
+    ("since", "cause", "clears"), [(5, Cause.PATCH, False), (0, Cause.PATCH, True), (5, Cause.MUTED, True)]
+)
+def test_sensors_that_turn_suspect_during_an_alert_keep_it_open_until_muted(since, cause, clears):
+    cell = Cell()
+    cell.run(5, mean=36)
+    state = cell.run(30, suspects=[broken(999.9, START + since, cause)])
+    assert (not open_alerts(state)) == clears
+
+
+def test_an_unknown_district_is_judged_by_the_sensors_that_are_heard():
+    cell = Cell([WARY])
+    assert warnings(cell.run(1, mean=np.nan, heard=50, observed=0.25))
+    state = cell.run(10, mean=np.nan, heard=50, observed=0.25)
+    assert set(open_alerts(state)) == {DARK}
+    assert NORTH in open_alerts(cell.run(3, mean=np.nan, heard=50, observed=0.75))
+
+
+@pytest.mark.parametrize("gap", [4, 20, 26_000])
+def test_an_alert_opens_on_time_after_any_gap(gap):
+    cell = Cell(DEFAULT_RULES[2:3])
+    cell.run(2)
+    cell.window += gap
+    cell.evaluator = cell.replica()
+    assert warnings(cell.run(1, mean=400))
+    assert open_alerts(cell.run(10 if gap < 30 else 5, mean=400))
+
+
+def test_a_span_that_was_mostly_unseen_is_never_under_and_a_long_one_is_unknown():
+    cell = Cell([edit(HEAT, average_s=300), edit(HEAT, name="day", average_s=86_400)])
+    state = cell.run(20, mean=0)
+    assert cell.judged(state)["verdict"] == Verdict.UNDECIDED and np.isnan(cell.judged(state, "day")["mean"])
+    assert cell.judged(cell.run(3, mean=0))["verdict"] == Verdict.UNDER
+
+
+@pytest.mark.parametrize("average_s", [10, 60, 300])
+@pytest.mark.parametrize("reporting", [True, False])
+def test_a_fleet_whose_readings_all_come_late_alerts_and_clears(average_s, reporting):
+    if average_s == 10 and not reporting:
+        average_s = 40
+    cell, seen = Cell([edit(HEAT, average_s=average_s)]), []
+    cell.run(2)
+    for mean in [60] * 40 + [15] * 50:
+        cell.revise(cell.window - 2, mean=mean)
+        seen.append(set(open_alerts(cell.run(1, reporting=reporting, **UNKNOWN))))
+    assert seen[39] == {NORTH} and seen[-1] == set()
+    assert [events(link.record) for link in cell.records() if link.record.id.startswith("heat")] == [
+        ["opened", "cleared"]
+    ]
+    assert not any(DARK in each for each in seen)
+
+
+@pytest.mark.parametrize("together", [True, False])
+def test_sensors_that_send_every_five_minutes_are_not_dark_and_smoke_is_told(together):
+    cell = Cell(DEFAULT_RULES[2:3], town(each=15))
+
+    def run(windows, level):
+        for _ in range(windows):
+            share = (cell.window % 30 == 0) / 10 if together else (cell.window % 2 == 0) / 150
+            yield cell.run(1, mean=np.nan, heard=level if share else np.nan, observed=share, reporting=True)
+
+    assert not any(state.tracks for state in run(150, 12))
+    smoke = list(run(45, 200))
+    assert smoke[7].tracks[0].alert and set(open_alerts(smoke[-1])) == {("smoke", "north")}
+    assert not list(run(90, 12))[-1].tracks[0].alert
+    assert DARK in open_alerts(cell.run(6, **UNKNOWN))
+
+
+def test_with_five_minute_windows_the_first_smoky_one_alerts():
+    cell = Cell(DEFAULT_RULES[2:3], town(timing=Timing(300, 300)), window=6_000_000)
+    assert not cell.run(5).tracks
+    assert open_alerts(cell.run(1, mean=100))
+
+
+def test_a_kind_that_falls_silent_behind_live_gateways_is_dark():
+    cell = Cell()
+    cell.run(5)
+    assert not cell.run(5, reporting=True, **UNKNOWN).tracks
+    assert set(open_alerts(cell.run(1, reporting=True, **UNKNOWN))) == {DARK}
+
+
+def test_made_up_readings_mark_their_alerts_and_a_real_hazard_gets_its_own():
+    cell = Cell()
+    drill = open_alerts(cell.run(3, mean=36, simulated=True))[NORTH]
+    assert [alert.simulated for alert in open_alerts(cell.run(6, **UNKNOWN)).values()] == [True, True]
+    real = open_alerts(cell.run(1, mean=36))[NORTH]
+    assert real.id != drill.id and not real.simulated
+
+
+def test_a_noise_rule_averages_energy():
+    cell = Cell([Rule("loud", "noise", 65, average_s=100, duration_s=0)])
+    cell.run(9, mean=50)
+    assert cell.judged(cell.run(1, mean=80), "loud")["mean"] == pytest.approx(70.04, abs=0.01)
+
+
+def test_the_rolling_average_is_that_of_its_windows():
+    cell, means = (
+        Cell([SLOW, edit(HEAT, name="quick", average_s=25)]),
+        np.random.default_rng(0).random(700) * 50,
+    )
+    for end, mean in enumerate(means, 1):
+        state = cell.run(1, mean=mean)
+        if end >= 60:
+            assert cell.judged(state)["mean"] == pytest.approx(means[end - 60 : end].mean())
+            assert cell.judged(state, "quick")["mean"] == pytest.approx(means[end - 3 : end].mean())
+
+
+def test_windows_longer_than_a_rule_count_as_one():
+    cell = Cell(DEFAULT_RULES, town(timing=Timing(3600, 3600)), window=400_000)
+    assert set(open_alerts(cell.run(1, mean=36))) == {NORTH}
+    assert not open_alerts(cell.run(1, mean=30))
+
+
+@pytest.mark.parametrize(("rules", "kinds"), [([], (0, 1, 2)), (DEFAULT_RULES, (2,))])
+def test_a_district_that_no_rule_watches_can_still_go_dark(rules, kinds):
+    cell = Cell(rules, town(kinds=kinds))
+    assert set(open_alerts(cell.run(6, **UNKNOWN))) == {("dark", "north")}
+
+
+def test_deciding_leaves_no_trace():
+    cell = Cell()
+    cell.run(2, mean=36)
+    first = cell.build(cell.window, mean=30).alerts
+    cell.build(cell.window, mean=36)
+    assert cell.build(cell.window, mean=30).alerts == first
+
+
+def test_a_new_replica_decides_the_same_from_summaries_in_any_order():
+    cell, rng = Cell([edit(SLOW, warn=True)]), np.random.default_rng(0)
+    for _ in range(20):
+        cell.run(rng.integers(1, 30), **[{"mean": 45}, {"mean": 25}, UNKNOWN][rng.choice([0, 0, 1, 1, 2])])
+        other = cell.replica(hidden=cell.summaries)
+        for window in rng.permutation(sorted(cell.summaries)[-other.reach :]).tolist():
+            other.note(cell.summaries[window])
+        ours, theirs = (decode(cell.build(cell.window, each).alerts) for each in (cell.evaluator, other))
+        assert edit(ours, unreviewed=()) == edit(theirs, unreviewed=())
+
+
+def test_a_replica_with_little_history_keeps_the_alert_open():
+    cell = Cell([SLOW])
+    alert = open_alerts(cell.run(70, mean=40))[NORTH]
+    cell.evaluator = cell.replica(hidden=range(START, cell.window - 1))
+    cell.window += 5
+    assert open_alerts(cell.run(20, mean=20))[NORTH].id == alert.id
+
+
+def test_windows_filled_in_afterwards_disturb_nothing():
+    cell = Cell()
+    cell.run(1)
+    cell.window += 20
+    alert = open_alerts(cell.run(3, mean=36))[NORTH]
+    for window in range(START + 1, START + 21):
+        assert not cell.commit(cell.build(window, **UNKNOWN if window % 2 else {"mean": 10})).live
+    assert open_alerts(cell.run(1, mean=36)) == {NORTH: alert}
+    assert not cell.records()
+
+
+def test_removing_a_rule_withdraws_its_alert_without_an_all_clear():
+    cell = Cell()
+    cell.run(3, mean=36)
+    cell.evaluator = cell.replica(rules=[])
+    cell.run(3, mean=36)
+    assert [events(link.record) for link in cell.records()] == [["opened", "withdrawn"]]
+
+
+def test_easing_a_rule_gives_no_all_clear_for_the_old_threshold():
+    cell = Cell()
+    cell.run(3, mean=36)
+    cell.evaluator = cell.replica(rules=[edit(HEAT, threshold=40)])
+    cell.run(3, mean=36)
+    assert [events(link.record) for link in cell.records()] == [["opened", "withdrawn"]]
+
+
+def test_memory_does_not_grow_with_history():
+    cell = Cell(DEFAULT_RULES)
+    summary, evaluator, sizes = cell.build(START), Evaluator(cell.layout), []
+    tracemalloc.start()
+    for windows in (range(1000), range(1000, 4000)):
+        for window in windows:
+            evaluator.note(replace(summary, window=START + window))
+        sizes.append(tracemalloc.get_traced_memory()[0])
+    tracemalloc.stop()
+    assert sizes[1] < 1.1 * sizes[0]
+
+
+def test_the_state_stays_small_with_every_alert_open():
+    cell = Cell(DEFAULT_RULES, town(tuple(f"district-{i}" for i in range(40))))
+    assert len(open_alerts(cell.run(70, mean=200, only=None))) == 160
+    assert len(cell.summaries[cell.window - 1].alerts) < 4000
+
+
+@pytest.mark.parametrize("data", [b"\x01junk", b"\x02", b"\x03"])
+def test_a_state_that_cannot_be_read_says_so(data):
+    with pytest.raises(Damaged):
+        decode(data)
