@@ -141,8 +141,8 @@ class History:
         blocks = max(bisect_right(self.edges, window) - 1, 0)
         rows = np.array(self.rows[:blocks][::-1], np.int64)
         edges = window + 1 - np.array(self.edges[: blocks + 1][::-1] or [window], np.int64)
-        cells = rows[:, None] * self.total.shape[1] + columns
-        return Past(edges, self.total.take(cells), self.count.take(cells), self.fullest[rows])
+        total, count = (each.take(columns, axis=1)[rows] for each in (self.total, self.count))
+        return Past(edges, total, count, self.fullest[rows])
 
     def quiet_for(self, window: int) -> float:
         """Windows since the last data before this one, whatever has come after it. Infinite if none."""

@@ -155,7 +155,6 @@ class PairsRoute:
             covariance.diagonal(),
             zeros,
             depth,
-            zeros,
             age,
             np.ones(len(targets)),
             home,

@@ -12,8 +12,6 @@ from vicinal.estimator.kriging.neighbourhoods import NEAR_EACH, Patch, cut_patch
 from vicinal.estimator.kriging.solver import solvers_for
 
 ACROSS_PATCHES = 0.7
-GAP_CLOSED, GAP_OPEN = 2 * np.pi / 3, np.pi
-"""The widest angle in which a cluster has no live one, at any distance."""
 
 
 @dataclass(frozen=True)
@@ -23,8 +21,6 @@ class Coarse:
     """(clusters, intervals), with the dark clusters' gaps filled in."""
     depth: Floats
     """Each cluster's distance to a live one."""
-    openness: Floats
-    """For each cluster: 0 if it is live or live ones surround it, up to 1 if they all lie to one side."""
     place: Ints
     """Each cluster's place in the next two. The last place stands for all the live ones."""
     doubt: Floats
@@ -43,8 +39,6 @@ def estimate_clusters(
     xy, live = geometry.clusters.xy, np.flatnonzero(~np.isnan(means[:, 0]))
     depth, (distance, around) = np.zeros(len(xy)), nearest(xy, live, xy[dark], NEAR_EACH)
     depth[dark] = distance.min(axis=1, initial=geometry.span)
-    openness = np.zeros(len(xy))
-    openness[dark] = _openness(xy[dark], xy[live]) if len(live) else 1
     patches = cut_patches(geometry, dark, live, around) if len(dark) else []
     order = np.concatenate([dark[:0]] + [patch.dark for patch in patches])
     place = np.full(len(xy), len(dark))
@@ -68,11 +62,4 @@ def estimate_clusters(
         number = np.repeat(np.arange(len(patches)), [len(patch.dark) for patch in patches])
         correlation = ACROSS_PATCHES * np.exp(-cdist(xy[order], xy[order]) / reach)
         doubt[:-1, :-1] += (number[:, None] != number) * correlation * np.outer(sd, sd)
-    return Coarse(patches, completed, depth, openness, place, doubt, surprise)
-
-
-def _openness(dark: Floats, live: Floats) -> Floats:
-    east, north = (np.subtract.outer(dark[:, axis], live[:, axis], dtype=np.float32) for axis in (0, 1))
-    bearings = np.sort(np.arctan2(north, east), axis=1)
-    gap = np.diff(bearings, axis=1, append=bearings[:, :1] + 2 * np.pi).max(axis=1)
-    return np.asarray(np.interp(gap, (GAP_CLOSED, GAP_OPEN), (0, 1)))
+    return Coarse(patches, completed, depth, place, doubt, surprise)

@@ -47,8 +47,6 @@ class Field:
     """The part of its variance that is not its cluster's error."""
     depth: Floats
     """Its distance to a live sensor, in cluster spacings."""
-    openness: Floats
-    """From 0 to 1: how freely air can reach it without passing a live sensor."""
     age: Floats
     """Windows since it was last seen. Infinite if never."""
     surprise: Floats
@@ -185,7 +183,6 @@ def _as_clusters(geometry: Geometry, problem: _Problem) -> Field:
         covariance.diagonal()[home],
         np.zeros(len(targets)),
         coarse.depth[targets] / geometry.cluster_spacing,
-        coarse.openness[targets],
         problem.age,
         np.ones(len(targets)),
         home,
@@ -241,7 +238,6 @@ def _to_sensors(geometry: Geometry, problem: _Problem, groups: Groups) -> Field:
         own + fine.shared * of_shared + common**2,
         own,
         depth,
-        coarse.openness[cluster],
         problem.age,
         of_shared,
         home,

@@ -1,0 +1,1 @@
+"""Room in the bounds for a source, such as a fire, among the silent sensors."""
