@@ -22,6 +22,7 @@ import msgspec
 from vicinal.replay.run import Replay
 from vicinal.replication.store import SPAN, Value
 from vicinal.results import codec
+from vicinal.results.block import SENSOR_COLUMNS
 from vicinal.site.settings import write_settings
 from vicinal.site.site import Site, create_site
 from vicinal.storage.store import SqliteStore
@@ -33,7 +34,7 @@ def make_site(path, gateways, hours, sensor_hours):
     site = create_site(path, scenario.city, simulated=True)
     write_settings(path, msgspec.structs.replace(site.settings, reader_tls=True, public_reads=False))
     (cell,) = site.plans[0].cells
-    replay = Replay(scenario, site.settings.timing, layouts=[site.layout(cell.id)], workers=2)
+    replay = Replay(scenario, site.settings.timing, layouts=[site.layout(cell.id, None)], workers=2)
     samples = [each for each in replay if each.previous is None]
     small = dataclasses.replace(
         samples[0].block, sensors=_no_rows(samples[0].block.sensors), evidence=[], holes=[]
@@ -59,7 +60,7 @@ def make_site(path, gateways, hours, sensor_hours):
 
 
 def _no_rows(rows):
-    return dataclasses.replace(rows, **{name: column[:1] for name, column in vars(rows).items()})
+    return dataclasses.replace(rows, **{name: getattr(rows, name)[:1] for name in SENSOR_COLUMNS})
 
 
 def main():
