@@ -216,15 +216,9 @@ class Rig:
                 serve(Site.open(self.site.path), name, folder, protocol, page.ROUTES)
             )
 
-        def answers(name):
-            try:
-                return self.raw("/healthz", name)[0] == 200
-            except OSError:
-                return False
-
         for name in names:
             self.run(start(name))
-        until(lambda: all(map(answers, names)))
+        until(lambda: all(self.protocols[name].handler for name in names))
 
     def stop(self, *names):
         async def stop(task):

@@ -10,16 +10,23 @@ from pathlib import Path
 import msgspec
 import psutil
 import pytest
+from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
 from tests.api.rig import DARK, REMOTE, START_S, Rig, Stream, W, until
+from tests.site.cities import vicinal
 from vicinal.api.feed import sse
 from vicinal.api.http import admission, server
 from vicinal.api.http.routing import JSON
+from vicinal.client import Client
 from vicinal.core.report import BATCH_BYTES_MAX
 from vicinal.schema.errors import Overloaded
-from vicinal.site.auth import tokens
+from vicinal.site.auth import credentials, tokens
+from vicinal.site.auth.ca import Authority
+from vicinal.site.auth.tls import client_context
+from vicinal.site.files import write_atomic
 from vicinal.site.gateway_file import GatewayFile
+from vicinal.site.settings import Node, write_settings
 from vicinal.web import page
 
 ROOT = Path(__file__).parents[2]
@@ -56,6 +63,49 @@ def test_a_revoked_token_stops_reads_and_streams(tmp_path, monkeypatch):
         tokens.write_grants(rig.site.path, [grant for grant in grants if grant.role != tokens.Role.READER])
         until(lambda: rig.raw("/v1/districts")[0] == 401)
         until(lambda: stream.event()[0] == "unavailable")
+
+
+def test_a_rotated_token_is_warned_of_and_then_told_that_it_has_ended(tmp_path):
+    with Rig(tmp_path / "site", secure=True) as rig:
+        old = {"Authorization": f"Bearer {tokens.reader_token(rig.site.path)}"}
+        credentials.rotate(rig.site, tokens.Role.READER, "default", 3600)
+        (warning,) = rig.get("/v1/status")["warnings"]
+        assert "reader default ends at" in warning and warning in vicinal("status", rig.site.path)
+        grants = [replace(g, until_s=g.until_s and 1.0) for g in tokens.read_grants(rig.site.path)]
+        tokens.write_grants(rig.site.path, grants)
+        until(lambda: b"ended at 1970" in rig.raw("/v1/cells", headers=old)[1])
+        assert rig.get("/v1/status")["warnings"] == []
+        assert b"send a reader token" in rig.raw("/v1/cells", headers={})[1]
+
+
+def test_browsers_see_the_citys_certificate_and_the_sites_own_clients_still_connect(tmp_path):
+    def install(authority):
+        (tmp_path / authority).mkdir()
+        pem = Authority.create(tmp_path / authority, authority).issue(Node("www", "127.0.0.1", 1, 2))[0]
+        write_atomic(rig.site.path / "city.pem", pem)
+
+    def trusted_by(authority):
+        with Client(rig.url("n1"), ca=client_context(tmp_path / authority), timeout_s=0) as browser:
+            return browser.get("/healthz")
+
+    rig = Rig(tmp_path / "site", secure=True)
+    install("first")
+    write_settings(rig.site.path, replace(rig.site.settings, reader_certificate="city.pem"))
+    with rig, Client.for_site(rig.site.path) as own:
+        assert trusted_by("first") and own.status()["problems"] == []
+        install("renewed")
+        assert trusted_by("renewed")
+        (rig.site.path / "city.pem").write_text("half a file")
+        assert trusted_by("renewed")
+        assert "city.pem" in own.status()["problems"][0]
+
+
+def test_the_errors_of_reports_are_described_as_they_are(town):
+    described = town.get("/openapi.json")["paths"]["/v1/reports"]["post"]["responses"]
+    headers = {"Authorization": f"Bearer {GatewayFile.load(town.site.path, 'g0').token}"}
+    for sent, body in (({}, b""), (headers, bytes(BATCH_BYTES_MAX + 1))):
+        with town.open("/v1/reports", headers=sent, method="POST", body=body) as response:
+            assert list(described[str(response.status)]["content"]) == [response.headers.get_content_type()]
 
 
 def test_reports_are_forwarded_up_to_their_limit(town):

@@ -184,7 +184,8 @@ class Tally:
         if len(row):
             errors, starts = samples.error_terms(channel, sensors, (window, row)), _starts(row)
             tally.limbs[:, row[starts], FLEETING:] = np.add.reduceat(_limbs(errors), starts, 1)
-        tally.extremes[:, :2] = samples.extremes().max(0)
+        ends = np.column_stack([-np.fmin.reduce(samples.mean), np.fmax.reduce(samples.mean)])
+        tally.extremes[:, :2] = np.where(np.isfinite(ends), ends, -np.inf)
         tally.extremes[:, 2:] = np.inf if limits is None else limits[channel] * SIDES
         return tally
 
