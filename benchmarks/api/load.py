@@ -1,10 +1,10 @@
-"""Reads at a fixed rate on kept and on new connections, whether or not the nodes keep up, and checks each answer.
+"""Reads at a fixed rate on kept and on new connections, whether or not the nodes keep up.
 
     python benchmarks/api/load.py SITE [--kept 490] [--new 210] [--history 0.08] [--nodes 3] [--pause 25]
 
-Latency runs from when a request was due, and a reader gives up after two seconds. A few districts and sensors are
-far busier than the rest. SITE comes from stage.py, which must be running. `--pause` stops the first node's
-processes for that long, five seconds in.
+Latency runs from when a request was due, and a reader gives up after two seconds. A few districts and sensors
+are far busier than the rest. SITE comes from stage.py, which must be running. `--pause` stops the first
+node's processes for that long, five seconds in.
 """
 
 import argparse
@@ -123,9 +123,7 @@ def report(log, seconds):
             took = [1000 * row[3] for row in rows if row[2] == "ok"]
             p50, p99 = np.percentile(took or [np.nan], [50, 99])
             outcomes = dict(Counter(row[2] for row in rows))
-            print(
-                f"{kind or 'all':8}{len(took) / seconds:7.0f}/s  p50 {p50:6.1f}  p99 {p99:6.1f} ms  {outcomes}"
-            )
+            print(f"{kind or 'all':8}{len(took) / seconds:7.0f}/s p50 {p50:6.1f} p99 {p99:6.1f} ms", outcomes)
 
 
 def main():

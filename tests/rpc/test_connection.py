@@ -52,3 +52,28 @@ def test_a_reply_over_the_limit_is_a_refusal_and_the_connection_lives_on(monkeyp
         await server.closed.wait()
 
     asyncio.run(story())
+
+
+@pytest.mark.parametrize("leave", ["cancel", "time out", "hang up"])
+def test_a_cancellable_call_stops_its_handler_when_the_caller_leaves(leave):
+    async def story():
+        begun, stopped = asyncio.Event(), asyncio.Event()
+
+        async def handle(_):
+            begun.set()
+            try:
+                await asyncio.Event().wait()
+            finally:
+                stopped.set()
+
+        ours, theirs = socket.socketpair()
+        caller = await joined(Channel("the server", ANY), ours)
+        await joined(Channel("the caller", ANY, handle), theirs)
+        call = asyncio.create_task(caller.call("work", 0.05 if leave == "time out" else 60, cancellable=True))
+        await begun.wait()
+        {"cancel": call.cancel, "hang up": caller.close}.get(leave, bool)()
+        await asyncio.wait_for(stopped.wait(), 30)
+        await asyncio.gather(call, return_exceptions=True)
+        caller.close()
+
+    asyncio.run(story())

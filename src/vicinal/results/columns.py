@@ -8,6 +8,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 PROBES = 15
+FEW = 2000
+"""With fewer entries than this, one transposed copy is quicker than a copy for each plane."""
 
 
 class Column(msgspec.Struct, array_like=True, frozen=True):
@@ -37,9 +39,8 @@ def pack(array: NDArray[Any]) -> Column:
 def unpack(column: Column) -> NDArray[Any]:
     size, width = math.prod(column.shape), np.dtype(column.dtype).itemsize
     planes = np.frombuffer(column.planes, np.uint8).reshape(width, -1)
-    bits = stored = np.empty(planes.shape[1], f"<u{width}")
-    for place, plane in enumerate(planes if len(stored) else ()):
-        stored.view(np.uint8)[place::width] = plane
+    entries = planes.T.copy() if planes.shape[1] < FEW else np.stack(list(planes), axis=1)
+    bits = stored = entries.reshape(-1).view(f"<u{width}")
     if column.usual is not None:
         bits = np.full(size, column.usual, stored.dtype)
         if column.unusual:

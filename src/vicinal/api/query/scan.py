@@ -2,16 +2,18 @@
 
 import itertools
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass, fields, replace
+from dataclasses import dataclass, replace
 
 import numpy as np
 
 from vicinal.api.query.catalog import Catalog
 from vicinal.core.arrays import Ints
 from vicinal.core.configuration import Name
-from vicinal.results.block import DistrictRows, SensorRows, View
+from vicinal.results.block import SENSOR_COLUMNS, DistrictRows, SensorRows, View
 from vicinal.results.codec import decode_configuration, decode_districts, decode_sensors
 from vicinal.results.index import Index
+
+DISTRICT_COLUMNS = ["mean", "count", "reason", "suspect", "version", "offsets", "fleeting_sd"]
 
 Part = SensorRows | DistrictRows
 
@@ -60,7 +62,7 @@ def scan(
 
 def _joined(parts: list[Part], rows: Ints) -> Part:
     first = parts[0]
-    names = [f.name for f in fields(first) if f.name != "limits" and getattr(first, f.name) is not None]
+    names = [*SENSOR_COLUMNS, "curves"] if isinstance(first, SensorRows) else DISTRICT_COLUMNS
     columns = {name: np.concatenate([getattr(part, name) for part in parts]) for name in names}
     if isinstance(first, SensorRows):
         curves = np.cumsum([0, *(len(part.curves) for part in parts if isinstance(part, SensorRows))])
