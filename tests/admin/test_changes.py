@@ -160,3 +160,11 @@ def test_a_dry_run_writes_nothing_and_says_what_it_needs(site, tmp_path):
     printed = vicinal("apply", site.path, "--cell-sensors", 1000, "--dry-run")
     assert "This is a recut" in printed and "every node that holds a cell" in printed
     assert {path: path.stat().st_mtime_ns for path in site.path.rglob("*")} == before
+
+
+def test_history_is_never_deleted_as_a_side_effect(site):
+    settings = site.path / "site.toml"
+    settings.write_text(settings.read_text().replace("# retention_days = 400", "retention_days = 40"))
+    with pytest.raises(InputError, match="shortens the retention"):
+        proposed(site, site.newest.city)
+    assert proposed(site).differences == ["retention_days: 40, in place of unset"]

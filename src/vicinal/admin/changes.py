@@ -1,5 +1,6 @@
 """Works out the configuration that an operator asks for: what differs, and whether an edit will do."""
 
+import math
 from collections import Counter
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
@@ -12,7 +13,7 @@ from vicinal.core.configuration import Correction, District, Mute, SharedSetting
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
 from vicinal.core.rules import check_districts
-from vicinal.site import port_allocation
+from vicinal.site import paths, port_allocation
 from vicinal.site.cells import CELL_SENSORS, REPLICAS, NeedsRecut, cut_cells, edited_cells
 from vicinal.site.plan import Cell, Contents, Header
 from vicinal.site.settings import Node, is_loopback
@@ -40,6 +41,10 @@ class Request:
     """Changes the mutes. The settings in the site's files are then left for `apply`."""
     lead_s: int | None = None
     dry_run: bool = False
+
+    def is_bare(self) -> bool:
+        """Whether it asks only for the settings in the site's files."""
+        return self == Request(lead_s=self.lead_s, dry_run=self.dry_run)
 
 
 @dataclass(frozen=True)
@@ -83,6 +88,13 @@ def work_out(site: Site, request: Request, in_force: SharedSettings, settings: S
     check_contents(Contents(city, None, corrections, request.districts), settings.kinds)
     check_districts(set(settings.rules) - set(in_force.rules), city.district_ids)
     _check_kinds(in_force.kinds, settings.kinds, old.city)
+    if (settings.retention_days or math.inf) < (
+        in_force.retention_days or math.inf
+    ) and not request.is_bare():
+        raise InputError(
+            f"{site.path / paths.SETTINGS} shortens the retention, which deletes history; "
+            "if that is meant, first run `vicinal apply` with no other change"
+        )
     nodes = _chosen_nodes(site, request.add_nodes, request.retire_nodes)
 
     listed = _sensor_differences(old.city, city) if city is not old.city else {}
