@@ -122,7 +122,7 @@ def measure(
 async def _publish_unheard(field: Field, windows: range) -> None:
     """The nodes went on publishing while they heard from no gateway."""
     cell = field.cells[0].id
-    publisher = Publisher(field.site.layout(cell), [])
+    publisher = Publisher(field.site.layout(cell, None), [])
     values = [Value(window, 1, b"", *publisher.build(window, None, [], [])) for window in windows]
     for node in field.nodes:
         store = await SqliteStore.open(field.node_data(node), cell)

@@ -61,7 +61,7 @@ class Result(msgspec.Struct):
 
 async def _write_past(site: Site, story: Story, data_dir: Path, windows: range) -> None:
     cell = site.plans[0].cells[0].id
-    layout = site.layout(cell)
+    layout = site.layout(cell, None)
     town, window = layout.city, windows.start
     truth = Scene(story.starting(layout.timing.start_s(window)), town, 0, 0).truth(window)
     closers = [Closer(town.roster(n), layout.timing, layout.kinds) for n in range(len(town.gateway_ids))]

@@ -42,7 +42,7 @@ SET_UP_S, SET_UP_WINDOW_S = 40, 0.006
 def publish_without(live: LiveCity, returning: list[str], owed: range) -> None:
     """Writes the blocks that the nodes published meanwhile, and the returning gateways' spools."""
     cell = live.cells[0].id
-    layout = live.site.layout(cell)
+    layout = live.site.layout(cell, None)
     city, publisher, scene = layout.city, Publisher(layout, []), Scene(live.story, layout.city, 0, 0)
     closers = [Closer(city.roster(at), layout.timing, layout.kinds) for at in range(len(city.gateway_ids))]
     for window in range(owed.stop - LEARNING_WINDOWS, owed.stop + 1):

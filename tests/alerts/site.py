@@ -45,7 +45,7 @@ def make_site(path, districts=("north", "south"), rules=(HEAT,), windows_ago=100
     """The site, and a publisher for each of its cells by id."""
     site = create_site(path / "site", town(districts).city, **options)
     start = start or site.settings.timing.window_at(time.time()) - windows_ago
-    return site, {cell.id: Cell(rules, site.layout(cell.id), start) for cell in site.plans[0].cells}
+    return site, {cell.id: Cell(rules, site.layout(cell.id, None), start) for cell in site.plans[0].cells}
 
 
 def add_plan(site, districts, first_window, **options):
@@ -60,7 +60,7 @@ def replan(site, cells, districts, *forebears):
     old = list(cells.values())[-1]
     site = add_plan(site, districts, old.window)
     [cell] = site.plans[-1].cells
-    cells[cell.id] = Cell(old.rules, site.layout(cell.id), old.window)
+    cells[cell.id] = Cell(old.rules, site.layout(cell.id, None), old.window)
     cells[cell.id].evaluator = heir(site, cells, cell.id, forebears)
     return site, cells[cell.id]
 

@@ -41,7 +41,7 @@ class Schedule:
             districts = tuple(rng.sample(DISTRICTS, rng.choice([3, 4, 4, 4])))
             site = add_plan(site, districts, window, sensors_max=rng.choice([12, 24, 48]))
         self.site = site
-        self.cells = {c.id: Cell(RULES, site.layout(c.id)) for plan in site.plans for c in plan.cells}
+        self.cells = {c.id: Cell(RULES, site.layout(c.id, None)) for plan in site.plans for c in plan.cells}
         """Their summaries are those that a majority can confirm."""
         self.decided, self.undecided, self.builders = {}, [], {}
         self.readers = [Reader(site, self.cells) for _ in range(3)]

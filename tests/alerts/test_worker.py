@@ -29,7 +29,7 @@ def alerts_in(summary):
 def test_a_worker_that_started_on_an_empty_disk_keeps_the_alerts_of_before_a_long_outage(tmp_path):
     site = create_site(tmp_path / "site", grid_city(4, 9))
     [cell] = site.plans[0].cells
-    layout, data, values = site.layout(cell.id), tmp_path / "data", []
+    layout, data, values = site.layout(cell.id, None), tmp_path / "data", []
     publisher, smoke = make_publisher(layout), make_readings(layout)
     smoke[layout.city.kind == 1] += 400
     for window in range(WINDOW, WINDOW + 40):
@@ -58,7 +58,7 @@ def test_a_new_cells_worker_asks_again_for_a_window_that_its_forebear_decides_la
     [old], begins, late = site.plans[0].cells, WINDOW + 8, WINDOW + 5
     site = add_plan(site, ("north", "south"), begins)
     [new] = site.plans[1].cells
-    publisher, summaries = Publisher(site.layout(old.id), DEFAULT_RULES), {}
+    publisher, summaries = Publisher(site.layout(old.id, None), DEFAULT_RULES), {}
     for window in range(WINDOW, begins):
         summaries[window] = publisher.build(window, None, [], [])[0]
         if window != late:

@@ -104,7 +104,10 @@ def windows(path):
     site, cell = opened(path)
     fields = ("id", "kind", "stat", "status", "mean", "lo", "hi", "observed", "version", "suspect")
     return [
-        [[row[name] for name in fields] for row in seen_by_reader(site.layout(cell), block, 0.93).values()]
+        [
+            [row[name] for name in fields]
+            for row in seen_by_reader(site.layout(cell, None), block, 0.93).values()
+        ]
         for block in blocks_of(site, cell)[18:42:4]
     ]
 
@@ -142,7 +145,7 @@ def alerts(path):
 def rollups(path):
     """Spans that are exact, estimated, gapped and unknown, and the NowCast of several."""
     site, cell = opened(path)
-    layout, blocks = site.layout(cell), blocks_of(site, cell)
+    layout, blocks = site.layout(cell, None), blocks_of(site, cell)
     sensors, found = np.arange(len(layout.row_channel)), []
     for first, end, length in ((0, 20, 20), (20, 30, 10), (0, 59, 60), (28, 36, 8), (0, 59, 75)):
         districts = Tally.of_districts(layout, [block.summary.districts for block in blocks[first:end]])

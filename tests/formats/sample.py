@@ -58,7 +58,7 @@ def values_of(layout):
 
 
 async def write_node(site, cell):
-    data, layout = site.data_dir(NODE), site.layout(cell)
+    data, layout = site.data_dir(NODE), site.layout(cell, None)
     values = list(values_of(layout))
     [body, *_] = reports(layout, make_readings(layout), window=WINDOW + WINDOWS)
     with datadir.claim(data, site.id, NODE):
@@ -91,7 +91,7 @@ def main(name):
         site = create_site(Path(folder) / "site", grid_city(4, 9, 1.2), ["127.0.0.1:8400"])
         [cell] = site.plans[0].cells
         asyncio.run(write_node(site, cell.id))
-        write_gateway(site, site.layout(cell.id))
+        write_gateway(site, site.layout(cell.id, None))
         (site.path / paths.AUTHORITY_KEY).unlink()
         shutil.rmtree(site.path / paths.NODES)
         expected = {view.__name__: view(site.path) for view in VIEWS}

@@ -38,7 +38,7 @@ def test_it_reads_as_it_did_when_written(sample, view):
 
 def test_an_old_checkpoint_never_stops_publishing(sample):
     site, cell = opened(sample)
-    publisher = Publisher(site.layout(cell), DEFAULT_RULES)
+    publisher = Publisher(site.layout(cell, None), DEFAULT_RULES)
     publisher.restore(checkpoint.load(site.data_dir(NODE), cell))
     errors = publisher.errors.total()
     publisher.learn()

@@ -25,7 +25,7 @@ def played(tmp_path_factory):
     """A story's site, and every version that a faultless system publishes for it, as (window, table)."""
     path = tmp_path_factory.mktemp("site")
     story = prepare(path, 8, 1).starting(1_800_000_000)
-    layout = Site.open(path).layout("p1-c1")
+    layout = Site.open(path).layout("p1-c1", None)
     tables, scene = ResultTable(layout), Scene(story, layout.city, story.start_s, story.end_s)
     published = [
         (each.window, tables.sensors(codec.decode(each.summary, each.detail), 0.95, ("avg",)), scope)

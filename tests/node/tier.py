@@ -96,7 +96,8 @@ class Tier:
         """Whether each of the node's cells that owns some of the gateway's sensors has them as exact."""
         for cell in self.site.cells_of(node):
             if gateway in cell.gateways:
-                layout, block = self.site.layout(cell.id), self.block(node, cell.id, window)
+                block = self.block(node, cell.id, window)
+                layout = self.site.layout(cell.id, block and block.summary.configuration)
                 own = layout.city.gateway[: layout.owned] == layout.city.gateway_index[gateway]
                 if not block or not block.sensors.count[: layout.owned][own].all():
                     return False

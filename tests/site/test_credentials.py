@@ -175,7 +175,7 @@ def test_each_bundle_works_alone_and_holds_no_other_secret(site, tmp_path):
     assert (tmp_path / "node/nodes/n2.pem").stat().st_mode & 0o777 == 0o600
 
     node, file = Site.open(tmp_path / "node"), GatewayFile.load(tmp_path / "gateway", "g1")
-    assert node.layout("p1-c1").owned == 24
+    assert node.layout("p1-c1", None).owned == 24
     assert tls.peer_name(handshake(tls.link_server_context(node, "n2"), file.ssl_context(), "n2")[1]) == "n2"
     assert Access(node.path).gateway(f"Bearer {file.token}") == "g1"
     assert Access(node.path).reader(f"Bearer {reader_token(tmp_path / 'reader')}")

@@ -186,7 +186,7 @@ def test_each_window_belongs_to_one_plan(tmp_path):
     site = Site.open(tmp_path)
     assert [site.plan_at(window).number for window in (-1, 0, 899, 900, FOREVER)] == [1, 1, 1, 2, 2]
     assert (site.span("p1-c1"), site.span("p2-c1")) == ((0, 900), (900, FOREVER))
-    assert (site.layout("p1-c1").owned, site.layout("p2-c1").owned) == (96, 150)
+    assert (site.layout("p1-c1", None).owned, site.layout("p2-c1", None).owned) == (96, 150)
     assert [cell.id for cell in site.cells_of("n2")] == ["p1-c1"]
 
 
@@ -204,12 +204,18 @@ def test_old_plans_are_searched_and_read_without_staying_in_memory(tmp_path):
         write_plan(tmp_path, Header(first.id, first.settings.timing, number, 100 * number, cells), city)
     site = Site.open(tmp_path)
     for plan in site.plans * 2:
-        city = site.layout(plan.cells[0].id).city
+        city = site.layout(plan.cells[0].id, None).city
         assert plan.cells[0].sensors == len(city)
         assert list(map(plan.district_of, city.sensor_ids)) == [city.district_ids[d] for d in city.district]
         assert plan.district_of("nobody") is None
     assert [plan.number for plan in site.plans if "value" in vars(plan.parts["city"])] == [7, 8, 9, 10, 11]
-    assert [plan.number for plan in site.plans if site.has_loaded(plan.cells[0].id)] == [7, 8, 9, 10, 11]
+    assert [plan.number for plan in site.plans if site.has_loaded(plan.cells[0].id, None)] == [
+        7,
+        8,
+        9,
+        10,
+        11,
+    ]
 
 
 def test_a_district_too_large_for_a_cell_is_refused(tmp_path, monkeypatch):

@@ -23,7 +23,7 @@ SLACK = 1.3
 
 class _Past:
     def __init__(self, site: Site, story: Story, cell_id: str) -> None:
-        layout = site.layout(cell_id)
+        layout = site.layout(cell_id, None)
         self.publisher = Publisher(layout, site.shared.rules)
         self._city, self._own = layout.city, set(site.cell(cell_id).gateways)
         self._scene = Scene(story, layout.city, 0, 0)

@@ -253,7 +253,7 @@ class Site:
         """Whether the newest plan has only this node, whichever others are waiting to join."""
         return self.plans[-1].cells[0].replicas == (node,)
 
-    def layout(self, cell_id: str, name: Name | None = None) -> Layout:
+    def layout(self, cell_id: str, name: Name | None) -> Layout:
         """The order of the rows in a block of this cell, given the block's `Summary.configuration`."""
         return self.of_cell(cell_id, name).layout
 
@@ -269,7 +269,7 @@ class Site:
             self._forget_old_layouts()
         return found
 
-    def has_loaded(self, cell_id: str, name: Name | None = None) -> bool:
+    def has_loaded(self, cell_id: str, name: Name | None) -> bool:
         return (cell_id, self.named(cell_id, name).number) in self._of_cells
 
     def _layout_key(self, configuration: Configuration) -> tuple[int, Kinds]:

@@ -79,7 +79,7 @@ class LocalReplica:
     ) -> None:
         self.cell = cell
         self.workers = workers
-        self._peers = [name for name in catalog.site.cell(cell).replicas if name != node]
+        self._node = node
         self._catalog = catalog
         self._upstream = upstream
         self._disk = disk
@@ -190,7 +190,8 @@ class LocalReplica:
         """Whether a peer has committed what each claim says. Call it after loading that from this disk."""
         if (await self._upstream.trusted_from()).get(self.cell, [FOREVER])[0]:
             raise Unavailable(f"this replica of cell {self.cell} is still catching up")
-        asks = [partial(remote.ask, self._upstream, peer, self.cell, Witness(claims)) for peer in self._peers]
+        peers = [name for name in self._catalog.site.cell(self.cell).replicas if name != self._node]
+        asks = [partial(remote.ask, self._upstream, peer, self.cell, Witness(claims)) for peer in peers]
         async with Background() as background:
             return list(await first_good(background, asks, all, patience_s=WITNESS_S))
 

@@ -87,7 +87,7 @@ def _tables(folder: Path) -> Iterator[pa.Table]:
 
 def score_cell(site_path: str, story: Story, folder: str, cell_id: str) -> None:
     site, records = Site.open(site_path), Path(folder)
-    layout = site.layout(cell_id)
+    layout = site.layout(cell_id, None)
     city = layout.city.take(np.arange(layout.owned))
     scene = Scene(story, city, story.start_s, story.end_s)
     scorer = Scorer(scene, story.timing, windows=story.measured)
