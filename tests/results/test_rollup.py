@@ -3,16 +3,31 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from tests.alerts.town import rows, town
+from tests.alerts.town import town
+from vicinal.core.channels import limits_of
 from vicinal.core.errors import Damaged
 from vicinal.core.kinds import LEQ
 from vicinal.core.spread import CONFIDENCES, NORMAL_CURVE
-from vicinal.results.block import SensorRows
+from vicinal.results.block import DistrictRows, SensorRows
 from vicinal.results.rollup import Samples, Tally
 from vicinal.results.rollup_aqi import aqi, nowcast
 
 LAYOUT = town(("north",))
 TEMPERATURE, PM25, NOISE = range(3)
+
+
+def rows(layout, mean=20.0, sd=0.0, observed=1.0, version=1, fleeting=0.0):
+    """Every district row of a window, alike."""
+    each = np.ones(len(layout.total_size), int)
+    return DistrictRows(
+        mean=each * mean,
+        count=(observed * layout.total_size * layout.timing.readings).astype(int),
+        reason=2 * each * np.isnan(mean),
+        suspect=each == 0,
+        version=each * version,
+        offsets=each[:, None, None] * sd * NORMAL_CURVE,
+        fleeting_sd=each * float(fleeting),
+    )
 
 
 def rolled(windows, span=None):
@@ -207,3 +222,13 @@ def test_a_gap_after_a_burst_may_have_been_as_quiet_as_the_rest():
     truth = rolled(heard + [rows(LAYOUT, 50.0)] * 6).mean[LEQ]
     lo, hi = rolled(heard, 30).bound(0.999)
     assert lo[LEQ] <= truth <= hi[LEQ]
+
+
+def test_a_rolled_bound_stays_within_the_possible_readings_of_its_blocks():
+    channel, every = LAYOUT.total_channel, np.arange(len(LAYOUT.total_channel))
+    samples = Samples.stack([Samples.of_districts(rows(LAYOUT, 1.0, sd=50, observed=0.5), every)])
+    old, new = (
+        Tally.of(samples, channel, LAYOUT.total_size, 10, each) for each in (None, limits_of(LAYOUT.kinds))
+    )
+    assert new.roll(1, channel, 10).bound(0.95)[0].tolist() == [-60, -20, 0, 0]
+    assert (Tally.merge([old, new]).roll(2, channel, 10).bound(0.95)[0][:3] < -90).all()

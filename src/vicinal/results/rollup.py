@@ -66,11 +66,8 @@ class Samples:
     version: Ints
 
     @classmethod
-    def of_districts(cls, districts: DistrictRows, rows: Ints, clean: bool = False) -> "Samples":
-        """With `clean`, suspect sensors are left out."""
-        mean = districts.clean_mean if clean else districts.mean
-        offsets = districts.clean_offsets if clean else districts.offsets
-        return cls._of(districts, rows, mean[rows], offsets[rows], districts.fleeting_sd[rows])
+    def of_districts(cls, districts: DistrictRows, rows: Ints) -> "Samples":
+        return cls._of(districts, rows, districts.offsets[rows], districts.fleeting_sd[rows])
 
     @classmethod
     def of_sensors(cls, sensors: SensorRows, rows: Ints) -> "Samples":
@@ -78,11 +75,11 @@ class Samples:
         offsets = np.zeros((len(rows), 2, KNOTS))
         unsure = (sd > 0) & (sensors.reason[rows] == Reason.KNOWN)
         offsets[unsure] = sd[unsure, None, None] * sensors.curves[sensors.shape[rows][unsure]]
-        return cls._of(sensors, rows, sensors.mean[rows], offsets, np.where(sensors.count[rows] > 0, sd, 0.0))
+        return cls._of(sensors, rows, offsets, np.where(sensors.count[rows] > 0, sd, 0.0))
 
     @classmethod
-    def _of(cls, block: Rows, rows: Ints, mean: Floats, offsets: Floats, fleeting_sd: Floats) -> "Samples":
-        mean = np.where(block.reason[rows] == Reason.KNOWN, mean, np.nan)
+    def _of(cls, block: Rows, rows: Ints, offsets: Floats, fleeting_sd: Floats) -> "Samples":
+        mean = np.where(block.reason[rows] == Reason.KNOWN, block.mean[rows], np.nan)
         return cls(mean, offsets, fleeting_sd, block.count[rows], block.suspect[rows], block.version[rows])
 
     @classmethod
