@@ -9,9 +9,9 @@ import time
 import numpy as np
 from msgspec.structs import replace
 
-from vicinal.alerts.evaluator import Watch
-from vicinal.alerts.rules import DEFAULT_RULES
+from vicinal.alerts.evaluator import Evaluator
 from vicinal.core.layout import Layout
+from vicinal.core.rules import DEFAULT_RULES
 from vicinal.core.spread import NORMAL_CURVE
 from vicinal.results.block import DistrictRows, Summary
 from vicinal.results.rollup import Tally
@@ -21,9 +21,7 @@ from vicinal.synth.city import make_city
 def districts(layout, level, rng):
     ones = np.ones(len(layout.total_size), int)
     mean, offsets = level + rng.random(len(ones)), rng.random((len(ones), 1, 1)) * NORMAL_CURVE
-    return DistrictRows(
-        mean, layout.total_size * 9, ones * 0, ones < 0, ones, offsets, mean * 0, mean, offsets
-    )
+    return DistrictRows(mean, layout.total_size * 9, ones * 0, ones < 0, ones, offsets, mean * 0)
 
 
 def main():
@@ -39,12 +37,12 @@ def main():
         ("Every alert open", DEFAULT_RULES, 140),
         ("No alert, and a 24-hour rule", daily, 20),
     ):
-        watch, times = Watch(layout, rules), []
-        for window in range(watch.history_windows + 1000):
-            rows, began = districts(layout, level, rng), time.perf_counter()
-            state = watch.decide(window, rows)
+        evaluator, times = Evaluator(layout, rules), []
+        for window in range(evaluator.reach + 1000):
+            rows, silent, began = districts(layout, level, rng), np.array([], int), time.perf_counter()
+            state = evaluator.decide(Summary(window, rows, silent, b""))
             decided = time.perf_counter()
-            watch.note(Summary(window, rows, np.array([], int), state))
+            evaluator.note(Summary(window, rows, silent, state))
             times.append((decided - began, time.perf_counter() - decided))
         (decide, note), (slow, _) = 1000 * np.percentile(times[-900:], [50, 99], axis=0)
         print(f"| {case} | {decide:.2f} / {slow:.2f} | {note:.2f} | {len(state)} |")
