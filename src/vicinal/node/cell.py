@@ -162,7 +162,9 @@ class HeldCell:
         await replica.ledger.read(store.scrub(window, window + 1))
 
     def calm_s(self) -> float:
-        """How long until a close needs the cores."""
+        """How long until a close, or a crowd of gateways, needs the cores."""
+        if self.seat.intake.crowded():
+            return 0.0
         return self._boot[1].turns.calm_s() if self._boot and not self.resting else math.inf
 
     def status(self) -> CellStatus:

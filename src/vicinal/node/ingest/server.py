@@ -1,8 +1,8 @@
 """Serves thousands of gateways' TLS connections from a selector of its own, a few milliseconds at a time.
 
 Every gateway posts in the same instant, and after a power cut all shake hands at once. On the event loop's
-own selector, that would hold up the peers for seconds. Here the loop is given back after each slice, open
-connections go before handshakes, and a replica can ask whether reports still wait unread.
+own selector, that would hold up the peers for seconds. Here the loop is given back after each slice,
+handshakes run on other threads, and a replica can ask whether reports still wait unread.
 """
 
 import asyncio
@@ -13,9 +13,11 @@ import socket
 import ssl
 from collections import deque
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from operator import attrgetter
 from time import monotonic
-from typing import Protocol
+from typing import Protocol, cast
 
 from vicinal.aio import Signal
 from vicinal.rpc.acceptor import has_left
@@ -25,8 +27,8 @@ log = logging.getLogger(__name__)
 BACKLOG = 4096
 ACCEPTS_MAX = 128
 SLICE_S = 0.006
-HANDSHAKES_S_MAX = 0.04
-"""Waiting handshakes get as much time as all else has had since their last slice, up to this."""
+HANDSHAKE_THREADS, HANDSHAKES_A_JOB = 2, 32
+"""OpenSSL lets go of the interpreter, so handshakes use a second core. One thread would often wait for it."""
 CROWD, CROWDED_MEMORY_S = 500, 2.0
 """With this many handshakes waiting, the rest of the node does less."""
 HELLO_S = 18.0
@@ -131,10 +133,13 @@ class GatewayServer:
         """Both have the least recently used first."""
         self._hellos: deque[Stream] = deque()
         """Waiting for their handshakes, and so not in the selector. The newest goes first."""
+        self._threads = ThreadPoolExecutor(HANDSHAKE_THREADS, "handshakes")
+        self._answering = 0
+        """Jobs that the threads have."""
         self._readable: list[Stream] = []
         """The next is last."""
         self._polled_s = self._read_until_s = self._shook_s = float("-inf")
-        self._sliced_s = self._crowded_s = float("-inf")
+        self._crowded_s = float("-inf")
         self._progress = Signal()
         self._next_slice: asyncio.Handle | None = None
         self._files_max = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
@@ -150,7 +155,7 @@ class GatewayServer:
         """Returns once all that had reached this machine has been read, handshakes included."""
         since_s = monotonic()
         while self._hellos and self._hellos[0].used_s < since_s:
-            await self._progress.wait(FIRST_REQUEST_S)
+            await asyncio.sleep(FIRST_REQUEST_S)
         if (left_s := self._shook_s + FIRST_REQUEST_S - monotonic()) > 0:
             await asyncio.sleep(left_s)
         since_s = monotonic()
@@ -178,6 +183,8 @@ class GatewayServer:
             listening.close()
         for stream in [*self._hellos, *self._unproven, *self._proven]:
             stream.abort()
+        self._listening, self._hellos = [], deque()
+        self._threads.shutdown(wait=False)
         self._loop.remove_reader(self._selector.fileno())
         self._selector.close()
 
@@ -249,21 +256,12 @@ class GatewayServer:
         readable = self._readable
         while readable and monotonic() < began_s + SLICE_S:
             self._serve(readable.pop())
-        if self._hellos and not readable:
-            self._shake_hands_for(min(max(monotonic() - self._sliced_s, SLICE_S), HANDSHAKES_S_MAX))
-        if not readable:
-            self._sliced_s = monotonic()
+        self._answer_hellos()
+        if readable:
+            self._schedule()
+        else:
             self._read_until_s = self._polled_s
             self._progress.fire()
-        if readable or self._hellos:
-            self._schedule()
-
-    def _shake_hands_for(self, time_s: float) -> None:
-        end_s = monotonic() + time_s
-        if len(self._hellos) > CROWD:
-            self._crowded_s = end_s
-        while self._hellos and monotonic() < end_s:
-            self._begin_handshake(self._hellos.pop())
 
     def _serve(self, stream: Stream) -> None:
         try:
@@ -294,18 +292,34 @@ class GatewayServer:
         else:
             self._hellos.append(stream)
 
-    def _begin_handshake(self, stream: Stream) -> None:
+    def _answer_hellos(self) -> None:
+        if len(self._hellos) > CROWD:
+            self._crowded_s = monotonic()
+        while self._hellos and self._answering <= HANDSHAKE_THREADS:
+            streams = [self._hellos.pop() for _ in range(min(len(self._hellos), HANDSHAKES_A_JOB))]
+            streams = list(filter(self._wrap, streams))
+            self._answering, self._shook_s = self._answering + 1, monotonic()
+            job = self._loop.run_in_executor(self._threads, _answer, streams)
+            job.add_done_callback(partial(self._answered, streams))
+
+    def _wrap(self, stream: Stream) -> bool:
         try:
             if has_left(stream.socket):
                 raise ConnectionResetError
             stream.socket = self._context.wrap_socket(stream.socket, True, do_handshake_on_connect=False)
         except OSError:
             stream.abort()
-            return
-        self._selector.register(stream.socket.fileno(), selectors.EVENT_READ, stream)
-        self._admit(stream)
-        self._shook_s = stream.used_s
-        self._serve(stream)
+        return not stream.closing
+
+    def _answered(self, streams: list[Stream], _: object) -> None:
+        self._answering, self._shook_s = self._answering - 1, monotonic()
+        for stream in streams:
+            if stream.closing or not self._listening:
+                stream.abort()
+            else:
+                self._selector.register(stream.socket.fileno(), selectors.EVENT_READ, stream)
+                self._admit(stream)
+        self._answer_hellos()
 
     def _shake_hands(self, stream: Stream, secure: ssl.SSLSocket) -> None:
         if stream.closing:
@@ -325,3 +339,14 @@ class GatewayServer:
         for streams, limit_s in ((self._unproven, UNPROVEN_S), (self._proven, IDLE_S)):
             while streams and now_s - (oldest := next(iter(streams))).used_s > limit_s:
                 oldest.abort()
+
+
+def _answer(streams: list[Stream]) -> None:
+    """On another thread: the costly first step of each handshake."""
+    for stream in streams:
+        try:
+            cast(ssl.SSLSocket, stream.socket).do_handshake()
+        except _NOT_YET:
+            pass
+        except OSError:
+            stream.closing = True

@@ -20,7 +20,7 @@ from vicinal.replication.store import SPAN
 
 log = logging.getLogger(__name__)
 IDLE_S, POLL_S = 1.0, 0.25
-GATHER_S, CROWDED_GATHER_S = 0.3, 10.0
+GATHER_S = 0.3
 """Late reports wait this long for company, so that one revision absorbs many."""
 TURN_S = 2.0
 STARVED_S = 60.0
@@ -118,7 +118,7 @@ class LateWork:
         ahead = self._peers.ahead(self._able())
         behind_busy = any(peer.busy for peer in ahead.values())
         intake = self._seat.intake
-        gather_s = CROWDED_GATHER_S if intake.crowded() else GATHER_S * math.sqrt(intake.cells)
+        gather_s = STARVED_S if intake.crowded() else GATHER_S * math.sqrt(intake.cells)
         patience_s = (STARVED_S if behind_busy else gather_s) + TURN_S * len(ahead)
         now_s = monotonic_s()
         self._failed = {window: at_s for window, at_s in self._failed.items() if now_s - at_s < TURN_S}
