@@ -3,6 +3,8 @@ import shutil
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
+from tests.web.town import Clock
+
 FLAGS = [
     "--disable-gpu",
     "--disable-quic",
@@ -12,6 +14,11 @@ FLAGS = [
     "--disable-sync",
 ]
 PATIENCE_MS = 30_000
+
+
+@pytest.fixture
+def clock(monkeypatch):
+    return Clock(monkeypatch)
 
 
 # Not for the session: while Playwright runs, this thread cannot start another event loop.

@@ -8,17 +8,12 @@ import pytest
 from playwright.sync_api import expect
 
 from tests.api.rig import DARK, ODD_IDS, REMOTE, Rig, W
-from tests.web.town import Clock, find, grid_city, pixels, publish_judged
+from tests.web.town import Story, find, grid_city, pixels, visit
 from vicinal.api.feed import sse
 from vicinal.site.auth.tokens import reader_token
 from vicinal.site.settings import write_settings
 
 MARKUP = "<img src=x onerror=alert(1)><b class=injected>"
-
-
-@pytest.fixture
-def clock(monkeypatch):
-    return Clock(monkeypatch)
 
 
 @pytest.fixture
@@ -29,30 +24,24 @@ def rig(tmp_path, clock):
         yield started
 
 
-def visit(page, rig):
-    page.goto(rig.url("n1"))
-    expect(page.locator("#legend")).to_contain_text("exact")
-
-
 def test_it_follows_an_outage_and_explains_each_sensor(page, rig):
     visit(page, rig)
     expect(page.locator("#legend")).to_contain_text("12 exact")
     expect(page.locator("#gateways")).to_have_text("No silent gateways")
-    expect(page.locator("#alerts")).to_have_text("No open alerts")
     expect(page.locator("#truth-mode")).to_be_hidden()
     before = pixels(page, ".leaflet-dots-pane canvas")
     rig.publish(W + 1, silent=[DARK, REMOTE])
     expect(page.locator("#gateways")).to_contain_text("2 silent gateways")
     assert pixels(page, ".leaflet-dots-pane canvas") != before
     page.get_by_label("Status").check()
-    expect(page.locator("#legend")).to_contain_text("24 exact6 partly estimated6 unknown")
+    expect(page.locator("#legend")).to_contain_text("24 exact6 estimated6 unknown")
 
     [row] = rig.get("/v1/sensors/s10?stat=avg")["results"]
     find(page, "s10")
-    expect(page.locator("#reading")).to_contain_text(f"{row['mean']:.1f} µg/m³partly estimated")
+    expect(page.locator("#reading")).to_contain_text(f"{row['mean']:.1f} µg/m³estimated")
     lo, hi = map(float, re.search(r"bound (\S+) to (\S+)", page.inner_text("#reading")).groups())
     assert row["lo"] - 0.1 <= lo <= row["lo"] and row["hi"] <= hi <= row["hi"] + 0.1
-    expect(page.locator("#evidence button")).to_have_text(ODD_IDS[3::-1])
+    expect(page.locator("#evidence a")).to_have_text(ODD_IDS[3::-1])
     find(page, "s13")
     expect(page.locator("#reading")).to_contain_text("Neither live neighbours nor past readings say enough")
     expect(page.locator(".figure")).to_have_count(0)
@@ -71,10 +60,10 @@ def test_late_data_replaces_the_estimate_in_the_chart(page, rig, clock):
     rig.publish([W + 1, W + 2])
     expect(page.locator("#chart-note")).to_have_text("4 windows, 2 revised by late data")
     expect(page.locator("#key")).to_contain_text("bound it replaced")
-    expect(page.locator("#reading")).to_contain_text("partly estimated")
+    expect(page.locator("#reading")).to_contain_text("µg/m³estimated")
     assert pixels(page, "#chart canvas") != before
     plot = page.locator(".u-over")
-    plot.hover(position={"x": plot.bounding_box()["width"] / 3, "y": 20})
+    plot.hover(position={"x": plot.bounding_box()["width"] * 0.6, "y": 20})
     expect(page.locator("#chart-note")).to_contain_text(re.compile(r"\(exact\), version 2; was \S+ \(\S+ to"))
 
 
@@ -98,7 +87,7 @@ def test_it_carries_on_through_a_dead_node_and_a_cut_off_one(page, tmp_path, clo
         rig.publish(W)
         rig.publish(W + 1, silent=[REMOTE])
         expect(page.locator("#link")).to_contain_text("node n2")
-        expect(page.locator("#gateways button")).to_have_text(["g2"])
+        expect(page.locator("#gateways a")).to_have_text(["g2"])
         expect(page.locator("#chart-note")).to_have_text("2 windows, 1 revised by late data")
         rig.start("n1")
         rig.cut.add("n2")
@@ -122,7 +111,7 @@ def test_it_leaves_a_node_that_has_stopped_speaking(page, rig, monkeypatch):
     monkeypatch.setattr(sse, "write", unless_frozen)
     rig.publish(W + 1, silent=[DARK])
     expect(page.locator("#link")).to_contain_text("node n2")
-    expect(page.locator("#gateways button")).to_have_text(["g1"])
+    expect(page.locator("#gateways a")).to_have_text(["g1"])
 
 
 @pytest.mark.live
@@ -131,13 +120,13 @@ def test_it_says_when_it_is_stale_and_recovers(page, rig, clock):
     expect(page.locator("#stale")).to_be_hidden()
     rig.stop(*rig.names)
     expect(page.locator("#stale")).to_contain_text("no central node answers")
-    expect(page.locator("#alerts")).to_contain_text("not an all-clear")
+    expect(page.locator("#answer")).to_contain_text("not an all-clear")
     clock.set(W + 30)
     rig.start(*rig.names)
     expect(page.locator("#stale")).to_contain_text(re.compile("a newer window is overdue.* [56] min ago"))
-    publish_judged(rig, W + 31)
+    Story(rig, clock, W + 31).publish()
     expect(page.locator("#stale")).to_be_hidden()
-    expect(page.locator("#alerts")).to_have_text("No open alerts")
+    expect(page.locator("#answer")).to_contain_text("All clear")
     rig.cut.update(rig.names)
     expect(page.locator("#stale")).to_contain_text("no central node answers")
 
@@ -148,7 +137,11 @@ def test_it_asks_for_a_token_and_takes_it_to_the_next_node(page, tmp_path, clock
         token = reader_token(rig.site.path)
         urls = []
         page.on("request", lambda request: urls.append(request.url))
+        page.clock.install()
         page.goto(rig.url("n1"))
+        expect(page.get_by_label("Reader token")).to_be_visible()
+        page.clock.run_for(9000)
+        expect(page.locator("#stale")).to_be_hidden()
         for typed in ("wrong", f" {token} "):
             page.get_by_label("Reader token").fill(typed)
             page.keyboard.press("Enter")
@@ -158,21 +151,25 @@ def test_it_asks_for_a_token_and_takes_it_to_the_next_node(page, tmp_path, clock
         assert not any(token in url for url in urls)
 
 
-def test_markup_in_ids_and_alerts_stays_text(page, tmp_path, clock):
+def test_markup_in_ids_stays_text(page, tmp_path, clock):
     with Rig(tmp_path / "site", city=grid_city(6, 6, 12, lambda name: name + MARKUP)) as rig:
-        rig.publish(W, silent=[DARK])
-        alert = {"district": "d2" + MARKUP, "rule": "smoke", "severity": "severe", "summary": MARKUP}
-        alert |= {"opened": "2023-11-15T00:00:00Z", "terms": {"kind": "noise"}}
-        answer = {"open": [alert], "stale": ["d1" + MARKUP], "unavailable": []}
-        page.route("**/v1/alerts?*", lambda route: route.fulfill(json=answer))
+        Story(rig, clock).publish(
+            4, silent=[DARK], temperature={"d2" + MARKUP: 2.5}, pm25={"s25" + MARKUP: 900}
+        )
         visit(page, rig)
-        expect(page.locator("#alerts")).to_contain_text("No fresh verdict for 1 district")
-        page.locator("#alerts button").click()
-        expect(page.locator("#reading")).to_contain_text(f"d2{MARKUP}Noise")
-        for selector in ("#alerts .quiet >> nth=1", "#gateways", "#districts", ".label .alarmed"):
+        page.locator("#risk .alert.line").click()
+        expect(page.locator("#reading h2")).to_have_text(f"d2{MARKUP}")
+        for selector in (
+            "#reading .judged p >> nth=0",
+            "#gateways",
+            "#suspects",
+            "#districts",
+            ".label .alert",
+        ):
             expect(page.locator(selector)).to_contain_text(MARKUP)
         find(page, "s10" + MARKUP)
         expect(page.locator("#evidence")).to_contain_text("s0" + MARKUP)
+        expect(page).to_have_url(re.compile("at="))
         page.locator("#map").hover()
         expect(page.locator(".leaflet-tooltip")).to_contain_text("s10" + MARKUP)
         expect(page.locator("img, .injected")).to_have_count(0)
@@ -183,7 +180,7 @@ def test_ids_that_are_awkward_in_a_url_have_a_history(page, rig):
     for name in (name for name in ODD_IDS if "\n" not in name):
         find(page, name)
         expect(page.locator("#reading h2")).to_have_text(name)
-        expect(page.locator("#reading .tag")).to_have_text("exact")
+        expect(page.locator("#reading > p .tag")).to_have_text("exact")
         expect(page.locator("#chart-note")).to_have_text("1 window")
 
 
@@ -203,7 +200,7 @@ def test_a_city_of_several_cells(page, tmp_path, clock):
         rig.publish(W)
         visit(page, rig)
         expect(page.locator("#legend")).to_contain_text("192 exact")
-        expect(page.locator("#districts button")).to_have_count(6)
+        expect(page.locator("#districts a")).to_have_count(6)
 
 
 def test_a_very_large_city_shows_districts_until_it_is_zoomed(page, tmp_path, clock):
@@ -217,7 +214,7 @@ def test_a_very_large_city_shows_districts_until_it_is_zoomed(page, tmp_path, cl
         page.on("request", lambda request: urls.append(request.url))
         page.goto(rig.url("n1"))
         expect(page.locator("#legend")).to_contain_text("Zoom in to see sensors")
-        expect(page.locator("#districts button")).to_have_count(6)
+        expect(page.locator("#districts a")).to_have_count(6)
         assert not any("/v1/cells/" in url or "sensors=true" in url for url in urls)
         for _ in range(3):
             page.get_by_label("Zoom in").click()
@@ -234,8 +231,8 @@ def test_the_other_cells_go_on_while_one_has_no_majority(page, tmp_path, clock):
         well = next(cell for cell in cells if len(set(cell.replicas) - rig.cut) >= 2)
         expect(page.locator("#stale")).to_be_visible()
         silent = well.gateways[0]
-        rig.publish(W + 1, cell=well.id, silent=[rig.site.layout(well.id).city.gateway_index[silent]])
-        expect(page.locator("#gateways button")).to_have_text([silent])
+        rig.publish(W + 1, cell=well.id, silent=[rig.site.layout(well.id, None).city.gateway_index[silent]])
+        expect(page.locator("#gateways a")).to_have_text([silent])
 
 
 def test_the_demo_shows_the_truth(page, tmp_path, clock):

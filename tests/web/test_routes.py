@@ -70,7 +70,7 @@ def line_city(size, step):
 )
 def test_an_outline_holds_its_own_sensors_and_no_others(city):
     holders = np.array(
-        [enclosed(district, city) for district in shapes_of(Layout(city, len(city))).districts]
+        [enclosed(district, city) for district in shapes_of(Layout(city, len(city)), {}).districts]
     )
     assert holders.sum(axis=0).max() == 1
     assert holders[city.district, np.arange(len(city))].mean() > 0.98
@@ -78,4 +78,4 @@ def test_an_outline_holds_its_own_sensors_and_no_others(city):
 
 def test_districts_on_one_spot_each_get_an_outline():
     city = line_city(3, 0)
-    assert all(district.rings for district in shapes_of(Layout(city, 3)).districts)
+    assert all(district.rings for district in shapes_of(Layout(city, 3), {}).districts)

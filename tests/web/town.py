@@ -3,10 +3,13 @@
 import time
 
 import numpy as np
+from playwright.sync_api import expect
 
-from tests.api.rig import W
-from tests.publisher.town import make_publisher, make_readings, reports
+from tests.api.rig import REMOTE, W
+from tests.publisher.town import LEVELS, KnownErrors, reports
 from vicinal.core.city import City
+from vicinal.core.rules import Rule
+from vicinal.publisher.publisher import Publisher
 from vicinal.replication.store import Value
 
 
@@ -35,11 +38,44 @@ def grid_city(side, per_gateway, per_district, name=lambda text: text):
     )
 
 
-def publish_judged(rig, window):
-    """`Rig.publish` moves one block from window to window, so its verdicts stay those of W."""
-    layout = rig.site.layout(rig.cell)
-    block = make_publisher(layout).build(window, None, reports(layout, make_readings(layout), (), window), [])
-    rig.run(rig.commit(rig.cell, [Value(window, 1, b"", *block)], rig.names))
+class Story:
+    """Publishes one window after another with a real publisher, under rules that act within a few windows."""
+
+    RULES = (
+        Rule("smoke", "pm25", 12.8, average_s=10, duration_s=30, clear_s=30),
+        Rule("heat", "temperature", 22.0, average_s=10, duration_s=30, clear_s=30),
+    )
+
+    def __init__(self, rig, clock, window=W):
+        self.rig, self.clock, self.window = rig, clock, window - 1
+        self.layout = rig.site.layout(rig.cell, None)
+        self.publisher = Publisher(self.layout, self.RULES)
+        self.publisher.estimator = KnownErrors(self.layout, unknown_gateways=[REMOTE])
+
+    def publish(self, windows=1, silent=(), **rises):
+        """`silent` numbers gateways. `rises` give, for a kind, what is added in each district or sensor."""
+        city = self.layout.city
+        silent = [sorted(city.gateway_ids, key=lambda name: (len(name), name))[number] for number in silent]
+        silent = [city.gateway_index[name] for name in silent]
+        readings = np.repeat(LEVELS[city.kind, None], 10, axis=1).astype(np.float32)
+        for kind, added in rises.items():
+            for i in np.flatnonzero(city.kind == self.layout.kinds.named(kind).code):
+                readings[i] += added.get(
+                    city.sensor_ids[i], added.get(city.district_ids[city.district[i]], 0)
+                )
+        for _ in range(windows):
+            self.window += 1
+            block = self.publisher.build(
+                self.window, None, reports(self.layout, readings, silent, self.window), []
+            )
+            self.publisher.absorb(self.window, *block, [])
+            self.clock.set(self.window)
+            self.rig.run(self.rig.commit(self.rig.cell, [Value(self.window, 1, b"", *block)], self.rig.names))
+
+
+def visit(page, rig, address=""):
+    page.goto(f"{rig.url('n1')}/{address}")
+    expect(page.locator("#legend")).to_contain_text("exact")
 
 
 def find(page, name):

@@ -2,8 +2,10 @@
 
 import asyncio
 import dataclasses
+import math
 import time
 from collections.abc import Callable, Hashable
+from functools import partial
 from typing import Any
 
 import msgspec
@@ -11,19 +13,21 @@ import numpy as np
 from aiohttp import web
 
 from vicinal.api.http.params import flag_of
-from vicinal.api.http.routing import JSON, Param, Route, json_response
+from vicinal.api.http.routing import JSON, Param, Route, cacheable, json_response
 from vicinal.api.http.streaming import send
 from vicinal.api.node import ReadNode
 from vicinal.api.query.entry import Entry
-from vicinal.api.routes import history, latest
+from vicinal.api.routes import history, immutable, latest
 from vicinal.api.routes.cells import CONFIGURATION, cell_of, configuration_of
 from vicinal.core.errors import InputError
+from vicinal.core.kinds import KindSpec
 from vicinal.results.index import Index
 from vicinal.results.selection import Selection
 from vicinal.schema.errors import NotFound, NotPublished
 from vicinal.schema.text import one_of, time_s
 from vicinal.site.plan import Plan
 from vicinal.site.site import Site
+from vicinal.web import search
 from vicinal.web import truth as map_truth
 
 CONFIDENCE = 0.95
@@ -42,7 +46,7 @@ async def overview(node: ReadNode, request: web.Request) -> web.StreamResponse:
             "window_s": site.settings.timing.window_s,
             "nodes": site.reader_urls(),
             "node": node.name,
-            "simulated": site.settings.simulated,
+            "simulated": site.shared.simulated,
             "truth": map_truth.has_truth(site),
             "cells": [cell.id for cell in plan.cells],
         }
@@ -59,32 +63,63 @@ async def _shown_plan(node: ReadNode) -> Plan:
 
 async def shapes(node: ReadNode, request: web.Request) -> web.StreamResponse:
     cell = cell_of(node, request)
-    name = (await configuration_of(node, request, cell)).name
+    configuration = await configuration_of(node, request, cell)
 
     def make() -> dict[str, Any]:
         # A node whose map nobody opens need not load scipy's geometry.
         from vicinal.web.shapes import shapes_of
 
-        layout = node.catalog.index(cell, name).layout
-        return {"sensors": layout.owned, **msgspec.structs.asdict(shapes_of(layout))}
+        layout = node.catalog.index(cell, configuration.name).layout
+        kinds = [layout.kinds[code] for code in np.unique(layout.city.kind[: layout.owned]).tolist()]
+        return {
+            "sensors": layout.owned,
+            "kinds": [{"name": kind.name, "unit": kind.unit, "digits": _digits(kind)} for kind in kinds],
+            **msgspec.structs.asdict(shapes_of(layout, configuration.districts)),
+        }
 
-    return await _send_shared(node, request, (cell, name, "map shapes"), make)
+    return await _send_shared(node, request, (cell, configuration.name, "map shapes"), make)
+
+
+def _digits(kind: KindSpec) -> int:
+    """The decimals to show: enough for 1,500 steps over the kind's range, and at least one."""
+    return max(1, math.ceil(math.log10(1500 / (kind.high - kind.low)) - 0.001))
+
+
+async def pointer(node: ReadNode, request: web.Request) -> web.StreamResponse:
+    """Each cell has its own, so that one without a majority does not stop the others."""
+    if (entry := await node.reads.newest(cell_of(node, request))) is None:
+        raise NotPublished("no window has been published yet")
+    start_s = node.site.settings.timing.start_s(entry.window)
+    body = msgspec.json.encode({"start_s": start_s, "serial": entry.serial, "name": entry.content_name})
+    return await send(request, JSON, [body], cacheable(node, immutable.POINTER_LIFETIME))
 
 
 async def frame(node: ReadNode, request: web.Request) -> web.StreamResponse:
-    cell, detail = cell_of(node, request), flag_of(request, "sensors")
-    entry = await node.reads.newest(cell, detail)
-    if entry is None:
-        raise NotPublished("no window has been published yet")
-    site, index = node.site, entry.index
-    key = (entry.key, "map frame", detail)
-    return await _send_shared(node, request, key, lambda: _frame(site, index, entry, detail))
+    site, detail = node.site, flag_of(request, "sensors")
+    entry = await immutable.named_entry(node, cell_of(node, request), request.match_info["name"], detail)
+    key, make = (entry.key, "map frame", detail), partial(_frame, site, entry.index, entry, detail)
+    return await _send_shared(node, request, key, make, cacheable(node, immutable.FOR_EVER))
+
+
+async def find(node: ReadNode, request: web.Request) -> web.StreamResponse:
+    site, text, scope = node.site, request.query.get("id", ""), request.query.get("scope")
+    scope = scope and one_of("scope", scope, search.SCOPES)
+    newest = site.last_of(await _shown_plan(node))
+
+    def look() -> search.Found | None:
+        layouts = [node.catalog.index(cell.id, newest.name).layout for cell in newest.cells]
+        return search.find(layouts, {key: each.name for key, each in newest.districts.items()}, text, scope)
+
+    with node.limits.renders:
+        return json_response({"found": await asyncio.to_thread(look)})
 
 
 def _frame(site: Site, index: Index, entry: Entry, detail: bool) -> dict[str, Any]:
     gateway_ids = index.layout.city.gateway_ids
     return {
         "start_s": site.settings.timing.start_s(entry.window),
+        "configuration": site.named(entry.cell, entry.summary.configuration).number,
+        "suspects": latest.suspects_in(entry),
         "districts": index.table.districts(entry.summary, CONFIDENCE, ("avg",))
         .select(["id", "kind", "status", "mean", "lo", "hi", "observed", "reason", "suspect"])
         .to_pylist(),
@@ -99,7 +134,7 @@ def _sensors(site: Site, index: Index, entry: Entry) -> dict[str, bytes]:
     values = entry.values("sensor", Selection(CONFIDENCE), np.arange(owned))
     flags = values.status + SUSPECT * values.suspect
     arrays = {"mean": values.mean.astype("<f4")}
-    truth = map_truth.of_sensors(site, index.layout.city.sensor_ids[:owned], entry.window)
+    truth = map_truth.of_sensors(site, index.layout.city, owned, entry.window)
     if truth is not None:
         flags = flags + MISSED * ((values.lo < values.hi) & ((truth < values.lo) | (truth > values.hi)))
         arrays["truth"] = truth.astype("<f4")
@@ -121,11 +156,15 @@ async def truth(node: ReadNode, request: web.Request) -> web.StreamResponse:
 
 
 async def _send_shared(
-    node: ReadNode, request: web.Request, key: Hashable, make: Callable[[], Any]
+    node: ReadNode,
+    request: web.Request,
+    key: Hashable,
+    make: Callable[[], Any],
+    headers: dict[str, str] | None = None,
 ) -> web.StreamResponse:
     """Made once, however many pages are open."""
     body = await node.render(key, lambda: asyncio.to_thread(lambda: msgspec.json.encode(make())))
-    return await send(request, JSON, [body])
+    return await send(request, JSON, [body], headers)
 
 
 def _with_id_in_query(path: str) -> Route:
@@ -153,9 +192,16 @@ ROUTES = [
         (CONFIGURATION,),
     ),
     Route(
-        "/map/cells/{cell}/newest",
+        "/map/find",
+        find,
+        "For the map only: where a district, gateway or sensor is",
+        (ID, Param("scope", "Which of those it is. Without this, case and stray spaces are forgiven")),
+    ),
+    Route("/map/cells/{cell}/newest", pointer, "For the map only: the name of a cell's newest frame"),
+    Route(
+        "/map/cells/{cell}/frames/{name}",
         frame,
-        "For the map only: a cell's newest window",
+        "For the map only: one version of a cell's window. Caches may keep it for ever",
         (Param("sensors", "Adds every sensor's average and status", {"type": "boolean", "default": False}),),
     ),
     Route(

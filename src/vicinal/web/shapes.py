@@ -1,10 +1,13 @@
-"""Outlines of districts. A site has no boundaries, so a district is the ground around its sensors."""
+"""Outlines of districts. One whose boundary the site lacks is the ground around its sensors."""
+
+from collections.abc import Mapping
 
 import msgspec
 import numpy as np
 from scipy.spatial import Delaunay, KDTree
 
 from vicinal.core.arrays import Floats, Ints
+from vicinal.core.configuration import District
 from vicinal.core.layout import Layout
 
 SQUARES = 90
@@ -15,21 +18,24 @@ NOBODY = -1
 Point = tuple[float, float]
 
 
-class District(msgspec.Struct):
+class Outline(msgspec.Struct):
     """Points are (lat, lon). The rings enclose the district by the even-odd rule."""
 
     id: str
+    name: str
     centre: Point
     rings: list[list[Point]]
+    traced: bool
+    """Whether the rings were traced around its sensors."""
 
 
 class Shapes(msgspec.Struct):
-    districts: list[District]
+    districts: list[Outline]
     gateways: dict[str, Point]
     """The mean position of each one's sensors."""
 
 
-def shapes_of(layout: Layout) -> Shapes:
+def shapes_of(layout: Layout, given: Mapping[str, District]) -> Shapes:
     city = layout.city
     degrees = np.column_stack([city.lat, city.lon])
     stretch = np.array([1, max(np.cos(np.radians(city.lat.mean())), 0.01)])
@@ -37,17 +43,13 @@ def shapes_of(layout: Layout) -> Shapes:
     mesh = Delaunay(points)
     corners = _rounded(points[mesh.simplices].mean(axis=1) / stretch + degrees[0])
     centres = _centres(degrees, city.district)
-    districts = [
-        District(
-            city.district_ids[district],
-            centres[district],
-            [
-                [corners[t] for t in ring]
-                for ring in _rings(owner[mesh.simplices] == district, mesh.neighbors)
-            ],
-        )
-        for district in np.unique(city.district[: layout.owned]).tolist()
-    ]
+    districts = []
+    for district in np.unique(city.district[: layout.owned]).tolist():
+        known = given.get(name := city.district_ids[district]) or District(name)
+        rings = [[(lat, lon) for lon, lat in ring] for polygon in known.polygons for ring in polygon] or [
+            [corners[t] for t in ring] for ring in _rings(owner[mesh.simplices] == district, mesh.neighbors)
+        ]
+        districts.append(Outline(name, known.name, centres[district], rings, not known.polygons))
     return Shapes(districts, dict(zip(city.gateway_ids, _centres(degrees, city.gateway), strict=True)))
 
 

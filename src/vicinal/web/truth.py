@@ -3,21 +3,23 @@
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.core.kinds import KIND_BY_LABEL
+from vicinal.core.city import City
 from vicinal.site import paths
 from vicinal.site.site import Site
 
 
 def has_truth(site: Site) -> bool:
-    return site.settings.simulated and (site.path / paths.TRUTH).is_dir()
+    return site.shared.simulated and (site.path / paths.TRUTH).is_dir()
 
 
-def of_sensors(site: Site, sensor_ids: list[str], window: int) -> Floats | None:
+def of_sensors(site: Site, city: City, owned: int, window: int) -> Floats | None:
     """NaN for a sensor that the demo's city did not begin with."""
     if not has_truth(site) or not paths.truth_file(site.path, window).exists():
         return None
-    index = site.plans[0].city.sensor_index
-    places = np.array([index.get(name, -1) for name in sensor_ids])
+    index = site.plans[0].city.key_index
+    places = np.array(
+        [index.get(key, -1) for key in zip(city.sensor_ids, city.kind[:owned].tolist(), strict=False)]
+    )
     return np.where(places < 0, np.nan, _read(site, window, places))
 
 
@@ -25,10 +27,10 @@ def series(site: Site, scope: str, name: str, kind: str, windows: range) -> dict
     """The true average of a sensor, or of a district's sensors of one kind, by each window's start."""
     city = site.plans[0].city
     if scope == "sensor":
-        chosen = np.arange(len(city)) == city.sensor_index.get(name, -1)
+        chosen = np.isin(np.arange(len(city)), city.places(name))
     else:
         chosen = city.district == city.district_index.get(name, -1)
-    places = np.flatnonzero(chosen & (city.kind == KIND_BY_LABEL[kind]))
+    places = np.flatnonzero(chosen & (city.kind == site.shared.kinds.named(kind).code))
     return {
         site.settings.timing.start_s(window): float(_read(site, window, places).mean(dtype=np.float64))
         for window in windows

@@ -1,67 +1,100 @@
 // Joins the parts: the feed, the reader's choices, and what is drawn.
 
+import { addressOf, readAddress, state, writeAddress } from "./address.js";
 import { City } from "./city.js";
 import { Detail } from "./detail.js";
-import { Nodes } from "./nodes.js";
-import { rankedRows, showAlerts, showDistricts, showFreshness, showGateways } from "./panels.js";
-import { byId, seconds } from "./text.js";
+import { Nodes, paced } from "./nodes.js";
+import { showDistricts, showFreshness, showGateways, showSuspects } from "./panels.js";
+import { showAnswer, showRecent, showRisk } from "./risk.js";
+import { KINDS, byId, element, fill, kindName, seconds, unfolded } from "./text.js";
+import { isHazard } from "./verdicts.js";
 import { View } from "./view.js";
 
-const input = (name, which) => document.querySelector(`input[name=${name}]${which}`);
-const checked = (name) => input(name, ":checked").value;
+const ROOMY = matchMedia("(min-width: 1200px)"); // as in map.css
 
-const state = { kind: checked("kind"), mode: checked("mode"), span: checked("span"), choice: null, evidence: null };
 const nodes = new Nodes();
 const city = new City(nodes, draw);
-const view = new View(city, state, choose, draw);
-const detail = new Detail({ nodes, city, state, view, choose, draw });
-let frame = 0, suggested = null;
+const view = new View(city, chooseOnMap, draw);
+const detail = new Detail(nodes, city, draw);
+let frame = 0, suggesting = true, opened = false;
 
 /** However often it is called, the page is drawn once a frame. */
 function draw() {
   frame ||= requestAnimationFrame(() => {
     frame = 0;
-    if (!city.site) return;
-    byId("simulated").hidden = !city.site.simulated;
-    byId("truth-mode").hidden = !city.site.truth;
-    if (state.choice === suggested) suggest();
+    if (!KINDS.size || (!KINDS.has(state.kind) && city.cells.some((cell) => !cell.shapes) && nodes.starting)) return tick();
+    showControls();
+    if (!opened) open(!state.at);
+    if (suggesting && ROOMY.matches && (!state.choice || state.choice.suggested)) suggest();
+    detail.draw();
     view.draw();
-    showDistricts(city, state.kind, reveal);
-    showGateways(city, (at) => view.goTo(at));
+    showRisk(city);
+    showRecent(city);
+    showGateways(city);
+    showSuspects(city);
+    showDistricts(city, state.kind);
+    writeAddress();
     tick();
   });
 }
 
 function tick() {
-  showAlerts(city, showFreshness(city, nodes), reveal);
+  showAnswer(city, showFreshness(city, nodes));
 }
 
-/** Until the reader chooses, the panel shows the district that is heard least, unless it is a close call. */
+function showControls() {
+  const radio = (value) => Object.assign(element("input"), { type: "radio", name: "kind", value });
+  if (!KINDS.has(state.kind)) state.kind = KINDS.has("pm25") ? "pm25" : [...KINDS.keys()][0];
+  fill("kinds", [...KINDS.keys()].map((kind) => element("label", radio(kind), kindName(kind))));
+  byId("simulated").hidden = !city.site.simulated;
+  byId("truth-mode").hidden = !city.site.truth;
+  for (const input of document.querySelectorAll("[type=radio]")) input.checked = state[input.name] === input.value;
+}
+
+/** Until the reader chooses, the panel shows the district most at risk, or else the one that is heard least. */
 function suggest() {
-  const [row] = rankedRows(city, state.kind).sort((a, b) => a.observed - b.observed);
-  const shown = city.rows(state.kind).get(suggested?.id);
-  if (row && (!shown || row.observed < shown.observed - 0.2)) choose((suggested = { scope: "district", id: row.id }));
+  const rows = city.rows(state.kind), shown = rows.get(state.choice?.id);
+  const hazards = city.risk?.lines.filter((line) => isHazard(line) && line.terms.kind === state.kind) ?? [];
+  const [least] = [...rows.values()].sort((a, b) => a.observed - b.observed);
+  const stays = hazards.length
+    ? hazards.some(({ district, stage }) => district === shown?.id && stage === hazards[0].stage)
+    : !least || least.observed > shown?.observed - 0.2;
+  if (stays) return;
+  state.choice = { scope: "district", id: hazards[0]?.district ?? least.id, suggested: true };
+  detail.open();
 }
 
-function choose(choice, kind = state.kind) {
-  Object.assign(state, { choice, kind });
-  input("kind", `[value=${kind}]`).checked = true;
+/** Shows the choice that the address names. With `reveal`, the map goes to it as well. */
+function open(reveal) {
+  opened = true;
+  if (state.at) view.restore(state.at);
+  detail.open();
+  if (state.choice && reveal) locate();
+}
+
+const locate = paced(async () => {
+  const choice = state.choice, found = choice && (await city.find(choice.id, choice.scope));
+  if (found && state.choice === choice) view.goTo(found);
+}, 0);
+
+function chooseOnMap(scope, id, kind) {
+  history.pushState(null, "", addressOf(scope, id, kind));
+  Object.assign(state, { choice: { scope, id }, kind: kind ?? state.kind });
   detail.open();
   draw();
 }
 
-/** A choice made away from the map. */
-function reveal(choice, kind) {
-  choose(choice, kind);
-  if (choice.scope === "district") view.goToDistrict(choice.id);
-  byId("detail").scrollIntoView({ block: "nearest" });
+function close() {
+  suggesting = false;
+  state.choice = null;
+  detail.open();
+  draw();
 }
 
-function find(id) {
-  if (city.districts.some((district) => district.id === id)) return reveal({ scope: "district", id });
-  const sensor = city.sensor(id), gatewayAt = city.gatewayAt(id);
-  if (sensor || gatewayAt) view.goTo(sensor?.at ?? gatewayAt);
-  if (sensor || !gatewayAt) reveal({ scope: "sensor", id }, sensor?.kind);
+async function find(text) {
+  const found = await city.find(text);
+  const kind = found?.kinds.includes(state.kind) ? null : found?.kinds[0];
+  location.hash = found ? addressOf(found.scope, found.id, kind) : addressOf("sensor", text);
 }
 
 function askToken(refused) {
@@ -80,18 +113,42 @@ function askToken(refused) {
   });
 }
 
+addEventListener("hashchange", () => {
+  readAddress();
+  if (!opened) return;
+  showControls();
+  open(!state.at);
+  detail.focus();
+  draw();
+});
 document.addEventListener("change", ({ target }) => {
   if (target.type !== "radio") return;
   state[target.name] = target.value;
+  const { choice, kind } = state;
+  if (target.name === "kind" && choice?.scope === "sensor" && city.sensor(choice.id, kind)?.kind !== kind) state.choice = null;
   if (target.name !== "mode") detail.open();
   draw();
 });
+document.addEventListener("click", ({ target }) => {
+  if (!target.matches("button.more")) return;
+  if (!unfolded.delete(target.value)) unfolded.add(target.value);
+  draw();
+});
+document.addEventListener("keydown", ({ key }) => key === "Escape" && state.choice && close());
+byId("close").addEventListener("click", close);
+byId("whole").addEventListener("click", () => view.showWhole());
 byId("find").addEventListener("submit", (event) => {
   event.preventDefault();
-  if (city.site) find(event.target.querySelector("input").value);
+  const input = event.target.querySelector("input");
+  find(input.value).catch(() => {
+    input.setCustomValidity("No node answers just now.");
+    input.reportValidity();
+    input.setCustomValidity("");
+  });
 });
 setInterval(tick, 1000);
 
+readAddress();
 nodes.follow({
   askToken,
   joined() {

@@ -1,19 +1,23 @@
 // Draws a History: the value, its bound, what late data replaced, and in the demo the truth.
 
-import { ACCENT } from "./scale.js";
-import { STATUSES, bound, byId, clock, element, figure, fill, plural } from "./text.js";
+import { ACCENT, ALARM } from "./scale.js";
+import { bound, byId, clock, element, figure, fill, plural, statusOf } from "./text.js";
 
 const [TIME, OLD_HI, OLD_LO, HI, LO, MEAN, REVISED, TRUTH] = [0, 1, 2, 3, 4, 5, 6, 7];
 const HEIGHT_PX = 190;
+const STEPS_MIN = 6;
+const NEAR = 8; // a calm rule's threshold is drawn if it is within this many of the data's own heights
 
 export class Chart {
   #plot = null;
   #history = null;
+  #thresholds = [];
 
-  show(history) {
+  /** `lines` are those of the rules whose thresholds apply, most pressing first. */
+  show(history, lines) {
     this.#history = history;
     const starts = [], { rows, replaced, truth } = history, revised = new Set(history.revised);
-    const firstS = Math.max(history.startS, Math.min(...rows.keys()));
+    const firstS = history.hourly ? history.startS : Math.max(history.startS, Math.min(...rows.keys(), history.endS - STEPS_MIN * history.stepS));
     for (let s = firstS; s < history.endS; s += history.stepS) starts.push(s);
     const column = (held, field) => starts.map((s) => held.get(s)?.[field] ?? null);
     const data = [
@@ -26,6 +30,9 @@ export class Chart {
       starts.map((s) => (revised.has(s) ? rows.get(s).mean : null)),
       starts.map((s) => truth.get(s) ?? null),
     ];
+    const values = data.slice(1).flat().filter((value) => value !== null), low = Math.min(...values), high = Math.max(...values);
+    const near = ({ stage, terms: { threshold } }) => stage !== "under" || Math.max(threshold - high, low - threshold) < NEAR * (high - low);
+    this.#thresholds = lines.filter(near).map(({ terms }) => terms.threshold);
     (this.#plot ??= this.#make()).setData(data);
     const key = (name, label) => element("span", element(`i.${name}`), label);
     fill(
@@ -35,12 +42,14 @@ export class Chart {
       revised.size && element("span", "● late data"),
       replaced.size && key("replaced", "bound it replaced"),
       truth.size && key("truth", "truth"),
+      lines.map((line) => key("threshold", `${line.rule} ${line.terms.threshold}${near(line) ? "" : ", off the chart"}`)),
     );
     this.#describe();
   }
 
   clear(note) {
     this.#history = null;
+    this.#thresholds = [];
     this.#plot?.setData(this.#plot.data.map(() => []));
     fill("key");
     fill("chart-note", note);
@@ -52,7 +61,7 @@ export class Chart {
     if (!history) return;
     const endS = this.#plot.data[TIME][index], startS = endS - history.stepS, row = history.rows.get(startS);
     const told = (r) =>
-      r.mean === null ? "unknown" : `${figure(r.mean, history.kind)} (${r.lo < r.hi ? bound(r, history.kind) : STATUSES[r.status]})`;
+      r.mean === null ? "unknown" : `${figure(r.mean, history.kind)} (${r.lo < r.hi ? bound(r, history.kind) : statusOf(r)})`;
     if (row) {
       const before = history.replaced.get(startS);
       const version = `version ${row.version}${before ? `; was ${told(before)}` : ""}`;
@@ -61,7 +70,8 @@ export class Chart {
     const period = history.hourly ? "hour" : "window", revised = history.revised.length;
     const unknown = [...history.rows.values()].filter((each) => each.mean === null).length;
     const parts = [plural(history.rows.size, period), unknown && `${unknown} unknown`, revised && `${revised} revised by late data`];
-    fill("chart-note", parts.filter(Boolean).join(", "));
+    const young = history.hourly && unknown === history.rows.size && ". No hour has enough readings yet";
+    fill("chart-note", parts.filter(Boolean).join(", "), young);
   }
 
   #make() {
@@ -82,13 +92,41 @@ export class Chart {
         { series: [HI, LO], fill: "#e69f0055" },
       ],
       axes: [{ ...axis, size: 28, space: 56, values: times }, { ...axis, size: 46 }],
+      scales: { y: { range: (_, low, high) => this.#range(low, high) } },
       legend: { show: false },
       cursor: { y: false, drag: { x: false }, points: { show: false } },
-      hooks: { setCursor: [() => this.#plot && this.#describe()] },
+      hooks: { setCursor: [() => this.#plot && this.#describe()], draw: [(plot) => this.#drawThresholds(plot)] },
     };
     const plot = new uPlot(options, series.map(() => []), holder);
     new ResizeObserver(() => plot.setSize(size())).observe(holder);
+    holder.addEventListener("keydown", (event) => this.#step(event));
+    holder.addEventListener("focus", () => (byId("chart-note").ariaLive = "polite"));
+    holder.addEventListener("blur", () => {
+      byId("chart-note").ariaLive = "off";
+      plot.setCursor({ left: -1, top: -1 });
+    });
     return plot;
+  }
+
+  #range(low, high) {
+    const ends = [low, high, ...this.#thresholds].filter((value) => value !== null);
+    return ends.length ? uPlot.rangeNum(Math.min(...ends), Math.max(...ends), 0.1, true) : [0, 1];
+  }
+
+  #drawThresholds(plot) {
+    plot.ctx.fillStyle = ALARM;
+    for (const threshold of this.#thresholds) {
+      plot.ctx.fillRect(plot.bbox.left, plot.valToPos(threshold, "y", true) - uPlot.pxRatio / 2, plot.bbox.width, 1.5 * uPlot.pxRatio);
+    }
+  }
+
+  /** The arrow keys move the cursor, starting from the newest period. */
+  #step(event) {
+    const plot = this.#plot, times = plot.data[TIME], step = { ArrowLeft: -1, ArrowRight: 1 }[event.key];
+    if (!step || !times.length) return;
+    event.preventDefault();
+    const index = Math.max(0, Math.min(times.length - 1, (plot.cursor.idx ?? times.length) + step));
+    plot.setCursor({ left: plot.valToPos(times[index], "x"), top: 1 });
   }
 }
 

@@ -1,12 +1,14 @@
 // What the page knows of the city: its cells, and the newest window of each.
 
 import { paced } from "./nodes.js";
-import { seconds } from "./text.js";
+import { KINDS, seconds } from "./text.js";
+import { assess } from "./verdicts.js";
 
 // A sensor's flags. The low two bits are its status.
 export const STATUS = 3, EXACT = 0, PARTIAL = 1, SUSPECT = 4, MISSED = 8;
 const SENSORS_MAX = 150000; // with more in view, only districts are loaded
 const PROMISED_S = 15;
+const PAST = { spanS: 86400, limit: 200 };
 
 function decode(base64, Type) {
   const text = atob(base64), bytes = new Uint8Array(text.length);
@@ -14,10 +16,15 @@ function decode(base64, Type) {
   return new Type(bytes.buffer);
 }
 
+const isBefore = (a, b) => Boolean(b) && (a.start_s - b.start_s || a.serial - b.serial) < 0;
+
 class Cell {
-  shapes = null; // {sensors: how many, districts: [{id, centre, rings}], gateways: {id: [lat, lon]}}
+  #pointer = null; // the newest that has been shown, so that the page never steps back
+  announced = null; // the newest that the feed has told of
+  shapes = null; // {sensors: how many, kinds, districts: [{id, name, centre, rings, traced}], gateways: {id: [lat, lon]}}
   bounds = null;
-  frame = null; // {start_s, districts: [row], silent_gateways: [id]}
+  names = new Map(); // of its districts, by id
+  frame = null; // {start_s, configuration, districts: [row], silent_gateways: [id], suspects}
   detailed = false; // whether its sensors are wanted
   sensors = null; // columns: {id, gateway, district, kind, lat, lon}
   values = null; // typed arrays in the same order: {flags, mean, truth}
@@ -27,45 +34,65 @@ class Cell {
     this.refresh = paced(() => this.retired || this.#load(nodes).then(changed), 500);
   }
 
+  /** Rows are positions, so shapes and sensors must be those of the frame's own configuration. */
   async #load(nodes) {
-    const id = encodeURIComponent(this.id), detailed = this.detailed;
-    this.shapes ??= await nodes.get(`/map/cells/${id}/shapes`);
-    this.bounds ??= L.latLngBounds(this.shapes.districts.flatMap((district) => district.rings.flat()));
-    this.sensors = detailed ? (this.sensors ?? (await nodes.get(`/v1/cells/${id}`)).sensors) : null;
-    try {
-      const { sensors, ...frame } = await nodes.get(`/map/cells/${id}/newest`, { sensors: detailed });
-      this.frame = frame;
-      this.values = sensors && {
-        flags: decode(sensors.flags, Uint8Array),
-        mean: decode(sensors.mean, Float32Array),
-        truth: sensors.truth && decode(sensors.truth, Float32Array),
-      };
-    } catch (error) {
+    const path = `/map/cells/${encodeURIComponent(this.id)}`, detailed = this.detailed;
+    const pointer = await nodes.get(`${path}/newest`).catch((error) => {
       if (error.code !== "not_published") throw error;
+    });
+    if (pointer && isBefore(pointer, this.#pointer)) throw new Error("a cache gave an old pointer");
+    const { sensors: values, ...frame } = pointer ? await nodes.get(`${path}/frames/${pointer.name}`, { sensors: detailed }) : {};
+    const named = frame.configuration ? { configuration: frame.configuration } : {};
+    const known = this.shapes && frame.configuration === this.frame?.configuration;
+    const shapes = known ? this.shapes : await nodes.get(`${path}/shapes`, named);
+    const sensors = detailed && ((known && this.sensors) || (await nodes.get(path.replace("/map", "/v1"), named)).sensors);
+    if (!known) {
+      this.bounds = L.latLngBounds(shapes.districts.flatMap((district) => district.rings.flat()));
+      this.names = new Map(shapes.districts.map(({ id, name }) => [id, name]));
+      for (const { name, ...kind } of shapes.kinds) KINDS.set(name, kind);
     }
+    Object.assign(this, { shapes, sensors, frame: frame.districts && frame });
+    this.#pointer = pointer;
+    if (pointer && isBefore(pointer, this.announced)) this.refresh();
+    this.values = values && {
+      flags: decode(values.flags, Uint8Array),
+      mean: decode(values.mean, Float32Array),
+      truth: values.truth && decode(values.truth, Float32Array),
+    };
   }
 }
 
 export class City {
   site = null;
   cells = [];
-  alerts = null;
+  risk = null; // see `assess`
+  past = [];
+  #nodes;
   #aheadS = 0;
   #alertsS = 0;
 
   constructor(nodes, changed) {
+    this.#nodes = nodes;
     this.reload = paced(async () => {
       this.site = await nodes.get("/map/site");
       this.#aheadS = this.site.now_s - Date.now() / 1000;
       nodes.learn(this.site.nodes);
-      for (const cell of this.cells) cell.retired = !this.site.cells.includes(cell.id);
+      // A frame from the future was published under a wrong clock, and must not hold back the true ones.
+      for (const cell of this.cells) cell.retired = !this.site.cells.includes(cell.id) || cell.frame?.start_s > this.site.now_s;
+      this.cells = this.cells.filter((cell) => !cell.retired);
       this.cells = this.site.cells.map((id) => this.#cell(id) ?? new Cell(id, nodes, changed));
       for (const cell of this.cells) cell.refresh();
       this.refreshAlerts();
     }, 1000);
     this.refreshAlerts = paced(async () => {
-      this.alerts = await nodes.get("/v1/alerts", { state: "open" });
+      this.risk = assess(...(await Promise.all([nodes.get("/v1/alerts", { state: "open" }), nodes.get("/v1/alerts/verdicts")])));
       this.#alertsS = this.nowS;
+      changed();
+      refreshPast();
+    }, 2000);
+    const refreshPast = paced(async () => {
+      const from = Math.floor(this.nowS - PAST.spanS);
+      this.past = (await nodes.get("/v1/alerts", { state: "past", from, limit: PAST.limit })).past;
       changed();
     }, 2000);
   }
@@ -106,6 +133,10 @@ export class City {
     return [...new Set(this.cells.flatMap((cell) => cell.frame?.silent_gateways ?? []))];
   }
 
+  get suspects() {
+    return this.cells.flatMap((cell) => cell.frame?.suspects ?? []);
+  }
+
   /** Each district's newest row of one kind, by id. */
   rows(kind) {
     const rows = this.cells.flatMap((cell) => cell.frame?.districts ?? []);
@@ -116,21 +147,42 @@ export class City {
     return this.cells.find((cell) => cell.shapes && Object.hasOwn(cell.shapes.gateways, id))?.shapes.gateways[id];
   }
 
-  /** Undefined unless its cell's sensors are loaded. */
-  sensor(id) {
-    for (const { sensors } of this.shown) {
-      const i = (sensors.places ??= new Map(sensors.id.map((each, place) => [each, place]))).get(id);
-      if (i === undefined) continue;
-      const { lat, lon, kind, gateway, district } = sensors;
-      return { at: [lat[i], lon[i]], kind: kind[i], gateway: gateway[i], district: district[i] };
-    }
+  /** The one of that kind, or else of any. Undefined unless its cell's sensors are loaded. */
+  sensor(id, kind) {
+    const found = this.sensorsWith("id", id);
+    return found.find((each) => each.kind === kind) ?? found[0];
+  }
+
+  /** The loaded sensors that have this id, gateway or district. */
+  sensorsWith(column, value) {
+    return this.shown.flatMap(({ sensors, values }) => {
+      const { id, lat, lon, kind, gateway, district } = sensors;
+      const places = ((sensors.places ??= {})[column] ??= Map.groupBy(id.keys(), (i) => sensors[column][i]));
+      const about = (i) => ({ id: id[i], at: [lat[i], lon[i]], kind: kind[i], gateway: gateway[i], district: district[i] });
+      return (places.get(value) ?? []).map((i) => ({ ...about(i), flags: values.flags[i] }));
+    });
+  }
+
+  /** {scope, id, kinds, at}, or null. Without a scope, it forgives case and stray spaces. */
+  async find(id, scope) {
+    return (await this.#nodes.get("/map/find", { id, ...(scope && { scope }) })).found;
+  }
+
+  nameOf(district) {
+    return this.cells.find((cell) => cell.names.has(district))?.names.get(district) ?? district;
+  }
+
+  /** The average that rules on this kind judge. */
+  statOf(kind) {
+    return this.risk?.groups.find(({ terms }) => terms.kind === kind)?.terms.stat ?? "avg";
   }
 
   /** Takes an event of /v1/changes. */
-  note({ cell: id, window_start }) {
+  note({ cell: id, window_start, serial }) {
     const cell = this.#cell(id), startS = seconds(window_start);
     if (startS < (cell ? (cell.frame?.start_s ?? 0) : this.closeS)) return;
     if (!cell) return this.reload();
+    cell.announced = { start_s: startS, serial };
     cell.refresh();
     this.refreshAlerts();
   }

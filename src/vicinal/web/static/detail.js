@@ -1,44 +1,60 @@
-// The panel of the chosen district or sensor.
+// The panel of the chosen district, sensor or gateway.
 
+import { state } from "./address.js";
 import { Chart } from "./chart.js";
+import { showGateway } from "./gateway.js";
 import { History, spanS } from "./history.js";
 import { paced } from "./nodes.js";
-import { KINDS, REASONS, STATUSES, bound, button, byId, chips, clock, duration, element } from "./text.js";
-import { figure, fill, percent, plural, seconds } from "./text.js";
+import { judgements } from "./risk.js";
+import { CAUSES, REASONS, amount, bound, byId, chips, clock, duration, element, figure, fill, kindName } from "./text.js";
+import { link, moment, percent, plural, seconds, statusOf, tag } from "./text.js";
 
-const NEIGHBOURS_SHOWN = 10;
+const NEIGHBOURS_SHOWN = 8, GATEWAYS_SHOWN = 12;
 const HISTORIES_KEPT = 20;
-
-function nearestFirst(ids, locate, here) {
-  const away = (at) => (at && here ? L.latLng(at).distanceTo(here) : Number.MAX_VALUE);
-  return ids.map((id) => ({ id, at: locate(id) })).sort((a, b) => away(a.at) - away(b.at));
-}
 
 export class Detail {
   #chart = new Chart();
   #histories = new Map(); // kept, so that a replaced estimate is still there after a look elsewhere
-  #app;
+  #nodes;
+  #city;
+  #changed;
+  #found = null; // {row, history, evidence, suspects}, or a gateway's {statuses}, or {problem}
+  #opener = null; // where the keyboard was before it came here
   #load = paced(() => this.#read(), 200);
   #reload = paced(() => void this.#load(), 1000); // a backlog brings many notices a second
 
-  /** `app` is {nodes, city, state, choose, draw, view}. */
-  constructor(app) {
-    this.#app = app;
+  constructor(nodes, city, changed) {
+    this.#nodes = nodes;
+    this.#city = city;
+    this.#changed = changed;
   }
 
   /** Call it when the choice, the kind or the span has changed. */
   open() {
-    const { state, city } = this.#app;
+    const panel = byId("detail");
+    if (!state.choice && panel.contains(document.activeElement)) this.#leave();
+    panel.hidden = !state.choice;
+    this.#found = state.evidence = null;
     if (!state.choice) return;
-    state.evidence = null;
-    byId("detail").hidden = false;
+    byId("past").hidden = state.choice.scope === "gateway";
     for (const input of byId("spans").elements) {
-      input.nextElementSibling.textContent = duration(spanS(input.value, city.site.window_s));
+      input.nextElementSibling.textContent = duration(spanS(input.value, this.#city.site.window_s));
     }
-    fill("reading", element("h2", state.choice.id), element("p.quiet", "Loading…"));
-    fill("evidence");
     this.#chart.clear("Loading…");
     this.#load();
+  }
+
+  /** Brings the keyboard here, until the panel closes. */
+  focus() {
+    const panel = byId("detail"), from = document.activeElement;
+    if (!panel.contains(from)) this.#opener = { from, href: from.href, section: from.closest("section") };
+    panel.focus();
+    panel.scrollTop = 0;
+  }
+
+  #leave() {
+    const { from, href, section } = this.#opener ?? {};
+    (section ? [...section.querySelectorAll("a")].find((each) => each.href === href) : from)?.focus();
   }
 
   /** Notes that the windows that start in this range may have changed. */
@@ -48,97 +64,121 @@ export class Detail {
   }
 
   async #read() {
-    const { nodes, city, state } = this.#app, { choice, kind, span } = state;
-    if (!choice) return;
+    const { choice, kind, span } = state;
+    if (!choice || !this.#city.site) return;
     const current = () => state.choice === choice && state.kind === kind && state.span === span;
+    const show = (found) => {
+      if (!current()) return false;
+      this.#found = found;
+      if (found.problem) byId("past").hidden = true;
+      this.#changed();
+      return true;
+    };
     try {
-      const { row, evidence } = await this.#newest(choice, kind);
-      if (!current()) return;
-      if (!row) return this.#showNothing(`It has no ${KINDS[kind].name} sensors.`);
-      const history = this.#history(choice, row.kind, span);
-      this.#showRow(row, history);
-      if (choice.scope === "sensor") this.#showEvidence(row, evidence);
-      await history.update(nodes, seconds(row.window_end), city.site.truth);
-      if (!current()) return;
-      this.#showRow(row, history);
-      this.#chart.show(history);
+      if (choice.scope === "gateway") return show(await this.#gateway(choice.id));
+      const stat = choice.scope === "district" ? this.#city.statOf(kind) : "avg";
+      const params = choice.scope === "sensor" ? { explain: true } : { kind };
+      const { results, ...why } = await this.#nodes.get(`/map/${choice.scope}s`, { id: choice.id, stat, ...params });
+      const row = results.find((each) => each.kind === kind) ?? results[0];
+      if (!row) return show({ problem: `It has no ${kindName(kind)} sensors.` });
+      const history = this.#history(choice, row, span), found = { row, history, ...why };
+      if (!show(found)) return;
+      byId("past").hidden = false;
+      await history.update(this.#nodes, seconds(row.window_end), this.#city.site.truth && stat === "avg");
+      if (show(found)) this.#chart.show(history, this.#thresholds(choice, row));
     } catch (error) {
-      if (error.status === 404) return current() && this.#showNothing(`Nothing to show: ${error.message}.`);
-      fill("chart-note", element("span.warning", "This panel could not be updated. Trying again."));
+      if (error.status === 404) return show({ problem: `Nothing to show: ${error.message}.` });
+      fill("chart-note", element("span.problem", "This panel could not be updated. Trying again."));
       throw error;
     }
   }
 
-  async #newest({ scope, id }, kind) {
-    const params = scope === "sensor" ? { explain: true } : { kind };
-    const { results, evidence } = await this.#app.nodes.get(`/map/${scope}s`, { id, stat: "avg", ...params });
-    return { row: results[0], evidence };
+  async #gateway(id) {
+    if (!this.#city.gatewayAt(id) && !(await this.#city.find(id, "gateway"))) return { problem: "There is no such gateway." };
+    return { statuses: await this.#nodes.getFromEach("/v1/status") };
   }
 
-  #history(choice, kind, span) {
-    const key = JSON.stringify([choice.scope, choice.id, kind, span]), kept = this.#histories;
-    const history = kept.get(key) ?? new History(choice, kind, span, this.#app.city.site.window_s);
+  #history(choice, { kind, stat }, span) {
+    const key = JSON.stringify([choice.scope, choice.id, kind, stat, span]), kept = this.#histories;
+    const history = kept.get(key) ?? new History(choice, kind, stat, span, this.#city.site.window_s);
     kept.delete(key);
     kept.set(key, history);
     if (kept.size > HISTORIES_KEPT) kept.delete(kept.keys().next().value);
     return history;
   }
 
-  #showNothing(why) {
-    fill("reading", element("h2", this.#app.state.choice.id), element("p", why));
-    fill("evidence");
-    this.#chart.clear("");
+  #thresholds({ scope, id }, { kind, stat }) {
+    const lines = (scope === "district" && this.#city.risk?.byDistrict.get(id)) || [];
+    return lines.filter(({ terms }) => terms?.kind === kind && terms.stat === stat);
   }
 
-  #showRow(row, history) {
-    const { city, choose } = this.#app, { name, unit } = KINDS[row.kind];
-    const home = row.scope === "sensor" && city.sensor(row.id), truth = history.truth.get(seconds(row.window_start));
+  draw() {
+    const city = this.#city, { choice } = state, found = this.#found;
+    if (!choice) return;
+    if (found?.statuses) return showGateway(city, choice.id, found.statuses);
+    const district = choice.scope === "district";
+    fill(
+      "reading",
+      element("h2", district ? city.nameOf(choice.id) : choice.id),
+      district && judgements(city, choice.id),
+      found?.row ? this.#reading(found) : element("p", found?.problem ?? "Loading…"),
+    );
+    fill("evidence", found?.row && (district ? this.#gateways(choice.id) : this.#evidence(found)));
+  }
+
+  #reading({ row, history, suspects }) {
+    const home = row.scope === "sensor" && this.#city.sensor(row.id, row.kind), truth = history.truth.get(seconds(row.window_start));
+    const suspect = suspects?.find((each) => each.kind === row.kind), what = row.stat === "leq" ? "Leq" : "average";
     const facts = [
       row.status === "partial" && `95% bound ${bound(row, row.kind)}`,
       truth !== undefined && `truth ${figure(truth, row.kind)}`,
       `${percent(row.observed)} heard`,
     ];
-    fill(
-      "reading",
-      element("h2", row.id),
+    return [
       element(
         "div.quiet",
-        `${name}, ${row.scope} average to ${clock(seconds(row.window_end))}`,
-        home && [" · ", button(home.district, () => choose({ scope: "district", id: home.district })), ` · gateway ${home.gateway}`],
+        `${kindName(row.kind)}, ${duration(this.#city.site.window_s)} ${what} to ${clock(seconds(row.window_end))}`,
+        home && [" · ", link("district", home.district, null, this.#city.nameOf(home.district)), " · ", link("gateway", home.gateway)],
       ),
-      element(
-        "p",
-        row.mean !== null && element("span.figure", `${figure(row.mean, row.kind)} ${unit}`),
-        element(`span.tag.${row.status}`, STATUSES[row.status]),
-      ),
+      element("p", row.mean !== null && element("span.figure", amount(row.mean, row.kind)), tag(statusOf(row), row.status)),
       element("p", facts.filter(Boolean).join(" · ")),
       row.reason && element("p", REASONS[row.reason] ?? row.reason),
-      row.suspect && element("p.warning", "A reading looks wrong. It is shown as read, and kept out of estimates and alerts."),
-    );
+      suspect && element("p.problem", `Suspect since ${moment(seconds(suspect.since))}. ${CAUSES[suspect.cause] ?? ""}`),
+      suspect?.estimate != null && element("p", `Alerts count it as ${amount(suspect.estimate, row.kind)}.`),
+      row.suspect && !suspect && element("p.quiet", "This includes suspect readings, which alerts leave out."),
+    ];
   }
 
-  #showEvidence(row, evidence) {
-    const { state, city, view, choose, draw } = this.#app;
-    state.evidence = null;
-    draw();
-    if (row.status !== "partial" || !evidence) {
-      const source = row.observed ? "Its gateway filled in the missing readings." : "Estimated without live neighbours.";
-      return fill("evidence", row.status === "partial" && element("p", source));
-    }
-    const here = city.sensor(row.id)?.at;
-    const sensors = nearestFirst(evidence.sensors, (id) => city.sensor(id)?.at, here);
-    const gateways = nearestFirst(evidence.gateways, (id) => city.gatewayAt(id), here);
-    state.evidence = { sensors: sensors.map(({ at }) => at), gateways: gateways.map(({ at }) => at) };
-    const links = (list, action) => chips(list.map(({ id }) => id), NEIGHBOURS_SHOWN, action);
+  #gateways(district) {
+    const silent = new Set(this.#city.silentGateways), own = new Set(this.#city.sensorsWith("district", district).map((each) => each.gateway));
+    const groups = Map.groupBy([...own].sort(), (id) => (silent.has(id) ? "silent" : "reporting"));
+    return ["silent", "reporting"].filter((name) => groups.has(name)).flatMap((name) => [
+      element("h3", plural(groups.get(name).length, `${name} gateway`)),
+      chips(`${name} here`, groups.get(name), GATEWAYS_SHOWN, (id) => link("gateway", id)),
+    ]);
+  }
+
+  /** Also notes the neighbours' places, for the map to ring. */
+  #evidence({ row, evidence }) {
+    if (row.status !== "partial") return null;
+    if (!evidence) return element("p", row.observed ? "Its gateway filled in the missing readings." : "Estimated without live neighbours.");
+    const city = this.#city, here = city.sensor(row.id, row.kind)?.at;
     const used = [
-      sensors.length && plural(sensors.length, "neighbouring sensor"),
-      gateways.length && `the means of ${plural(gateways.length, "gateway")}`,
+      ...evidence.sensors.map((id) => ({ scope: "sensor", id, at: city.sensor(id, row.kind)?.at })),
+      ...evidence.gateways.map((id) => ({ scope: "gateway", id, at: city.gatewayAt(id) })),
     ];
-    fill(
-      "evidence",
-      element("p", `Estimated from ${used.filter(Boolean).join(" and ") || "its own past"}, ringed on the map. The nearest:`),
-      links(sensors, (id) => choose({ scope: "sensor", id })),
-      links(gateways, (id) => city.gatewayAt(id) && view.goTo(city.gatewayAt(id))),
-    );
+    for (const each of used) each.metres = here && each.at ? L.latLng(each.at).distanceTo(here) : Number.MAX_VALUE;
+    state.evidence = used.sort((a, b) => a.metres - b.metres);
+    const sources = [
+      evidence.sensors.length && plural(evidence.sensors.length, "sensor"),
+      evidence.gateways.length && `the means of ${plural(evidence.gateways.length, "gateway")}`,
+    ];
+    const chip = ({ scope, id, metres }) =>
+      element("span", link(scope, id), metres < Number.MAX_VALUE && element("span.quiet", ` ${Math.round(metres)} m`));
+    return [
+      element("p", `Estimated from ${sources.filter(Boolean).join(" and ") || "its own past"}, ringed on the map.`),
+      chips("neighbours", used, NEIGHBOURS_SHOWN, chip),
+      element("p.quiet", "A closer sensor that is not listed is silent, suspect, or counted in its gateway's mean."),
+    ];
   }
 }

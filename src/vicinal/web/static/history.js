@@ -13,8 +13,8 @@ export class History {
   truth = new Map();
   #due = [0, Infinity]; // the starts that are to be read again
 
-  constructor({ scope, id }, kind, span, windowS) {
-    Object.assign(this, { scope, id, kind, hourly: span === "day", spanS: spanS(span, windowS) });
+  constructor({ scope, id }, kind, stat, span, windowS) {
+    Object.assign(this, { scope, id, kind, stat, hourly: span === "day", spanS: spanS(span, windowS) });
     this.stepS = this.hourly ? HOUR_S : windowS;
   }
 
@@ -33,7 +33,7 @@ export class History {
     if (range.from >= range.to) return;
     try {
       const step = this.hourly ? "hour" : "window";
-      const { results } = await nodes.get(`/map/${scope}s/history`, { ...range, stat: "avg", step });
+      const { results } = await nodes.get(`/map/${scope}s/history`, { ...range, stat: this.stat, step });
       for (const row of results) this.#take(row);
       if (withTruth && !this.hourly) {
         const truth = await nodes.get("/map/truth", { ...range, scope });

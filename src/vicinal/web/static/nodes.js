@@ -4,6 +4,7 @@ const SILENCE_MS = 3000; // a node sends a heartbeat every 500 ms
 const REQUEST_MS = 30000;
 const RETRY_MS = 1000;
 const POLL_MS = 5000;
+const STARTING_MS = 5000;
 const REFUSALS_MAX = 3;
 
 export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
@@ -22,10 +23,16 @@ export class Nodes {
   #heardMs = 0;
   #refusals = 0;
   #asking = false;
+  #startedMs = Date.now();
 
   /** Whether the feed has been alive lately. A change of node does not count as a break. */
   get connected() {
     return Date.now() - this.#heardMs < 2 * SILENCE_MS;
+  }
+
+  /** Whether it is too soon, since the page opened or got its token, to say that nothing answers. */
+  get starting() {
+    return this.#asking || Date.now() - this.#startedMs < STARTING_MS;
   }
 
   learn(urls) {
@@ -42,6 +49,12 @@ export class Nodes {
       if (refusing || error.name === "TimeoutError") this.#session.abort();
       throw error;
     }
+  }
+
+  /** The answers of those nodes that give one soon. */
+  async getFromEach(path) {
+    const ask = async (url) => (await this.#fetch(path, {}, AbortSignal.timeout(SILENCE_MS), url)).json();
+    return (await Promise.allSettled(this.#urls.map(ask))).flatMap(({ value }) => value ?? []);
   }
 
   /**
@@ -62,6 +75,7 @@ export class Nodes {
           this.#asking = true;
           sessionStorage.token = await askToken(Boolean(sessionStorage.token));
           this.#asking = false;
+          this.#startedMs = Date.now();
           continue;
         }
       } finally {
@@ -101,9 +115,9 @@ export class Nodes {
     }
   }
 
-  async #fetch(path, params, signal) {
+  async #fetch(path, params, signal, url = this.#urls[0]) {
     const headers = sessionStorage.token ? { Authorization: `Bearer ${sessionStorage.token}` } : {};
-    const response = await fetch(`${this.#urls[0]}${path}?${new URLSearchParams(params)}`, { headers, signal });
+    const response = await fetch(`${url}${path}?${new URLSearchParams(params)}`, { headers, signal });
     if (!response.ok) throw new Refusal(response.status, await response.json());
     return response;
   }

@@ -1,10 +1,9 @@
 // The lists beside the map, and the notice that what is shown is out of date.
 
-import { KINDS, bound, button, byId, chips, clock, count, duration, element, figure, fill } from "./text.js";
-import { moment, percent, plural, seconds } from "./text.js";
+import { KINDS, bound, byId, chips, clock, count, duration, element, figure, fill, kindName } from "./text.js";
+import { link, listed, moment, percent, plural, tag } from "./text.js";
 
-const SEVERITIES = ["extreme", "severe", "moderate", "minor"];
-const GATEWAYS_SHOWN = 12;
+const GATEWAYS_SHOWN = 12, SUSPECTS_SHOWN = 6, DISTRICTS_SHOWN = 50;
 
 export function showFreshness(city, nodes) {
   const closeS = city.closeS, waiting = city.cells.filter((cell) => !cell.frame).length;
@@ -12,10 +11,10 @@ export function showFreshness(city, nodes) {
   let problem = "";
   if (!nodes.connected) problem = `Not live: no central node answers for the whole city.${since} Still trying.`;
   else if (closeS !== null && city.overdue(closeS)) problem = `Out of date: a newer window is overdue.${since}`;
-  const starting = closeS === null && performance.now() < 5000;
-  const stale = Boolean(problem) && !starting;
+  const stale = Boolean(problem) && !(closeS === null && nodes.starting), [worst] = city.risk?.lines ?? [];
+  const news = { alert: "Alert – ", clearing: "Alert – ", warning: "Warning – ", dark: "Dark – " }[worst?.stage] ?? "";
   document.body.classList.toggle("stale", stale);
-  document.title = stale ? "Not live – Vicinal" : `${city.alerts?.open.length ? "Alert – " : ""}Vicinal`;
+  document.title = `${stale ? "Not live – " : news}Vicinal`;
   byId("stale").hidden = !stale;
   fill("stale", problem);
   const window = closeS === null ? "no window yet" : `window to ${clock(closeS)}`;
@@ -24,58 +23,50 @@ export function showFreshness(city, nodes) {
   return stale;
 }
 
-/** No alerts is an all-clear only if every district has a fresh verdict. */
-export function showAlerts(city, stale, choose) {
-  if (!city.alerts) return fill("alerts", element("h2", "Alerts are not known yet"));
-  const { open } = city.alerts, blind = new Set([...city.alerts.stale, ...city.alerts.unavailable]);
-  const old = stale || city.alertsOverdue;
-  const rank = (alert) => SEVERITIES.indexOf(alert.severity);
-  const item = (alert) =>
-    element(
-      alert.rule === "dark" ? "li.dark" : "li",
-      button(`${alert.district}: ${alert.rule}`, () => choose({ scope: "district", id: alert.district }, alert.terms?.kind)),
-      element("span.quiet", ` ${alert.severity}, since ${moment(seconds(alert.opened))}`),
-      alert.lacking_data && element("span.tag.unknown", "lacking data"),
-      element("div.quiet", alert.summary),
-    );
-  const none = old || blind.size ? "No alerts known" : "No open alerts";
-  fill(
-    "alerts",
-    element("h2", open.length ? plural(open.length, "open alert") : none),
-    old && element("p.warning", "This list is out of date. It is not an all-clear."),
-    !old && blind.size && element("p.warning", `No fresh verdict for ${plural(blind.size, "district")}. This is not an all-clear.`),
-    open.length && element("ul", [...open].sort((a, b) => rank(a) - rank(b)).map(item)),
-  );
-}
-
-export function showGateways(city, goTo) {
+export function showGateways(city) {
   const silent = city.silentGateways.sort();
   fill(
     "gateways",
-    city.closeS !== null && element("h2", silent.length ? plural(silent.length, "silent gateway") : "No silent gateways"),
-    chips(silent, GATEWAYS_SHOWN, (id) => goTo(city.gatewayAt(id))),
+    city.closeS !== null && [
+      element("h2", silent.length ? plural(silent.length, "silent gateway") : "No silent gateways"),
+      chips("silent", silent, GATEWAYS_SHOWN, (id) => link("gateway", id)),
+    ],
   );
+}
+
+export function showSuspects(city) {
+  const line = ({ id, kind, cause, read }) =>
+    element(
+      "tr",
+      element("td", link("sensor", id, kind)),
+      element("td", read === null ? "silent" : `${figure(read, kind)} ${KINDS.get(kind)?.unit ?? ""}`),
+      element("td.quiet", cause),
+    );
+  const suspects = city.suspects, rows = listed("suspects", suspects, SUSPECTS_SHOWN, line);
+  fill("suspects", suspects.length && [element("h2", plural(suspects.length, "suspect sensor")), ...table(rows)]);
 }
 
 /** Unknown ones first, and then the highest. */
-export function rankedRows(city, kind) {
-  return [...city.rows(kind).values()].sort((a, b) => (b.mean ?? 1e9) - (a.mean ?? 1e9));
-}
-
-export function showDistricts(city, kind, choose) {
-  const rows = rankedRows(city, kind), { name, unit } = KINDS[kind];
+export function showDistricts(city, kind) {
+  const rows = [...city.rows(kind).values()].sort((a, b) => (b.mean ?? 1e9) - (a.mean ?? 1e9));
   const line = (row) =>
     element(
       "tr",
-      element("td", button(row.id, () => choose({ scope: "district", id: row.id }))),
-      element("td", row.mean === null ? element("span.tag.unknown", "unknown") : figure(row.mean, kind)),
+      element("td", link("district", row.id, kind, city.nameOf(row.id))),
+      element("td", row.mean === null ? tag("unknown") : figure(row.mean, kind)),
       element("td.quiet", row.status === "partial" ? bound(row, kind) : row.status === "exact" && "exact"),
       element("td.quiet", percent(row.observed)),
     );
-  const head = element("tr", ["District", unit, "95% bound", "Heard"].map((label) => element("th", label)));
+  const head = element("tr", ["District", KINDS.get(kind).unit, "95% bound", "Heard"].map((label) => element("th", label)));
   fill(
     "districts",
-    element("h2", `${name} by district `, element("span.quiet", `(${count(rows.length)})`)),
-    rows.length && element("table", head, rows.map(line)),
+    element("h2", `${kindName(kind)} in the newest window `, element("span.quiet", `(${count(rows.length)})`)),
+    rows.length && table([head, ...listed("districts", rows, DISTRICTS_SHOWN, line)]),
   );
+}
+
+/** A table of the rows that `listed` gives, and then its button. */
+function table(items) {
+  const { TR = [], BUTTON = [] } = Object.groupBy(items, (item) => item.tagName);
+  return [element("table", TR), ...BUTTON];
 }

@@ -1,18 +1,26 @@
 // Elements and wording. Every string becomes a text node, so no id can turn into markup.
 
-export const KINDS = {
-  temperature: { name: "Temperature", unit: "°C", digits: 2 },
-  pm25: { name: "PM2.5", unit: "µg/m³", digits: 1 },
-  noise: { name: "Noise", unit: "dB", digits: 1 },
-};
-export const STATUSES = { exact: "exact", partial: "partly estimated", unknown: "unknown" };
+import { addressOf } from "./address.js";
+
+/** The kinds that the site has sensors of, by name: {unit, digits}. */
+export const KINDS = new Map();
+const NAMES = new Map([["pm25", "PM2.5"], ["pm10", "PM10"], ["no2", "NO₂"]]);
 export const REASONS = {
   learning: "There is too little history for a model yet.",
   no_neighbours: "Neither live neighbours nor past readings say enough.",
-  unvouched: "The hole is deeper or older than any that the model has been checked on.",
+  unvouched: "The outage is deeper or older than any that the model has been checked on, or the sensor was faulty.",
   never_seen: "It has never reported, and its neighbours do not pin it down.",
   not_live: "The window was filled in afterwards, beyond the model's reach.",
   failed: "The estimator failed. The node's log says why.",
+  overloaded: "The node had no time to estimate it.",
+};
+export const CAUSES = {
+  muted: "The operator has muted it.",
+  erratic: "Its gateway finds its readings erratic.",
+  apart: "It stands far from all its neighbours.",
+  gateway: "Its gateway's sensors all stand far from those around them.",
+  patch: "It is one of a patch that stands far from all around it.",
+  stuck: "It repeats one value.",
 };
 
 export const byId = (id) => document.getElementById(id);
@@ -20,43 +28,53 @@ const present = (children) => children.flat().filter(Boolean);
 
 /** element("p.quiet", "some text", another). Children that are false, null or empty are left out. */
 export function element(name, ...children) {
-  const [tag, ...classes] = name.split(".");
-  const made = document.createElement(tag);
+  const [tagName, ...classes] = name.split(".");
+  const made = document.createElement(tagName);
   made.classList.add(...classes);
   made.append(...present(children));
   return made;
 }
 
-export function button(label, action) {
-  const made = element("button", label);
-  made.addEventListener("click", action);
-  return made;
-}
+export const tag = (label, look = label) => element(`span.tag.${look}`, label);
+export const link = (scope, id, kind, label = id) => Object.assign(element("a", label), { href: addressOf(scope, id, kind) });
 
 /** Replaces a panel's content if it differs, and keeps the keyboard's place in it. */
 export function fill(id, ...children) {
   const panel = byId(id), fresh = panel.cloneNode();
   fresh.append(...present(children));
   if (fresh.isEqualNode(panel)) return;
-  const focused = panel.contains(document.activeElement) ? document.activeElement.textContent : null;
+  const controls = () => [...panel.querySelectorAll("a, button")], same = (a, b) => (a.href ?? a.value) === (b.href ?? b.value);
+  const before = controls(), focused = before.find((each) => each === document.activeElement);
   panel.replaceChildren(...fresh.childNodes);
-  [...panel.querySelectorAll("button")].find((b) => b.textContent === focused)?.focus({ preventScroll: true });
+  if (!focused) return;
+  // One district may be listed under several rules. If it has gone, its place in the list is kept.
+  const now = controls(), alike = now.filter((each) => same(each, focused));
+  const twin = alike[before.filter((each) => same(each, focused)).indexOf(focused)] ?? alike[0];
+  (twin ?? now[Math.min(before.indexOf(focused), now.length - 1)])?.focus({ preventScroll: true });
 }
 
-/** Links for the first `most` ids. */
-export const chips = (ids, most, action) =>
-  element(
-    "div.chips",
-    ids.slice(0, most).map((id) => button(id, () => action(id))),
-    ids.length > most && element("span.quiet", `and ${count(ids.length - most)} more`),
-  );
+/** The names of the lists that the reader has opened in full. */
+export const unfolded = new Set();
+
+/** Elements for the first `most` items, and a button that shows them all. */
+export function listed(name, items, most, make) {
+  if (items.length <= most) return items.map(make);
+  const all = unfolded.has(name), toggle = element("button.more", all ? "Show fewer" : `Show all ${count(items.length)}`);
+  return [...(all ? items : items.slice(0, most)).map(make), Object.assign(toggle, { value: name })];
+}
+
+export const chips = (...list) => element("div.chips", listed(...list));
 
 export const count = (n) => n.toLocaleString("en");
 export const plural = (n, noun) => `${count(n)} ${noun}${n === 1 ? "" : "s"}`;
 export const seconds = (time) => Date.parse(time) / 1000;
-export const figure = (value, kind) => value.toFixed(KINDS[kind].digits);
+export const kindName = (kind) => NAMES.get(kind) ?? kind[0].toUpperCase() + kind.slice(1).replaceAll("_", " ");
+const digits = (kind) => KINDS.get(kind)?.digits ?? 1;
+export const figure = (value, kind) => value.toFixed(digits(kind));
+export const amount = (value, kind) => `${figure(value, kind)} ${KINDS.get(kind)?.unit ?? ""}`;
 export const clock = (s) => new Date(s * 1000).toLocaleTimeString("en-GB");
 export const moment = (s) => (Date.now() / 1000 - s < 43200 ? clock(s) : new Date(s * 1000).toLocaleString());
+export const statusOf = (row) => (row.status !== "partial" ? row.status : row.observed ? "partly estimated" : "estimated");
 
 /** Never 100% or 0% by rounding. */
 export const percent = (share) =>
@@ -64,7 +82,7 @@ export const percent = (share) =>
 
 /** Rounded outwards, so that it claims no more than was published. */
 export function bound({ lo, hi }, kind) {
-  const scale = 10 ** KINDS[kind].digits;
+  const scale = 10 ** digits(kind);
   return `${figure(Math.floor(lo * scale) / scale, kind)} to ${figure(Math.ceil(hi * scale) / scale, kind)}`;
 }
 

@@ -1,11 +1,16 @@
 // The map itself: districts, their labels, the sensors' canvas, the choice and the legend.
 
+import { state } from "./address.js";
 import { Dots, MARKS } from "./dots.js";
-import { ACCENT, ALARM, INK, RAMP, STATUS_COLOURS, Scale } from "./scale.js";
-import { KINDS, STATUSES, byId, count, element, figure } from "./text.js";
+import { ACCENT, ALARM, CAUTION, INK, RAMP, STATUS_COLOURS, Scale } from "./scale.js";
+import { KINDS, amount, byId, count, element, figure, kindName } from "./text.js";
+import { rank } from "./verdicts.js";
 
-const LABEL_PX = { x: 66, y: 34 };
+const LABEL_PX = { x: 66, y: 34 }, MARKED_LABEL_PX = { x: 96, y: 34 };
 const SENSOR_ZOOM = 15;
+const BORDERS = { alert: ALARM, clearing: ALARM, pending: CAUTION, warning: CAUTION, undecided: CAUTION, dark: INK };
+const SIGNS = { alert: "▲", clearing: "▲", pending: "△", warning: "△", undecided: "?", dark: "■" };
+const STATUSES = { exact: "exact", partial: "estimated", unknown: "unknown" };
 
 export class View {
   // The canvas is redrawn rather than stretched, so zooming is not animated.
@@ -14,74 +19,89 @@ export class View {
   #outlines = new Map();
   #labels = L.layerGroup().addTo(this.map);
   #pointers = L.layerGroup().addTo(this.map);
-  #scales = { temperature: new Scale(), pm25: new Scale(), noise: new Scale() };
+  #scales = new Map(); // by kind
   #tip = L.tooltip({ direction: "top", offset: [0, -6] });
   #city;
-  #state;
   #whole = null; // the city's bounds
-  #untouched = false; // whether the view is still the whole city
+  #fitting = false; // whether the page, and not the reader, is moving the map
 
-  constructor(city, state, choose, moved) {
+  constructor(city, choose, moved) {
     this.#city = city;
-    this.#state = state;
     this.map.createPane("borders").style.zIndex = 460;
     this.map.createPane("pointers").style.zIndex = 620;
     L.control.zoom({ position: "bottomright" }).addTo(this.map);
     L.control.scale({ imperial: false }).addTo(this.map);
-    this.map.on("moveend", moved);
-    this.map.on("movestart", () => (this.#untouched = false));
+    this.map.on("moveend", () => {
+      const { lat, lng } = this.map.getCenter();
+      if (!this.#fitting) state.at = [lat.toFixed(5), lng.toFixed(5), this.map.getZoom().toFixed(2)].map(Number);
+      moved();
+    });
     this.map.on("mousemove", (event) => this.#hover(event));
     this.map.on("mouseout", () => this.#tip.close());
     this.map.on("click", ({ containerPoint, originalEvent }) => {
       const dot = this.#dots.nearest(containerPoint);
       const district = [...this.#outlines].find(([, { ground }]) => ground.getElement() === originalEvent.target);
-      if (dot?.cell) choose({ scope: "sensor", id: dot.cell.sensors.id[dot.i] });
-      else if (district) choose({ scope: "district", id: district[0].id });
+      if (dot?.cell) choose("sensor", dot.cell.sensors.id[dot.i], dot.cell.sensors.kind[dot.i]);
+      else if (dot) choose("gateway", dot.id);
+      else if (district) choose("district", district[0].id);
     });
     new ResizeObserver(() => {
-      this.map.invalidateSize();
-      if (this.#untouched) this.#showWhole();
+      this.#fit(() => this.map.invalidateSize());
+      if (!state.at) this.showWhole();
     }).observe(byId("map"));
   }
 
-  #showWhole() {
-    this.map.fitBounds(this.#whole, { padding: [8, 8], animate: false });
-    this.#untouched = true;
+  #fit(move) {
+    this.#fitting = true;
+    move();
+    this.#fitting = false;
+  }
+
+  showWhole() {
+    state.at = null;
+    if (this.#whole) this.#fit(() => this.map.fitBounds(this.#whole, { padding: [8, 8], animate: false }));
+  }
+
+  restore([lat, lon, zoom]) {
+    this.#fit(() => this.map.setView([lat, lon], zoom, { animate: false }));
   }
 
   draw() {
-    const city = this.#city, { kind, mode } = this.#state, scale = this.#scales[kind];
+    const city = this.#city, { kind, mode } = state;
+    if (!this.#scales.has(kind)) this.#scales.set(kind, new Scale());
     if (!this.#whole) {
       if (!city.cells.length || !city.cells.every((cell) => cell.bounds)) return;
       this.#whole = city.cells.flatMap(({ bounds }) => [bounds.getSouthWest(), bounds.getNorthEast()]);
-      this.#showWhole();
+      if (!state.at) this.showWhole();
     }
     city.lookAt(this.map.getBounds());
-    const rows = city.rows(kind), alarmed = new Set(city.alerts?.open.map((alert) => alert.district));
+    const rows = city.rows(kind), scale = this.#scales.get(kind);
     scale.fit(
       city.shown.length
         ? city.shown.flatMap(({ sensors, values }) => [...values.mean.filter((_, i) => sensors.kind[i] === kind)])
         : [...rows.values()].map((row) => row.mean ?? NaN),
     );
-    const tally = this.#dots.draw(city, this.#state, scale);
-    this.#drawDistricts(rows, alarmed, scale);
-    this.#drawLabels(rows, alarmed);
+    const tally = this.#dots.draw(city, state, scale);
+    this.#drawDistricts(rows, scale);
+    this.#drawLabels(rows);
     this.#drawPointers();
     byId("legend").replaceChildren(...legend(city, kind, mode, scale, tally).filter(Boolean));
   }
 
-  /** Brings a place into view, close enough to tell sensors apart. */
-  goTo(at) {
-    this.map.setView(at, Math.max(this.map.getZoom(), SENSOR_ZOOM), { animate: false });
+  /** Brings what was found into view. A sensor or gateway comes close enough to tell sensors apart. */
+  goTo({ scope, at }) {
+    if (scope !== "district") this.map.setView(at, Math.max(this.map.getZoom() ?? 0, SENSOR_ZOOM), { animate: false });
+    else if (this.#whole && !this.map.getBounds().contains(at)) this.map.panTo(at, { animate: false });
   }
 
-  goToDistrict(id) {
-    const district = this.#city.districts.find((each) => each.id === id);
-    if (district && !this.map.getBounds().contains(district.centre)) this.map.panTo(district.centre);
+  /** A district's most pressing line, if it is one that the map marks. */
+  #worst(district) {
+    const [line] = this.#city.risk?.byDistrict.get(district) ?? [];
+    return line && line.stage in BORDERS ? line : null;
   }
 
-  #drawDistricts(rows, alarmed, scale) {
-    const { mode, choice } = this.#state, districts = new Set(this.#city.districts);
+  #drawDistricts(rows, scale) {
+    const { mode, choice } = state, districts = new Set(this.#city.districts);
     for (const [district, { ground, border }] of this.#outlines) {
       if (districts.has(district)) continue;
       this.#outlines.delete(district);
@@ -92,55 +112,62 @@ export class View {
       if (!this.#outlines.has(district)) this.#outlines.set(district, this.#outline(district));
       const { ground, border } = this.#outlines.get(district);
       const row = rows.get(district.id), status = row?.status ?? "unknown";
-      const chosen = choice?.scope === "district" && choice.id === district.id, alarm = alarmed.has(district.id);
+      const chosen = choice?.scope === "district" && choice.id === district.id, stage = this.#worst(district.id)?.stage;
       const colour = mode === "status" || status === "unknown" ? STATUS_COLOURS[status] : scale.colour(row.mean);
       ground.setStyle({
         fillColor: row && mode !== "truth" ? colour : "#fff",
         fillOpacity: faint || status === "unknown" ? 0.16 : 0.85,
       });
-      border.setStyle({ color: alarm ? ALARM : chosen ? ACCENT : "#6b7785", weight: alarm || chosen ? 3 : 0.8 });
-      if (alarm || chosen) border.bringToFront();
+      border.setStyle({
+        color: BORDERS[stage] ?? (chosen ? ACCENT : "#6b7785"),
+        weight: chosen ? 3.5 : stage ? 2.2 : 0.8,
+        dashArray: stage === "undecided" ? "5 5" : null,
+      });
+      if (stage || chosen) border.bringToFront();
     }
   }
 
   /** The ground lies under the sensors, and the border over them. */
-  #outline({ rings }) {
-    const smooth = rings.map(smoothed), shape = (options) => L.polygon(smooth, { smoothFactor: 0.3, ...options });
+  #outline({ rings, traced }) {
+    const smooth = traced ? rings.map(smoothed) : rings, shape = (options) => L.polygon(smooth, { smoothFactor: 0.3, ...options });
     return {
       ground: shape({ stroke: false }).addTo(this.map),
       border: shape({ pane: "borders", fill: false, interactive: false }).addTo(this.map),
     };
   }
 
-  /** Where labels would overlap, an alert's wins, and then the choice's. */
-  #drawLabels(rows, alarmed) {
-    const { kind, mode, choice } = this.#state, taken = [], view = this.map.getBounds();
-    const claim = ({ id }) => 2 * alarmed.has(id) + (id === choice?.id);
+  /** A marked district's label says what for, whatever kind is on show. Where labels overlap, the pressing win. */
+  #drawLabels(rows) {
+    const { kind, mode, choice } = state, taken = [], view = this.map.getBounds();
+    const claim = ({ id }) => 2 * rank(this.#worst(id) ?? { stage: "under" }) + (id === choice?.id);
     this.#labels.clearLayers();
     for (const { id, centre } of this.#city.districts.sort((a, b) => claim(b) - claim(a))) {
-      const at = this.map.latLngToContainerPoint(centre), row = rows.get(id), alarm = alarmed.has(id);
-      const near = (other) => Math.abs(other.x - at.x) < LABEL_PX.x && Math.abs(other.y - at.y) < LABEL_PX.y;
+      const at = this.map.latLngToContainerPoint(centre), row = rows.get(id), line = this.#worst(id), name = this.#city.nameOf(id);
+      const near = ({ x, y, room }) => Math.abs(x - at.x) < room.x && Math.abs(y - at.y) < room.y;
       if (!view.contains(centre) || taken.some(near)) continue;
-      taken.push(at);
-      const value = row && mode === "value" && element("b", reading(row.status, row.mean, kind));
-      const html = element(alarm ? "div.alarmed" : "div", alarm && "▲ ", id, value);
+      taken.push({ ...at, room: line ? MARKED_LABEL_PX : LABEL_PX });
+      const judged = line?.known?.mean != null && element("b", amount(line.known.mean, line.terms.kind));
+      const html = line
+        ? element(`div.marked.${line.stage}`, `${SIGNS[line.stage]} ${name} ${line.rule}`, judged)
+        : element("div", name, row && mode === "value" && element("b", reading(row.status, row.mean, kind)));
       const icon = L.divIcon({ className: "label", html, iconSize: [0, 0] });
       this.#labels.addLayer(L.marker(centre, { icon, interactive: false, keyboard: false }));
     }
   }
 
-  /** Rings the chosen sensor, the neighbours that its estimate used, and more widely the gateways. */
+  /** Rings a chosen sensor and the neighbours that its estimate used, or a chosen gateway and its sensors. */
   #drawPointers() {
-    const { choice, evidence } = this.#state, city = this.#city;
+    const { choice, evidence, kind } = state, city = this.#city, gateway = choice?.scope === "gateway";
     this.#pointers.clearLayers();
-    const at = choice?.scope === "sensor" && city.sensor(choice.id)?.at;
+    const at = gateway ? city.gatewayAt(choice.id) : choice?.scope === "sensor" && city.sensor(choice.id, kind)?.at;
     if (!at) return;
     const plain = { pane: "pointers", interactive: false, color: ACCENT, fill: false, weight: 1.5 };
     const ring = (place, style) => place && this.#pointers.addLayer(L.circleMarker(place, { ...plain, ...style }));
-    const radius = this.#dots.radius + 2;
-    for (const place of evidence?.sensors ?? []) ring(place, { radius });
-    for (const place of evidence?.gateways ?? []) ring(place, { radius: 2 * radius, dashArray: "3 3" });
-    ring(at, { color: INK, radius: radius + 5, weight: 3.5 });
+    const radius = this.#dots.radius + 2, shown = (sensor) => state.mode === "status" || sensor.kind === kind;
+    for (const each of gateway ? city.sensorsWith("gateway", choice.id).filter(shown) : (evidence ?? [])) {
+      ring(each.at, each.scope === "gateway" ? { radius: 2 * radius, dashArray: "3 3" } : { radius });
+    }
+    ring(at, { color: INK, radius: radius + 5, weight: 3.5, className: "chosen" });
   }
 
   #hover({ containerPoint }) {
@@ -149,7 +176,7 @@ export class View {
     let text = `Gateway ${dot.id} is silent`;
     if (dot.cell) {
       const { sensors, values } = dot.cell, kind = sensors.kind[dot.i], truth = values.truth?.[dot.i];
-      text = `${sensors.id[dot.i]}: ${reading(dot.status, values.mean[dot.i], kind)} ${KINDS[kind].unit}`;
+      text = `${sensors.id[dot.i]}: ${reading(dot.status, values.mean[dot.i], kind)} ${KINDS.get(kind).unit}`;
       if (dot.status !== "exact" && Number.isFinite(truth)) text += `, truth ${figure(truth, kind)}`;
     }
     // Leaflet would take a string as markup.
@@ -181,7 +208,7 @@ function legend(city, kind, mode, scale, tally) {
     swatch.style.borderColor = RAMP[i];
     return swatch;
   });
-  const { name, unit } = KINDS[kind], shown = city.shown.length;
+  const name = kindName(kind), { unit } = KINDS.get(kind), shown = city.shown.length;
   const statuses = Object.entries(STATUSES).map(([status, label]) => entry(status, tally[status], label));
   const missed = entry("missed", tally.missed, `of ${count(tally.partial)} bounds miss the truth`);
   return [

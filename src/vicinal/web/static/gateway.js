@@ -1,0 +1,36 @@
+// The panel of a chosen gateway.
+
+import { STATUS, SUSPECT } from "./city.js";
+import { chips, count, duration, element, fill, kindName, link, moment, plural, seconds, tag } from "./text.js";
+
+const SENSORS_SHOWN = 24;
+const GROUPS = ["exact", "estimated", "unknown"]; // by a sensor's status
+
+/** `statuses` are the nodes' answers to /v1/status. Each knows only its own cells, and the gateways that call it. */
+export function showGateway(city, id, statuses) {
+  const about = (list) => statuses.flatMap((status) => status[list] ?? []).filter((each) => each.gateway === id);
+  const silent = city.silentGateways.includes(id), sinceS = Math.min(...about("silent_gateways").map(({ since }) => seconds(since)));
+  const [told] = about("gateways").sort((a, b) => b.heard_s - a.heard_s);
+  const backlog = told?.backlog ? `A backlog of ${plural(told.backlog, "report")}, as of ${moment(told.heard_s)}.` : "No backlog is known.";
+  fill(
+    "reading",
+    element("h2", id, " ", silent ? tag("silent", "dark") : tag("reporting")),
+    element("div.quiet", "Gateway"),
+    silent && sinceS < Infinity && element("p", `Silent since ${moment(sinceS)}, for ${duration(city.closeS - sinceS)}.`),
+    element("p", backlog),
+    told?.notices.map((notice) => element("p.problem", notice)),
+  );
+  const sensors = city.sensorsWith("gateway", id), groupOf = ({ flags }) => (flags & SUSPECT ? "suspect" : GROUPS[flags & STATUS]);
+  const groups = Map.groupBy(sensors, groupOf);
+  fill(
+    "evidence",
+    ...["suspect", ...GROUPS.toReversed()].filter((name) => groups.has(name)).map((name) => [
+      element("h3", `${count(groups.get(name).length)} ${name}`),
+      chips(`${name} sensors`, groups.get(name), SENSORS_SHOWN, (sensor) => {
+        const made = link("sensor", sensor.id, sensor.kind);
+        made.append(element("span.quiet", ` ${kindName(sensor.kind)}`));
+        return made;
+      }),
+    ]),
+  );
+}

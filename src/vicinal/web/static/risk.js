@@ -1,0 +1,148 @@
+// The answer to "is anywhere over, and how sure are we?": the headline, the ranked districts and the recent past.
+
+import { state } from "./address.js";
+import { amount, bound, clock, duration, element, figure, fill, kindName, link, listed, moment } from "./text.js";
+import { percent, plural, seconds, tag } from "./text.js";
+import { isHazard, isSettled } from "./verdicts.js";
+
+const THRESHOLD_AT = 0.6; // of a gauge's width
+const UNDECIDED_SHOWN = 4, NEAREST_SHOWN = 3, OTHERS_SHOWN = 5;
+
+const side = (terms) => (terms.below ? "under" : "over");
+const meaning = (terms) => `${side(terms)} ${terms.threshold} ${terms.unit}, ${duration(terms.average_s)} ${terms.stat === "leq" ? "Leq" : "average"}`;
+const since = (time) => `since ${moment(seconds(time))}`;
+
+/** All is clear only if the node says so, and what it said is fresh. */
+export function showAnswer(city, stale) {
+  if (!city.risk) return fill("answer", element("h2.unknown", "Alerts are not known yet"));
+  const { byDistrict, blind, clear, groups } = city.risk, old = stale || city.alertsOverdue;
+  const worst = [...byDistrict.values()].map(([line]) => line.stage);
+  const told = (stages, words) => {
+    const n = worst.filter((stage) => stages.includes(stage)).length;
+    return n && `${plural(n, "district")} ${words}`;
+  };
+  const [first, ...rest] = [
+    told(["alert", "clearing"], "on alert"),
+    told(["pending"], "past a threshold"),
+    told(["warning"], "under a warning"),
+    told(["undecided"], "undecided"),
+    told(["dark"], "dark"),
+    told(["notice"], "over by suspect sensors alone"),
+  ].filter(Boolean);
+  const sure = clear && !old, calm = !sure ? "No alerts known" : groups.length ? "All clear" : "No rule watches this city";
+  fill(
+    "answer",
+    element(`h2.${first ? worst[0] : sure ? "under" : "unknown"}`, first ?? calm),
+    rest.length && element("p", rest.join(" · ")),
+    !first && sure && groups.length && element("p.quiet", "Every district is surely on the safe side of every threshold."),
+    old && element("p.problem", "This list is out of date. It is not an all-clear."),
+    !old && blind.size && element("p.problem", `No fresh verdict for ${plural(blind.size, "district")}. This is not an all-clear.`),
+  );
+}
+
+export function showRisk(city) {
+  if (!city.risk) return;
+  const { groups, dark, notices } = city.risk, lowest = groups.find(({ terms }) => terms.kind === state.kind);
+  const group = (each) => {
+    const { rule, terms, lines } = each, settled = lines.filter(isSettled).length;
+    const undecided = Math.min(lines.filter(isHazard).length - settled, UNDECIDED_SHOWN);
+    const shown = Math.max(settled + undecided, each === lowest ? NEAREST_SHOWN : 1), scale = scaleOf(terms, lines);
+    return [
+      element("h3", rule, element("span.quiet", ` ${meaning(terms)}`)),
+      ...listed(`rule ${rule}`, lines, shown, (line) => lineLink(city, line, scale)),
+    ];
+  };
+  const plain = (title, note, lines) =>
+    lines.length && [
+      element("h3", title, element("span.quiet", ` ${note}`)),
+      ...listed(title, lines, OTHERS_SHOWN, (line) => lineLink(city, line)),
+    ];
+  fill(
+    "risk",
+    ...groups.filter(({ lines }) => isHazard(lines[0])).map(group),
+    plain("dark", "a hazard may go unseen", dark),
+    plain("suspect", "over only by its suspect sensors", notices),
+    ...groups.filter(({ lines }) => !isHazard(lines[0])).map(group),
+  );
+}
+
+function lineLink(city, line, scale) {
+  const { district, stage, terms, known, alert } = line;
+  const name = element("span", element("b", city.nameOf(district)), " ", stage !== "under" && tag(stage));
+  const value = known ? figures(line) : element("span.quiet", since(alert.opened));
+  const made = link("district", district, (terms ?? alert.terms)?.kind, [name, value, known && gauge(line, scale)]);
+  made.classList.add("line", stage);
+  if (state.choice?.scope === "district" && state.choice.id === district) made.ariaCurrent = "true";
+  return made;
+}
+
+function figures({ known, terms }) {
+  if (known.mean === null) return element("span.quiet", "no value");
+  const range = known.lo < known.hi && element("span.quiet", ` (${bound(known, terms.kind)})`);
+  return element("span", element("b", figure(known.mean, terms.kind)), range);
+}
+
+/** The width of a gauge in the rule's unit. One group's gauges share it, and an outlier runs off the end. */
+function scaleOf({ threshold }, lines) {
+  const gaps = lines.flatMap(({ known }) => (known.mean === null ? [] : Math.abs(known.mean - threshold))).sort((a, b) => a - b);
+  return Math.max(1.2 * (gaps[gaps.length >> 1] ?? 0), 0.1 * Math.abs(threshold), 1) / THRESHOLD_AT;
+}
+
+/** The average and its bound, against the threshold. The hazard is always to the right. */
+function gauge({ known, terms }, scale) {
+  const at = (value) => 100 * Math.max(0, Math.min(1, THRESHOLD_AT + ((terms.below ? -1 : 1) * (value - terms.threshold)) / scale));
+  const mark = (name, ...values) => {
+    const made = element(`i.${name}`), places = values.map(at);
+    made.style.left = `${Math.min(...places).toFixed(1)}%`;
+    if (places.length > 1) made.style.width = `${Math.abs(places[1] - places[0]).toFixed(1)}%`;
+    return made;
+  };
+  const marks = known.mean !== null && [mark("band", known.lo, known.hi), mark("mean", known.mean)];
+  return element("span.gauge", marks, mark("threshold", terms.threshold));
+}
+
+/** What each rule makes of one district: those that are not calm, and the nearest of the kind on show. */
+export function judgements(city, district) {
+  const lines = city.risk?.byDistrict.get(district) ?? [], own = lines.find(({ terms }) => terms?.kind === state.kind);
+  return lines.filter((line) => line.stage !== "under" || line === own).map((line) => judgement(city, line));
+}
+
+function judgement(city, line) {
+  const { rule, stage, terms, known, alert } = line, head = element("span", element("b", rule), " ", tag(stage));
+  if (!known) {
+    const when = element("span.quiet", since(alert.opened));
+    return element("div.judged", element(`div.line.${stage}`, head, when), element("p.quiet", alert.summary));
+  }
+  const { lines } = city.risk.groups.find((group) => group.rule === rule), { kind } = terms;
+  const facts = {
+    Rule: `${kindName(kind)} ${meaning(terms)}`,
+    [`${percent(terms.confidence)} bound`]: known.mean !== null && (known.lo < known.hi ? bound(known, kind) : "exact"),
+    [`Chance ${side(terms)}`]: known.probability !== null && percent(known.probability),
+    Heard: `${percent(known.observed)} of readings`,
+    Suspects: known.suspects.length && element("span.chips", known.suspects.map((id) => link("sensor", id, kind))),
+    "With them": known.as_read !== null && amount(known.as_read, kind),
+    Warned: alert?.warned && moment(seconds(alert.warned)),
+    Open: alert?.type === "alert" && since(alert.opened),
+  };
+  const value = element("b", known.mean === null ? "no value" : amount(known.mean, kind));
+  const notes = { pending: `It is surely ${side(terms)}. The alert opens once that has lasted ${duration(terms.duration_s)}.` };
+  return element(
+    "div.judged",
+    element(`div.line.${stage}`, head, value, gauge(line, scaleOf(terms, lines))),
+    element("dl", Object.entries(facts).flatMap(([name, fact]) => (fact ? [element("dt", name), element("dd", fact)] : []))),
+    element("p.quiet", notes[stage] ?? alert?.summary),
+  );
+}
+
+export function showRecent(city) {
+  const item = (record) => {
+    const corrected = record.type === "correction";
+    const what = corrected
+      ? `corrected: ${clock(seconds(record.start))} to ${clock(seconds(record.end))} was ${record.now}`
+      : `${record.type} ${record.state}, after ${duration(seconds(record.closed) - seconds(record.opened))}`;
+    const name = link("district", record.district, record.terms?.kind, city.nameOf(record.district));
+    const made = element("li", element("span.quiet", `${moment(seconds(record.issued ?? record.closed))} `), name, ` ${record.rule} ${what}`);
+    return Object.assign(made, { title: record.summary });
+  };
+  fill("recent", city.past.length && [element("h2", "In the last day"), element("ul", listed("recent", city.past, OTHERS_SHOWN, item))]);
+}

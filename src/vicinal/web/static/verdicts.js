@@ -1,0 +1,53 @@
+// Joins the alerts to the verdicts, and ranks them by risk.
+
+const SEVERITIES = ["minor", "moderate", "severe", "extreme"];
+/** Each stage that a rule can be at in a district, from the least to the most pressing. */
+const STAGES = ["under", "notice", "dark", "undecided", "warning", "pending", "clearing", "alert"];
+
+export const rank = (line) => STAGES.indexOf(line.stage);
+export const isHazard = (line) => rank(line) >= STAGES.indexOf("undecided");
+export const isSettled = (line) => rank(line) > STAGES.indexOf("undecided");
+
+function stageOf(verdict, alert) {
+  if (alert?.type === "alert") return alert.clearing ? "clearing" : "alert";
+  if (verdict?.verdict === "over") return "pending";
+  if (alert) return "warning";
+  return verdict.verdict;
+}
+
+/** How far past the threshold its bound reaches. Negative if it stops short. */
+const reach = ({ terms, known }) => (known.mean === null ? 0 : terms.below ? terms.threshold - known.lo : known.hi - terms.threshold);
+
+const byRisk = (a, b) => rank(b) - rank(a) || (b.known.probability ?? 0) - (a.known.probability ?? 0) || reach(b) - reach(a);
+
+/**
+ * From the answers of /v1/alerts and /v1/alerts/verdicts. A line is {rule, district, stage, terms, known, alert},
+ * and a group is {rule, terms, lines}. Both are sorted with the most pressing first.
+ */
+export function assess(alerts, { rules, verdicts }) {
+  const key = ({ rule, district }) => JSON.stringify([rule, district]), lines = new Map();
+  const add = (alert, known, terms) => {
+    const { rule, district } = alert ?? known;
+    lines.set(key({ rule, district }), { rule, district, stage: stageOf(known, alert), terms, known, alert });
+  };
+  for (const verdict of verdicts) add(null, verdict, rules[verdict.rule]);
+  for (const alert of [...alerts.warnings, ...alerts.open]) {
+    if (alert.terms) add(alert, alert.latest ?? alert.steps.at(-1), alert.terms);
+  }
+  const groups = [...Map.groupBy([...lines.values()].sort(byRisk), (line) => line.rule)]
+    .map(([rule, own]) => ({ rule, terms: own[0].terms, lines: own }));
+  const weight = ({ lines: [first], terms }) => 10 * rank(first) + (isHazard(first) ? 1 : -1) * SEVERITIES.indexOf(terms.severity);
+  const plain = (stage) => (alert) => ({ rule: alert.rule, district: alert.district, stage, alert });
+  const dark = alerts.open.filter((alert) => !alert.terms).map(plain("dark")), notices = alerts.notices.map(plain("notice"));
+  groups.sort((a, b) => weight(b) - weight(a));
+  const all = [...groups.flatMap((group) => group.lines), ...dark, ...notices].sort((a, b) => rank(b) - rank(a));
+  return {
+    groups,
+    dark,
+    notices,
+    lines: all,
+    byDistrict: Map.groupBy(all, (line) => line.district),
+    blind: new Set([...alerts.stale, ...alerts.unavailable]),
+    clear: alerts.clear,
+  };
+}
