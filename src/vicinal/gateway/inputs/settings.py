@@ -100,6 +100,7 @@ def broker_of(settings: MqttSettings, gateway: str) -> Broker:
     try:
         parts = urlsplit(f"//{address}")
         host, port = parts.hostname, parts.port
+        (host or "").encode("idna")
     except ValueError:
         host = None
     if scheme not in ("mqtt", "mqtts") or not host or not topic:

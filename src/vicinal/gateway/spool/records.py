@@ -10,13 +10,13 @@ from vicinal.core.report import Outcome
 from vicinal.gateway.clock import Basis
 
 MAGIC = b"\xc1VS2"
-"""Starts every record. Its last byte is the format's version. Version 1 has no basis and no `Refiled`."""
+"""Starts every record. Its last byte is the format's version. Version 1 has no basis and no `RefiledRecord`."""
 _MAGICS = (b"\xc1VS1", MAGIC)
 _HEADER = struct.Struct("<4sII")
 """The magic, the payload's length and its CRC-32."""
 
 
-class Filed(msgspec.Struct, array_like=True, frozen=True, tag=0):
+class ReportRecord(msgspec.Struct, array_like=True, frozen=True, tag=0):
     window: int
     origin: int
     """The `Clock.origin` that it was filed under."""
@@ -28,7 +28,7 @@ class Filed(msgspec.Struct, array_like=True, frozen=True, tag=0):
     """If the clock had not been verified."""
 
 
-class Settled(msgspec.Struct, array_like=True, frozen=True, tag=1):
+class OutcomeRecord(msgspec.Struct, array_like=True, frozen=True, tag=1):
     """The central tier's last word on the report at `offset` of the same file."""
 
     offset: int
@@ -36,19 +36,19 @@ class Settled(msgspec.Struct, array_like=True, frozen=True, tag=1):
     time_s: float
 
 
-class Vouched(msgspec.Struct, array_like=True, frozen=True, tag=2):
+class VerifiedRecord(msgspec.Struct, array_like=True, frozen=True, tag=2):
     """The clock with this origin turned out to be right."""
 
     origin: int
 
 
-class Refiled(msgspec.Struct, array_like=True, frozen=True, tag=3):
+class RefiledRecord(msgspec.Struct, array_like=True, frozen=True, tag=3):
     """The readings of the withheld report at `offset` are now in other reports, under their right times."""
 
     offset: int
 
 
-Record = Filed | Settled | Vouched | Refiled
+Record = ReportRecord | OutcomeRecord | VerifiedRecord | RefiledRecord
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(Record).decode

@@ -9,7 +9,15 @@ from pathlib import Path
 
 from vicinal.core.errors import InputError
 from vicinal.core.report import Outcome, decode_report
-from vicinal.gateway.spool.records import Filed, Record, Refiled, Settled, Vouched, pack, unpack
+from vicinal.gateway.spool.records import (
+    OutcomeRecord,
+    Record,
+    RefiledRecord,
+    ReportRecord,
+    VerifiedRecord,
+    pack,
+    unpack,
+)
 
 
 @dataclass(slots=True)
@@ -63,7 +71,7 @@ class Segment:
             if record is None:
                 self.damaged_bytes += length
             else:
-                if isinstance(record, Filed):
+                if isinstance(record, ReportRecord):
                     with suppress(InputError):
                         self.sites.add(decode_report(record.report).site)
                 self._apply(offset, length, record)
@@ -94,7 +102,7 @@ class Segment:
             self.size += len(chunk)
         return first
 
-    def mark(self, marks: list[Settled] | list[Vouched] | list[Refiled]) -> None:
+    def mark(self, marks: list[OutcomeRecord] | list[VerifiedRecord] | list[RefiledRecord]) -> None:
         """Takes effect even if the disk refuses. A lost mark costs only a repeat of the question."""
         try:
             self.append(list(marks))
@@ -102,7 +110,7 @@ class Segment:
             for mark in marks:
                 self._apply(0, 0, mark)
 
-    def read(self, item: Item) -> Filed | None:
+    def read(self, item: Item) -> ReportRecord | None:
         """None if the record has been damaged since it was listed, or with `error` if it cannot be read."""
         try:
             with self.path.open("rb", buffering=0) as file:
@@ -111,7 +119,7 @@ class Segment:
             self.error = _why(error)
             return None
         record = next((record for _, _, record in unpack(data)), None)
-        return record if isinstance(record, Filed) and record.window == item.window else None
+        return record if isinstance(record, ReportRecord) and record.window == item.window else None
 
     def discard(self, item: Item) -> None:
         self._tally(self.items.pop(item.offset), -1)
@@ -119,18 +127,18 @@ class Segment:
 
     def _apply(self, offset: int, size: int, record: Record) -> None:
         match record:
-            case Filed():
+            case ReportRecord():
                 self.items[offset] = Item(record.window, record.origin, offset, size)
                 self.pending[record.origin] += 1
                 if record.vouched:
                     self.vouched.add(record.origin)
-            case Settled() if item := self.items.get(record.offset):
+            case OutcomeRecord() if item := self.items.get(record.offset):
                 self._tally(item, -1)
                 item.outcome, item.settled_s = record.outcome, record.time_s
                 self._tally(item, 1)
-            case Vouched():
+            case VerifiedRecord():
                 self.vouched.add(record.origin)
-            case Refiled() if record.offset in self.items:
+            case RefiledRecord() if record.offset in self.items:
                 self._tally(self.items.pop(record.offset), -1)
 
     def _tally(self, item: Item, step: int) -> None:

@@ -10,7 +10,7 @@ from pathlib import Path
 from vicinal.core.report import REPORT_BYTES_MAX, Outcome
 from vicinal.gateway.clock import Basis
 from vicinal.gateway.notices import Notices
-from vicinal.gateway.spool.records import Filed, Refiled, Settled, Vouched
+from vicinal.gateway.spool.records import OutcomeRecord, RefiledRecord, ReportRecord, VerifiedRecord
 from vicinal.gateway.spool.segment import Item, Segment
 from vicinal.site.files import safe_name
 
@@ -54,7 +54,7 @@ def _segments_in(folder: Path) -> Iterator[tuple[int, Segment]]:
 
 
 class Spool:
-    """A report is offered for sending only once the clock that it was filed under has been vouched for."""
+    """A report is offered for sending only once the clock that it was filed under has been verified."""
 
     def __init__(self, data_dir: Path, notices: Notices, bytes_max: int = BYTES_MAX, site: str = "") -> None:
         self._folder = data_dir / "spool"
@@ -63,7 +63,7 @@ class Spool:
         self._bytes_max = bytes_max
         self._segments: dict[int, Segment] = {}
         self._loaded: list[Segment] = []
-        self._unsaved: dict[int, Filed] = {}
+        self._unsaved: dict[int, ReportRecord] = {}
         self._unsaved_serial = self._lost = 0
         self._unsynced = {data_dir, data_dir.parent}
         self._vouched: set[int] = set()
@@ -89,14 +89,14 @@ class Spool:
         if segment.refused:
             # Whatever the operator fixed, a restart is the moment to ask again.
             refused = [item for item in items if item.outcome is Outcome.REFUSED]
-            segment.mark([Settled(item.offset, Outcome.RETRY, 0.0) for item in refused])
+            segment.mark([OutcomeRecord(item.offset, Outcome.RETRY, 0.0) for item in refused])
         self._vouched |= segment.vouched
         segment.unload()
 
     def add(self, window: int, origin: int, report: bytes, sheet: bytes, basis: Basis | None = None) -> Entry:
         """Call `sync` on `take_unsynced()` to make it durable."""
         trusted = self.trusts(origin)
-        record = Filed(window, origin, trusted, report, sheet, None if trusted else basis)
+        record = ReportRecord(window, origin, trusted, report, sheet, None if trusted else basis)
         try:
             return Entry(window, report, origin=origin, offset=self._write(record))
         except OSError as error:
@@ -114,7 +114,7 @@ class Spool:
         paths, self._unsynced = self._unsynced, set()
         return paths
 
-    def newest(self, window: int, origin: int, own_only: bool = False) -> Filed | None:
+    def newest(self, window: int, origin: int, own_only: bool = False) -> ReportRecord | None:
         """The window's latest record that was filed under this clock, or else one that was right."""
         if window // SEGMENT_WINDOWS not in self._segments:
             return None
@@ -159,7 +159,7 @@ class Spool:
             elif number in self._segments:
                 item = self._segment(number).items.get(entry.offset)
                 if item and item.window == entry.window and item.outcome is not Outcome.STORED:
-                    marks[number].append(Settled(entry.offset, outcome, now_s))
+                    marks[number].append(OutcomeRecord(entry.offset, outcome, now_s))
         for number, group in marks.items():
             self._segment(number).mark(group)
 
@@ -169,11 +169,13 @@ class Spool:
             segment = self._segment(number)
             stored = [item for item in segment.items.values() if item.outcome is Outcome.STORED]
             if marks := [
-                Settled(i.offset, Outcome.RETRY, 0.0) for i in stored if after_s <= i.settled_s < before_s
+                OutcomeRecord(i.offset, Outcome.RETRY, 0.0)
+                for i in stored
+                if after_s <= i.settled_s < before_s
             ]:
                 segment.mark(marks)
 
-    def withheld(self) -> Iterator[tuple[Entry, Filed]]:
+    def withheld(self) -> Iterator[tuple[Entry, ReportRecord]]:
         """The undelivered reports that an unverified clock filed. Others may write meanwhile."""
         for number in sorted(self._segments):
             if number in self._segments and not all(map(self.trusts, +self._segments[number].pending)):
@@ -188,7 +190,7 @@ class Spool:
     def drop_refiled(self, entries: list[Entry]) -> None:
         """Call it once the reports that replace them are synced."""
         for entry in entries:
-            self._segment(entry.window // SEGMENT_WINDOWS).mark([Refiled(entry.offset)])
+            self._segment(entry.window // SEGMENT_WINDOWS).mark([RefiledRecord(entry.offset)])
 
     def trusts(self, origin: int) -> bool:
         """Origins are rounded, so those of one clock can differ by one."""
@@ -199,7 +201,7 @@ class Spool:
         for number, segment in self._segments.items():
             waiting = [o for o in +segment.pending if self.trusts(o) and o not in segment.vouched]
             if waiting:
-                self._segment(number).mark([Vouched(o) for o in waiting])
+                self._segment(number).mark([VerifiedRecord(o) for o in waiting])
                 self._unsynced.add(segment.path)
 
     def waiting(self) -> dict[int, int]:
@@ -272,7 +274,7 @@ class Spool:
             if self.trusts(record.origin):
                 yield Entry(record.window, record.report, origin=record.origin, offset=offset)
 
-    def _write(self, record: Filed) -> int:
+    def _write(self, record: ReportRecord) -> int:
         segment = self._segment(record.window // SEGMENT_WINDOWS)
         if not segment.size:
             self._folder.mkdir(parents=True, exist_ok=True)
