@@ -336,7 +336,7 @@ def test_what_a_wrong_clock_filed_is_placed_by_the_monotonic_one(core, monkeypat
         send(core, now_s - off_s * (not shared), truth[:, second], now_s + 0.01)
         reports(core, now_s + 0.71)
     assert core.withheld() >= 9
-    core.spool.drop_refiled(list(place_withheld(core)))
+    core.spool.drop_refiled([entry for entry in place_withheld(core) if entry])
     for entry in core.due(1000, START + 140, set()):
         seconds[entry.window - WINDOW] = unpack(entry.report, ROSTER)[1:]
     assert core.withheld() == 0 and sorted(seconds) == list(range(13))
@@ -350,7 +350,7 @@ def test_an_order_releases_what_an_earlier_boot_filed_and_a_restore_brings_back_
     core.spool.add(5, 777, Closer(ROSTER, core.timing, Kinds()).close(5, TRUTH), b"")
     for window, time_s in ((6, 100.0), (7, 200.0), (8, 400.0)):
         core.settle([core.spool.add(window, core.clock.origin, b"", b"")], Receipt(time_s, [Outcome.STORED]))
-    assert list(place_withheld(core)) == [] and (core.withheld(), core.due(9, START, set())) == (1, [])
+    assert not any(place_withheld(core)) and (core.withheld(), core.due(9, START, set())) == (1, [])
     core.settle([], Receipt(500.0, [], release=True, resend=(150.0, 300.0)))
     assert [entry.window for entry in core.due(9, START, set())] == [5, 7]
 
@@ -381,3 +381,25 @@ def test_a_reading_stamped_a_month_ago_is_named(core):
     assert len(reports(core, START + 2)) == 1
     core.tell_troubles(START + 2)
     assert "'s004'" in core.notices.current()["old"]
+
+
+def test_a_backlog_that_looks_prompt_by_a_slow_clock_keeps_its_own_stamps(core, monkeypatch):
+    truth, true_time = make_readings(ROSTER, 400), time.time
+    core.judge_clock(core.clock.origin, 0.0)
+    monkeypatch.setattr(time, "time", lambda: true_time() - 70)
+    send(core, START, truth[:1, :100], START + 100 - 70, ["s000"])
+    for second in range(100, 400):
+        send(core, START + second, truth[:1, second], START + second - 70, ["s000"])
+        reports(core, START + second - 69.5)
+    monkeypatch.setattr(time, "time", true_time)
+    reports(core, START + 400)
+    core.spool.drop_refiled([entry for entry in place_withheld(core) if entry])
+    means = {e.window - WINDOW: unpack(e.report, ROSTER)[2][0] for e in core.due(1000, START + 410, set())}
+    assert means == pytest.approx(dict(enumerate(truth[0].reshape(40, 10).mean(axis=1))))
+
+
+def test_a_large_gateway_can_get_its_whole_window_at_the_close(tmp_path):
+    roster = make_roster(1200)
+    core = GatewayCore(make_file(roster), Spool(tmp_path, Notices("g")), Notices("g"), START)
+    send(core, START, make_readings(roster, 10), START + 9.99, roster.sensors)
+    assert (unpack(core.step(START + 10)[0][0].report, roster)[1] == 10).all()

@@ -4,7 +4,7 @@ import secrets
 import time
 from functools import cache
 from pathlib import Path
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from vicinal.core.report import SKEW_S_MAX
 
@@ -13,6 +13,8 @@ ROUND_TRIP_S_MAX = 3.0
 PROMPT_S = (-0.25, 1.25)
 """The lags of a reading that was stamped by the same clock that timed its arrival."""
 PLAUSIBLE_S = (-SKEW_S_MAX, 60.0)
+
+Stamper = Literal["own", "shared"]
 
 
 class Basis(NamedTuple):
@@ -72,8 +74,8 @@ def error_s(sent_s: float, round_trip_s: float, central_s: float) -> float | Non
     return 0.0 if round_trip_s <= ROUND_TRIP_S_MAX else None
 
 
-def correction_s(lag_s: float, ahead_s: float) -> float | None:
-    """What to add to a stamp that came `lag_s` before its arrival, by a clock that was `ahead_s` wrong.
+def stamper_of(lag_s: float, ahead_s: float) -> Stamper | None:
+    """Which clock made a stamp that was `lag_s` old on arrival, by a gateway clock `ahead_s` wrong.
 
     A sensor either has a right clock of its own, or shares the gateway's. The one by which its reading
     was prompt is the one that stamped it. None means that neither fits, or that both do.
@@ -81,5 +83,5 @@ def correction_s(lag_s: float, ahead_s: float) -> float | None:
     for low_s, high_s in (PROMPT_S, PLAUSIBLE_S):
         own, shared = low_s <= lag_s - ahead_s <= high_s, low_s <= lag_s <= high_s
         if own != shared:
-            return 0.0 if own else -ahead_s
+            return "own" if own else "shared"
     return None

@@ -128,11 +128,12 @@ class GatewayCore:
         """Returns the work that it took."""
         if not 0 <= now_s - self._allowed_s < 0.5:
             self._allowed_s, self._allowed = now_s, self._allow(now_s)
-        work = PIECE_WORK + piece.values.size
+        work = PIECE_WORK + len(piece.sensors) // 8
         for each in self.lists:
-            sheets = len(each.buffer.sheets)
-            each.buffer.hear(piece, now_s, self._allowed)
-            work += WINDOW_WORK * (len(each.buffer.sheets) - sheets)
+            buffer = each.buffer
+            sheets, filings = len(buffer.sheets), buffer.filings
+            buffer.hear(piece, now_s, self._allowed)
+            work += buffer.filings - filings + WINDOW_WORK * (len(buffer.sheets) - sheets)
         return work
 
     def step(self, now_s: float) -> tuple[list[Entry], float]:
@@ -140,6 +141,8 @@ class GatewayCore:
         self._follow_clock(now_s)
         # After a long suspension, what is left of the older windows is closed as late readings are.
         self._next = max(self._next, self.timing.window_at(now_s) - 1)
+        if self._queue and not self._is_crowded():
+            self._queue.work()
         windows = next(each for each in self.lists if max(self._next, 0) in each.buffer.windows)
         again_s: float = self.timing.close_s(self._next)
         if again_s <= now_s:
@@ -149,8 +152,6 @@ class GatewayCore:
                 self._next += 1
                 again_s = now_s if self._queue or windows.buffer.changed else self.timing.close_s(self._next)
                 return self._take_made(), again_s
-        if self._queue and not self._is_crowded():
-            self._queue.work()
         late_s = [due_s for each in self.lists for due_s in each.report_late(self._next, now_s)]
         return self._take_made(), min([again_s, *late_s, now_s + TURN_GAP_S if self._queue else math.inf])
 

@@ -1,20 +1,24 @@
 """Brings back readings that are on disk but in no report that can be sent."""
 
 import time
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
 from vicinal.core.errors import VicinalError
 from vicinal.core.report import decode_report
-from vicinal.gateway.clock import correction_s
+from vicinal.gateway.clock import Stamper, stamper_of
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.spool.spool import Entry
+from vicinal.gateway.windowing.open_windows import OpenWindows
 from vicinal.gateway.windowing.sheet import Sheet
 from vicinal.site.files import seal, unseal
 
+VOTES_TO_ONE = 3
 DRAFT = "open-windows"
 _MAGIC, _FORMAT = b"VICIOPEN", 1
 
@@ -22,30 +26,60 @@ _MAGIC, _FORMAT = b"VICIOPEN", 1
 def place_withheld(core: GatewayCore) -> Iterator[Entry | None]:
     """Files again, under the verified clock, what a wrong one filed since the machine booted.
 
-    It takes one report at each step, and yields it if the new reports hold all its readings.
+    Which clock stamped a sensor's readings is decided from all its windows, as a backlog can make one look
+    prompt by either. It takes one report at each step, and yields it if new reports hold all its readings.
     """
+    votes: defaultdict[tuple[int, int, int], Counter[Stamper | None]] = defaultdict(Counter)
+    for entry, found in _withheld(core):
+        if found:
+            for row, stamper in found.stampers.items():
+                votes[entry.origin, found.windows.digest, row][stamper] += 1
+        yield None
+    for entry, found in _withheld(core):
+        if found is None:
+            yield None if any(decode_report(entry.report).counts) else entry
+            continue
+        shifts_s = {}
+        for row, stamper in found.stampers.items():
+            tally = votes[entry.origin, found.windows.digest, row]
+            if tally["own"] > VOTES_TO_ONE * tally["shared"]:
+                shifts_s[row] = 0.0
+            elif tally["shared"] > VOTES_TO_ONE * tally["own"] and stamper != "own":
+                shifts_s[row] = -found.ahead_s
+        windows, now_s = found.windows, time.time()
+        touched = windows.refile(entry.window, found.sheet, shifts_s, now_s)
+        for window in sorted(touched & windows.buffer.changed.keys()):
+            windows.report(window, now_s)
+        yield entry if len(shifts_s) == len(found.stampers) else None
+
+
+class _Found(NamedTuple):
+    windows: OpenWindows
+    sheet: Sheet
+    ahead_s: float
+    stampers: dict[int, Stamper | None]
+    """For each sensor that was heard, by this window alone."""
+
+
+def _withheld(core: GatewayCore) -> Iterator[tuple[Entry, _Found | None]]:
+    """Each withheld report, with its readings if the monotonic clock can say when they came."""
     clock = core.clock
     for entry, record in core.spool.withheld():
         if core.clock is not clock:
             return
-        report = decode_report(record.report)
-        windows = next((each for each in core.lists if each.digest == report.roster), None)
-        if not any(report.counts):
-            yield entry
-            continue
-        if not (windows and record.sheet and record.basis and record.basis.boot == clock.basis.boot):
-            continue
-        ahead_s = record.basis.origin_s - clock.basis.origin_s
-        now_s = time.time()
-        sheet = Sheet.from_bytes(record.sheet, windows.shape)
-        rows = np.flatnonzero(np.isfinite(sheet.values).any(axis=1)).tolist()
-        lags_s = np.full(windows.shape[0], np.nan) if sheet.lags_s is None else sheet.lags_s
-        shifts_s = {row: s for row in rows if (s := correction_s(lags_s[row], ahead_s)) is not None}
-        for window in sorted(
-            windows.refile(record.window, sheet, shifts_s, now_s) & windows.buffer.changed.keys()
-        ):
-            windows.report(window, now_s)
-        yield entry if len(shifts_s) == len(rows) else None
+        digest, found = decode_report(record.report).roster, None
+        windows = next((each for each in core.lists if each.digest == digest), None)
+        if windows and record.sheet and record.basis and record.basis.boot == clock.basis.boot:
+            sheet, ahead_s = (
+                Sheet.from_bytes(record.sheet, windows.shape),
+                record.basis.origin_s - clock.basis.origin_s,
+            )
+            if (lags_s := sheet.lags_s) is not None:
+                rows = np.flatnonzero(np.isfinite(sheet.values).any(axis=1)).tolist()
+                found = _Found(
+                    windows, sheet, ahead_s, {row: stamper_of(lags_s[row], ahead_s) for row in rows}
+                )
+        yield entry, found
 
 
 class _Draft(msgspec.Struct, array_like=True):

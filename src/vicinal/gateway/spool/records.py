@@ -10,7 +10,7 @@ from vicinal.core.report import Outcome
 from vicinal.gateway.clock import Basis
 
 MAGIC = b"\xc1VS2"
-"""Starts every record. Its last byte is the format's version. Version 1 has no basis and no `RefiledRecord`."""
+"""Starts every record. Its last byte is the format's version. Version 1 lacks the basis and tag 3."""
 _MAGICS = (b"\xc1VS1", MAGIC)
 _HEADER = struct.Struct("<4sII")
 """The magic, the payload's length and its CRC-32."""

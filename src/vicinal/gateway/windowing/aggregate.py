@@ -30,9 +30,7 @@ class Closer:
         }
         self._with_leq = np.flatnonzero(has_leq(kind_table)[kinds])
         self._low, self._high = limits_of(kind_table)[kinds].T.copy()[:, :, None]
-        self._reach = np.array([least_leap(kind_table[code]) / 2 for code in roster.kinds], np.float32)[
-            :, None
-        ]
+        self._reach = np.array([[least_leap(kind_table[code]) / 2] for code in roster.kinds], np.float32)
         # Readings between these two are possible, and too ordinary to be suspect.
         self._plain_low = self._plain_high = np.full((len(kinds), size), np.nan, np.float32)
         self._full = np.full(len(kinds), size, "<u2").tobytes()

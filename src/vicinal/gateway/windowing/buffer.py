@@ -58,6 +58,8 @@ class ReadingBuffer:
         self._windows_max = min(
             max(OPEN_BYTES_MAX // (8 * len(self.names) * timing.readings), 6), OPEN_WINDOWS_MAX
         )
+        self.filings = 0
+        """How many readings have been taken one by one, which is most of the work."""
         self._extras = 0
         self._endings_seen = False
 
@@ -160,6 +162,7 @@ class ReadingBuffer:
 
     def file(self, row: int, window: int, stamp: int, value: float, now_s: float, simulated: bool) -> None:
         """Files one reading, unless it is a copy. An infinite value only marks its period as rejected."""
+        self.filings += 1
         sheet, column = self._sheet(window), max(stamp, 0) // self._period_ms
         if sheet is None:
             self._tally.add("repeats")
