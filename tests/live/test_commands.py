@@ -48,14 +48,15 @@ def test_light_gateways_with_radio_loss_break_no_promise_through_a_stall(tmp_pat
     assert (result.gateway.processes, result.outcome.revised > 0) == (1, True)
 
 
-def test_the_demo_shows_estimates_and_then_their_replacements(tmp_path):
+def test_the_demo_shows_estimates_a_warning_an_alert_and_the_replacements(tmp_path):
     lines = []
     before = set(psutil.Process().children(recursive=True))
-    demo.run(tmp_path, 30, 0.1, 0, lines.append, window_s=3)
+    demo.run(tmp_path, 40, 0, 0, 0, lines.append, window_s=3)
     during, _, after = "\n".join(lines).partition("under higher versions")
     assert any(line.split()[0::3][:2] == ["sensor", "partial"] for line in during.splitlines() if line)
     replaced = [line.split() for line in after.split("\n\n")[0].splitlines() if line.startswith("  sensor")]
-    assert [(row[3], row[4] == row[5], row[-1]) for row in replaced] == [("exact", True, "2")] * 3
+    assert [(row[3], row[4] == row[5], row[-1]) for row in replaced] == [("exact", True, "2")]
+    assert 0 < during.index(">>> WARNING") < during.index(">>> ALERT")
     assert set(psutil.Process().children(recursive=True)) <= before
 
 

@@ -1,5 +1,6 @@
-"""A synthetic city with an outage, narrated: what is published, beside the truth."""
+"""A synthetic city with an outage and a smoke alert, narrated: what is published, beside the truth."""
 
+import contextlib
 import math
 import time
 from collections.abc import Callable
@@ -14,7 +15,8 @@ import pyarrow.compute as pc
 
 from vicinal.client import Client, NotPublished
 from vicinal.core.arrays import Floats
-from vicinal.core.kinds import KIND_BY_LABEL, Kind
+from vicinal.core.errors import Unavailable
+from vicinal.core.kinds import DEFAULT_KINDS, Kind
 from vicinal.core.timing import Timing
 from vicinal.live.harness import LiveCity, prepare, usable_cores
 from vicinal.live.scenario import Scene, Story
@@ -23,11 +25,23 @@ from vicinal.live.up import GATEWAY_PROCESS_BYTES
 from vicinal.recording.times import format_time
 from vicinal.site import paths
 from vicinal.site.files import write_atomic
+from vicinal.synth.stage import SUBSTATION_SHARE
 
-"""A folder in the site. The file WINDOW.f32 holds each sensor's true average, in the city's order."""
 GATEWAYS_PER_CORE, GATEWAYS_MAX = 50, 300
 HISTORY = 40
 LATE_EVERY = 3
+DARK_WINDOWS_MIN = 9
+DARK_GATEWAYS_MIN = 12
+"""In a small city more than the usual share die, so that most of a district is dark."""
+RULE = """[[rules]]
+name = "smoke"
+kind = "pm25"
+threshold = 55.5
+average_s = {0}
+duration_s = {0}
+clear_s = {0}
+"""
+"""The default smoke rule, with its minutes cut short."""
 WAIT_S = 15.0
 LINE = "  {:<31}{:<9}{:>9}{:>21}{:>9}{:>10}{:>9}"
 
@@ -40,11 +54,17 @@ def gateways_to_suit() -> int:
 
 
 def run(
-    folder: Path, gateways: int, minutes: float, seed: int, say: Callable[[str], None], window_s: int = 10
+    folder: Path,
+    gateways: int,
+    minutes: float,
+    look_minutes: float,
+    seed: int,
+    say: Callable[[str], None],
+    window_s: int = 10,
 ) -> None:
     """The outage starts with the story, and lasts `minutes`. Every third gateway in it delivers late."""
-    dark_windows = max(2, math.ceil(60 * minutes / window_s))
-    run_minutes = (dark_windows + 2) * window_s / 60
+    dark_windows = max(DARK_WINDOWS_MIN, math.ceil(60 * minutes / window_s))
+    run_minutes = (dark_windows + 1) * window_s / 60 + look_minutes
     story = prepare(
         folder,
         gateways,
@@ -54,10 +74,13 @@ def run(
         history=HISTORY,
         lead_in_s=10,
         open_reads=True,
+        dead_share=max(SUBSTATION_SHARE, min(DARK_GATEWAYS_MIN / gateways, 0.25)),
     )
     late, span = story.dark[::LATE_EVERY], (0, dark_windows)
     dead = tuple(gateway for gateway in story.dark if gateway not in late)
-    msgspec.structs.replace(story, dark=dead, dark_span=span, late=late, late_span=span).save(folder)
+    story = msgspec.structs.replace(story, dark=dead, dark_span=span, late=late, late_span=span)
+    msgspec.structs.replace(story, smoke_span=(0, 2 * dark_windows)).save(folder)
+    (folder / paths.ALERTS).write_text(RULE.format(2 * window_s))
     with LiveCity(folder) as live:
         city = live.site.plans[0].city
         say(
@@ -85,8 +108,10 @@ class _Narrator:
             for names in (self._story.late, self._story.dark)
         )
         darkest = np.argmax(np.bincount(city.district, late | dead) / np.bincount(city.district))
-        sensors = [int(np.flatnonzero(late & (city.kind == kind))[0]) for kind in Kind]
-        self._shown = pa.array([city.district_ids[darkest], *(city.sensor_ids[i] for i in sensors)])
+        sensor = int(np.flatnonzero(late & (city.kind == Kind.PM25))[0])
+        self._district = city.district_ids[darkest]
+        self._shown = pa.array([self._district, city.sensor_ids[sensor]])
+        self._told: set[str] = set()
         (live.site.path / paths.TRUTH).mkdir()
 
     def follow(self) -> None:
@@ -100,27 +125,48 @@ class _Narrator:
             if timing.start_s(window) == story.start_s:
                 self._say(
                     f"\nA substation fails. {len(story.dark)} adjacent gateways are killed, and "
-                    f"{len(story.late)} among them lose their uplink."
+                    f"{len(story.late)} among them lose their uplink. Wildfire smoke is drifting in.\n"
+                    f"District {self._district} is the darkest. Its smoke rule is at 55.5 µg/m³."
                 )
             agenda.run(timing.close_s(window))
             sleep_until(timing.close_s(window))
-            if timing.close_s(window) >= story.start_s:
-                if timing.close_s(window) == back_s:
-                    self._say("\nThe power is back. The gateways that were cut off deliver what they kept.")
+            if story.start_s <= timing.close_s(window) < back_s:
                 self._show_window(window)
-            if timing.close_s(window) == back_s:
+            elif timing.close_s(window) == back_s:
+                self._say("\nThe power is back. The gateways that were cut off deliver what they kept.")
                 self._show_replacements()
+                self._sum_up()
+            self._show_alerts(window)
+
+    def _show_alerts(self, window: int) -> None:
+        """Each step of the darkest district's alerts, once."""
+        with contextlib.suppress(NotPublished, Unavailable):
+            self._client.window(self._story.timing.start_s(window), scope="district", wait=WAIT_S)
+            answer = self._client.alerts(district=self._district, rule="smoke")
+            for alert in answer["warnings"] + answer["open"] + answer["past"]:
+                news = alert["type"] if alert.get("state", "open") == "open" else alert["state"]
+                if f"{alert['id']} {news}" not in self._told:
+                    self._told.add(f"{alert['id']} {news}")
+                    self._say(f"\n>>> {news.upper()}: {alert['summary']}")
+
+    def _sum_up(self) -> None:
         share = f"{self._held / self._estimates:.1%}" if self._estimates else "none"
         self._say(
             f"\nOf {self._estimates:,} estimates for silent sensors, {share} held the truth in their 95% "
             f"bounds. {self._unknown:,} more were published as unknown."
+        )
+        left_s = max(0, self._story.end_s - time.time())
+        self._say(
+            f"\nThe city runs for {left_s:.0f} s more, while the smoke fades. Ctrl-C ends it.\n"
+            f"Look at {self._live.site.reader_urls()[0]}/#district={self._district}&kind=pm25"
         )
 
     def _read(self, window: int) -> pa.Table:
         return self._client.window(self._story.timing.start_s(window), stat="avg", wait=WAIT_S)
 
     def _rows(self, table: pa.Table) -> list[Row]:
-        return sorted(table.filter(pc.is_in(table["id"], self._shown)).to_pylist(), key=_label)
+        rows = table.filter(pc.is_in(table["id"], self._shown)).to_pylist()
+        return sorted((row for row in rows if row["kind"] == "pm25"), key=_label)
 
     def _show_window(self, window: int) -> None:
         timing = self._story.timing
@@ -156,12 +202,10 @@ class _Narrator:
         self._table(window, rows)
 
     def _true(self, window: int, row: Row) -> float:
-        city, truth = self._city, self._truth[window]
+        city, truth, code = self._city, self._truth[window], DEFAULT_KINDS.by_name[row["kind"]].code
         if row["scope"] == "sensor":
-            return float(truth[city.sensor_index[row["id"]]])
-        members = (city.district == city.district_index[row["id"]]) & (
-            city.kind == KIND_BY_LABEL[row["kind"]]
-        )
+            return float(truth[city.key_index[row["id"], code]])
+        members = (city.district == city.district_index[row["id"]]) & (city.kind == code)
         return float(truth[members].mean())
 
     def _table(self, window: int, rows: list[Row]) -> None:

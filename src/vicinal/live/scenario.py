@@ -15,12 +15,14 @@ import numpy as np
 from vicinal.core.arrays import Bools, Floats
 from vicinal.core.city import City
 from vicinal.core.errors import InputError
+from vicinal.core.kinds import Kind
 from vicinal.core.timing import Timing
 from vicinal.recording.periods import Outage, Phase
 from vicinal.recording.source import Frame, window_range
 from vicinal.synth.noise import key_of, stir, uniform
 from vicinal.synth.scenarios import FIRST_DAY_S
 from vicinal.synth.stage import SUBSTATION_SHARE, adjacent_gateways
+from vicinal.synth.weather import Spell
 from vicinal.synth.world import World
 
 FILE = "story.json"
@@ -33,6 +35,7 @@ BURST_MAX = 5
 PEAK_S = 0.1
 """After a close: reports are pouring in, and the window is not yet published."""
 STALL_S = 20
+SMOKE_PEAK = 90.0
 
 
 class Story(msgspec.Struct, frozen=True):
@@ -56,6 +59,8 @@ class Story(msgspec.Struct, frozen=True):
     """The share of readings that never reach their gateway."""
     stall: bool = False
     """Whether every node is paused for `STALL_S`, a third of the way through."""
+    smoke_span: tuple[int, int] | None = None
+    """Wildfire smoke builds over the city, and fades."""
 
     def starting(self, start_s: float) -> "Story":
         """From the first window boundary that is not before `start_s`."""
@@ -149,13 +154,20 @@ class Scene:
 
     @cached_property
     def _world(self) -> World:
-        return World(self.city, self.story.seed)
+        story = self.story
+        span_s = [self._origin_s + story.timing.start_s(window) for window in story.smoke_span or ()]
+        smoke = [Spell(Kind.PM25, span_s[0], span_s[1], SMOKE_PEAK, SMOKE_PEAK / 10)] if span_s else []
+        return World(self.city, story.seed, sources=smoke)
+
+    @property
+    def _origin_s(self) -> int:
+        """The story's start on the weather's clock."""
+        return FIRST_DAY_S + 3600 * ((10 + 7 * self.story.seed) % 24)
 
     def truth(self, window: int) -> Floats:
         """(sensors, readings)"""
         timing, story = self.story.timing, self.story
-        origin_s = FIRST_DAY_S + 3600 * ((10 + 7 * story.seed) % 24)
-        from_s = origin_s + timing.start_s(window) - story.start_s
+        from_s = self._origin_s + timing.start_s(window) - story.start_s
         return self._world.readings(np.arange(len(self.city)), from_s, timing.window_s)[:, :: timing.period_s]
 
     def frame(self, window: int) -> Frame:

@@ -10,10 +10,11 @@ def command(
     gateways: Annotated[
         int | None, typer.Option(min=16, help="With 50 sensors each.", show_default="to suit this machine")
     ] = None,
-    minutes: Annotated[float, typer.Option(min=0, max=1440, help="How long the outage lasts.")] = 1,
+    minutes: Annotated[float, typer.Option(min=0, max=1440, help="How long the outage lasts.")] = 1.5,
+    look: Annotated[float, typer.Option(min=0, max=1440, help="Minutes to keep running afterwards.")] = 2,
     seed: Annotated[int, typer.Option(min=0, help="Picks the city, its weather and the outage.")] = 0,
 ) -> None:
-    """Start a synthetic city on this machine, kill gateways, and show what is published beside the truth."""
+    """Start a synthetic city, kill gateways as smoke drifts in, and show results beside the truth."""
     import contextlib
     import tempfile
 
@@ -26,4 +27,4 @@ def command(
         tempfile.TemporaryDirectory(prefix="vicinal-demo-") as folder,
     ):
         size = gateways or demo.gateways_to_suit()
-        demo.run(Path(folder), size, minutes, seed, lambda line: print(line, flush=True))
+        demo.run(Path(folder), size, minutes, look, seed, lambda line: print(line, flush=True))
