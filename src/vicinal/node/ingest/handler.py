@@ -147,7 +147,9 @@ class Ingest:
                 submission.detail = refusal = str(error)
             except Unavailable as error:
                 submission.detail = submission.detail or str(error)
-        self._note(batch, now_s, refusal and f"a report was refused: {refusal}")
+        self._note(
+            batch, now_s, f"a report was refused: {refusal}" if refusal else self._routes.trouble(batch)
+        )
 
     def _written(self, submission: _Submission, write: asyncio.Task[None]) -> None:
         places = submission.writes.pop(write)

@@ -13,7 +13,7 @@ from cachetools import LRUCache
 
 from vicinal.aio import Background
 from vicinal.core.errors import Damaged, InputError, Unavailable, VicinalError
-from vicinal.core.report import Assignment, Batch, Report
+from vicinal.core.report import FORMAT, Assignment, Batch, Report
 from vicinal.core.reportcheck import RosterFacts, check_origin
 from vicinal.core.roster import Roster
 from vicinal.site.cells import gateway_replicas
@@ -103,6 +103,15 @@ class Routes:
                 proof = site.gateway_proof()
                 return Assignment(listing.number, listing.first_window, route.roster(), links, proof, kinds)
         return None
+
+    def trouble(self, batch: Batch) -> str:
+        """Says so if the gateway's release is too old for its newest sensors, and so is never sent them."""
+        if batch.format < FORMAT and 0 < batch.plan < self._site.listing.number:
+            with suppress(Unavailable):
+                route = self.under(self._site.listing, batch.gateway)
+                if route and route.roster().format() > batch.format:
+                    return "upgrade this gateway: its release cannot take its new kinds of sensor"
+        return ""
 
     def under(self, configuration: Configuration, gateway: str) -> Route | None:
         if (routes := self._routes.get(configuration.listed_in)) is None:
