@@ -106,7 +106,7 @@ class Routes:
 
     def trouble(self, batch: Batch) -> str:
         """Says so if the gateway's release is too old for its newest sensors, and so is never sent them."""
-        if batch.format < FORMAT and 0 < batch.plan < self._site.listing.number:
+        if batch.format < FORMAT and 0 < batch.plan < self._site.newest.number:
             with suppress(Unavailable):
                 route = self.under(self._site.listing, batch.gateway)
                 if route and route.roster().format() > batch.format:
