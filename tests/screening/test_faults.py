@@ -106,3 +106,12 @@ def test_sensors_that_take_turns_to_report_witness_for_each_other():
     for window in range(31):
         block = town.publish(np.where(turn == window % 10, town.air() + 900 * (town.x == town.x[50]), np.nan))
     assert causes(block) == {50: Cause.APART}
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_faults_that_are_scattered_thickly_do_not_vouch_for_each_other(seed):
+    town = Town(seed=seed)
+    bad = town.rng.random(len(town.x)) < 0.1
+    block = town.publish(np.where(bad, town.rng.uniform(400, 1000, len(bad)), town.air()))
+    assert block.sensors.suspect[bad].mean() > 0.9
+    assert not block.sensors.suspect[~bad].any()

@@ -32,6 +32,8 @@ ROUGH = 4.0
 """The margin is at least this many of the window's usual spreads, though that at most doubles it."""
 ECHO = 3.0
 """A gap under this many of the witnesses' own spreads is echoed, and so not odd."""
+SKIRT = 0.15, 0.65
+"""The shares of a gross gap between which a witness shows that the rise fades."""
 ALIKE = 0.6
 """Neighbours within this many margins belong to one patch."""
 LINKS, QUORUM = 6, 4
@@ -106,6 +108,11 @@ class BuddyCheck:
         above = own - np.maximum(middle, usual)
         # One that reads as the network does may be just upwind of a plume, as a few of its witnesses are.
         below = np.where(own > usual - margin, ranked[start + count // 4], middle) - own
+        # A few witnesses that are as wild, with none in between, are more faults and no skirt.
+        wild = np.flatnonzero((above > GROSS * margin) & (spread > margin))
+        lift, gap = around[wild] - middle[wild, None], above[wild, None]
+        echoes, skirt = lift > SKIRT[0] * gap, lift < SKIRT[1] * gap
+        spread[wild[(3 * echoes.sum(axis=1) <= count[wild]) & ~(echoes & skirt).any(axis=1)]] = 0
         score = np.maximum(above, below) / np.maximum(margin, ECHO * spread)
         if len(x) <= 2 * QUORUM:
             # With too few witnesses for a median, it must stand twice as far from every one of them.
