@@ -22,6 +22,8 @@ from vicinal.schema.errors import Overloaded
 
 WORKERS = 2
 QUEUED_MAX = 32
+SECOND_AFTER_S = 0.2
+"""A worker holds every cell's sensors, so another starts only once a job has waited this long."""
 NICENESS = 5
 JOB_S_MAX = 600.0
 
@@ -69,6 +71,7 @@ class Workers:
         self._all = [Worker(site_path, data_dir) for _ in range(WORKERS)]
         self._background = Background()
         self._unstarted = list(self._all)
+        self._starting: asyncio.Task[None] | None = None
         self._idle: asyncio.LifoQueue[Worker] = asyncio.LifoQueue()
 
     def ready_one(self) -> None:
@@ -81,13 +84,14 @@ class Workers:
         """As `Worker.run`, in the first child that is free. A job that has begun is never cut short."""
         if self.queued >= QUEUED_MAX:
             raise Overloaded(f"{QUEUED_MAX} heavy reads are already waiting on this node")
-        if self._idle.empty() and self._unstarted:
-            self._add()
+        self.ready_one()
         self.queued += 1
+        impatience = asyncio.get_running_loop().call_later(SECOND_AFTER_S, self._add)
         try:
             worker = await self._idle.get()
         finally:
             self.queued -= 1
+            impatience.cancel()
         return await outcome(self._spawn(worker, job, *args, **kwargs))
 
     async def close(self) -> None:
@@ -96,7 +100,8 @@ class Workers:
 
     def _add(self) -> None:
         """A child takes jobs only once it is ready, so none waits for it while another falls idle."""
-        self._spawn(self._unstarted.pop(), _load_sensors)
+        if self._unstarted and (self._starting is None or self._starting.done()):
+            self._starting = self._spawn(self._unstarted.pop(), _load_sensors)
 
     def _spawn(
         self, worker: Worker, job: Callable[..., Result], *args: Any, **kwargs: Any

@@ -1,5 +1,6 @@
 """What a process needs at hand to turn stored blocks into answers: the site, its archives and its indexes."""
 
+from functools import lru_cache
 from pathlib import Path
 
 from vicinal.core.configuration import Name
@@ -11,6 +12,8 @@ from vicinal.results.selection import Box
 from vicinal.schema.errors import DamagedWindow
 from vicinal.site.site import Site
 from vicinal.storage.archive import Archive
+
+HOMES_KEPT = 4096
 
 
 class LocatingArchive(Archive):
@@ -37,6 +40,7 @@ class Catalog:
         self.data_dir = data_dir
         self._archives: dict[str, Archive] = {}
         self._indexes: dict[tuple[str, Name | None], Index] = {}
+        self._homes = lru_cache(HOMES_KEPT)(lambda _, scope, name: site.homes(scope, name))
 
     @property
     def kinds(self) -> Kinds:
@@ -56,6 +60,10 @@ class Catalog:
             index = next((each for each in kept.values() if each.layout is layout), None) or Index(layout)
             self._indexes = kept | {(cell, configuration): index}
         return index
+
+    def homes(self, scope: str, name: str) -> list[str]:
+        """`Site.homes`, remembered until the next configuration."""
+        return self._homes(len(self.site.configurations), scope, name)
 
     def last_name(self, cell: str) -> Name:
         """Of the newest configuration that has the cell. It may not be due yet."""

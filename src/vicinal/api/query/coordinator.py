@@ -82,11 +82,10 @@ class Coordinator:
 
     async def homes(self, scope: str, name: str) -> list[str]:
         """The cells that have ever had a sensor or district, newest first. That none has is confirmed too."""
-        site = self._catalog.site
-        if cells := site.homes(scope, name):
+        if cells := self._catalog.homes(scope, name):
             return cells
         await self.take_up_edits()
-        if cells := site.homes(scope, name):
+        if cells := self._catalog.homes(scope, name):
             return cells
         raise NotFound(f"there is no {scope} {name!r}")
 

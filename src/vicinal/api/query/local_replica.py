@@ -13,6 +13,7 @@ from operator import xor
 from typing import Any, ClassVar, TypeVar
 
 from cachetools import LRUCache
+from msgspec.structs import replace
 
 from vicinal.aio import Background, first_good
 from vicinal.api.query import remote, series
@@ -273,7 +274,7 @@ class LocalReplica:
             windows = await self._refresh(held, first, end, load)
             seen = await self._witnessed([self._claim_of(window, held[window][0]) for window in windows])
             return [held[window][1] for window in itertools.compress(windows, seen) if held[window][1]]
-        key = (self.cell, request.scope, request.ids, request.selection)
+        key = (self.cell, replace(request, first=0, end=0))
         known = {w: rows for w, rows in self._series_seen.get(key, {}).items() if first <= w < end}
         self._series_seen[key] = held = await self._each(first, end, load, known)
         return [rows for _, rows in held.values() if rows]
