@@ -110,10 +110,13 @@ def processes_of(site):
 
 
 def core_s(site):
+    """Leaves out the building of hourly sums, which has the lowest priority."""
     total = 0.0
     for process in (process for node in processes_of(site).values() for process in node):
         with contextlib.suppress(psutil.Error):
-            total += sum(process.cpu_times()[:4])
+            total += sum(process.cpu_times()[:2]) * (
+                process.nice() < 19 or "worker_main" not in str(process.cmdline())
+            )
     return total
 
 
@@ -141,7 +144,7 @@ def main():
     options = parser.parse_args()
     shares = [
         (rate / count, new)
-        for rate, new, most in ((options.kept, False, 4000), (options.new, True, 1500))
+        for rate, new, most in ((options.kept, False, 4000), (options.new, True, 750))
         for count in [int(-(-rate // most))]
         for _ in range(count)
     ]

@@ -2,8 +2,8 @@
 
     python benchmarks/api/stage.py DIR [--gateways 800] [--hours 720] [--sensor-hours 25] [--cores C]
 
-The history is eight minutes of the substation scenario, repeated up to now. Beyond `--sensor-hours` it holds
-only districts, to spare the disk. No gateways run, so new windows are unknown.
+The history is eight minutes of the substation scenario, repeated up to now. Beyond `--sensor-hours` its
+sensors are blank, to spare the disk. No gateways run, so new windows are unknown.
 """
 
 import argparse
@@ -18,6 +18,7 @@ import time
 from pathlib import Path
 
 import msgspec
+import numpy as np
 
 from vicinal.replay.run import Replay
 from vicinal.replication.store import SPAN, Value
@@ -37,13 +38,15 @@ def make_site(path, gateways, hours, sensor_hours):
     replay = Replay(scenario, site.settings.timing, layouts=[site.layout(cell.id, None)], workers=2)
     samples = [each for each in replay if each.previous is None]
     small = dataclasses.replace(
-        samples[0].block, sensors=_no_rows(samples[0].block.sensors), evidence=[], holes=[]
+        samples[0].block, sensors=samples[0].block.sensors.take(np.arange(1)), evidence=[], holes=[]
     )
+
+    stub = codec.encode(dataclasses.replace(small, sensors=_blank(samples[0].block.sensors)))[1]
 
     def value(window, with_sensors):
         sample = samples[window % len(samples)]
         summary = dataclasses.replace(sample.block.summary, window=window, alerts=b"")
-        head, stub = codec.encode(dataclasses.replace(small, summary=summary))
+        head, _ = codec.encode(dataclasses.replace(small, summary=summary))
         return Value(window, 1, b"", head, sample.detail if with_sensors else stub)
 
     async def fill():
@@ -59,8 +62,8 @@ def make_site(path, gateways, hours, sensor_hours):
         shutil.copytree(site.data_dir("n1"), site.data_dir(name))
 
 
-def _no_rows(rows):
-    return dataclasses.replace(rows, **{name: getattr(rows, name)[:1] for name in SENSOR_COLUMNS})
+def _blank(rows):
+    return dataclasses.replace(rows, **{name: np.zeros_like(getattr(rows, name)) for name in SENSOR_COLUMNS})
 
 
 def main():

@@ -155,21 +155,35 @@ def decode(summary: bytes, detail: bytes) -> Block:
         list(map(Evidence, *map(_unpack_lists, stored.evidence))),
         unpack(stored.imputed_variance),
         Observations(**_unpack_fields(stored.outside)),
-        {view: _unpack_overlay(stored, view, sensors) for view in stored.overlays},
+        {view: _unpack_overlay(*each, sensors) for view, each in stored.overlays.items()},
         holes[len(stored.holes) :],
         Standing(**_unpack_fields(stored.standing)) if stored.standing else NO_STANDING,
     )
 
 
+class PackedSensors:
+    """A block's sensor rows, decompressed but still packed, so that a few are quick to pick out."""
+
+    def __init__(self, detail: bytes) -> None:
+        stored = _unwrap(detail, _Detail)
+        self._columns = {name: stored.sensors.pop(name) for name in SENSOR_COLUMNS}
+        self._shared = _unpack_fields(stored.sensors)
+        self._overlays = stored.overlays
+        self.size = sum(len(column.planes) + len(column.unusual) for column in self._columns.values())
+
+    def decode(self, rows: Ints | None, view: View = View.READ) -> SensorRows:
+        """Only these rows, in this order, or with None all."""
+        own: dict[str, Any] = {
+            n: unpack(each) if rows is None else unpack_at(each, rows) for n, each in self._columns.items()
+        }
+        sensors = SensorRows(**self._shared, **own)
+        if view not in self._overlays:
+            return sensors
+        return _unpack_overlay(*self._overlays[view], sensors).over(sensors, rows)
+
+
 def decode_sensors(detail: bytes, rows: Ints | None, view: View = View.READ) -> SensorRows:
-    """Only these sensor rows, in this order, or with None all."""
-    stored = _unwrap(detail, _Detail)
-    columns: dict[str, Any] = {
-        name: unpack_at(column, rows) if name in SENSOR_COLUMNS and rows is not None else unpack(column)
-        for name, column in stored.sensors.items()
-    }
-    sensors = SensorRows(**columns)
-    return _unpack_overlay(stored, view, sensors).over(sensors, rows) if view in stored.overlays else sensors
+    return PackedSensors(detail).decode(rows, view)
 
 
 def _pack_fields(arrays: Any, names: Iterable[str] | None = None) -> Columns:
@@ -185,8 +199,7 @@ def _unpack_fields(columns: Columns) -> dict[str, Any]:
     return {name: unpack(column) for name, column in columns.items()}
 
 
-def _unpack_overlay(stored: _Detail, view: View, sensors: SensorRows) -> Overlay:
-    rows, columns = stored.overlays[view]
+def _unpack_overlay(rows: _Lists, columns: Columns, sensors: SensorRows) -> Overlay:
     return Overlay(_unpack_lists(rows)[0], replace(sensors, **_unpack_fields(columns)))
 
 

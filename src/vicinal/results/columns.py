@@ -8,6 +8,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 PROBES = 15
+ONE_BY_ONE = 12
+"""So few entries are picked out quicker without NumPy."""
 FEW = 2000
 """With fewer entries than this, one transposed copy is quicker than a copy for each plane."""
 
@@ -50,6 +52,8 @@ def unpack(column: Column) -> NDArray[Any]:
 
 def unpack_at(column: Column, at: NDArray[Any]) -> NDArray[Any]:
     """`unpack(column)[at]` for a flat column, without the work of the other entries."""
+    if len(at) <= ONE_BY_ONE:
+        return np.frombuffer(bytearray().join([_entry(column, each) for each in at.tolist()]), column.dtype)
     width = np.dtype(column.dtype).itemsize
     planes = np.frombuffer(column.planes, np.uint8).reshape(width, -1)
     bits = np.full(len(at), column.usual or 0, f"<u{width}")
@@ -63,6 +67,15 @@ def unpack_at(column: Column, at: NDArray[Any]) -> NDArray[Any]:
             place = np.bitwise_count(flags).cumsum()[byte] - np.bitwise_count(flags[byte] & (255 >> bit))
             bits.view(np.uint8).reshape(-1, width)[stored] = planes[:, place[stored]].T
     return bits.view(column.dtype)
+
+
+def _entry(column: Column, at: int) -> bytes:
+    width, flags = int(column.dtype[2:]), column.unusual
+    if column.usual is not None:
+        if not flags or not flags[at >> 3] & (128 >> (at & 7)):
+            return column.usual.to_bytes(width, "little")
+        at = (int.from_bytes(flags[: (at >> 3) + 1]) >> (8 - (at & 7))).bit_count()
+    return column.planes[at :: len(column.planes) // width]
 
 
 def rounded_up(spread: NDArray[Any]) -> NDArray[np.float32]:

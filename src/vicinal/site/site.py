@@ -302,7 +302,7 @@ class Site:
         site.extend(configurations)
         site._layouts, site._of_cells = self._layouts, self._of_cells
         for cell in site.newest.cells:
-            _ = site.layout(cell.id, site.newest.name).city.key_index
+            site.layout(cell.id, site.newest.name)
         site.newest.district_of("")
         return site
 

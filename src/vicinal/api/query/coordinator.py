@@ -40,8 +40,8 @@ BORROW_S = 2.0
 """How long a peer that answered first stays ahead of this node's own replica."""
 FOLLOW_S = 5.0
 QUIET_S = 0.5
-FLOOR_S = 1.0
-"""How long it is taken for granted that all of a cell can be confirmed. A mistake costs only a refusal."""
+FLOOR_S = 0.25
+"""How long an answer that all of a cell can be confirmed stands. A mistake costs only a refusal or a wait."""
 WINDOW_GATHER_S = 0.005
 
 Item = TypeVar("Item")
@@ -176,7 +176,7 @@ class Coordinator:
         With a `turn`, it begins that many replicas further on.
         """
         if isinstance(request, Heavy):
-            await self.newest(cell)
+            await self.floor(cell)
         refusals: list[Unavailable] = []
 
         async def put(source: str) -> tuple[str, float, Any]:
@@ -198,7 +198,7 @@ class Coordinator:
         except (TimeoutError, Unavailable):
             late = Unavailable(f"no majority confirmed cell {cell} in {request.deadline_s:g} s")
             raise next(iter(refusals), late) from None
-        if not isinstance(request, Pulse | Heavy | Floor):
+        if not isinstance(request, Pulse | Heavy):
             self._pace.note(asked_s, time.monotonic())
             if source != sources[0]:
                 self._first_choice[cell] = (source, time.monotonic())
@@ -220,7 +220,7 @@ class Coordinator:
         if self._name in replicas and time.monotonic() - chosen_s > BORROW_S:
             chosen = self._name
         at = (turn + (replicas.index(chosen) if chosen else sum(self._name.encode()))) % len(replicas)
-        return [*replicas[at:], *replicas[:at]]
+        return sorted([*replicas[at:], *replicas[:at]], key=self.quorum.lags)
 
     def _join(self, cell: str, window: int | None, detail: bool) -> Awaitable[Entry | None]:
         if (rounds := self._rounds.get((cell, window))) is None:

@@ -45,7 +45,7 @@ from vicinal.storage.archive import Archive
 
 RETRY_S = (0.002, 0.005, 0.01, 0.01, 0.02, 0.02, 0.05, 0.05, 0.1, 0.1, 0.1, 0.2, 0.2, 0.2, 0.2, 0.2)
 SPLIT = 8
-JOB_WINDOWS = 60
+JOB_WINDOWS = 120
 WITNESS_S = 1.0
 SERIES_BYTES_MAX = 32 << 20
 ROW_BYTES, KEY_BYTES = 200, 500

@@ -34,12 +34,15 @@ class Quorum:
         self.confirm = self._rounds.join
         """Whether a majority held exactly what the claim says, after this call."""
 
+    def lags(self, node: str) -> bool:
+        return node in self._lagged_s and self._lagged_s[node] > time.monotonic() - SHUN_S
+
     def close(self) -> None:
         self._rounds.close()
 
     async def _round(self, claims: list[Claim]) -> list[bool]:
         now_s = time.monotonic()
-        shunned = {node: at_s for node, at_s in self._lagged_s.items() if at_s > now_s - SHUN_S}
+        shunned = {node: at_s for node, at_s in self._lagged_s.items() if self.lags(node)}
         undecided = {
             claim: sorted(
                 self._catalog.site.cell(claim.cell).replicas,

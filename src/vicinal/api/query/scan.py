@@ -1,21 +1,38 @@
 """Reads a few rows from each of many stored blocks. Runs in a worker."""
 
 import itertools
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Hashable, Iterator
 from dataclasses import dataclass, replace
+from typing import NamedTuple
 
 import numpy as np
+from cachetools import LRUCache
 
 from vicinal.api.query.catalog import Catalog
 from vicinal.core.arrays import Ints
 from vicinal.core.configuration import Name
 from vicinal.results.block import SENSOR_COLUMNS, DistrictRows, SensorRows, View
-from vicinal.results.codec import decode_configuration, decode_districts, decode_sensors
+from vicinal.results.codec import PackedSensors, decode_configuration, decode_districts
 from vicinal.results.index import Index
 
+RECENT_BYTES_MAX = 128 << 20
+"""Room for an hour of a full cell's sensors."""
 DISTRICT_COLUMNS = ["mean", "count", "reason", "suspect", "version", "offsets", "fleeting_sd"]
 
 Part = SensorRows | DistrictRows
+
+
+class _Opened(NamedTuple):
+    window: int
+    serial: int
+    configuration: Name | None
+    format: int
+    """Only newer blocks have limits."""
+    rows: PackedSensors | DistrictRows
+    size: int
+
+
+_recent: LRUCache[Hashable, _Opened] = LRUCache(RECENT_BYTES_MAX, lambda block: block.size)
 
 
 @dataclass(frozen=True)
@@ -41,23 +58,45 @@ def scan(
     choose: Callable[[Index], Ints] | None,
 ) -> Iterator[Run]:
     """`windows` must be in order. Those that are not on this disk are left out. No `choose` takes all."""
-    archive, wanted = catalog.archive(cell), set(windows)
-    blocks: Iterator[tuple[int, int, bytes, bytes]]
-    if scope == "sensor":
-        values = filter(None, map(archive.value, windows))
-        blocks = ((value.window, value.serial, value.summary, value.detail) for value in values)
-    else:
-        summaries = archive.summaries(windows[0], windows[-1] + 1) if windows else []
-        blocks = ((*each, b"") for each in summaries if each[0] in wanted)
-    # The first byte is the format, as only newer blocks have limits.
-    for (name, _), run in itertools.groupby(blocks, lambda b: (decode_configuration(b[2]), b[2][0])):
+    blocks = _blocks(catalog, cell, scope, view, windows, keep=choose is not None)
+    for (name, _), run in itertools.groupby(blocks, lambda block: (block.configuration, block.format)):
         index = catalog.index(cell, name)
         chosen, serials, parts = choose(index) if choose else None, {}, list[Part]()
-        for window, serial, summary, detail in run:
-            serials[window] = serial
-            parts.append(decode_sensors(detail, chosen, view) if detail else decode_districts(summary, view))
+        for block in run:
+            serials[block.window], held = block.serial, block.rows
+            parts.append(held.decode(chosen, view) if isinstance(held, PackedSensors) else held)
         rows = np.arange(len(index.owner[scope])) if chosen is None else chosen
         yield Run(name, index, rows, serials, _joined(parts, rows))
+
+
+def _blocks(
+    catalog: Catalog, cell: str, scope: str, view: View, windows: list[int], keep: bool
+) -> Iterator[_Opened]:
+    archive, kind = catalog.archive(cell), view if scope == "district" else None
+    serials = archive.serials(windows[0], windows[-1] + 1) if windows else {}
+    known = {
+        window: _recent.get((cell, kind, window, serials[window])) for window in windows if window in serials
+    }
+    missing = [window for window, block in known.items() if block is None]
+    summaries = (
+        {row[0]: row for row in archive.summaries(missing[0], missing[-1] + 1)} if missing and kind else {}
+    )
+    for window, block in known.items():
+        if block is None:
+            if window in summaries:
+                block = _opened(*summaries[window], decode_districts(summaries[window][2], view))
+            elif kind is None and (value := archive.value(window)):
+                block = _opened(window, value.serial, value.summary, PackedSensors(value.detail))
+            else:
+                continue
+            if keep:
+                _recent[cell, kind, window, block.serial] = block
+        yield block
+
+
+def _opened(window: int, serial: int, summary: bytes, rows: PackedSensors | DistrictRows) -> _Opened:
+    size = rows.size if isinstance(rows, PackedSensors) else 2 * rows.offsets.nbytes
+    return _Opened(window, serial, decode_configuration(summary), summary[0], rows, size + 4096)
 
 
 def _joined(parts: list[Part], rows: Ints) -> Part:
