@@ -21,7 +21,7 @@ class CellIntake(Intake):
         self._gateways: tuple[Set[str], Set[str]] = frozenset(), frozenset()
         self._others: list[tuple[str, ...]] = []
         """The replicas of each cell that shares gateways with this one, and is on other nodes."""
-        self.cells = sum(seat.node in cell.replicas for cell in site.plan_at(seat.first_window).cells)
+        self.cells = sum(site.span(cell.id)[0] == seat.first_window for cell in site.cells_of(seat.node))
 
     def gateways(self, window: int) -> tuple[Set[str], Set[str]]:
         cells = self._site.due(window).cells

@@ -86,7 +86,7 @@ class LifelongBuilder:
         site, begins = self._site, replica.seat.first_window
         ours = site.cell(replica.seat.cell)
         since = max(replica.ledger.newest_window, begins) - self.worker.history_windows
-        earlier = [cell for plan in site.plans if plan.first_window < begins for cell in plan.cells]
+        earlier = [site.cell(c.id) for plan in site.plans if plan.first_window < begins for c in plan.cells]
         owed = {
             cell.id: max(since, site.span(cell.id)[0])
             for cell in earlier
