@@ -208,7 +208,7 @@ class Node:
             gateways=self._ingest.gateway_statuses(),
             problems=problems,
             warnings=self._registry.warnings,
-            counters=dict(self._ingest.counters),
+            counters={**self._ingest.counters, **self._server.counters},
             clock_agreed=agreed_s is not None,
             receivers=self._notifier.receivers(),
         )

@@ -11,7 +11,7 @@ import resource
 import selectors
 import socket
 import ssl
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -36,8 +36,7 @@ HELLO_S = 18.0
 FIRST_REQUEST_S = 0.1
 """Allowed for a gateway to send its report after a handshake."""
 UNPROVEN_S = 15.0
-UNPROVEN_MAX = 4096
-"""Connections that have shown no token yet. Past this, the oldest is closed."""
+"""A connection must show a token within this. In a crowd it may not, as its gateway has used another."""
 IDLE_S = 600.0
 SWEEP_S = 2.0
 READ_BYTES = 1 << 14
@@ -145,6 +144,7 @@ class GatewayServer:
         self._files_max = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
         self._streams_max = self._files_max - min(FILES_SPARE, self._files_max // 2)
         self._short_s = float("-inf")
+        self.counters = Counter(link_connections=0, link_handshakes=0, link_evictions=0)
         self._sweeper = self._loop.call_later(SWEEP_S, self._sweep)
         for listening in self._listening:
             listening.setblocking(False)
@@ -212,8 +212,6 @@ class GatewayServer:
     def _admit(self, stream: Stream) -> None:
         stream.used_s = monotonic()
         self._unproven[stream] = None
-        if len(self._unproven) > UNPROVEN_MAX:
-            next(iter(self._unproven)).abort()
 
     def _accept(self, listening: socket.socket) -> None:
         for _ in range(ACCEPTS_MAX):
@@ -226,19 +224,21 @@ class GatewayServer:
                 return
             if len(self._hellos) + len(self._unproven) + len(self._proven) >= self._streams_max:
                 self._evict()
+            self.counters["link_connections"] += 1
             client.setblocking(False)
             stream = Stream(self, client)
             self._selector.register(client.fileno(), selectors.EVENT_READ, stream)
             self._admit(stream)
 
     def _evict(self) -> None:
-        """Gateways keep a spare connection to a second node. It is idle for minutes, so it goes first."""
-        oldest = [next(iter(streams)) for streams in (self._hellos, self._unproven, self._proven) if streams]
-        if stream := min(oldest, key=attrgetter("used_s"), default=None):
+        """Closes a client that has cost nothing yet, or else the idlest: a gateway's spare connection."""
+        self.counters["link_evictions"] += 1
+        oldest = [next(iter(streams)) for streams in (self._unproven, self._proven) if streams]
+        if len(self._hellos) > CROWD or (self._hellos and not oldest):
+            self._hellos.popleft().abort()
+        elif stream := min(oldest, key=attrgetter("used_s"), default=None):
             if stream in self._proven and monotonic() - stream.used_s < IN_USE_S:
                 self._short_s = monotonic()
-            elif self._hellos and stream is self._hellos[0]:
-                self._hellos.popleft()
             stream.abort()
 
     def _wake(self) -> None:
@@ -328,12 +328,15 @@ class GatewayServer:
         if secure.getpeercert(binary_form=True):
             log.error("refusing a node or `vicinal` command of an older release; upgrade it too")
             raise ConnectionRefusedError
+        self.counters["link_handshakes"] += 1
         stream.receiver = self._receiver(stream)
 
     def _sweep(self) -> None:
         self._sweeper, now_s = self._loop.call_later(SWEEP_S, self._sweep), monotonic()
         while self._hellos and now_s - self._hellos[0].used_s > HELLO_S:
             self._hellos.popleft().abort()
+        if self.crowded():
+            return
         if now_s - self._read_until_s > SWEEP_S and (self._readable or self._selector.select(0)):
             return  # This process was held up, so the silence may be its own.
         for streams, limit_s in ((self._unproven, UNPROVEN_S), (self._proven, IDLE_S)):
