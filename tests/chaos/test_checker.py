@@ -310,6 +310,12 @@ def forgets_a_first_version(record):
     record.add(Ask.FIRST, "n1", FINAL_S, rows(WINDOW, True), WINDOW)
 
 
+def never_settles_an_opening(record):
+    page = alerts(FINAL_S, open_ids=["b"], closed_ids=["a"])
+    page["open"][0]["provisional"] = True
+    record.answers.append(Answer(Ask.ALERTS, "n3", FINAL_S + 4, page))
+
+
 SPOILERS = {
     Promise.FIRST: [forgets_a_first_version],
     Promise.TOLD: [
@@ -339,6 +345,7 @@ SPOILERS = {
     Promise.FEED: [keeps_a_revision_from_the_feed, feeds_versions_backwards],
     Promise.ALERTS: [
         reopens_an_alert,
+        never_settles_an_opening,
         renames_an_alert,
         forgets_an_alert,
         leaves_an_open_alert_off_a_page,

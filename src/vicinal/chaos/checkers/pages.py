@@ -48,6 +48,10 @@ def no_alert_vanishes(
                 findings.broke(Promise.ALERTS, f"{read}: {alert.id} has vanished from its page")
             elif alert.closed and listed[alert.id] != alert:
                 findings.broke(Promise.ALERTS, f"{read}: {listed[alert.id]} contradicts {alert}")
+        for alert in (alert for alert in page.alerts if alert.provisional):
+            findings.evidence["provisional alerts read"] += 1
+            if read.asked_s >= final_s:
+                findings.broke(Promise.ALERTS, f"{read}: {alert.id} is still provisional in the end")
     findings.evidence["reads of alerts"] = len(pages)
     whole = {r.node for r, page in pages if r.asked_s >= final_s and not (page.next or page.unavailable)}
     if lacking := sorted(set(nodes) - whole):
