@@ -90,7 +90,7 @@ def test_an_edit_stores_and_lays_out_only_what_it_changes(site):
     first, second, _ = (cell.id for cell in site.newest.cells)
     before = {cell: site.layout(cell, None) for cell in (first, second)}
     append(site.path / "alerts.toml", "default_rules = ['smoke']")
-    assert decide(site, 5).differences == ["Rules removed: 3 (dense-smoke, extreme-heat, heat)"]
+    assert decide(site, 5).lines == ["Rules removed: 3 (dense-smoke, extreme-heat, heat)"]
     assert files_in(site.path / "plans") == {"000001.plan", "000001.city", "000002.plan"}
     assert all(site.layout(cell, site.newest.name) is layout for cell, layout in before.items())
     assert [site.due(window).number for window in (4, 5)] == [1, 2]
@@ -117,7 +117,7 @@ def test_kinds_keep_their_codes_and_reach_the_gateways_that_need_them(site):
     listed = rows(site) | {"vane": ["g0", rows(site)["s0"][1], wind, 50.0, 4.0]}
     decide(site, 1, city_of(listed))
     append(site.path / "site.toml", "\n[kinds.argon]\nunit = '%'\nrange = [0, 100]\n")
-    assert decide(site, 2).differences == ["Kinds added: 1 (argon)"]
+    assert decide(site, 2).lines == ["Kinds added: 1 (argon)"]
     assert (site.shared.kinds[wind].name, site.shared.kinds[wind + 1].name) == ("wind", "argon")
     enrolment.update_gateways(site)
     assert GatewayFile.load(site.path, "g0").kind_table[wind].name == "wind"
@@ -138,7 +138,7 @@ def test_a_correction_holds_until_the_date_of_the_next(site):
     assert [[each[at] for each in configuration.correction(w)] for w in (99, 100)] == [[0.5, 1], [0.7, 2]]
     assert np.count_nonzero(configuration.correction(100)[1]) == 1
     assert site.of_cell(cell, None).correction(100) is None
-    assert proposed(site, city, (Correction("s1", Kind.PM25, 1000, 0.7, 2),)).differences == []
+    assert proposed(site, city, (Correction("s1", Kind.PM25, 1000, 0.7, 2),)).lines == []
     with pytest.raises(InputError, match="no gain"):
         proposed(site, city, (Correction("s1", Kind.NOISE, 0, 2),))
 
@@ -167,4 +167,4 @@ def test_history_is_never_deleted_as_a_side_effect(site):
     settings.write_text(settings.read_text().replace("# retention_days = 400", "retention_days = 40"))
     with pytest.raises(InputError, match="shortens the retention"):
         proposed(site, site.newest.city)
-    assert proposed(site).differences == ["retention_days: 40, in place of unset"]
+    assert proposed(site).lines == ["retention_days: 40, in place of unset"]

@@ -8,8 +8,9 @@ from pathlib import Path
 
 import msgspec
 
-from vicinal.admin.changes import Change, Request, describe_settings, some, work_out
+from vicinal.admin.changes import Change, Request, work_out
 from vicinal.admin.client import AdminClient, connected
+from vicinal.admin.differences import describe_settings, some
 from vicinal.aio import monotonic_s
 from vicinal.core.configuration import SharedSettings
 from vicinal.core.errors import InputError, Unavailable
@@ -134,7 +135,7 @@ def _describe(site: Site, request: Request, news: dict[str, News], say: Say) -> 
     else:
         wanted = wanted_settings(site.path, site.settings, in_force)
     change = work_out(site, request, in_force, wanted)
-    differences = change.differences + [
+    differences = change.lines + [
         f"On {name}, which has settings of its own: {line}"
         for name, theirs in held.items()
         for line in describe_settings(theirs, in_force)

@@ -69,7 +69,7 @@ def edited_cells(as_cut: Sequence[Cell], old: Configuration, city: City, sensors
     """
     home = {district: at for at, cell in enumerate(old.cells) for district in cell.districts}
     if len(old.cells) > 1:
-        was_in = old.retired | _district_of_each(old.city)
+        was_in = districts_ever(old)
         for sensor, district in zip(city.sensor_ids, _names(city.district_ids, city.district), strict=True):
             if sensor in was_in and home.setdefault(district, home[was_in[sensor]]) != home[was_in[sensor]]:
                 raise NeedsRecut(f"sensor {sensor!r} goes to a district of another cell")
@@ -90,8 +90,12 @@ def edited_cells(as_cut: Sequence[Cell], old: Configuration, city: City, sensors
     return cells
 
 
-def _district_of_each(city: City) -> dict[str, str]:
-    return dict(zip(city.sensor_ids, _names(city.district_ids, city.district), strict=True))
+def districts_ever(configuration: Configuration) -> dict[str, str]:
+    """The last district of every sensor that has been listed since the recut."""
+    city = configuration.city
+    return configuration.retired | dict(
+        zip(city.sensor_ids, _names(city.district_ids, city.district), strict=True)
+    )
 
 
 def _with_gateways(city: City, cells: Sequence[Cell]) -> list[Cell]:

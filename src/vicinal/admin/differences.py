@@ -1,0 +1,85 @@
+"""Says how two configurations differ, with a line for each kind of difference."""
+
+from collections.abc import Collection, Mapping, Sequence
+from typing import Any
+
+import msgspec
+
+from vicinal.core.city import City
+from vicinal.core.configuration import Correction, SharedSettings
+
+NAMED_MAX = 5
+Found = dict[str, Collection[str]]
+"""The names that each kind of difference concerns."""
+
+
+def lines_of(found: Found) -> list[str]:
+    return [f"{what}: {len(names):,} ({some(names)})" for what, names in found.items() if names]
+
+
+def some(names: Collection[str]) -> str:
+    shown = [name if name.isprintable() else repr(name) for name in sorted(names)[:NAMED_MAX]]
+    return ", ".join(shown) + (", ..." if len(names) > NAMED_MAX else "")
+
+
+def of_members(what: str, old: Collection[str], new: Collection[str]) -> Found:
+    return {f"{what} added": set(new) - set(old), f"{what} retired": set(old) - set(new)}
+
+
+def of_mappings(what: str, old: Mapping[str, Any], new: Mapping[str, Any]) -> Found:
+    return {
+        f"{what} added": new.keys() - old.keys(),
+        f"{what} changed": [name for name in new if old.get(name, new[name]) != new[name]],
+        f"{what} removed": old.keys() - new.keys(),
+    }
+
+
+def of_cities(old_city: City, new_city: City) -> Found:
+    old, new = _sensors(old_city), _sensors(new_city)
+    found = of_members("Sensors", old, new)
+    found |= of_members("Gateways", old_city.gateway_ids, new_city.gateway_ids)
+    found |= of_members("Districts", old_city.district_ids, new_city.district_ids)
+    altered = [name for name, rows in new.items() if old.get(name, rows) != rows]
+    for at, what in enumerate(["of another kind", "on another gateway", "in another district", "moved"]):
+        found[f"Sensors {what}"] = [
+            name for name in altered if {row[at] for row in old[name]} != {row[at] for row in new[name]}
+        ]
+    found["Sensors changed"] = set(altered).difference(*found.values())
+    return found
+
+
+def of_corrections(old: Sequence[Correction], new: Sequence[Correction]) -> Found:
+    return of_mappings("Gains and offsets", _by_sensor(old), _by_sensor(new))
+
+
+def describe_settings(old: SharedSettings, new: SharedSettings) -> list[str]:
+    rules = [{rule.name: rule for rule in each.rules} for each in (old, new)]
+    mutes = [{f"{mute.target} {mute.id}": mute for mute in each.mutes} for each in (old, new)]
+    found = of_mappings("Kinds", old.kinds.by_name, new.kinds.by_name)
+    found |= of_mappings("Rules", *rules) | of_mappings("Mutes", *mutes)
+    if rules[0] == rules[1] and old.rules != new.rules:
+        found["Rules in another order"] = rules[1]
+    lines = lines_of(found)
+    for name in ("lateness_days", "retention_days", "simulated"):
+        before, after = (msgspec.json.encode(getattr(each, name)).decode() for each in (old, new))
+        if before != after:
+            lines.append(f"{name}: {after}, in place of {before}".replace("null", "unset"))
+    return lines
+
+
+def _sensors(city: City) -> dict[str, list[tuple[Any, ...]]]:
+    """By id: the kind, gateway, district and position of each of its sensors."""
+    gateways = map(city.gateway_ids.__getitem__, city.gateway.tolist())
+    districts = map(city.district_ids.__getitem__, city.district.tolist())
+    places = zip(city.lat.tolist(), city.lon.tolist(), strict=True)
+    rows: dict[str, list[tuple[Any, ...]]] = {}
+    for name, *row in zip(city.sensor_ids, city.kind.tolist(), gateways, districts, places, strict=True):
+        rows[name] = sorted([*rows[name], tuple(row)]) if name in rows else [tuple(row)]
+    return rows
+
+
+def _by_sensor(corrections: Sequence[Correction]) -> dict[str, list[Correction]]:
+    found: dict[str, list[Correction]] = {}
+    for each in corrections:
+        found.setdefault(each.sensor, []).append(each)
+    return found
