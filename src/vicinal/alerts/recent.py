@@ -30,7 +30,7 @@ class Saw(IntFlag):
     IDLE = 4
     READINGS = 8
     RAPID = 16
-    """Some sensor gave several readings."""
+    """Its sensors report in every window."""
     SIMULATED = 32
 
 
@@ -107,19 +107,22 @@ class Recent:
         slots, noted = self._back(window, cadence)
         rows = np.vstack([_row_flags(sample), self._rows[slots[noted]]])
         districts = np.vstack([_district_flags(sample), self._districts[slots[noted]]])
-        heard = Saw.SEEN | Saw.READINGS
-        patience = np.where((rows & Saw.RAPID.value).any(0), dark_after, cadence)
-        blind, unseen = (_since(rows, rows & flags.value > 0) for flags in (Saw.SEEN | Saw.IDLE, Saw.SEEN))
-        unheard = _since(rows, rows & heard.value == heard.value)
         silent = _since(districts, districts & Saw.READINGS.value > 0)
-        lacking = (silent[self.row_district] >= lag) | (blind >= lag) | (2 * unheard >= patience)
         dark = silent >= dark_after
-        dark[self.row_district[(blind >= dark_after) | (unseen >= patience)]] = True
         # The newest windows may still be on their way, so sight is judged a little before them.
         lately = slice(lag - 1, lag - 1 + dark_after)
-        bright = (districts[lately] & Saw.READINGS.value > 0).all(0) & (silent < lag) & ~dark
-        sighted = (rows[lately] & (Saw.SEEN | Saw.IDLE).value > 0).all(0) & (2 * unseen < patience)
-        bright[self.row_district[~sighted | (blind >= lag)]] = False
+        bright = (districts[lately] & Saw.READINGS.value > 0).all(0) & (silent < lag)
+        # A row whose sensors are slow may go a long while between values.
+        rapid, heard, sighted = (rows & Saw.RAPID.value).any(0), Saw.SEEN | Saw.READINGS, Saw.SEEN | Saw.IDLE
+        patience = np.where(rapid, dark_after, cadence)
+        unseen, unheard = (
+            _since(rows, rows & Saw.SEEN.value > 0),
+            _since(rows, rows & heard.value == heard.value),
+        )
+        lacking = (silent[self.row_district] >= lag) | (2 * unheard >= patience)
+        dark[self.row_district[unseen >= patience]] = True
+        patchy = rapid & ~(rows[lately] & sighted.value > 0).all(0)
+        bright[self.row_district[patchy | (2 * unseen >= patience)]] = False
         read = rows & Saw.READINGS.value > 0
         last = read.argmax(0)
         made_up = rows[last, np.arange(len(last))] & Saw.SIMULATED.value > 0
@@ -148,7 +151,7 @@ def _row_flags(sample: Sample) -> Ints:
         + Saw.SEEN.value * terms[:, samples.SEEN]
         + Saw.IDLE.value * terms[:, samples.IDLE]
         + Saw.READINGS.value * (count > 0)
-        + Saw.RAPID.value * (count > terms[:, rollup.SENSORS])
+        + Saw.RAPID.value * sample.rapid
         + Saw.SIMULATED.value * sample.simulated
     )
     return np.asarray(flags, np.uint8)

@@ -31,10 +31,12 @@ class Sample:
     """One summary, for the rows and districts that it shares with the sampler's layout."""
 
     rows: Ints
-    """Places among the sampler's rows. The next three follow it."""
+    """Places among the sampler's rows. The next four follow it."""
     terms: Floats
     extremes: Floats
     simulated: Bools
+    rapid: Bools
+    """Whether its sensors keep up with the windows: some gave several readings, or most gave all theirs."""
     districts: Ints
     """Places among the sampler's districts. The next two follow it."""
     reported: Bools
@@ -76,7 +78,10 @@ class Sampler:
         terms, extremes = _terms(summary, layout, rows, served[rows] / layout.total_size[rows])
         simulated = summary.heard.simulated[rows] if summary.heard else np.zeros(len(rows), bool)
         reported, observed = reports + readings > 0, readings / (sensors * layout.timing.readings)
-        return Sample(match.rows, terms, extremes, simulated, match.districts, reported, observed)
+        count, size = summary.view(View.SCREENED).count[rows], layout.total_size[rows]
+        rapid = count > (summary.heard.sensors[rows] if summary.heard else size)
+        rapid |= count >= HEARD_SHARE_MIN * size * layout.timing.readings
+        return Sample(match.rows, terms, extremes, simulated, rapid, match.districts, reported, observed)
 
     def _match(self, layout: Layout) -> _Match:
         if layout not in self._matches:
