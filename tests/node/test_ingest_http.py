@@ -32,7 +32,10 @@ def exchange(*chunks):
         requests.append((gateway, body))
         replies.append(reply)
 
-    inlet = Inlet(SimpleNamespace(identify={"Bearer x": ("g1", 0)}.get, take=take), wire)
+    def identify(authorization, new_connection):
+        return ("g1", 0) if authorization == "Bearer x" else None
+
+    inlet = Inlet(SimpleNamespace(identify=identify, take=take), wire)
     for chunk in chunks:
         if not wire.closing:
             inlet.data_received(chunk)

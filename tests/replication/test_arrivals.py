@@ -72,3 +72,14 @@ def test_gateways_stay_expected_through_windows_that_were_not_concluded():
         arrivals.begin(window, frozenset(GATEWAYS))
         arrivals.note(window, GATEWAYS[60:70], TIMING.close_s(window))
     assert arrivals.missing(15) == set(GATEWAYS[70:])
+
+
+def test_a_silent_gateway_that_connects_is_waited_for_once():
+    arrivals, live = settled(), dict.fromkeys(GATEWAYS[60:], 0.05)
+    play(arrivals, 10, live)
+    play(arrivals, 11, live)
+    arrivals.stir(GATEWAYS[:1])
+    arrivals.stir([GATEWAYS[1], "of another cell"], elsewhere=True)
+    play(arrivals, 12, live)
+    assert arrivals.missing(12) == set(GATEWAYS[:2])
+    assert play(arrivals, 13, live) == (0.05, 0)

@@ -44,6 +44,8 @@ class Standing(Message, frozen=True, tag="Standing"):
     pace_s: float = 0.0
     """How long it would take over a window."""
     slow: bool = False
+    stirring: list[str] = []
+    """`Arrivals.stirring`"""
 
 
 class Share(Message, frozen=True, tag="Share"):

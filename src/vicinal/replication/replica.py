@@ -207,6 +207,7 @@ class Replica:
             yours=self.peers.greeted_by(hello),
             pace_s=pace_s,
             slow=self.pace.slow,
+            stirring=list(self.turns.arrivals.stirring),
         )
 
     def _check_retractions(self) -> None:
@@ -285,6 +286,7 @@ class Replica:
             with suppress(Unavailable):
                 standing = await self.peers.greet(peer)
                 newest = max([standing.newest_window, self.ledger.newest_window, *self.ledger.votes])
+                self.turns.arrivals.stir(standing.stirring, elsewhere=True)
                 self._clock.hear_timeline(peer, standing.timeline)
                 self._clock.hear_peer(peer, standing.wall_s, asked_s, monotonic_s(), standing.witnessed_s)
                 self.trust.hear_peer(standing, asked_s, newest, monotonic_s())

@@ -42,6 +42,11 @@ class Forwarder:
     def rank(self, gateway: str) -> int:
         return self._ranks.get(gateway, 0)
 
+    def connected(self, gateway: str) -> None:
+        for cell in self._cells.values():
+            with suppress(Unavailable):
+                cell.replica.turns.arrivals.stir([gateway])
+
     def wants_backlog(self, cell: str) -> bool:
         return cell not in self._cells or self._cells[cell].awake().wants_backlog()
 

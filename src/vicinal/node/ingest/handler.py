@@ -100,9 +100,11 @@ class Ingest:
         self.take(gateway, body, lambda *answer: answers.put_nowait(answer))
         return await answers.get()
 
-    def identify(self, authorization: str) -> tuple[str, int] | None:
+    def identify(self, authorization: str, new_connection: bool) -> tuple[str, int] | None:
         """The gateway that the header proves, and its rank in the order of reading."""
         gateway = self._access.gateway(authorization)
+        if gateway is not None and new_connection:
+            self._forwarder.connected(gateway)
         return None if gateway is None else (gateway, self._forwarder.rank(gateway))
 
     def take(self, gateway: str, body: bytes, reply: Reply) -> None:

@@ -48,13 +48,14 @@ class Inlet:
 
     def on_headers_complete(self) -> None:
         headers = self._headers
+        authorization = headers.get(b"authorization", b"").decode("latin-1")
         if self._answering:
             self._stream.abort()
         elif self._url != b"/v1/reports" or self._parser.get_method() != b"POST":
             self._refuse(HTTPStatus.NOT_FOUND, b"this port takes only POST /v1/reports")
         elif int(headers.get(b"content-length", 0)) > BATCH_BYTES_MAX:
             self._refuse_size()
-        elif (caller := self._ingest.identify(headers.get(b"authorization", b"").decode("latin-1"))) is None:
+        elif (caller := self._ingest.identify(authorization, new_connection=not self._gateway)) is None:
             self._refuse(*UNKNOWN_TOKEN)
         elif not self._stream.closing:
             self._gateway, rank = caller

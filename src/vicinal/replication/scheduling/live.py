@@ -88,6 +88,8 @@ class Turns:
         for report, gateway in zip(share.reports, share.gateways, strict=True):
             if report.window >= first:
                 recent[report.window][gateway] = report
+        if not recent:
+            self.arrivals.stir(set(share.gateways))
         for window, reports in recent.items():
             self._reports[window] |= reports
             self.arrivals.note(window, reports, now_s, fetched)

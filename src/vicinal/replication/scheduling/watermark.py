@@ -26,7 +26,7 @@ PATIENCE = 6.0
 
 
 class Arrivals:
-    """Every gateway is expected until a window has been `concluded` without it, and again once it reports.
+    """Every gateway is expected until a window has been `concluded` without it, and again once it is heard.
 
     So a replica that was paused, cut off or behind does not come to think that the gateways are silent.
     The grace has two limits: how slow a window's slowest report has been lately, and a multiple of the
@@ -44,6 +44,10 @@ class Arrivals:
         self._slowest_s: deque[float] = deque(maxlen=MEMORY_WINDOWS)
         self._limit_s = min(GRACE_S_MAX, timing.window_s * 0.8)
         self.expected: Set[str] = frozenset()
+        self.stirring: set[str] = set()
+        """Silent gateways that have connected or sent a backlog here since the last close."""
+        self._stirring_elsewhere: set[str] = set()
+        self._roster: Set[str] = frozenset()
         self.concluded: set[int] = set()
         """Recent windows whose missing gateways were found to be silent."""
         self.grace_s = min(GRACE_S_FIRST, self._limit_s)
@@ -64,6 +68,11 @@ class Arrivals:
             if not missing:
                 self.complete.fire()
 
+    def stir(self, gateways: Iterable[str], elsewhere: bool = False) -> None:
+        """These gateways show signs of life, so the next window waits for them."""
+        back = (gateway for gateway in gateways if gateway not in self.expected and gateway in self._roster)
+        (self._stirring_elsewhere if elsewhere else self.stirring).update(back)
+
     def begin(self, window: int, roster: Set[str]) -> None:
         """Called at each window's close. `roster` has all the gateways that could report."""
         before = self._delays_s.get(window - 1, {})
@@ -72,6 +81,9 @@ class Arrivals:
             self.expected = frozenset(before) or roster
         else:
             self.expected = (self.expected or roster) | before.keys()
+        if back := self.stirring | self._stirring_elsewhere:
+            self.expected = self.expected | back
+        self._roster, self.stirring, self._stirring_elsewhere = roster, set(), set()
         self._missing[window] = set(self.expected).difference(self._delays_s.get(window, ()))
         kept = range(window - int(LIVE_S / self._timing.window_s) - 1, window + 4)
         self.concluded.intersection_update(kept)
