@@ -9,7 +9,7 @@ import sys
 from vicinal.core.timing import Timing
 from vicinal.replay.run import Replay
 from vicinal.replay.trial import BlockScorer
-from vicinal.results.table import KINDS, SCOPES
+from vicinal.results.table import SCOPES
 from vicinal.synth.scenarios import build
 
 
@@ -21,7 +21,7 @@ def main(name: str, seed: str, minutes: str = "15") -> None:
         scorer.add_all(replay)
         report, figures = scorer.report(), []
         for scope in SCOPES:
-            scores = [report.score(scope, kind) for kind in KINDS]
+            scores = [report.score(scope, kind) for kind in ("temperature", "pm25", "noise")]
             mean = statistics.geometric_mean(score.interval_score for score in scores)
             figures.append(
                 f"{scope} score x{mean / uncut.setdefault(scope, mean):.3f}, "

@@ -93,7 +93,7 @@ def test_an_overloaded_build_publishes_what_was_read_and_asks_no_estimator():
     bodies = reports(layout, make_readings(layout), without=[2])
     block = codec.decode(*publisher.build(WINDOW, None, [b"junk", *bodies], [], overloaded=True))
     assert (block.sensors.reason == Reason.OVERLOADED * (layout.city.gateway[layout.row_sensor] == 2)).all()
-    assert (publisher.skipped, publisher.errors["estimator"]) == ([0], 0)
+    assert (publisher.skipped_reports, publisher.errors["estimator"]) == (1, 0)
 
 
 def test_a_block_of_format_1_has_a_screened_view_and_no_limits():

@@ -72,13 +72,13 @@ def test_hazards_come_before_dark_districts_and_labels_say_what_for(page, rig, s
 
 def test_every_silent_gateway_and_suspect_can_be_listed_and_a_gateway_has_a_panel(page, rig, story):
     story.publish()
-    story.publish(3, silent=range(14), pm25={f"s{i}": 900 for i in (130, 136, 142, 178, 190, 226, 232, 238)})
+    story.publish(6, silent=range(14), pm25={f"s{i}": 900 for i in (130, 139, 166, 175, 193, 220, 232, 253)})
     visit(page, rig)
     for panel, count in (("#gateways", 14), ("#suspects", 8)):
         page.locator(panel).get_by_role("button", name=f"Show all {count}").click()
         expect(page.locator(f"{panel} a")).to_have_count(count)
     page.locator("#gateways").get_by_role("link", name="g0", exact=True).click()
-    for fact in ("g0 silent", "for 30 s", "A backlog of 12 reports", "its clock is wrong"):
+    for fact in ("g0 silent", "for 60 s", "A backlog of 12 reports", "its clock is wrong"):
         expect(page.locator("#reading")).to_contain_text(fact)
     expect(page.locator("#evidence a")).to_have_count(8)
     expect(page.locator("#map .chosen")).to_be_visible()
@@ -156,6 +156,7 @@ def test_an_alerts_link_opens_its_district_and_a_reload_keeps_the_view(page, rig
     page.reload()
     expect(page.locator("#chart-note")).to_have_text("4 windows")
     expect(page.locator(".leaflet-control-scale")).to_have_text(scale)
+    expect(page.locator("#legend")).to_contain_text("256 exact")
     assert page.url == address
     zoomed = pixels(page, ".leaflet-dots-pane canvas")
     page.get_by_role("button", name="Whole city").click()

@@ -185,6 +185,9 @@ class HeldCell:
             estimator=builder.worker.health,
         )
 
+    def warnings(self) -> list[str]:
+        return self._boot[2].worker.warnings if self._boot else []
+
     def problems(self) -> list[str]:
         found = [self._trouble]
         if self._boot is not None:

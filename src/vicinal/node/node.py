@@ -207,7 +207,7 @@ class Node:
             cells=[cell.status() for cell in awake],
             gateways=self._ingest.gateway_statuses(),
             problems=problems,
-            warnings=self._registry.warnings,
+            warnings=[*self._registry.warnings, *(each for cell in awake for each in cell.warnings())],
             counters={**self._ingest.counters, **self._server.counters},
             clock_agreed=agreed_s is not None,
             receivers=self._notifier.receivers(),

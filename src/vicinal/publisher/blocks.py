@@ -122,9 +122,7 @@ def _with_screened(
         np.where(read.count[listed] > 0, read.mean[listed], np.nan),
         stand_ins[listed],
     )
-    clean = summary.view(View.SCREENED)
-    districts = replace(summary.districts, clean_mean=clean.mean, clean_offsets=clean.offsets)
-    return replace(block, standing=standing, summary=replace(summary, suspects=suspects, districts=districts))
+    return replace(block, standing=standing, summary=replace(summary, suspects=suspects))
 
 
 def _without_suspects(

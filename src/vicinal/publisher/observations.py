@@ -112,19 +112,19 @@ class Received:
         correction: Correction | None = None,
         *,
         halo: bool = False,
-    ) -> list[int]:
-        """Takes each sensor from its fullest report, and returns the places of those not for this layout.
+    ) -> int:
+        """Takes each sensor from its fullest report, and returns how many were not for this layout.
 
         A tie goes to what was heard already, and then to the report whose bytes sort first. Halo reports
         never speak for owned sensors, since this cell has not acknowledged them.
         """
         by_gateway: dict[int, dict[bytes, Report]] = {}
-        skipped = []
-        for place, body in enumerate(bodies):
+        skipped = 0
+        for body in bodies:
             if found := self._recognise(window, body):
                 by_gateway.setdefault(found[0], {})[body] = found[1]
             else:
-                skipped.append(place)
+                skipped += 1
         while by_gateway:
             reports = [each.pop(min(each)) for each in by_gateway.values()]
             self._merge(list(by_gateway), reports, correction, halo)

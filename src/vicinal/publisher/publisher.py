@@ -58,8 +58,6 @@ class Publisher:
         self.alerts = Evaluator(layout, rules, history)
         self.errors = Counter(estimator=0, screen=0, alerts=0)
         self.skipped_reports = 0
-        self.skipped: list[int] = []
-        """The places of the reports that the last build could not use, and so did not absorb."""
         self.configuration = CellConfiguration(layout)
         """Set it to any that has this layout. A revision needs the one that its block names."""
         self.screen = Screen(layout)
@@ -96,7 +94,7 @@ class Publisher:
         self, window: int, reports: list[bytes], halo: list[bytes], *, overloaded: bool = False
     ) -> Block:
         received, correction = Received.nothing(self._indices), self.configuration.correction(window)
-        self._note_skipped(received.add(window, reports, correction))
+        self.skipped_reports += received.add(window, reports, correction)
         outside = received.outside()
         received.add(window, halo, correction, halo=True)
         standing = self._screened(window, received, received.count > 0, None)
@@ -112,7 +110,7 @@ class Publisher:
         window, before = block.summary.window, block.summary
         received = Received.in_block(self._indices, block)
         count = received.count.copy()
-        self._note_skipped(received.add(window, reports, self.configuration.correction(window)))
+        self.skipped_reports += received.add(window, reports, self.configuration.correction(window))
         standing = self._screened(window, received, received.count > count, block.standing)
         block = revised_block(block, received, standing)
         if block.summary.districts is not before.districts:
@@ -189,10 +187,6 @@ class Publisher:
             log.exception("the estimator's snapshot cannot be read, so it starts from nothing")
             self.errors["estimator"] += 1
             self.estimator = Estimator(self.layout)
-
-    def _note_skipped(self, places: list[int]) -> None:
-        self.skipped = places
-        self.skipped_reports += len(places)
 
     def _screened(self, window: int, received: Received, fresh: Bools, before: Standing | None) -> Standing:
         """Marks the suspects among the `fresh` sensors, and replaces errors that cannot be right."""

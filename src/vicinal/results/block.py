@@ -76,8 +76,6 @@ class DistrictRows(Rows):
     """(rows, 2, KNOTS)"""
     fleeting_sd: Floats
     """The part of the error that comes from part-filled sensors, and so does not outlast the window."""
-    clean_mean: Floats = field(default_factory=lambda: np.zeros(0))
-    clean_offsets: Floats = field(default_factory=lambda: np.zeros(0))
 
 
 @dataclass(frozen=True)

@@ -250,7 +250,7 @@ def _unwrap(data: bytes, kind: type[T]) -> T:
 def _lift(stored: object) -> None:
     """Gives format 1 a screened view: its districts' means without the suspects, whose rows are unknown."""
     if isinstance(stored, _Summary):
-        mean, offsets = stored.districts["clean_mean"], stored.districts["clean_offsets"]
+        mean, offsets = stored.districts.pop("clean_mean"), stored.districts.pop("clean_offsets")
         if unpack(stored.districts["suspect"]).any():
             reason = unpack(stored.districts["reason"])
             reason[np.isnan(unpack(mean)) & (reason == Reason.KNOWN)] = Reason.NO_NEIGHBOURS

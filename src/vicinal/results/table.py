@@ -10,7 +10,7 @@ import pyarrow as pa
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.channels import is_leq, kind_of
 from vicinal.core.estimates import Reason
-from vicinal.core.kinds import CODES, Kind
+from vicinal.core.kinds import CODES
 from vicinal.core.layout import Layout
 from vicinal.core.spread import offsets_at
 from vicinal.results.block import Block, DistrictRows, Rows, SensorRows, Summary
@@ -25,7 +25,6 @@ class Status(IntEnum):
 STATUSES = tuple(status.name.lower() for status in Status)
 SCOPES = ("sensor", "district")
 STATS = ("avg", "sum", "leq")
-KINDS = tuple(kind.label for kind in Kind)
 REASONS = tuple(reason.name.lower() for reason in Reason)
 PLAIN = STATS[:2]
 

@@ -109,7 +109,7 @@ class BuddyCheck:
         # One that reads as the network does may be just upwind of a plume, as a few of its witnesses are.
         below = np.where(own > usual - margin, ranked[start + count // 4], middle) - own
         # A few witnesses that are as wild, with none in between, are more faults and no skirt.
-        wild = np.flatnonzero((above > GROSS * margin) & (spread > margin))
+        wild = np.flatnonzero((above > GROSS * self._margin) & (ECHO * spread > margin))
         lift, gap = around[wild] - middle[wild, None], above[wild, None]
         echoes, skirt = lift > SKIRT[0] * gap, lift < SKIRT[1] * gap
         spread[wild[(3 * echoes.sum(axis=1) <= count[wild]) & ~(echoes & skirt).any(axis=1)]] = 0

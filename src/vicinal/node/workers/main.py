@@ -99,7 +99,8 @@ class CellState:
             case jobs.Absorb(window, halo):
                 self._absorb(window, halo)
                 return jobs.Health(
-                    self._publisher.health() | {"readings_without_row": self._remapper.without_row}
+                    self._publisher.health() | {"readings_without_row": self._remapper.without_row},
+                    self._publisher.warnings(),
                 )
             case jobs.Inherit(cell, summaries, snapshot):
                 self._inherit(cell, summaries, snapshot)

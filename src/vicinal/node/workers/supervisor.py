@@ -65,6 +65,7 @@ class WorkerBuilder:
         self._overloaded_s = float("-inf")
         self.history_windows = SPAN
         self.health: dict[str, Any] = {}
+        self.warnings: list[str] = []
 
     @property
     def running(self) -> bool:
@@ -214,7 +215,8 @@ class WorkerBuilder:
     async def _absorb(self, window: int) -> None:
         self._unseen.discard(window)
         began_s = monotonic_s()
-        self.health = (await self._call(jobs.Absorb(window, self._halo_of(window)))).health
+        answer = await self._call(jobs.Absorb(window, self._halo_of(window)))
+        self.health, self.warnings = answer.health, answer.warnings
         if self._warm.is_set():
             cells_led = max(len(self._worker.seats) / len(self._replica.seat.replicas), 1)
             self._replica.pace.builds_s.append(cells_led * BUILD_ABSORBS * (monotonic_s() - began_s))
