@@ -68,6 +68,35 @@ def test_a_districts_total_has_the_variance_of_its_error(loss):
     assert 0.75 < rms(errors) < 1.25
 
 
+def with_events(layout, seed: int) -> np.ndarray:
+    """60 windows in which every street's level is its own, and now and then one is loud for a while."""
+    random, gateway = np.random.default_rng(seed), layout.city.gateway
+    events = np.repeat(random.random((12, 100)) < 0.02, 5, axis=0) * 4.0
+    events[:5] = 0
+    return weather(layout, 60, seed) + (random.normal(0, 1, 100) + events)[:, gateway]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_an_event_in_the_only_windows_heard_does_not_break_the_bounds(seed):
+    layout = town()
+    values, dark, struck = with_events(layout, seed), hole(layout, 9), hole(layout, 1)
+    values[:3, struck] += 10
+    field = solve(*outage(layout, values, dark, 3))
+    error, sd = values[-1, dark] - field.mean, np.sqrt(field.variance)
+    assert (np.abs(error) < 2 * sd)[struck[dark]].all()
+    assert np.median(sd[~struck[dark]]) < 0.4 * np.median(sd[struck[dark]])
+
+
+def test_a_place_that_was_loud_for_long_is_believed():
+    layout = town()
+    values, dark, loud = np.tile(with_events(layout, 0), (2, 1)), hole(layout, 9), hole(layout, 1)
+    values[:, loud] += 10
+    field = solve(*outage(layout, values, dark, 100))
+    error, sd = values[-1, dark] - field.mean, np.sqrt(field.variance)
+    assert rms(error[loud[dark]]) < 1.5
+    assert np.median(sd[loud[dark]]) < 2 * np.median(sd)
+
+
 def test_a_swing_of_the_whole_town_that_the_kernel_never_saw_is_followed():
     layout = town()
     values, dark = weather(layout, 50), hole(layout, 12)

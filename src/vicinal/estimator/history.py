@@ -15,6 +15,7 @@ UNMERGED = 6
 LAST_BLOCKS = 2
 OFFSET_MEMORY = 32
 CLUSTER_QUORUM = 0.6
+TURNS_MIN, ZIGZAG_MEMORY = 4, 4
 REFILL_PASSES = 2
 """Of alternating least squares, between the sensors' offsets and their clusters' means."""
 
@@ -84,6 +85,10 @@ class History:
         self.offset = np.zeros(geometry.sensors, np.float32)
         """Each sensor's usual distance from its cluster's mean."""
         self.sightings = np.zeros(geometry.sensors, np.float32)
+        self._expected = np.full(len(geometry.clusters), np.nan)
+        """Each cluster's last mean, moved on with the rest."""
+        self.zigzag = 0.0
+        """The variance of the step in a cluster's mean, where its sensors take turns to report."""
 
     def columns(self, values: Floats) -> Floats:
         """The sensors' values, then their clusters' means, which do not jump when a member comes or goes."""
@@ -132,6 +137,7 @@ class History:
             first = max(bisect_right(self.edges, self.edges[-1] - windows) - 1, 0)
             cells = np.ix_(np.array(self.rows[first:]), sensors)
             self.total[cells] = self.count[cells] = 0
+            self.offset[sensors] = self.sightings[sensors] = 0
 
     def recount(self, row: int) -> None:
         self.fullest[row] = self.count[row].max()
@@ -169,8 +175,19 @@ class History:
         return np.where(count >= quorum, total / np.maximum(count, 1), np.nan)
 
     def _track_offsets(self, columns: Floats) -> None:
-        sensors = self._geometry.sensors
-        apart = columns[:sensors] - columns[sensors:][self._geometry.cluster]
+        """Sensors that take turns are never heard together, so they are tied by their cluster's last mean."""
+        geometry = self._geometry
+        values, means = np.split(columns, [geometry.sensors])
+        steps = (means - self._expected)[~np.isnan(means + self._expected)]
+        expected = self._expected + (np.median(steps) if len(steps) else 0)
+        heard = np.bincount(geometry.cluster, ~np.isnan(values))
+        turns = (heard < CLUSTER_QUORUM * geometry.cluster_size) & ~np.isnan(means + expected)
+        is_new = np.bincount(geometry.cluster, ~np.isnan(values) * self.sightings) == 0
+        zigzag = np.mean((means - expected)[turns] ** 2) if turns.sum() >= TURNS_MIN else 0
+        self.zigzag += (zigzag - self.zigzag) / ZIGZAG_MEMORY
+        means = np.where(turns, np.where(is_new, expected, (means + expected) / 2), means)
+        self._expected = np.where(np.isnan(means), expected, means)
+        apart = values - means[geometry.cluster]
         seen = ~np.isnan(apart)
         self.sightings = np.minimum(self.sightings + seen, OFFSET_MEMORY)
         self.offset += np.where(seen, (apart - self.offset) / np.maximum(self.sightings, 1), 0)

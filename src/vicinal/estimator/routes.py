@@ -19,6 +19,8 @@ from vicinal.estimator.small_network.kalman import SENSORS_MAX, SPAN_S, WINDOW_M
 WINDOWS_MIN = 3
 REFIT_S, HOLDOUT_S = 60, 40
 """The time from one refit, or one hold-out, to the next. With nothing silent it is twice as long."""
+CLUSTERS_FULL, PACE_MIN = 600, 1 / 3
+"""A smaller cell has less data for each fit and costs less, so those times shrink, down to this share."""
 GROWTH = 8
 """A young history is learned from sooner: whenever it has grown by one part in this many."""
 LIFE_S, LIFE_MIN = 600, 4
@@ -59,10 +61,10 @@ class KernelRoute:
 
     def overdue(self, window: int, busy: bool) -> tuple[float, float]:
         """For a refit, then a hold-out: the time since the last, over the time that should lie between."""
+        pace = np.clip(len(self._geometry.clusters) / CLUSTERS_FULL, PACE_MIN, 1) * (1 if busy else 2)
         young = (self.kernel.span if self.kernel else 0) / GROWTH
         refit, holdout = (
-            max(int(min(each * (1 if busy else 2) / self._window_s, young)), 1)
-            for each in (REFIT_S, HOLDOUT_S)
+            max(round(min(each * pace / self._window_s, young)), 1) for each in (REFIT_S, HOLDOUT_S)
         )
         if self.kernel is None:
             return abs(window - self._refitted), 0

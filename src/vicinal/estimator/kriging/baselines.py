@@ -13,6 +13,8 @@ ANCHORS = (0.97, 0.8, 0.6, 0.4, 0.15)
 """Quantiles of the targets' ages."""
 ANCHORS_APART = 1.25
 SHARE_MIN = 0.55
+NEARER = 4.0
+"""In filling an empty interval, each other one counts this many times as much as the next further off."""
 SINCE = (0.1, 0.4)
 BEFORE, BEFORE_MIN = (0.1, 0.8), (1, 8)
 """Cuts after and before the moment that the targets fell silent, as shares of their age."""
@@ -59,14 +61,15 @@ def interval_means(past: Past, cuts: Ints, home: Ints, beside: Ints) -> tuple[Fl
         moved = past.count.take(gappy, axis=1) * course.take(place, axis=1)
         apart = inside @ (past.total.take(gappy, axis=1) - moved)
         seen = count[:, gappy]
-        usual = apart.sum(axis=0) / np.where(seen.any(axis=0), seen.sum(axis=0), np.nan)
+        near = NEARER ** -np.abs(np.arange(len(seen))[:, None] - np.arange(len(seen)))
+        usual = near @ (apart / np.maximum(seen, 1)) / np.where(seen.any(axis=0), near @ (seen > 0), np.nan)
         means[:, gappy] = np.where(seen > 0, apart / np.maximum(seen, 1), usual)
         means[:, gappy] += ((inside * past.fullest) @ course / fullest)[:, place]
     return means.T, (count / fullest).T
 
 
 def _course(clusters: Past, wanted: Ints, beside: Ints) -> Floats:
-    """(blocks, wanted): how each moved, by its own steps, or else its neighbours', or else everyone's."""
+    """(blocks, wanted): how each moved, with gaps bridged by its neighbours' steps, or else everyone's."""
     means = clusters.total / np.where(clusters.count > 0, clusters.count, np.nan)
     steps = np.diff(means, axis=0)
     known = ~np.isnan(steps)
@@ -79,9 +82,13 @@ def _course(clusters: Past, wanted: Ints, beside: Ints) -> Floats:
     around = (steps[:, beside[wanted]].sum(axis=2) + 0.1 * everyone) / (
         known[:, beside[wanted]].sum(axis=2) + 0.1
     )
-    return np.vstack(
-        [np.zeros(len(wanted)), np.where(known[:, wanted], steps[:, wanted], around).cumsum(axis=0)]
-    )
+    course = np.vstack([np.zeros(len(wanted)), around.cumsum(axis=0)])
+    # A cluster keeps the distance from that course that it had when last heard, or else when next heard.
+    apart = means[:, wanted] - course
+    heard, blocks = ~np.isnan(apart), np.arange(len(means))[:, None]
+    newest_first = np.where(heard, blocks, len(means) - 1 - heard[::-1].argmax(axis=0))
+    nearest = np.minimum.accumulate(newest_first[::-1], axis=0)[::-1]
+    return np.asarray(course + np.nan_to_num(np.take_along_axis(apart, nearest, axis=0)))
 
 
 def _block_effects(means: Floats) -> Floats:

@@ -34,7 +34,7 @@ def totals(members: Members, field: Field) -> list[Total]:
     scale = members.scale
     mean, weights = scale.backward(field.mean), scale.weight(field.mean)
     district = members.district[field.targets]
-    own, sd = _own(field, district, weights), np.sqrt(field.variance)
+    own, sd = _own(field, district, weights), np.sqrt(field.variance - field.falling)
     common, change = weights * field.common, np.broadcast_to(field.change, len(mean))
     for which in by_label(district):
         targets, weight = field.targets[which], weights[which]

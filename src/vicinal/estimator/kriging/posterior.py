@@ -18,7 +18,7 @@ from vicinal.estimator.kriging.baselines import (
 )
 from vicinal.estimator.kriging.clusters import Coarse, estimate_clusters
 from vicinal.estimator.kriging.sensors import Groups, Inputs, downscale, gather
-from vicinal.estimator.variance import local_scale, peers
+from vicinal.estimator.variance import cold_start, local_scale, peers
 
 PRIVATE = 5
 """Neighbours supply most of the fine grain too, so a baseline is chosen mainly for a sensor's own noise."""
@@ -60,6 +60,8 @@ class Field:
     """(targets, n): the places of the targets that it was estimated with, and"""
     mutual: Floats | None = None
     """the covariance of its own error with each of theirs."""
+    falling: Floats | float = 0.0
+    """The part of its variance that is there because its baseline may be too high."""
     change: Floats | float = 0.0
     """How far its mean lies above what it last read."""
     common: Floats | float = 0.0
@@ -95,6 +97,8 @@ class _Problem:
     weights: Floats
     """(targets, intervals): each one's change."""
     coarse: Coarse
+    passing: Floats
+    """For each cluster, the deviation of an event that its baseline may hold."""
 
 
 def solve(
@@ -114,7 +118,9 @@ def solve(
     if problem is None:
         return None
     groups = problem.groups
-    field = _to_sensors(geometry, problem, groups) if groups else _as_clusters(geometry, problem)
+    field = (
+        _to_sensors(geometry, problem, groups, history.zigzag) if groups else _as_clusters(geometry, problem)
+    )
     return replace(field, change=np.nan_to_num(field.mean - problem.past.last_heard(len(targets))))
 
 
@@ -153,13 +159,17 @@ def _pose(
     if groups:
         course = common_course(means[:count], held[:count])
         means, level = means - course, level + course[0]
+    passing = cold_start.find(geometry, past, cuts, means[:count], held[:count], dark)
+    means -= passing.size[home]
     spans = kernel.over(past.edges[cuts])
     spans.still[-1] += 10 * (means[held] ** 2).max()  # The level is unknown, so only differences count.
     weights = change_weights(held[own], np.tensordot(geometry.peculiar**PRIVATE, spans.still, 1))
     known = np.where(held[:count], means[:count], np.nan)
     coarse = estimate_clusters(geometry, spans, known, dark, geometry.cluster[targets], weights)
     age = np.append(past.edges[:-1], np.inf)[last]
-    return _Problem(targets, groups, rim, past, age, level, means, share, spans, weights, coarse)
+    return _Problem(
+        targets, groups, rim, past, age, level, means, share, spans, weights, coarse, passing.doubt
+    )
 
 
 def _peers(live: Bools) -> Ints:
@@ -191,7 +201,7 @@ def _as_clusters(geometry: Geometry, problem: _Problem) -> Field:
     )
 
 
-def _to_sensors(geometry: Geometry, problem: _Problem, groups: Groups) -> Field:
+def _to_sensors(geometry: Geometry, problem: _Problem, groups: Groups, zigzag: float) -> Field:
     coarse, targets, weights, count = problem.coarse, problem.targets, problem.weights, len(geometry.clusters)
     cluster, group = geometry.cluster[targets], groups.of_target
     clusters = np.where(np.isnan(coarse.means), problem.means[:count], coarse.means)
@@ -223,10 +233,16 @@ def _to_sensors(geometry: Geometry, problem: _Problem, groups: Groups) -> Field:
     kept[home] = together**2 / coarse.surprise[home]
     covariance = coarse.covariance(kept)
 
+    passing = problem.passing[cluster] * fine.kept
+    doubted, first = np.unique(cluster[passing > 0], return_index=True)
+    places = np.ix_(coarse.place[doubted], coarse.place[doubted])
+    covariance[places] += cold_start.covariance(geometry, doubted, passing[passing > 0][first])
+
     # Where the rim's past had gaps, they were bridged by a course that is the same for all.
     missed = 1 - problem.share[count + np.searchsorted(problem.rim, groups.rim)]
     bridged = (missed[:, :, 1:].sum(axis=1) * np.abs(typical[:, 1:])).sum(axis=1) / max(missed.shape[1], 1)
     common = BRIDGED * bridged[group] * np.sqrt(own)
+    own += passing**2 + bridged[group] * zigzag
 
     sets = [(np.isin(cluster, patch.dark), patch.near) for patch in coarse.patches]
     if (alone := home == len(kept) - 1).any():
@@ -235,7 +251,7 @@ def _to_sensors(geometry: Geometry, problem: _Problem, groups: Groups) -> Field:
     return Field(
         targets,
         problem.level + baseline + fine.change,
-        own + fine.shared * of_shared + common**2,
+        own + fine.shared * of_shared + passing**2 + common**2,
         own,
         depth,
         problem.age,
@@ -248,6 +264,7 @@ def _to_sensors(geometry: Geometry, problem: _Problem, groups: Groups) -> Field:
         ],
         mates,
         fine.mutual * stretch[:, None] * stretch[mates],
+        falling=2 * passing**2,
         common=common,
     )
 

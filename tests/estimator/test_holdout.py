@@ -1,4 +1,4 @@
-"""Shadow outages keep running, and keep to their size."""
+"""Hold-outs keep running, and keep to their size."""
 
 import numpy as np
 import pytest
@@ -10,7 +10,7 @@ from vicinal.estimator.intervals import holdout
 
 
 @pytest.mark.parametrize("calls", ["1", "100000", "1110", "1101", "1011", "0111", "1100", "0110"])
-def test_shadows_run_whichever_windows_learning_skips(calls, monkeypatch):
+def test_holdouts_run_whichever_windows_learning_skips(calls, monkeypatch):
     layout, tried, choose = town(side=5), [], holdout.choose
     estimator = Estimator(layout)
     monkeypatch.setattr(holdout, "choose", lambda *given: tried.append(window) or choose(*given))
