@@ -173,14 +173,13 @@ def test_a_span_that_was_mostly_unseen_is_never_under_and_a_long_one_is_unknown(
 
 @pytest.mark.parametrize("average_s", [10, 60, 300])
 @pytest.mark.parametrize("reporting", [True, False])
-def test_a_fleet_whose_readings_all_come_late_alerts_and_clears(average_s, reporting):
-    if average_s == 10 and not reporting:
-        average_s = 40
+@pytest.mark.parametrize("guess", [UNKNOWN, {"mean": 37, "sd": 15, "observed": 0}])
+def test_a_fleet_whose_readings_all_come_late_alerts_and_clears(average_s, reporting, guess):
     cell, seen = Cell([edit(HEAT, average_s=average_s)]), []
     cell.run(2)
     for mean in [60] * 40 + [15] * 50:
         cell.revise(cell.window - 2, mean=mean)
-        seen.append(set(open_alerts(cell.run(1, reporting=reporting, **UNKNOWN))))
+        seen.append(set(open_alerts(cell.run(1, reporting=reporting, **guess))))
     assert seen[39] == {NORTH} and seen[-1] == set()
     assert [events(link.record) for link in cell.records() if link.record.id.startswith("heat")] == [
         ["opened", "cleared"]

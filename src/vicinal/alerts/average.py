@@ -6,7 +6,7 @@ import numpy as np
 
 from vicinal.alerts.samples import IDLE, SEEN, TERMS, Sample
 from vicinal.core.arrays import Floats, Ints
-from vicinal.results.rollup import VERSION, WINDOWS
+from vicinal.results.rollup import COUNT, VERSION, WINDOWS
 
 CHUNK_WINDOWS = 32
 
@@ -27,13 +27,14 @@ class _Chunk:
 
 
 class Average:
-    def __init__(self, rows: Ints, sampled: int, windows: int, patience: int) -> None:
+    def __init__(self, rows: Ints, sampled: int, windows: int, lag: int, patience: int) -> None:
         """`rows` are those that it sums, of the `sampled`.
 
+        Where readings keep coming late, by up to `lag` windows, the span ends with the last that has any.
         A span that is wholly idle takes the last window that was seen, if that is at most `patience` back.
         """
-        self.rows, self.windows = rows, windows
-        self.reach = max(windows, patience)
+        self.rows, self.windows, self._lag = rows, windows, lag
+        self.reach = max(windows + lag, patience)
         """How many windows a result can depend on."""
         self._place = np.full(sampled, -1)
         self._place[rows] = np.arange(len(rows))
@@ -57,10 +58,20 @@ class Average:
 
     def ending_with(self, window: int, sample: Sample | None = None) -> tuple[Floats, Floats]:
         """The summed terms and the extremes. `sample` stands for the last window, and is not kept."""
-        sums, extremes = np.zeros((len(self.rows), TERMS)), np.full((len(self.rows), 2), -np.inf)
-        if sample is not None:
-            ours, theirs = self._places(sample)
-            sums[ours], extremes[ours] = sample.terms[theirs], sample.extremes[theirs]
+        last = self._terms_of(window) if sample is None else self._spread(sample)[0]
+        sums, extremes = self._span(window, sample)
+        unread = last[:, COUNT] == 0
+        for earlier in range(window - 1, window - 1 - self._lag, -1):
+            if not unread.any():
+                break
+            terms = self._terms_of(earlier)
+            if (late := unread & (terms[:, COUNT] > 0) & (terms[:, VERSION] > 1)).any():
+                sums[late], extremes[late] = (each[late] for each in self._span(earlier, None))
+            unread &= terms[:, COUNT] == 0
+        return sums, extremes
+
+    def _span(self, window: int, sample: Sample | None) -> tuple[Floats, Floats]:
+        sums, extremes = self._spread(sample)
         first, end = window - self.windows + 1, window + (sample is None)
         for index in range(first // CHUNK_WINDOWS, window // CHUNK_WINDOWS + 1):
             start = index * CHUNK_WINDOWS
@@ -80,6 +91,18 @@ class Average:
                 extremes[found] = chunk.extremes[slot, found]
                 idle &= ~found
         return sums, extremes
+
+    def _terms_of(self, window: int) -> Floats:
+        index, slot = divmod(window, CHUNK_WINDOWS)
+        return self._chunks[index].terms[slot] if index in self._chunks else self._spread(None)[0]
+
+    def _spread(self, sample: Sample | None) -> tuple[Floats, Floats]:
+        """The sample's terms and extremes in the order of `rows`."""
+        terms, extremes = np.zeros((len(self.rows), TERMS)), np.full((len(self.rows), 2), -np.inf)
+        if sample is not None:
+            ours, theirs = self._places(sample)
+            terms[ours], extremes[ours] = sample.terms[theirs], sample.extremes[theirs]
+        return terms, extremes
 
     def _places(self, sample: Sample) -> tuple[Ints, Ints]:
         places = self._place[sample.rows]

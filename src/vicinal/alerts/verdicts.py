@@ -98,11 +98,12 @@ class Judge:
         self._weights = self._knot_weights(0.0)
         self._clear_weights = self._knot_weights(CLEAR_CONFIDENCE)
         spans = np.array([windows_in(layout, terms.average_s) for terms, _ in self.keys])
+        lag, patience = LAG_S // layout.timing.window_s, windows_in(layout, CADENCE_S_MAX)
         self._averages: list[tuple[Average, Ints, Ints]] = []
         for span in np.unique(spans).tolist():
             chosen = np.flatnonzero(spans == span)
             summed, places = np.unique(self.line_row[chosen], return_inverse=True)
-            average = Average(summed, len(self.rows), span, windows_in(layout, CADENCE_S_MAX))
+            average = Average(summed, len(self.rows), span, lag, patience)
             self._averages.append((average, chosen, places))
         self.span = int(spans.max(initial=1))
         self.reach = max((average.reach for average, _, _ in self._averages), default=1)
