@@ -8,10 +8,16 @@ import pytest
 from playwright.sync_api import expect
 
 from tests.api.rig import DARK, ODD_IDS, REMOTE, Rig, W
+from tests.api.test_configurations import KINDS, RING, edited_city
 from tests.web.town import Story, find, grid_city, pixels, visit
 from vicinal.api.feed import sse
+from vicinal.api.query import coordinator
+from vicinal.core.configuration import District
 from vicinal.site.auth.tokens import reader_token
+from vicinal.site.cells import edited_cells
+from vicinal.site.plan import Contents, Header, write_plan
 from vicinal.site.settings import write_settings
+from vicinal.site.site import Site
 
 MARKUP = "<img src=x onerror=alert(1)><b class=injected>"
 
@@ -248,3 +254,55 @@ def test_the_demo_shows_the_truth(page, tmp_path, clock):
         expect(page.locator("#reading")).to_contain_text("truth 1010.0")
         page.get_by_label("Truth").check()
         expect(page.locator("#legend")).to_contain_text("2 of 2 bounds miss the truth")
+
+
+def test_it_follows_an_edit_that_moves_rows_adds_kinds_and_names_a_district(page, tmp_path, clock):
+    rig, city = Rig(tmp_path / "site"), edited_city()
+    site = rig.site
+    cells = edited_cells(site.newest.cells, site.newest, city, 1000)
+    settings = msgspec.structs.replace(site.shared, kinds=KINDS)
+    header = Header(site.id, site.settings.timing, 2, W + 1, cells, edit=True, settings=settings)
+    write_plan(site.path, header, Contents(city, {}, None, {"d/0": District("Old Port", [[RING]])}))
+    rig.site = Site.open(site.path)
+    with rig:
+        rig.publish(W)
+        visit(page, rig, "#sensor=s9&kind=temperature")
+        expect(page.locator("#legend")).to_contain_text("12 exact")
+        rig.publish(W + 1)
+        expect(page.locator("#legend")).to_contain_text("11 exact")
+        page.get_by_label("Humidity").check()
+        expect(page.locator("#reading")).to_contain_text(re.compile(r"s9Humidity.*Old Port.*\d %exact"))
+        find(page, "old port")
+        expect(page.locator("#reading h2")).to_have_text("Old Port")
+        shapes = rig.get(f"/map/cells/{rig.cell}/shapes")
+        assert shapes["districts"][0]["rings"] == [[[lat, lon] for lon, lat in RING]]
+
+
+def test_an_old_pointer_from_a_cache_does_not_take_it_back(page, rig):
+    old = rig.get(f"/map/cells/{rig.cell}/newest")
+    rig.publish(W + 1, silent=[DARK])
+    visit(page, rig)
+    expect(page.locator("#gateways a")).to_have_text(["g1"])
+    page.route("**/newest?*", lambda route: route.fulfill(json=old), times=2)
+    frames = []
+    page.on("request", lambda request: "/frames/" in request.url and frames.append(request.url))
+    rig.publish(W + 2, silent=[REMOTE])
+    expect(page.locator("#gateways a")).to_have_text(["g2"])
+    assert not any(old["name"] in url for url in frames)
+
+
+def test_it_stays_live_with_one_node_down_and_another_just_restarted(page, rig, clock, monkeypatch):
+    monkeypatch.setattr(coordinator, "FLOOR_S", 0.0)
+    rig.publish(W + 1, silent=[DARK])
+    rig.cut.add("n3")
+    rig.trusted["n2"] = W + 2
+    story = Story(rig, clock, W + 2)
+    story.publish(4, silent=[DARK], temperature={"d/2": 2.5})
+    visit(page, rig, "#sensor=s10")
+    expect(page.locator("#answer h2")).to_have_text("1 district on alert")
+    expect(page.locator("#chart-note")).to_have_text(
+        "5 windows. Older estimates cannot be confirmed just now"
+    )
+    story.publish(temperature={"d/2": 2.5})
+    expect(page.locator("#gateways")).to_have_text("No silent gateways")
+    expect(page.locator("#stale")).to_be_hidden()

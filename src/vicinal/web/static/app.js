@@ -51,16 +51,15 @@ function showControls() {
   for (const input of document.querySelectorAll("[type=radio]")) input.checked = state[input.name] === input.value;
 }
 
-/** Until the reader chooses, the panel shows the district most at risk, or else the one that is heard least. */
+/** Until the reader chooses, the panel shows the district that is heard least, among those at risk if any is. */
 function suggest() {
   const rows = city.rows(state.kind), shown = rows.get(state.choice?.id);
   const hazards = city.risk?.lines.filter((line) => isHazard(line) && line.terms.kind === state.kind) ?? [];
   const [least] = [...rows.values()].sort((a, b) => a.observed - b.observed);
-  const stays = hazards.length
-    ? hazards.some(({ district, stage }) => district === shown?.id && stage === hazards[0].stage)
-    : !least || least.observed > shown?.observed - 0.2;
-  if (stays) return;
-  state.choice = { scope: "district", id: hazards[0]?.district ?? least.id, suggested: true };
+  const [worst] = hazards.sort((a, b) => a.known.observed - b.known.observed);
+  const candidate = worst ? rows.get(worst.district) : least, eligible = !worst || hazards.some(({ district }) => district === shown?.id);
+  if (!candidate || (eligible && candidate.observed > shown?.observed - 0.2)) return;
+  state.choice = { scope: "district", id: candidate.id, suggested: true };
   detail.open();
 }
 

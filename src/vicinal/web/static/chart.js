@@ -6,7 +6,7 @@ import { bound, byId, clock, element, figure, fill, plural, statusOf } from "./t
 const [TIME, OLD_HI, OLD_LO, HI, LO, MEAN, REVISED, TRUTH] = [0, 1, 2, 3, 4, 5, 6, 7];
 const HEIGHT_PX = 190;
 const STEPS_MIN = 6;
-const NEAR = 8; // a calm rule's threshold is drawn if it is within this many of the data's own heights
+const NEAR = 8; // the first rule's threshold is drawn, even if calm, within this many of the data's own heights
 
 export class Chart {
   #plot = null;
@@ -31,7 +31,8 @@ export class Chart {
       starts.map((s) => truth.get(s) ?? null),
     ];
     const values = data.slice(1).flat().filter((value) => value !== null), low = Math.min(...values), high = Math.max(...values);
-    const near = ({ stage, terms: { threshold } }) => stage !== "under" || Math.max(threshold - high, low - threshold) < NEAR * (high - low);
+    const gap = ({ terms: { threshold } }) => Math.max(threshold - high, low - threshold);
+    const near = (line) => line.stage !== "under" || gap(line) < (line === lines[0] ? NEAR : 0.2) * (high - low);
     this.#thresholds = lines.filter(near).map(({ terms }) => terms.threshold);
     (this.#plot ??= this.#make()).setData(data);
     const key = (name, label) => element("span", element(`i.${name}`), label);
@@ -71,7 +72,7 @@ export class Chart {
     const unknown = [...history.rows.values()].filter((each) => each.mean === null).length;
     const parts = [plural(history.rows.size, period), unknown && `${unknown} unknown`, revised && `${revised} revised by late data`];
     const young = history.hourly && unknown === history.rows.size && ". No hour has enough readings yet";
-    fill("chart-note", parts.filter(Boolean).join(", "), young);
+    fill("chart-note", parts.filter(Boolean).join(", "), young, history.incomplete && ". Older estimates cannot be confirmed just now");
   }
 
   #make() {

@@ -89,7 +89,7 @@ export class City {
       this.#alertsS = this.nowS;
       changed();
       refreshPast();
-    }, 2000);
+    }, 1000);
     const refreshPast = paced(async () => {
       const from = Math.floor(this.nowS - PAST.spanS);
       this.past = (await nodes.get("/v1/alerts", { state: "past", from, limit: PAST.limit })).past;

@@ -11,6 +11,7 @@ export class History {
   rows = new Map(); // by start, as are the next two
   replaced = new Map();
   truth = new Map();
+  incomplete = false; // whether too few nodes were up to confirm older estimates
   #due = [0, Infinity]; // the starts that are to be read again
 
   constructor({ scope, id }, kind, stat, span, windowS) {
@@ -33,8 +34,9 @@ export class History {
     if (range.from >= range.to) return;
     try {
       const step = this.hourly ? "hour" : "window";
-      const { results } = await nodes.get(`/map/${scope}s/history`, { ...range, stat: this.stat, step });
+      const { results, final_before } = await nodes.get(`/map/${scope}s/history`, { ...range, stat: this.stat, step });
       for (const row of results) this.#take(row);
+      if (final_before || range.from === this.startS) this.incomplete = Boolean(final_before);
       if (withTruth && !this.hourly) {
         const truth = await nodes.get("/map/truth", { ...range, scope });
         for (const [startS, value] of Object.entries(truth)) this.truth.set(Number(startS), value);

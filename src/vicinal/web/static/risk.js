@@ -3,7 +3,7 @@
 import { state } from "./address.js";
 import { amount, bound, clock, duration, element, figure, fill, kindName, link, listed, moment } from "./text.js";
 import { percent, plural, seconds, tag } from "./text.js";
-import { isHazard, isSettled } from "./verdicts.js";
+import { isHazard, isSettled, reach } from "./verdicts.js";
 
 const THRESHOLD_AT = 0.6; // of a gauge's width
 const UNDECIDED_SHOWN = 4, NEAREST_SHOWN = 3, OTHERS_SHOWN = 5;
@@ -57,13 +57,15 @@ export function showRisk(city) {
       element("h3", title, element("span.quiet", ` ${note}`)),
       ...listed(title, lines, OTHERS_SHOWN, (line) => lineLink(city, line)),
     ];
+  const hazards = groups.filter(({ lines }) => isHazard(lines[0])), first = hazards.length ? [] : groups.filter((each) => each === lowest);
   fill(
     "risk",
-    ...groups.filter(({ lines }) => isHazard(lines[0])).map(group),
+    ...hazards.map(group),
     plain("dark", "a hazard may go unseen", dark),
     plain("suspect", "over only by its suspect sensors", notices),
-    ...groups.filter(({ lines }) => !isHazard(lines[0])).map(group),
+    ...first.map(group),
   );
+  fill("calm", ...groups.filter((each) => !hazards.includes(each) && !first.includes(each)).map(group));
 }
 
 function lineLink(city, line, scale) {
@@ -78,14 +80,15 @@ function lineLink(city, line, scale) {
 
 function figures({ known, terms }) {
   if (known.mean === null) return element("span.quiet", "no value");
-  const range = known.lo < known.hi && element("span.quiet", ` (${bound(known, terms.kind)})`);
+  const range = element("span.quiet", ` (${known.lo < known.hi ? bound(known, terms.kind) : "exact"})`);
   return element("span", element("b", figure(known.mean, terms.kind)), range);
 }
 
 /** The width of a gauge in the rule's unit. One group's gauges share it, and an outlier runs off the end. */
 function scaleOf({ threshold }, lines) {
   const gaps = lines.flatMap(({ known }) => (known.mean === null ? [] : Math.abs(known.mean - threshold))).sort((a, b) => a - b);
-  return Math.max(1.2 * (gaps[gaps.length >> 1] ?? 0), 0.1 * Math.abs(threshold), 1) / THRESHOLD_AT;
+  const usual = Math.max(1.2 * (gaps[gaps.length >> 1] ?? 0), 0.1 * Math.abs(threshold), 1) / THRESHOLD_AT;
+  return Math.min(Math.max(usual, ...lines.map((line) => (1.1 * reach(line)) / (1 - THRESHOLD_AT))), 4 * usual);
 }
 
 /** The average and its bound, against the threshold. The hazard is always to the right. */

@@ -16,9 +16,10 @@ function stageOf(verdict, alert) {
 }
 
 /** How far past the threshold its bound reaches. Negative if it stops short. */
-const reach = ({ terms, known }) => (known.mean === null ? 0 : terms.below ? terms.threshold - known.lo : known.hi - terms.threshold);
+export const reach = ({ terms, known }) => (known.mean === null ? 0 : terms.below ? terms.threshold - known.lo : known.hi - terms.threshold);
 
-const byRisk = (a, b) => rank(b) - rank(a) || (b.known.probability ?? 0) - (a.known.probability ?? 0) || reach(b) - reach(a);
+const chance = ({ known }) => Math.round(20 * (known.probability ?? 0));
+const byRisk = (a, b) => rank(b) - rank(a) || chance(b) - chance(a) || reach(b) - reach(a);
 
 /**
  * From the answers of /v1/alerts and /v1/alerts/verdicts. A line is {rule, district, stage, terms, known, alert},

@@ -28,7 +28,7 @@ export class View {
   constructor(city, choose, moved) {
     this.#city = city;
     this.map.createPane("borders").style.zIndex = 460;
-    this.map.createPane("pointers").style.zIndex = 620;
+    this.map.createPane("pointers").style.zIndex = 590;
     L.control.zoom({ position: "bottomright" }).addTo(this.map);
     L.control.scale({ imperial: false }).addTo(this.map);
     this.map.on("moveend", () => {
