@@ -11,8 +11,8 @@ from vicinal.alerts.state import decode
 from vicinal.core.rules import DEFAULT_RULES
 from vicinal.core.timing import Timing
 from vicinal.node.messages import worker as jobs
-from vicinal.node.rpc.peers import Legacy
-from vicinal.node.workers.handover import LifelongBuilder
+from vicinal.node.rpc.peers import Inheritance
+from vicinal.node.workers.handover import InheritingBuilder
 from vicinal.node.workers.main import CellState
 from vicinal.publisher.publisher import Publisher
 from vicinal.replication.store import SPAN, Value
@@ -67,7 +67,7 @@ def test_a_new_cells_worker_asks_again_for_a_window_that_its_forebear_decides_la
 
     async def ask(node, cell, asked, timeout_s):
         held = [summaries[window] for window in sorted(decided) if asked.first <= window < asked.end]
-        return Legacy(held, None, begins - 1, True)
+        return Inheritance(held, None, begins - 1, True)
 
     async def do(job):
         return worker.handle(job)
@@ -84,7 +84,7 @@ def test_a_new_cells_worker_asks_again_for_a_window_that_its_forebear_decides_la
             peers=SimpleNamespace(heard=dict),
         )
         link = SimpleNamespace(do=do, history_windows=SPAN, run=lambda _, beside: beside())
-        running = asyncio.create_task(LifelongBuilder(link, site, ask, lambda: False).run(replica))
+        running = asyncio.create_task(InheritingBuilder(link, site, ask, lambda: False).run(replica))
         assert not await whole()
         decided.add(late)
         async with asyncio.timeout(60):

@@ -61,7 +61,7 @@ def test_a_running_node_names_the_damage_until_a_peer_answers(tmp_path, monkeypa
 
     async def story():
         background = Background()
-        mender = config_repair.Mender(site, "n1", tmp_path / "data", Mesh(), background)
+        mender = config_repair.ConfigRepair(site, "n1", tmp_path / "data", Mesh(), background)
         background.spawn(mender.run())
         harm(path)
         async with asyncio.timeout(30):

@@ -14,7 +14,7 @@ from tests.node.tier import until
 from tests.site.cities import grid_city, vicinal
 from vicinal.aio import Background
 from vicinal.core.errors import InputError, Unavailable
-from vicinal.node.cluster.config_state import Registry
+from vicinal.node.cluster.config_state import ConfigState
 from vicinal.node.messages.cluster import Propose
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.reconfiguration.messages import Poll
@@ -36,7 +36,7 @@ def second_plan(site, signer=None, city=None):
 
 
 def lone_registry(site):
-    registry = Registry(
+    registry = ConfigState(
         site, "n1", site.path / "data", None, None, AgreedClock(float), Background(), {}, None
     )
     registry.booted_s -= 60

@@ -65,7 +65,7 @@ class Node:
             window, before.serial + 1 if before else 1, b"", built.summary, built.detail
         )
         self._runner.run(self._store.commit([self.blocks[window]]))
-        return self.worker.handle(jobs.Absorb(window, [])).health
+        return self.worker.handle(jobs.Absorb(window, []))
 
     def row(self, window, sensor):
         """None if the block has no such row."""
@@ -105,7 +105,7 @@ def test_a_reading_counts_once_whichever_roster_and_gateway_it_came_under(node):
 
     node.publish(START, [])
     health = node.publish(START + 1, node.reports(START + 1, under=1, value=own_value))
-    assert health["readings_without_row"] == 1
+    assert health.health["readings_without_row"] == 1 and repr(first) in health.warnings[0]
     assert (node.row(START + 1, retired), node.row(START + 1, "added")["observed"]) == (None, 0)
     node.publish(START + 1, node.reports(START + 1, value=own_value))
     node.publish(START, node.reports(START, under=2, value=own_value))

@@ -13,17 +13,17 @@ from tests.site.cities import vicinal
 from vicinal.admin.client import connected
 from vicinal.gateway import control
 from vicinal.node.cluster.fence_file import write_notes
-from vicinal.replication.reconfiguration.messages import Notes, Seal
+from vicinal.replication.reconfiguration.messages import Fence, Notes
 from vicinal.replication.store import FOREVER
-from vicinal.site.files import unseal
+from vicinal.site.files import unwrap
 from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.port_allocation import loopback_addresses
 
 pytestmark = pytest.mark.live
 
 
-def sealed_at(path):
-    return msgspec.msgpack.decode(unseal(b"VICISEAL", 1, path.read_bytes(), path), type=Notes).fence
+def fenced_at(path):
+    return msgspec.msgpack.decode(unwrap(b"VICISEAL", 1, path.read_bytes(), path), type=Notes).fence
 
 
 def test_sensors_and_gateways_change_while_publishing_goes_on(make_tier):
@@ -89,8 +89,8 @@ def test_an_ended_cell_rests_and_wakes_for_a_read(make_tier):
     assert client.sensor(retired, at=began + 5, stat="avg")["status"].to_pylist()[0] == "exact"
 
 
-@pytest.mark.parametrize("sealed", [True, False], ids=["with a seal", "on the gateways' word alone"])
-def test_nodes_that_missed_or_forgot_a_change_learn_it(make_tier, sealed):
+@pytest.mark.parametrize("fenced", [True, False], ids=["with a fence", "on the gateways' word alone"])
+def test_nodes_that_missed_or_forgot_a_change_learn_it(make_tier, fenced):
     tier = make_tier()
     began = now() + 1
     tier.watch()
@@ -100,15 +100,15 @@ def test_nodes_that_missed_or_forgot_a_change_learn_it(make_tier, sealed):
     tier.signal("n1", signal.SIGCONT)
     tier.apply(without_a_sensor(tier))
     switch = tier.site.plans[1].first_window
-    # The disk of a node that died with its seal, before it heard the outcome. Or one from before that.
+    # The disk of a node that died with its fence, before it heard the outcome. Or one from before that.
     tier.kill("n1")
     shutil.rmtree(tier.data("n1") / "site")
     shutil.rmtree(tier.data("n1") / "cells" / "p2-c1")
-    write_notes(tier.data("n1"), Notes((1, 0), switch if sealed else FOREVER))
+    write_notes(tier.data("n1"), Notes((1, 0), switch if fenced else FOREVER))
     sleep_until(switch + 3)
     until(lambda: switch + 1 in tier.published("n2")["p2-c1"])
 
-    # The one node that still knows is paused, so the other two have only any seal and the gateways' word.
+    # The one node that still knows is paused, so the other two have only any fence and the gateways' word.
     tier.kill("n2")
     shutil.rmtree(tier.data("n2"))
     tier.signal("n3", signal.SIGSTOP)
@@ -146,11 +146,11 @@ def test_an_abandoned_change_is_undone_with_a_node_down(make_tier):
     began = now() + 1
     tier.kill("n1")
 
-    async def seal():
+    async def wrap():
         async with connected(tier.site) as line:
-            await line.call("n3", Seal((1, 0), now() + 4))
+            await line.call("n3", Fence((1, 0), now() + 4))
 
-    asyncio.run(seal())
+    asyncio.run(wrap())
     tier.check_each_window_has_one_plan(began, now() + 8)
     exact_throughout(tier.client("n2"), next(iter(tier.rows)), began, now())
 
@@ -171,24 +171,24 @@ def test_an_abandoned_change_is_undone_with_a_node_down(make_tier):
     exact_throughout(tier.client("n2"), "lone", start, start + 2)
 
 
-def test_a_registrar_that_dies_holding_a_seal_stops_nothing(make_tier):
+def test_a_registrar_that_dies_holding_a_fence_stops_nothing(make_tier):
     tier = make_tier()
     began, rows = now() + 1, without_a_sensor(tier)
     written, deadline_s = tier.data("n2") / "site" / "seal", time.monotonic() + 90
-    saw_the_seal = threading.Event()
+    saw_the_fence = threading.Event()
 
     def kill_the_proposer():
-        while time.monotonic() < deadline_s and not (written.exists() and sealed_at(written) < FOREVER):
+        while time.monotonic() < deadline_s and not (written.exists() and fenced_at(written) < FOREVER):
             time.sleep(0.001)
         if time.monotonic() < deadline_s:
-            saw_the_seal.set()
+            saw_the_fence.set()
         tier.kill("n1")
 
     killer = threading.Thread(target=kill_the_proposer)
     killer.start()
     tier.apply(rows, code=None)
     killer.join()
-    assert saw_the_seal.is_set()
+    assert saw_the_fence.is_set()
     printed = tier.apply(rows, code=None)
     assert ("Nothing to change" if len(tier.site.plans) == 2 else "no answer from n1") in printed
     tier.check_each_window_has_one_plan(began, now() + 15)

@@ -4,7 +4,7 @@ import pytest
 
 from vicinal.aio import Background, monotonic_s
 from vicinal.core.errors import Unavailable
-from vicinal.node.cluster.config_state import Registry
+from vicinal.node.cluster.config_state import ConfigState
 from vicinal.node.cluster.fence_file import write_notes
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.reconfiguration.messages import Notes
@@ -15,14 +15,14 @@ from vicinal.synth import make_city
 FENCE = 180_000_000
 
 
-def test_a_sealed_node_confirms_no_read_on_the_word_of_its_own_clock(tmp_path):
+def test_a_fenced_node_confirms_no_read_on_the_word_of_its_own_clock(tmp_path):
     site = create_site(tmp_path / "site", make_city(4, 1), loopback_addresses(3))
     write_notes(tmp_path, Notes((1, 0), FENCE))
     before_s = site.settings.timing.start_s(FENCE) - 3600
 
     async def story():
         clock = AgreedClock(lambda: before_s)
-        registry = Registry(site, "n1", tmp_path, None, None, clock, Background(), {}, None)
+        registry = ConfigState(site, "n1", tmp_path, None, None, clock, Background(), {}, None)
         registry.booted_s -= 60
         with pytest.raises(Unavailable, match="waits for a change of plan"):
             registry.check_read(1)

@@ -9,13 +9,13 @@ import pytest
 from tests.site.cities import grid_city
 from vicinal.aio import Background
 from vicinal.core.errors import Unavailable
-from vicinal.node.cluster.config_state import Registry
+from vicinal.node.cluster.config_state import ConfigState
 from vicinal.node.messages.cluster import AskNews, Grants, Propose, Stranger
 from vicinal.node.rpc.listener import STRANGER_BYTES_MAX, Link
 from vicinal.node.rpc.peers import SITE, Mesh
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.messages import Done, Hello
-from vicinal.replication.reconfiguration.messages import AskNotes, AskPlan, Seal
+from vicinal.replication.reconfiguration.messages import AskNotes, AskPlan, Fence
 from vicinal.site.auth import credentials
 from vicinal.site.auth import tokens as access_module
 from vicinal.site.auth.tokens import Access, Role
@@ -51,7 +51,7 @@ async def n2_calls_n1(callee, caller):
     """Yields the call, n1's credentials, and the requests that reached n1 as a peer's."""
     background, data, reached = Background(), callee.path / "data", []
     access = Access(callee.path, data)
-    registry = Registry(callee, "n1", data, access, None, AgreedClock(float), background, {}, None)
+    registry = ConfigState(callee, "n1", data, access, None, AgreedClock(float), background, {}, None)
 
     async def from_peer(routed):
         reached.append(routed.request)
@@ -96,7 +96,7 @@ def test_a_revoked_certificate_changes_nothing_and_learns_nothing(site, tmp_path
         b"noise",
         grants_of(other_site),
     ]
-    requests = [AskNotes(True), AskPlan(1), Seal((1, 0), 5), Propose((1, 0), b""), Hello()]
+    requests = [AskNotes(True), AskPlan(1), Fence((1, 0), 5), Propose((1, 0), b""), Hello()]
 
     async def story():
         async with n2_calls_n1(bundled(site, "n1"), revoked) as (call, access, reached):

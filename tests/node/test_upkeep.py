@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from tests.node.tier import Tier
 from vicinal.core.errors import Unavailable
 from vicinal.node import node, reads, upkeep
-from vicinal.node.rpc.peers import AskLegacy
+from vicinal.node.rpc.peers import AskInheritance
 from vicinal.node.workers import pool
 from vicinal.replication.store import SPAN, Value
 from vicinal.site.settings import write_settings
@@ -140,7 +140,7 @@ def test_damage_that_a_later_cell_meets_is_not_taken_for_its_own(lone):
             first = lone.extent()[0]
             lone.damage("summaries", first)
             with pytest.raises(Unavailable):
-                await lone.node._ask("n1", lone.cell, AskLegacy(first, first + 1, False), 3)
+                await lone.node._ask("n1", lone.cell, AskInheritance(first, first + 1, False), 3)
             assert lone.repaired()
 
     asyncio.run(run())

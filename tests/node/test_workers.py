@@ -14,7 +14,7 @@ from vicinal.aio import Background, monotonic_s
 from vicinal.node.cell import seat_of
 from vicinal.node.messages import worker as jobs
 from vicinal.node.node import Node
-from vicinal.node.rpc.peers import Legacy
+from vicinal.node.rpc.peers import Inheritance
 from vicinal.node.workers import handover, pool
 from vicinal.node.workers.pool import JobQueue, Urgency
 from vicinal.site.cells import cut_cells
@@ -141,10 +141,10 @@ def test_a_first_window_takes_the_model_but_does_not_wait_for_a_late_older_cell(
             return list(done)
 
     async def ask(node, cell, request, timeout_s):
-        return Legacy([], b"model" if request.model else None, 997, True)
+        return Inheritance([], b"model" if request.model else None, 997, True)
 
     async def story():
-        heir, background = handover.LifelongBuilder(Worker(), site, ask, bool), Background()
+        heir, background = handover.InheritingBuilder(Worker(), site, ask, bool), Background()
         ledger, peers = SimpleNamespace(newest_window=-1), SimpleNamespace(heard=dict)
         background.spawn(
             heir._begin(SimpleNamespace(seat=seat_of(site, "p2-c1", "n1"), ledger=ledger, peers=peers))

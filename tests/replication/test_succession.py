@@ -10,8 +10,8 @@ from verification.simulation.loop import VirtualLoop
 from vicinal.aio import Background, monotonic_s
 from vicinal.core.errors import Unavailable
 from vicinal.replication.reconfiguration import succession
-from vicinal.replication.reconfiguration.messages import Sealed
-from vicinal.replication.reconfiguration.succession import Succession
+from vicinal.replication.reconfiguration.messages import Fenced
+from vicinal.replication.reconfiguration.succession import Reconfiguration
 from vicinal.replication.store import FOREVER
 
 NAMES = "abcd"
@@ -26,7 +26,7 @@ class Node:
     def __init__(self, world, name, disk):
         self.world, self.name, self.disk, self.alive = world, name, disk, True
         self.background = Background()
-        self.succession = Succession(name, disk[1], self, self.background, Random(world.random.random()))
+        self.succession = Reconfiguration(name, disk[1], self, self.background, Random(world.random.random()))
         for peer in NAMES.replace(name, ""):
             self.background.spawn(self.succession.follow(peer))
         self.background.spawn(self.succession.end_abandoned_turns())
@@ -195,28 +195,28 @@ def test_each_window_has_one_plan_and_every_turn_ends(first):
     assert sum(plans - 1 for _, plans in outcomes.values()) > 20
 
 
-async def no_seals(self, seal):
+async def no_fences(self, fence):
     pass
 
 
-async def seals_of_a_majority(self, seal):
-    sealed = set()
+async def fences_of_a_majority(self, fence):
+    fenced = set()
     for node in NAMES:
         with suppress(Unavailable):
-            if await self._ask_for(seal, [node]) == await self._ask_for(seal, [node]):
-                sealed.add(node)
-    if any(len(sealed.intersection(cell)) < 2 for cell in self._host.quorums()):
+            if await self._ask_for(fence, [node]) == await self._ask_for(fence, [node]):
+                fenced.add(node)
+    if any(len(fenced.intersection(cell)) < 2 for cell in self._host.quorums()):
         raise Unavailable("no majority")
 
 
 @pytest.mark.parametrize(
     ("target", "name", "stand_in", "likely_seed"),
     [
-        (Succession, "_seal_cells", no_seals, 0),
-        (Succession, "_seal_cells", seals_of_a_majority, 255),
+        (Reconfiguration, "_fence_cells", no_fences, 0),
+        (Reconfiguration, "_fence_cells", fences_of_a_majority, 255),
         (succession, "_taken_over", lambda ours, theirs: ours, 285),
     ],
-    ids=["seals", "every replica's seal", "taking over peers' seals and votes"],
+    ids=["fences", "every replica's fence", "taking over peers' fences and votes"],
 )
 def test_the_removal_of_a_rule_is_caught(monkeypatch, target, name, stand_in, likely_seed):
     monkeypatch.setattr(target, name, stand_in)
@@ -251,23 +251,23 @@ def test_one_node_misses_a_change_one_forgets_it_and_the_third_is_gone(seed):
 
 
 @pytest.mark.parametrize("seed", range(12))
-def test_a_change_that_lacks_a_seal_is_undone_and_one_that_has_them_all_outlives_a_node(seed):
+def test_a_change_that_lacks_a_fence_is_undone_and_one_that_has_them_all_outlives_a_node(seed):
     async def story():
         world = World(seed)
         world.loss, world.lag_s = 0, 0.02
         await asyncio.sleep(2)
         down, proposer, other = world.random.sample("abc", 3)
-        seal_cells = world.nodes[proposer].succession._seal_cells
+        fence_cells = world.nodes[proposer].succession._fence_cells
 
-        async def seal_and_lose_a_node(seal):
+        async def fence_and_lose_a_node(fence):
             if seed % 3 == 1:
                 await world.kill(down)
             try:
-                await seal_cells(seal)
+                await fence_cells(fence)
             finally:
                 await world.kill(down)
 
-        world.nodes[proposer].succession._seal_cells = seal_and_lose_a_node
+        world.nodes[proposer].succession._fence_cells = fence_and_lose_a_node
         if seed % 3 == 2:
             world.touched[other] = 30
         with suppress(Unavailable):
@@ -280,7 +280,7 @@ def test_a_change_that_lacks_a_seal_is_undone_and_one_that_has_them_all_outlives
     in_virtual_time(story())
 
 
-def test_a_seal_from_two_boots_does_not_count():
+def test_a_fence_from_two_boots_does_not_count():
     async def story():
         world = World(0)
         world.loss, proposer, boots = 0, world.nodes["a"], iter("123")
@@ -289,7 +289,7 @@ def test_a_seal_from_two_boots_does_not_count():
 
         async def rebooting(request):
             reply = await handle(request)
-            return Sealed(next(boots)) if isinstance(reply, Sealed) else reply
+            return Fenced(next(boots)) if isinstance(reply, Fenced) else reply
 
         world.nodes["b"].succession.handle, world.lag_s = rebooting, 0.02
         with pytest.raises(Unavailable, match="b restarted"):

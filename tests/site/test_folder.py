@@ -16,7 +16,7 @@ from vicinal.replication.store import FOREVER
 from vicinal.site import port_allocation
 from vicinal.site import site as folder
 from vicinal.site.cells import cut_cells
-from vicinal.site.files import new_folder, safe_name, seal, unseal
+from vicinal.site.files import new_folder, safe_name, unwrap, wrap
 from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.plan import Header, write_plan
 from vicinal.site.settings import read_settings, write_settings
@@ -161,14 +161,14 @@ def test_settings_saved_on_windows_read_the_same(tmp_path):
 
 
 def test_a_sealed_file_notices_any_change(tmp_path):
-    sealed = seal(b"VICITEST", 1, b"body")
-    assert unseal(b"VICITEST", 1, sealed, tmp_path) == b"body"
+    sealed = wrap(b"VICITEST", 1, b"body")
+    assert unwrap(b"VICITEST", 1, sealed, tmp_path) == b"body"
     for at in range(len(sealed)):
         for changed in (sealed[:at], sealed[:at] + bytes([sealed[at] ^ 2]) + sealed[at + 1 :]):
             with pytest.raises(Damaged):
-                unseal(b"VICITEST", 1, changed, tmp_path)
+                unwrap(b"VICITEST", 1, changed, tmp_path)
     with pytest.raises(InputError, match="upgrade"):
-        unseal(b"VICITEST", 1, seal(b"VICITEST", 2, b"body"), tmp_path)
+        unwrap(b"VICITEST", 1, wrap(b"VICITEST", 2, b"body"), tmp_path)
 
 
 def test_a_folder_of_very_many_files_arrives_whole(tmp_path):

@@ -1,5 +1,5 @@
 /* Which edit gets the next number. Two operators offer edits 1 and 2, and the three registrars choose by
-   Paxos, with no seals.
+   Paxos, with no fences.
 
    Messages are sets, so each may be lost, repeated or delayed without limit, which also covers pauses.
    Any node may restart, and one at a time may lose its disk or get an old one. The nodes are alike, so
@@ -10,7 +10,7 @@
 
 #include "shared.h"
 
-byte promised[3], accepted[3], value[3], installed[3], sealed;      /* on disk */
+byte promised[3], accepted[3], value[3], installed[3], fenced;      /* on disk */
 byte unheard[3], ballot[3], own_accepted[3];                        /* in memory */
 bool lost[3];
 byte proposer[BALLOTS + 1], prepare_sent, proposed[BALLOTS + 1], reply[9];
@@ -27,14 +27,14 @@ inline restart(n) { COUNT_RESTART; abandon(n); unheard[n] = PEERS(n) }
 inline install(n, v) {
     installed[n] = v; used = used | v;
     assert(used != 3);
-    promised[n] = 0; accepted[n] = 0; value[n] = 0; sealed = sealed & ~BIT(n); abandon(n)
+    promised[n] = 0; accepted[n] = 0; value[n] = 0; fenced = fenced & ~BIT(n); abandon(n)
 }
 
 /* Gateways learn of an edit from any node that has it, and tell every node. */
 inline probe(down) {
     p = NEXT(down); q = PREV(down);
     ended = installed[p] || installed[q] || !((unheard[p] | unheard[q]) & BIT(down));
-    assert(ended || !((sealed & PEERS(down)) || (WITHOUT == 114 && used)))
+    assert(ended || !((fenced & PEERS(down)) || (WITHOUT == 114 && used)))
 }
 
 #define FOR_BALLOT(b) \
@@ -79,7 +79,7 @@ end:
     FOR_PEER(NEXT(n))
     FOR_PEER(PREV(n))
     :: d_step { probe(n) }
-    :: d_step { WITHOUT == 113 && prepare_sent && !installed[n] -> sealed = sealed | BIT(n) }
+    :: d_step { WITHOUT == 113 && prepare_sent && !installed[n] -> fenced = fenced | BIT(n) }
     :: d_step { lost[n] && unheard[n] == 0 -> lost[n] = false }
     :: d_step { ballot[n] -> abandon(n) }
     :: d_step { MAY_RESTART -> restart(n) }

@@ -21,7 +21,7 @@ RULES = {
     11: "no vote before the close",
     111: "edits are numbered by Paxos",
     112: "a registrar hears both peers before it votes",
-    113: "an edit takes no seals",
+    113: "an edit takes no fences",
     114: "a node goes on although gateways know a newer edit",
     121: "an edit takes no sensor to another cell",
     122: "a retired sensor's cell is remembered",

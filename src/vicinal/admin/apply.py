@@ -274,7 +274,7 @@ async def _propose(client: AdminClient, packed: bytes, notes: dict[str, Notes], 
 
 
 async def _decided(client: AdminClient, turn: Turn, names: list[str]) -> bool:
-    """Waits while the turn has seals, since the nodes then finish it themselves."""
+    """Waits while the turn has fences, since the nodes then finish it themselves."""
     deadline_s = monotonic_s() + DECISION_S
     while True:
         notes: dict[str, Notes] = await client.call_all(AskNotes(False), names)

@@ -16,7 +16,7 @@ from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.spool.spool import Entry
 from vicinal.gateway.windowing.open_windows import OpenWindows
 from vicinal.gateway.windowing.sheet import Sheet
-from vicinal.site.files import seal, unseal
+from vicinal.site.files import unwrap, wrap
 
 VOTES_TO_ONE = 3
 DRAFT = "open-windows"
@@ -96,13 +96,13 @@ def draft_of(core: GatewayCore) -> bytes:
         for each in core.lists
         for window in each.buffer.changed
     ]
-    return seal(_MAGIC, _FORMAT, msgspec.msgpack.encode(_Draft(core.site, core.clock.origin, sheets)))
+    return wrap(_MAGIC, _FORMAT, msgspec.msgpack.encode(_Draft(core.site, core.clock.origin, sheets)))
 
 
 def restore_draft(core: GatewayCore, path: Path, now_s: float) -> None:
     """Only what a right clock filed, or the present one, is taken up."""
     try:
-        draft = msgspec.msgpack.decode(unseal(_MAGIC, _FORMAT, path.read_bytes(), path), type=_Draft)
+        draft = msgspec.msgpack.decode(unwrap(_MAGIC, _FORMAT, path.read_bytes(), path), type=_Draft)
     except FileNotFoundError:
         return
     except (VicinalError, OSError) as error:

@@ -12,9 +12,9 @@ from random import SystemRandom
 from vicinal.aio import Signal, monotonic_s, outcome, together
 from vicinal.core.errors import Damaged, Unavailable
 from vicinal.node.messages.worker import Fit
-from vicinal.node.rpc.peers import AskLegacy, AskModel, CellRequest, Forward, Legacy, Mesh, Model
+from vicinal.node.rpc.peers import AskInheritance, AskModel, CellRequest, Forward, Inheritance, Mesh, Model
 from vicinal.node.upkeep import keep_history
-from vicinal.node.workers.handover import IDLE_WINDOWS, Ask, LifelongBuilder
+from vicinal.node.workers.handover import IDLE_WINDOWS, Ask, InheritingBuilder
 from vicinal.node.workers.pool import Pool, Urgency
 from vicinal.node.workers.supervisor import WorkerBuilder
 from vicinal.replication.clock import AgreedClock
@@ -84,7 +84,7 @@ class HeldCell:
         self._pool = pool
         self._clock = clock
         self._on_commit = on_commit
-        self._boot: tuple[SqliteStore, Replica, LifelongBuilder] | None = None
+        self._boot: tuple[SqliteStore, Replica, InheritingBuilder] | None = None
         self._delay: tuple[int, float | None] = (-1, None)
         self._trouble = ""
 
@@ -131,7 +131,7 @@ class HeldCell:
                 self._trouble = str(error)
             await asyncio.sleep(REBOOT_S)
 
-    async def handle(self, request: CellRequest) -> Reply | Model | Legacy:
+    async def handle(self, request: CellRequest) -> Reply | Model | Inheritance:
         """Answers another node."""
         _, replica, builder = self._booted()
         match request:
@@ -141,7 +141,7 @@ class HeldCell:
                 return Model(await builder.worker.snapshot())
             case Fit():
                 await builder.worker.do(request, Urgency.UPKEEP)
-            case AskLegacy():
+            case AskInheritance():
                 return await self._legacy(request)
             case _:
                 reply = await replica.handle(request)
@@ -196,7 +196,7 @@ class HeldCell:
             found = [*replica.problems(), builder.worker.problem(), *store.problems, trouble]
         return [f"cell {self.seat.cell}: {problem}" for problem in dict.fromkeys(found) if problem]
 
-    def _booted(self) -> tuple[SqliteStore, Replica, LifelongBuilder]:
+    def _booted(self) -> tuple[SqliteStore, Replica, InheritingBuilder]:
         if self._boot is None:
             raise Unavailable(f"{self.seat.node} is starting cell {self.seat.cell}")
         return self._boot
@@ -205,7 +205,7 @@ class HeldCell:
         store = await SqliteStore.open(self._data_dir, self.seat.cell)
         try:
             worker = WorkerBuilder(self._pool, self._mesh, self._committed)
-            builder = LifelongBuilder(worker, self._site, self._ask, self._ended)
+            builder = InheritingBuilder(worker, self._site, self._ask, self._ended)
             booted_s, self._booted_s = self._booted_s, None
             replica = Replica(self.seat, store, self._mesh, builder, self._clock, SystemRandom(), booted_s)
             await replica.load()
@@ -233,7 +233,7 @@ class HeldCell:
         now_s = self._clock.now_s(monotonic_s()) or self._clock.wall_s()
         return self.seat.timing.window_at(now_s) > self.seat.end_window + IDLE_WINDOWS
 
-    async def _legacy(self, asked: AskLegacy) -> Legacy:
+    async def _legacy(self, asked: AskInheritance) -> Inheritance:
         store, replica, builder = self._booted()
         newest, snapshot = replica.ledger.newest_window, None
         first = newest if 0 <= newest < asked.first < asked.end - 1 else asked.first
@@ -245,7 +245,7 @@ class HeldCell:
 
         if not asked.model:
             try:
-                return Legacy(await asyncio.to_thread(summaries), None, newest, replica.trust.caught_up)
+                return Inheritance(await asyncio.to_thread(summaries), None, newest, replica.trust.caught_up)
             except Damaged as damage:
                 await replica.ledger.read(store.scrub(first, asked.end))
                 raise Unavailable(str(damage)) from damage
@@ -253,7 +253,7 @@ class HeldCell:
             snapshot = await builder.worker.last_snapshot()
         except Unavailable:
             snapshot = await asyncio.to_thread(checkpoint.load, self._data_dir, self.seat.cell)
-        return Legacy([], snapshot, newest, replica.trust.caught_up)
+        return Inheritance([], snapshot, newest, replica.trust.caught_up)
 
     def _committed(self, value: Value) -> None:
         now_s = self._clock.now_s(monotonic_s())

@@ -21,8 +21,8 @@ from vicinal.core.errors import Unavailable
 from vicinal.core.logs import start_logging
 from vicinal.node.alerting.notifier import Notifier
 from vicinal.node.cell import HeldCell, seat_of
-from vicinal.node.cluster.config_repair import Mender
-from vicinal.node.cluster.config_state import Registry
+from vicinal.node.cluster.config_repair import ConfigRepair
+from vicinal.node.cluster.config_state import ConfigState
 from vicinal.node.ingest.forwarder import Forwarder
 from vicinal.node.ingest.handler import Ingest
 from vicinal.node.ingest.intake import CellIntake
@@ -70,8 +70,8 @@ class Node:
             calm_s=lambda: min((cell.calm_s() for cell in self._cells.values()), default=math.inf),
         )
         self._routes = Routes(site, background)
-        self._mender = Mender(site, name, data_dir, mesh, background)
-        self._registry = registry = Registry(
+        self._mender = ConfigRepair(site, name, data_dir, mesh, background)
+        self._registry = registry = ConfigState(
             site, name, data_dir, access, mesh, self._clock, background, self._cells, self._take_up
         )
         mesh.edit_in_use = lambda: registry.edit_in_use

@@ -15,7 +15,7 @@ from vicinal.replication.clock import AGREEMENT_S, FOLLOWS_ON_S, SILENCE_S, Agre
 from vicinal.replication.durable_state import Ledger
 from vicinal.replication.store import FOREVER
 from vicinal.replication.timeline import STEP_S, Retraction, Timeline
-from vicinal.site.files import seal, unseal, write_atomic
+from vicinal.site.files import unwrap, wrap, write_atomic
 from vicinal.site.site import Site
 from vicinal.storage.archive import Archive
 from vicinal.storage.datadir import TIMELINE
@@ -131,7 +131,7 @@ class Timekeeper:
         """One that is lost comes back from the peers."""
         empty = _Saved(self._site.id, Timeline(), ())
         try:
-            body = unseal(_MAGIC, FORMAT, self._path.read_bytes(), self._path)
+            body = unwrap(_MAGIC, FORMAT, self._path.read_bytes(), self._path)
         except (FileNotFoundError, Damaged):
             return empty
         saved = msgspec.msgpack.decode(body, type=_Saved)
@@ -139,7 +139,7 @@ class Timekeeper:
 
     def _save(self, applied: tuple[Retraction, ...]) -> None:
         saved = _Saved(self._site.id, self.clock.timeline, applied)
-        write_atomic(self._path, seal(_MAGIC, FORMAT, msgspec.msgpack.encode(saved)))
+        write_atomic(self._path, wrap(_MAGIC, FORMAT, msgspec.msgpack.encode(saved)))
         self._saved = saved
 
 

@@ -128,11 +128,11 @@ def version_of(path: Path) -> tuple[int, int, int]:
     return status.st_ino, status.st_ctime_ns, status.st_size
 
 
-def seal(magic: bytes, format_: int, body: bytes) -> bytes:
+def wrap(magic: bytes, format_: int, body: bytes) -> bytes:
     return _ENVELOPE.pack(magic, format_, _checksum(magic, format_, body)) + body
 
 
-def unseal(magic: bytes, format_: int, data: bytes, source: Path) -> memoryview:
+def unwrap(magic: bytes, format_: int, data: bytes, source: Path) -> memoryview:
     """The body. Raises `Damaged`, or `InputError` if a newer release wrote it."""
     body = memoryview(data)[_ENVELOPE.size :]
     if len(data) < _ENVELOPE.size:

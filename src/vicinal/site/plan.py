@@ -25,7 +25,7 @@ from vicinal.core.kinds import Kinds
 from vicinal.core.timing import Timing
 from vicinal.site import paths
 from vicinal.site.auth.signatures import Sign, make_proof, proves
-from vicinal.site.files import SECRET, make_folder, seal, unseal, write_atomic
+from vicinal.site.files import SECRET, make_folder, unwrap, wrap, write_atomic
 from vicinal.site.settings import Node
 
 log = logging.getLogger(__name__)
@@ -98,7 +98,7 @@ class _Part:
         self.path, self._type = path, type_
 
     def read(self) -> Any:
-        body = unseal(_PART_MAGIC, _PART_FORMAT, self.path.read_bytes(), self.path)
+        body = unwrap(_PART_MAGIC, _PART_FORMAT, self.path.read_bytes(), self.path)
         if self._type is not City:
             return msgspec.msgpack.decode(body, type=self._type)
         stored = msgspec.msgpack.decode(body)
@@ -154,7 +154,7 @@ class Configuration:
         files = [self.path.read_bytes()]
         for part in _own_parts(_header(files[0], self.path)):
             files.append(self.parts[part].path.read_bytes())
-            unseal(_PART_MAGIC, _PART_FORMAT, files[-1], self.parts[part].path)
+            unwrap(_PART_MAGIC, _PART_FORMAT, files[-1], self.parts[part].path)
         return files
 
     @property
@@ -242,15 +242,15 @@ def checked_header(packed: bytes, previous: Configuration, site_path: Path) -> H
     """Raises `InputError` unless the site's authority signed it, and it follows `previous`."""
     source = Path("a plan that was sent")
     try:
-        sealed, *parts = _unpack(packed)
-        header = _header(sealed, source)
+        wrapped, *parts = _unpack(packed)
+        header = _header(wrapped, source)
     except (msgspec.DecodeError, zlib.error, Damaged, ValueError) as error:
         raise InputError(f"{source} cannot be read: {error}") from None
     if (header.site, header.number) != (previous.site, previous.number + 1):
         raise InputError("the plan does not follow this site's")
     if header.first_window < previous.first_window:
         raise InputError("the plan begins before the one that it follows")
-    whole = header.proof.startswith(_digest(unseal(_PLAN_MAGIC, FORMAT, sealed, source), parts))
+    whole = header.proof.startswith(_digest(unwrap(_PLAN_MAGIC, FORMAT, wrapped, source), parts))
     if not (whole and proves(header.proof, header.number, site_path)):
         raise InputError(f"plan {header.number} is refused, as the site's authority did not sign it")
     return header
@@ -273,7 +273,7 @@ def _path(site_path: Path, number: int) -> Path:
 
 
 def _header(data: bytes, source: Path) -> Header:
-    return msgspec.msgpack.decode(unseal(_PLAN_MAGIC, FORMAT, data, source), type=Header)
+    return msgspec.msgpack.decode(unwrap(_PLAN_MAGIC, FORMAT, data, source), type=Header)
 
 
 def _is_format_1(header: Header) -> bool:
@@ -309,14 +309,14 @@ def _encode(header: Header, contents: City | Contents, sign: Sign | None) -> lis
         digest = _digest(msgspec.msgpack.encode(header), list(parts.values()))
         header = msgspec.structs.replace(header, proof=make_proof(header.number, digest, sign))
     format_ = 1 if _is_format_1(header) else FORMAT
-    return [seal(_PLAN_MAGIC, format_, msgspec.msgpack.encode(header)), *parts.values()]
+    return [wrap(_PLAN_MAGIC, format_, msgspec.msgpack.encode(header)), *parts.values()]
 
 
 def _encode_part(value: Any) -> bytes:
     if isinstance(value, City):
         ids = {name: getattr(value, name) for name in ("sensor_ids", "gateway_ids", "district_ids")}
         value = ids | {name: getattr(value, name).astype(kind).tobytes() for name, kind in _COLUMNS.items()}
-    return seal(_PART_MAGIC, _PART_FORMAT, msgspec.msgpack.encode(value))
+    return wrap(_PART_MAGIC, _PART_FORMAT, msgspec.msgpack.encode(value))
 
 
 def _write(site_path: Path, files: list[bytes]) -> Path:

@@ -11,7 +11,7 @@ import msgspec
 from vicinal.core.configuration import SharedSettings
 from vicinal.core.errors import Damaged
 from vicinal.site import alerts_file, paths
-from vicinal.site.files import SECRET, make_folder, seal, unseal, write_atomic
+from vicinal.site.files import SECRET, make_folder, unwrap, wrap, write_atomic
 from vicinal.site.settings import Settings
 
 log = logging.getLogger(__name__)
@@ -43,12 +43,12 @@ def wanted_settings(site_path: Path, settings: Settings, old: SharedSettings) ->
 def keep_started(data_dir: Path, started: Started) -> None:
     if started != read_started(data_dir):
         make_folder(_path(data_dir).parent)
-        write_atomic(_path(data_dir), seal(_MAGIC, FORMAT, msgspec.msgpack.encode(started)), SECRET)
+        write_atomic(_path(data_dir), wrap(_MAGIC, FORMAT, msgspec.msgpack.encode(started)), SECRET)
 
 
 def read_started(data_dir: Path) -> Started | None:
     try:
-        body = unseal(_MAGIC, FORMAT, _path(data_dir).read_bytes(), _path(data_dir))
+        body = unwrap(_MAGIC, FORMAT, _path(data_dir).read_bytes(), _path(data_dir))
     except (FileNotFoundError, NotADirectoryError):
         return None
     except Damaged as damage:

@@ -14,7 +14,7 @@ import msgspec
 from vicinal.core.errors import Damaged, InputError
 from vicinal.replication.store import SPAN
 from vicinal.site.auth.tokens import Access
-from vicinal.site.files import SECRET, new_folder, seal, unseal, write_new
+from vicinal.site.files import SECRET, new_folder, unwrap, wrap, write_new
 from vicinal.site.plan import keep_plans
 from vicinal.site.site import Site
 from vicinal.storage import checkpoint, damage, history
@@ -86,7 +86,7 @@ def back_up(
                 manifest.cells[cell.id] = _back_up_cell(source, target, linkable, progress)
         keep_plans(site.configurations, draft)
         _copy_timeline(data_dir, draft)
-        write_new(draft / MANIFEST, seal(_MAGIC, FORMAT, msgspec.json.encode(manifest)), SECRET)
+        write_new(draft / MANIFEST, wrap(_MAGIC, FORMAT, msgspec.json.encode(manifest)), SECRET)
     return manifest
 
 
@@ -247,7 +247,7 @@ def _read_manifest(backup: Path, site: Site) -> Manifest:
     path = backup / MANIFEST
     if not path.is_file():
         raise InputError(f"{backup} is not a backup: it has no {MANIFEST}")
-    manifest = msgspec.json.decode(unseal(_MAGIC, FORMAT, path.read_bytes(), path), type=Manifest)
+    manifest = msgspec.json.decode(unwrap(_MAGIC, FORMAT, path.read_bytes(), path), type=Manifest)
     if manifest.stamp.site != site.id:
         raise InputError(f"{backup} is a backup of another site")
     return manifest

@@ -4,7 +4,7 @@ import logging
 from pathlib import Path
 
 from vicinal.core.errors import Unavailable, VicinalError
-from vicinal.site.files import discard_drafts, make_folder, seal, unseal, write_atomic
+from vicinal.site.files import discard_drafts, make_folder, unwrap, wrap, write_atomic
 from vicinal.storage.files import CellFiles
 
 FORMAT = 1
@@ -19,7 +19,7 @@ def save(data_dir: Path, cell_id: str, state: bytes) -> None:
     try:
         make_folder(path.parent)
         discard_drafts(path)
-        write_atomic(path, seal(_MAGIC, FORMAT, state))
+        write_atomic(path, wrap(_MAGIC, FORMAT, state))
     except OSError as error:
         raise Unavailable(f"cannot write {path}: {error.strerror}") from error
 
@@ -27,7 +27,7 @@ def save(data_dir: Path, cell_id: str, state: bytes) -> None:
 def load(data_dir: Path, cell_id: str) -> bytes | None:
     path = CellFiles(data_dir, cell_id).checkpoint
     try:
-        return bytes(unseal(_MAGIC, FORMAT, path.read_bytes(), path))
+        return bytes(unwrap(_MAGIC, FORMAT, path.read_bytes(), path))
     except FileNotFoundError:
         return None
     except (VicinalError, OSError) as error:

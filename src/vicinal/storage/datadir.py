@@ -7,7 +7,7 @@ from typing import BinaryIO
 import msgspec
 
 from vicinal.core.errors import Damaged, InputError
-from vicinal.site.files import make_folder, seal, unseal, write_atomic
+from vicinal.site.files import make_folder, unwrap, wrap, write_atomic
 from vicinal.site.locks import lock_folder
 from vicinal.storage.damage import set_aside
 
@@ -54,7 +54,7 @@ def check_stamp(data_dir: Path, found: Stamp, wanted: Stamp) -> None:
 def read_stamp(data_dir: Path) -> Stamp | None:
     path = data_dir / STAMP
     try:
-        return msgspec.json.decode(unseal(_MAGIC, FORMAT, path.read_bytes(), path), type=Stamp)
+        return msgspec.json.decode(unwrap(_MAGIC, FORMAT, path.read_bytes(), path), type=Stamp)
     except FileNotFoundError:
         return None
 
@@ -68,4 +68,4 @@ def site_of(data_dir: Path) -> str:
 
 
 def write_stamp(data_dir: Path, stamp: Stamp) -> None:
-    write_atomic(data_dir / STAMP, seal(_MAGIC, FORMAT, msgspec.json.encode(stamp)))
+    write_atomic(data_dir / STAMP, wrap(_MAGIC, FORMAT, msgspec.json.encode(stamp)))

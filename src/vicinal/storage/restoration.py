@@ -6,7 +6,7 @@ from pathlib import Path
 import msgspec
 
 from vicinal.core.errors import Damaged
-from vicinal.site.files import seal, unseal, write_atomic
+from vicinal.site.files import unwrap, wrap, write_atomic
 
 FORMAT = 1
 NAME = "restored"
@@ -17,14 +17,14 @@ _MAGIC = b"VICIREST"
 
 def note_restoration(data_dir: Path, backup_taken_s: float) -> None:
     span_s = backup_taken_s - SLACK_S, time.time() + SLACK_S
-    write_atomic(data_dir / NAME, seal(_MAGIC, FORMAT, msgspec.json.encode(span_s)))
+    write_atomic(data_dir / NAME, wrap(_MAGIC, FORMAT, msgspec.json.encode(span_s)))
 
 
 def read_restoration(data_dir: Path) -> tuple[float, float] | None:
     """From the backup to the restore. A damaged note stands for all the time until it was written."""
     path = data_dir / NAME
     try:
-        return msgspec.json.decode(unseal(_MAGIC, FORMAT, path.read_bytes(), path), type=tuple[float, float])
+        return msgspec.json.decode(unwrap(_MAGIC, FORMAT, path.read_bytes(), path), type=tuple[float, float])
     except FileNotFoundError:
         return None
     except Damaged:

@@ -1,4 +1,4 @@
-"""One machine: a real `Registry` and real `HeldCell`s, on simulated disks, workers and connections."""
+"""One machine: a real `ConfigState` and real `HeldCell`s, on simulated disks, workers and connections."""
 
 import asyncio
 import shutil
@@ -15,7 +15,7 @@ from vicinal.core.errors import Unavailable
 from vicinal.node import cell as cell_module
 from vicinal.node.cell import HeldCell, seat_of
 from vicinal.node.cluster import config_state
-from vicinal.node.cluster.config_state import Registry
+from vicinal.node.cluster.config_state import ConfigState
 from vicinal.node.rpc.peers import SITE, ToCell
 from vicinal.replication.clock import AgreedClock
 from vicinal.site import files
@@ -104,7 +104,7 @@ class Machine:
         timeline = self.clock and self.clock.timeline
         self.clock = AgreedClock(true_s, timeline=timeline, made_s=EPOCH_S, silence_s=TIMING.window_s + 2)
         access = SimpleNamespace(revision=0, damage={}, reload=lambda: None, needs_mending=lambda: False)
-        self.registry = Registry(
+        self.registry = ConfigState(
             self.site,
             self.name,
             self.data_dir,

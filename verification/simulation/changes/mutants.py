@@ -4,32 +4,32 @@ from unittest.mock import patch
 
 from vicinal.node.cell import HeldCell
 from vicinal.node.cluster import config_state
-from vicinal.node.cluster.config_state import Registry
-from vicinal.replication.reconfiguration.succession import Succession
+from vicinal.node.cluster.config_state import ConfigState
+from vicinal.replication.reconfiguration.succession import Reconfiguration
 
 
 async def _nothing(*_):
     pass
 
 
-def _seal_edits_too(original=Succession.propose):
+def _fence_edits_too(original=Reconfiguration.propose):
     async def propose(self, turn, fence, packed):
         await original(self, turn, fence or self._host._touched + 2, packed)
 
-    return patch.object(Succession, "propose", propose)
+    return patch.object(Reconfiguration, "propose", propose)
 
 
 MUTANTS = {
     "a node answers before it has fetched the sender's edit": lambda: patch.object(
-        Registry, "_fetch", _nothing
+        ConfigState, "_fetch", _nothing
     ),
     "a node answers a sender that lacks its edit": lambda: patch.object(
-        Registry, "_check_holds", lambda *_: None
+        ConfigState, "_check_holds", lambda *_: None
     ),
     "a node stops when gateways know a newer edit": lambda: patch.object(
         config_state, "recut_named", lambda plan, shown: (plan, shown)
     ),
-    "an edit takes seals": _seal_edits_too,
-    "a recut takes no seals": lambda: patch.object(Succession, "_seal_cells", _nothing),
+    "an edit takes fences": _fence_edits_too,
+    "a recut takes no fences": lambda: patch.object(Reconfiguration, "_fence_cells", _nothing),
     "a cell does not take up a change": lambda: patch.object(HeldCell, "take_up", lambda *_: None),
 }

@@ -213,7 +213,7 @@ async def _blackout(world):
 
 async def _storm(world):
     random = world.random
-    world.loss = dict.fromkeys(["Poll", "Seal", "Nudge", "AskNotes", "Commit"], random.choice([0, 0.2]))
+    world.loss = dict.fromkeys(["Poll", "Fence", "Nudge", "AskNotes", "Commit"], random.choice([0, 0.2]))
     world.delay_s = dict.fromkeys(["Packed", "Notes", "Poll"], random.choice([0.002, 0.3, 1.0]))
     async with Background() as operators:
         for _ in range(2):

@@ -21,7 +21,7 @@ RETRY_S = 1.0
 HEDGE_S = 1.0
 
 
-class Mender:
+class ConfigRepair:
     """It mends in place, so that the node never forgets a plan whose sensor list it cannot read."""
 
     def __init__(self, site: Site, name: str, data_dir: Path, mesh: Mesh, background: Background) -> None:

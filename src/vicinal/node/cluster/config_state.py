@@ -22,7 +22,7 @@ from vicinal.replication.clock import GATEWAY_MEMORY_S, AgreedClock
 from vicinal.replication.messages import Done
 from vicinal.replication.reconfiguration import succession
 from vicinal.replication.reconfiguration.messages import Notes, Poll
-from vicinal.replication.reconfiguration.succession import Succession
+from vicinal.replication.reconfiguration.succession import Reconfiguration
 from vicinal.replication.recovery.voting_floor import GATEWAY_WAIT_S
 from vicinal.replication.store import FOREVER
 from vicinal.schema.text import time_text
@@ -39,8 +39,8 @@ FETCH_S = 2.0
 FILES_S = 5.0
 
 
-class Registry:
-    """The `Host` of this node's `Succession`. `on_plan` is called with each new configuration."""
+class ConfigState:
+    """The `Host` of this node's `Reconfiguration`. `on_plan` is called with each new configuration."""
 
     def __init__(
         self,
@@ -57,7 +57,7 @@ class Registry:
         self._site, self._name, self._data_dir = site, name, data_dir
         self._access, self._mesh, self._clock = access, mesh, clock
         self._background, self._cells, self._on_plan = background, cells, on_plan
-        self._succession = Succession(name, read_notes(data_dir), self, background, SystemRandom())
+        self._succession = Reconfiguration(name, read_notes(data_dir), self, background, SystemRandom())
         self._followed = {name}
         self._touched = -1
         """The newest window that a cell has stored or voted on since the boot."""
@@ -301,7 +301,7 @@ class Registry:
         )
 
     def _check_informed(self) -> None:
-        """One lost disk cannot hide a change, as every replica sealed. After more, gateways can tell.
+        """One lost disk cannot hide a change, as every replica fenced. After more, gateways can tell.
 
         A lone node has nobody to ask, so it always waits for any nodes that it has forgotten to call.
         """

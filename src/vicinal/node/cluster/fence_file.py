@@ -7,7 +7,7 @@ import msgspec
 from vicinal.core.errors import Damaged
 from vicinal.replication.reconfiguration.messages import Notes
 from vicinal.site import paths
-from vicinal.site.files import make_folder, seal, unseal, write_atomic
+from vicinal.site.files import make_folder, unwrap, wrap, write_atomic
 
 FORMAT = 1
 _MAGIC = b"VICISEAL"
@@ -15,12 +15,12 @@ _MAGIC = b"VICISEAL"
 
 def write_notes(data_dir: Path, notes: Notes) -> None:
     make_folder(_path(data_dir).parent)
-    write_atomic(_path(data_dir), seal(_MAGIC, FORMAT, msgspec.msgpack.encode(notes)))
+    write_atomic(_path(data_dir), wrap(_MAGIC, FORMAT, msgspec.msgpack.encode(notes)))
 
 
 def read_notes(data_dir: Path) -> Notes | None:
     try:
-        body = unseal(_MAGIC, FORMAT, _path(data_dir).read_bytes(), _path(data_dir))
+        body = unwrap(_MAGIC, FORMAT, _path(data_dir).read_bytes(), _path(data_dir))
     except (FileNotFoundError, Damaged):
         return None
     return msgspec.msgpack.decode(body, type=Notes)

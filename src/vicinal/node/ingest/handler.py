@@ -21,7 +21,7 @@ from vicinal.core.report import (
     decode_report,
 )
 from vicinal.core.reportcheck import check_report
-from vicinal.node.cluster.config_state import Registry
+from vicinal.node.cluster.config_state import ConfigState
 from vicinal.node.ingest.forwarder import Forwarder
 from vicinal.node.ingest.orders import GatewayOrders
 from vicinal.node.ingest.routing_table import Routes
@@ -69,7 +69,7 @@ class Ingest:
         clock: AgreedClock,
         forwarder: Forwarder,
         routes: Routes,
-        registry: Registry,
+        registry: ConfigState,
         orders: GatewayOrders,
     ) -> None:
         self._site = site

@@ -69,7 +69,7 @@ class Routes:
         self._loading: set[object] = set()
         self._rosters = Rosters(site)
         self._searched: LRUCache[tuple[str, int, int], Roster | None] = LRUCache(SEARCHES_KEPT)
-        with suppress(Damaged, OSError):  # The node must run, so that its `Mender` can.
+        with suppress(Damaged, OSError):  # The node must run, so that its `ConfigRepair` can.
             self._routes[site.newest.listed_in] = routes_of(self._list_of(site.newest))
 
     def of(self, batch: Batch, report: Report) -> Route:

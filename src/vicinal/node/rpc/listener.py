@@ -14,7 +14,7 @@ from typing import Any
 import msgspec
 
 from vicinal.core.errors import InputError, Unavailable
-from vicinal.node.cluster.config_state import Registry
+from vicinal.node.cluster.config_state import ConfigState
 from vicinal.node.ingest.handler import Ingest
 from vicinal.node.ingest.http import Inlet
 from vicinal.node.ingest.server import GatewayServer
@@ -50,7 +50,9 @@ class _Switch(asyncio.Protocol):
 
 
 class Link:
-    def __init__(self, access: Access, ingest: Ingest, registry: Registry, on_peer_request: Handler) -> None:
+    def __init__(
+        self, access: Access, ingest: Ingest, registry: ConfigState, on_peer_request: Handler
+    ) -> None:
         self._access = access
         self._ingest = ingest
         self._registry = registry

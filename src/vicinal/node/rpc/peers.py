@@ -47,22 +47,22 @@ class Model(Message, frozen=True, tag="Model"):
     snapshot: bytes
 
 
-class AskLegacy(Message, frozen=True, tag="AskLegacy"):
-    """From a later plan's cell: the summaries of [first, end), or the model. Answered by `Legacy`."""
+class AskInheritance(Message, frozen=True, tag="AskLegacy"):
+    """From a later plan's cell: the summaries of [first, end), or the model. Answered by `Inheritance`."""
 
     first: int
     end: int
     model: bool
 
 
-class Legacy(Message, frozen=True, tag="Legacy"):
+class Inheritance(Message, frozen=True, tag="Legacy"):
     summaries: list[bytes]
     snapshot: bytes | None
     newest_window: int
     caught_up: bool
 
 
-CellRequest = Request | Forward | AskModel | Fit | AskLegacy
+CellRequest = Request | Forward | AskModel | Fit | AskInheritance
 AnyRequest = CellRequest | SiteRequest | PeerRequest | AlertRequest | Halo
 
 
@@ -79,7 +79,7 @@ class ToCell(msgspec.Struct, array_like=True, frozen=True):
 
 REQUESTS = msgspec.msgpack.Decoder(ToCell)
 _REPLIES: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(
-    Reply | Model | Legacy | SiteReply | PeerReply | AlertReply
+    Reply | Model | Inheritance | SiteReply | PeerReply | AlertReply
 )
 
 

@@ -15,7 +15,7 @@ from vicinal.aio import Background, Signal, first_good, monotonic_s, together
 from vicinal.alerts.merge import LOOK_BACK_WINDOWS
 from vicinal.core.errors import Unavailable
 from vicinal.node.messages import worker as jobs
-from vicinal.node.rpc.peers import AskLegacy, Legacy
+from vicinal.node.rpc.peers import AskInheritance, Inheritance
 from vicinal.node.workers.supervisor import MODEL_S, WorkerBuilder
 from vicinal.replication.replica import Replica
 from vicinal.replication.store import SPAN, Value
@@ -31,10 +31,10 @@ HEDGE_S = 0.3
 POLL_SHARE = 0.1
 """Of a window."""
 
-Ask = Callable[[str, str, AskLegacy, float], Awaitable[Any]]
+Ask = Callable[[str, str, AskInheritance, float], Awaitable[Any]]
 
 
-class LifelongBuilder:
+class InheritingBuilder:
     """The replica's `Builder`. It starts and stops the worker, which does the building."""
 
     def __init__(self, worker: WorkerBuilder, site: Site, ask: Ask, ended: Callable[[], bool]) -> None:
@@ -118,7 +118,7 @@ class LifelongBuilder:
         end = self._site.span(cell.id)[1]
         while first < end:
             page_end = min(first + SPAN, end)
-            legacy = await self._fetch(cell, AskLegacy(first, page_end, False), replica)
+            legacy = await self._fetch(cell, AskInheritance(first, page_end, False), replica)
             if legacy is None:
                 break
             if legacy.summaries:
@@ -135,20 +135,22 @@ class LifelongBuilder:
             theirs = [standing.newest_window for standing in replica.peers.heard().values()]
             return max([replica.ledger.newest_window, *theirs]) < 0
 
-        legacy = await self._fetch(cell, AskLegacy(0, 0, True), replica) if unborn() else None
+        legacy = await self._fetch(cell, AskInheritance(0, 0, True), replica) if unborn() else None
         if legacy and legacy.snapshot and unborn():
             await self.worker.do(jobs.Inherit(cell.id, [], legacy.snapshot))
 
-    async def _fetch(self, cell: Cell, request: AskLegacy, replica: Replica) -> Legacy | None:
+    async def _fetch(self, cell: Cell, request: AskInheritance, replica: Replica) -> Inheritance | None:
         """From this node if its answer is complete, or else from a peer. Failing that, the fullest."""
-        answers: list[Legacy] = []
+        answers: list[Inheritance] = []
 
-        async def ask(node: str) -> Legacy:
-            answer: Legacy = await self._ask(node, cell.id, request, MODEL_S if request.model else PAGE_S)
+        async def ask(node: str) -> Inheritance:
+            answer: Inheritance = await self._ask(
+                node, cell.id, request, MODEL_S if request.model else PAGE_S
+            )
             answers.append(answer)
             return answer
 
-        def complete(answer: Legacy) -> bool:
+        def complete(answer: Inheritance) -> bool:
             if request.model:
                 return answer.snapshot is not None
             return answer.caught_up or len(answer.summaries) >= request.end - request.first

@@ -100,7 +100,7 @@ class CellState:
                 self._absorb(window, halo)
                 return jobs.Health(
                     self._publisher.health() | {"readings_without_row": self._remapper.without_row},
-                    self._publisher.warnings(),
+                    [*self._publisher.warnings(), *self._remapper.warnings(window)],
                 )
             case jobs.Inherit(cell, summaries, snapshot):
                 self._inherit(cell, summaries, snapshot)

@@ -5,7 +5,7 @@ from collections.abc import Callable
 import numpy as np
 
 from vicinal.core.configuration import CellConfiguration, Name
-from vicinal.core.timing import SPAN
+from vicinal.core.timing import FOREVER
 from vicinal.publisher.publisher import Publisher
 from vicinal.site.site import Site
 
@@ -60,7 +60,7 @@ class Publishers:
         before, due = self._configuration, self._due(window)
         self._move_on(due)
         if due.name == self._configuration.name and (recalibrated := _recalibrated(before, due, window)):
-            self._current.estimator.forget(np.array(recalibrated), SPAN)
+            self._current.estimator.forget(np.array(recalibrated), FOREVER)
         self._idle_windows += 1
         if self._idle_windows > EARLIER_WINDOWS:
             self._earlier = None

@@ -16,6 +16,7 @@ from vicinal.core.roster import Roster
 from vicinal.site.rosters import Rosters
 from vicinal.site.site import Site
 
+WARN_S = 600
 Key = tuple[str, int]
 """A sensor's id and kind."""
 
@@ -27,6 +28,18 @@ class Remapper:
         self._site, self._rosters, self._cell = site, rosters, cell
         self.without_row = 0
         """Readings of sensors that were not in their block's list."""
+        self._strays: dict[str, int] = {}
+        """The newest window in which each gateway sent any."""
+
+    def warnings(self, window: int) -> list[str]:
+        since = window - WARN_S // self._site.settings.timing.window_s
+        self._strays = {gateway: last for gateway, last in self._strays.items() if last >= since}
+        if not self._strays:
+            return []
+        return [
+            f"{self.without_row:,} readings were of sensors that their window's list lacks; gateways that "
+            f"still sent such readings lately: {len(self._strays):,}, such as {min(self._strays)!r}"
+        ]
 
     def reports(self, bodies: list[bytes], configuration: CellConfiguration) -> list[bytes]:
         """Raises `Unavailable` for an unknown roster, so that the report stays stored and unused."""
@@ -59,7 +72,9 @@ class Remapper:
         counts = dict(zip(keys, np.frombuffer(report.counts, "<u2").tolist(), strict=True))
         if strays := [key for key in keys if counts[key] and key not in city.key_index]:
             listed = self._site.named(self._cell, configuration.name).city.key_index
-            self.without_row += sum(counts[key] for key in strays if key not in listed)
+            if unlisted := sum(counts[key] for key in strays if key not in listed):
+                self.without_row += unlisted
+                self._strays[report.gateway] = max(report.window, self._strays.get(report.gateway, 0))
         gateways = {
             city.gateway.item(city.key_index[key]) for key in keys if counts[key] and key in city.key_index
         }

@@ -35,14 +35,14 @@ class Packed(Message, frozen=True, tag="Packed"):
     plan: bytes
 
 
-class Seal(Message, frozen=True, tag="Seal"):
-    """Answered by `Sealed`."""
+class Fence(Message, frozen=True, tag="Seal"):
+    """Answered by `Fenced`."""
 
     turn: Turn
     window: int
 
 
-class Sealed(Message, frozen=True, tag="Sealed"):
+class Fenced(Message, frozen=True, tag="Sealed"):
     boot: str
 
 
@@ -61,5 +61,5 @@ class Nudge(Message, frozen=True, tag="Nudge"):
     sender: str
 
 
-Request = AskNotes | AskPlan | Seal | Poll | Nudge
-Reply = Notes | Packed | Sealed
+Request = AskNotes | AskPlan | Fence | Poll | Nudge
+Reply = Notes | Packed | Fenced

@@ -4,9 +4,9 @@ Each attempt is a *turn*. The *registrars*, who are the first cell's replicas, c
 between the configuration and no change. No change may be proposed at any time, which is how an abandoned turn
 ends. An edit needs nothing more, since each block names the configuration that it was built under.
 
-A recut must give each window to exactly one plan's cells. So nodes first *seal* the old cells: they promise
+A recut must give each window to exactly one plan's cells. So nodes first *fence* the old cells: they promise
 to leave alone every window from the new plan's first, until the turn is decided. A recut may be proposed only
-once every replica of every old cell is sealed. A majority's seals would not do. A replica that missed the
+once every replica of every old cell is fenced. A majority's fences would not do. A replica that missed the
 change and one that has since lost its disk are a majority too, and to them it would look like a power cut,
 after which they must publish.
 """
@@ -28,14 +28,14 @@ from vicinal.replication.reconfiguration.messages import (
     NO_VOTE,
     AskNotes,
     AskPlan,
+    Fence,
+    Fenced,
     Notes,
     Nudge,
     Packed,
     Poll,
     Reply,
     Request,
-    Seal,
-    Sealed,
     Turn,
 )
 from vicinal.replication.store import FOREVER, Ballot, Value
@@ -47,7 +47,7 @@ GOSSIP_S = 1.0
 RETRY_S = 0.25
 PATIENCE_S = 4.0
 PATIENCE_S_MAX = 30.0
-"""A seal is taken to be abandoned halfway to its window, within these limits."""
+"""A fence is taken to be abandoned halfway to its window, within these limits."""
 TURN_S = 2.0
 """Each registrar waits this much longer than the one before."""
 
@@ -80,7 +80,7 @@ class Host(Protocol):
         """Stores the next configuration. A recut ends the old cells where it begins."""
 
 
-class Succession:
+class Reconfiguration:
     """One boot of one node. Like a replica, it assumes that its disk may be old."""
 
     def __init__(self, name: str, notes: Notes | None, host: Host, background: Background, random: Random):
@@ -93,9 +93,9 @@ class Succession:
         self._boot = f"{name}.{random.getrandbits(64):x}"
         self._round = 0
         self._heard = {name}
-        """Those whose seal and vote it has taken over since the boot."""
+        """Those whose fence and vote it has taken over since the boot."""
         self._abandoned: tuple[Turn, float] | None = None
-        """A turn with seals or an accepted value, and when to give it up."""
+        """A turn with fences or an accepted value, and when to give it up."""
         self._news: dict[str, Signal] = {}
         self._writing = asyncio.Lock()
         self._proposing = asyncio.Lock()
@@ -114,7 +114,7 @@ class Succession:
             news.fire()
 
     def informed(self) -> bool:
-        """Whether it has heard every node that shares a cell with it, so that no lost seal is still lost."""
+        """Whether it has heard every node that shares a cell with it, so that no lost fence is still lost."""
         return all(self._heard.issuperset(cell) for cell in self._host.quorums() if self._name in cell)
 
     async def handle(self, request: Request) -> Reply | Promise | Outbid | Done:
@@ -124,13 +124,13 @@ class Succession:
                 return replace(self.notes, vote=vote, recut=self._host.recut())
             case AskPlan(number):
                 return Packed(await self._host.packed(number))
-            case Seal(turn, window):
+            case Fence(turn, window):
                 async with self._writing:
                     self._check_turn(turn)
                     self._host.check_untouched(window)
                     self.notes = replace(self.notes, fence=min(self.notes.fence, window))
                     await self._save()
-                return Sealed(self._boot)
+                return Fenced(self._boot)
             case Poll():
                 return await self._vote(request)
             case Nudge(sender):
@@ -146,7 +146,7 @@ class Succession:
             ballot, choice = await self._prepare(turn)
             if choice is None and fence is not None:
                 try:
-                    await self._seal_cells(Seal(turn, fence))
+                    await self._fence_cells(Fence(turn, fence))
                 except Unavailable:
                     await self._decide(turn, ballot, b"")
                     raise
@@ -178,7 +178,7 @@ class Succession:
         self._note_open_turn(theirs)
 
     async def end_abandoned_turns(self) -> None:
-        """For ever. A seal stops publishing at its window, and a half-made edit must not surface later."""
+        """For ever. A fence stops publishing at its window, and a half-made edit must not surface later."""
         while True:
             await asyncio.sleep(RETRY_S)
             self._note_open_turn(self.notes)
@@ -194,25 +194,25 @@ class Succession:
 
     def _note_open_turn(self, notes: Notes) -> None:
         known = self._abandoned is not None and self._abandoned[0] == notes.turn
-        sealed = notes.fence < FOREVER
-        if (sealed or notes.vote.value) and notes.turn == self.notes.turn and not known:
-            until_s = self._host.until_s(notes.fence) if sealed else 0.0
+        fenced = notes.fence < FOREVER
+        if (fenced or notes.vote.value) and notes.turn == self.notes.turn and not known:
+            until_s = self._host.until_s(notes.fence) if fenced else 0.0
             patience_s = min(max(until_s / 2, PATIENCE_S), PATIENCE_S_MAX)
             self._abandoned = (notes.turn, monotonic_s() + patience_s)
 
-    async def _seal_cells(self, seal: Seal) -> None:
-        """Asks twice. A node that answers both times in one boot and then loses its disk finds the seal
-        again on a peer's, because every seal that counts was on disk before its second answer."""
+    async def _fence_cells(self, asked: Fence) -> None:
+        """Asks twice. A node that answers both times in one boot and then loses its disk finds the fence
+        again on a peer's, because every fence that counts was on disk before its second answer."""
         nodes = sorted({node for cell in self._host.quorums() for node in cell})
-        once, twice = await self._ask_for(seal, nodes), await self._ask_for(seal, nodes)
+        once, twice = await self._ask_for(asked, nodes), await self._ask_for(asked, nodes)
         if restarted := [node for node in nodes if once[node] != twice[node]]:
             raise Unavailable(f"{' and '.join(restarted)} restarted during the change")
 
-    async def _ask_for(self, seal: Seal, nodes: list[str]) -> dict[str, Sealed]:
+    async def _ask_for(self, asked: Fence, nodes: list[str]) -> dict[str, Fenced]:
         """Raises as soon as one fails."""
 
         async def ask(node: str) -> Any:
-            return await (self.handle(seal) if node == self._name else self._call(node, seal, ASK_S))
+            return await (self.handle(asked) if node == self._name else self._call(node, asked, ASK_S))
 
         answers = await asyncio.gather(*(outcome(self._background.spawn(ask(node))) for node in nodes))
         return dict(zip(nodes, answers, strict=True))

@@ -3,14 +3,11 @@
 import logging
 import ssl
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, TypeVar
+from typing import Any, Protocol, TypeVar
 
 from vicinal.core.errors import InputError
 from vicinal.site import paths
 from vicinal.site.files import version_of
-
-if TYPE_CHECKING:
-    from vicinal.site.site import Site
 
 log = logging.getLogger(__name__)
 OPERATOR = "the operator"
@@ -18,6 +15,12 @@ OPERATOR = "the operator"
 PEER_MARK = "vicinal-peer"
 """Peers and the operator offer this protocol, so that a node can serve them before a crowd of gateways."""
 _Context = TypeVar("_Context", bound=ssl.SSLContext)
+
+
+class _Folder(Protocol):
+    """A site, as far as TLS goes."""
+
+    path: Path
 
 
 class _NodeContext(ssl.SSLContext):
@@ -56,7 +59,7 @@ class _NodeContext(ssl.SSLContext):
             self.load_cert_chain(self._key_path)
 
 
-def link_server_context(site: "Site", node: str) -> ssl.SSLContext:
+def link_server_context(site: _Folder, node: str) -> ssl.SSLContext:
     """Peers present a certificate, and gateways none. Pass the certificate to `Access.peer`."""
     context = _node_context(site, node, ssl.PROTOCOL_TLS_SERVER)
     context.verify_mode = ssl.CERT_OPTIONAL
@@ -64,14 +67,14 @@ def link_server_context(site: "Site", node: str) -> ssl.SSLContext:
     return context
 
 
-def peer_context(site: "Site", node: str) -> ssl.SSLContext:
+def peer_context(site: _Folder, node: str) -> ssl.SSLContext:
     """For `node` to call its peers, with the peer's name as `server_hostname`."""
     context = _node_context(site, node, ssl.PROTOCOL_TLS_CLIENT)
     context.set_alpn_protocols([PEER_MARK])
     return context
 
 
-def reader_server_context(site: "Site", node: str) -> ssl.SSLContext:
+def reader_server_context(site: _Folder, node: str) -> ssl.SSLContext:
     """For the reader port, where `Settings.reader_tls` is set."""
     context = _node_context(site, node, ssl.PROTOCOL_TLS_SERVER)
     context.minimum_version = ssl.TLSVersion.TLSv1_2
@@ -100,9 +103,9 @@ def peer_name(peercert: dict[str, Any] | None) -> str | None:
     return names[0] if names else None
 
 
-def _node_context(site: "Site", node: str, protocol: int) -> ssl.SSLContext:
+def _node_context(site: _Folder, node: str, protocol: int) -> ssl.SSLContext:
     context = _strict(_NodeContext(protocol), _authority_pem(site.path))
-    context.present(paths.node_key(site.path, site.node(node).name))
+    context.present(paths.node_key(site.path, node))
     return context
 
 
