@@ -1,6 +1,6 @@
 """Scores the estimator alone, on many runs at once.
 
-python -m benchmarks.estimator.trial substation:1 front:1 --set calibration.HALF_LIFE=30
+python -m benchmarks.estimator.trial substation:1 front:1 --set methods.REFIT_S=20
 """
 
 import argparse
@@ -78,7 +78,7 @@ def summarise(error, offsets, known, charge) -> dict:
 def configure(settings: list[str]) -> None:
     for setting in settings:
         target, value = setting.split("=")
-        module, constant = target.split(".")
+        module, constant = target.rsplit(".", 1)
         module = importlib.import_module(f"vicinal.estimator.{module}")
         getattr(module, constant)
         value = literal_eval(value)

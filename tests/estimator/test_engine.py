@@ -10,7 +10,7 @@ from vicinal.core.errors import Damaged
 from vicinal.core.estimates import Reason
 from vicinal.core.kinds import LEQ, Kind
 from vicinal.core.layout import Layout
-from vicinal.estimator import routes
+from vicinal.estimator import methods
 from vicinal.estimator.engine import Estimator
 from vicinal.estimator.kriging import posterior
 
@@ -119,7 +119,7 @@ def test_a_failed_solve_gives_unknown(outage, monkeypatch):
     assert estimator.health()["failed_solves"] == 1
 
 
-def test_health_counts_shadows_and_counts_late_data_once(outage):
+def test_health_counts_holdouts_and_counts_late_data_once(outage):
     layout, values, dark, _ = outage
     estimator = taught(layout, values[:40])
     held = judge(layout, estimator.estimate(40, seen(values[40], dark)), values[40]).held[: dark.sum()]
@@ -168,8 +168,8 @@ def test_a_gap_filled_after_live_data_has_resumed_is_unknown_without_solving(mon
     layout, solved = town(), []
     values = weather(layout, 110)
     estimator, nothing = taught(layout, values[:100], learn_every=0), seen(values[0], True)
-    solve = routes.solve
-    monkeypatch.setattr(routes, "solve", lambda *given: solved.append(given[3]) or solve(*given))
+    solve = methods.solve
+    monkeypatch.setattr(methods, "solve", lambda *given: solved.append(given[3]) or solve(*given))
     for window in range(100, 460):
         if window % 10 == 0:
             estimator.observe(450 + window // 10, seen(values[100 + window // 10 % 10]))

@@ -45,7 +45,7 @@ def test_a_small_network_has_its_gateways_as_clusters_only_if_asked_and_there_ar
 
 
 @pytest.mark.parametrize("side", [4, 10])
-def test_shadows_of_a_dead_gateway_hide_whole_gateways_even_if_those_are_not_the_clusters(side):
+def test_holdouts_of_a_dead_gateway_hide_whole_gateways_even_if_those_are_not_the_clusters(side):
     city, random = town(side).city, np.random.default_rng(0)
     gateway = random.permutation(city.gateway)
     geometry, dead = Geometry(city.xy_m, gateway), gateway == 3
@@ -54,7 +54,7 @@ def test_shadows_of_a_dead_gateway_hide_whole_gateways_even_if_those_are_not_the
         np.testing.assert_array_equal(targets, np.flatnonzero(np.isin(gateway, gateway[targets])))
 
 
-def test_shadows_of_single_sensors_hide_single_sensors():
+def test_holdouts_of_single_sensors_hide_single_sensors():
     city, random = town().city, np.random.default_rng(0)
     geometry, dead = Geometry(city.xy_m, city.gateway), np.arange(len(city)) % 80 == 0
     hidden = [holdout.choose(geometry, ~dead, 5.0 * dead, random).targets for _ in range(30)]

@@ -13,7 +13,7 @@ from vicinal.core.spread import CONFIDENCE_DEFAULT, NORMAL_CURVE
 from vicinal.estimator import parameters, snapshot
 from vicinal.estimator.fit.optical_flow import prevailing
 from vicinal.estimator.members import Members
-from vicinal.estimator.model import Model
+from vicinal.estimator.model import KindModel
 
 
 class Estimator:
@@ -70,7 +70,7 @@ class Estimator:
         return any(model.next_job() for model in self._models)
 
     def health(self) -> dict[str, object]:
-        """Live coverage from shadow outages and from late data, and how often the arithmetic has failed."""
+        """Live coverage from hold-outs and from late data, and how often the arithmetic has failed."""
         coverage = [
             {
                 "source": source,
@@ -107,8 +107,8 @@ class Estimator:
         self._models = models
 
 
-def _fresh_models(layout: Layout) -> list[Model]:
-    return [Model(layout, layout.kinds[code]) for code in np.unique(layout.city.kind[: layout.owned])]
+def _fresh_models(layout: Layout) -> list[KindModel]:
+    return [KindModel(layout, layout.kinds[code]) for code in np.unique(layout.city.kind[: layout.owned])]
 
 
 def _label(members: Members) -> str:

@@ -8,20 +8,20 @@ import numpy as np
 from vicinal.core.arrays import Floats
 from vicinal.core.errors import Damaged
 from vicinal.estimator.covariance.kernel import Drift, Flow, Kernel
-from vicinal.estimator.model import Model
+from vicinal.estimator.model import KindModel
 
 SPACING_ALIKE = 0.05
 """A kernel's lengths are in sensor spacings, so it suits an edited list whose spacing is this near."""
 UNREADABLE = msgspec.DecodeError, ValueError, TypeError, IndexError
 
 
-class Array(msgspec.Struct, array_like=True):
+class SavedArray(msgspec.Struct, array_like=True):
     dtype: str
     shape: list[int]
     data: bytes
 
     @classmethod
-    def of(cls, values: Floats, dtype: str = "<f8") -> "Array":
+    def of(cls, values: Floats, dtype: str = "<f8") -> "SavedArray":
         return cls(dtype, list(values.shape), values.astype(dtype).tobytes())
 
     def read(self, dtype: str = "<f8") -> Floats:
@@ -30,7 +30,7 @@ class Array(msgspec.Struct, array_like=True):
 
 class SavedDrift(msgspec.Struct):
     velocity: tuple[float, float]
-    arrays: tuple[Array, Array, Array]
+    arrays: tuple[SavedArray, SavedArray, SavedArray]
     front: bool
     evidence: float
     clarity: float
@@ -40,9 +40,9 @@ class SavedKernel(msgspec.Struct):
     spacing_m: float
     window: int
     span: int
-    still: Array
-    confined: Array
-    flow: Array
+    still: SavedArray
+    confined: SavedArray
+    flow: SavedArray
     optimism: float
     drifts: list[SavedDrift]
 
@@ -50,18 +50,18 @@ class SavedKernel(msgspec.Struct):
 class Fitted(msgspec.Struct):
     """One kind."""
 
-    calibrations: list[tuple[int, Array]]
-    """For each channel and route: a window, and the errors as of then."""
+    calibrations: list[tuple[int, SavedArray]]
+    """For each channel and method: a window, and the errors as of then."""
     kernel: SavedKernel | None = None
     coverage: list[tuple[float, float]] = []
     """For each channel and scope: how many held-out results were held, and of how many."""
 
 
-def dump(models: list[Model]) -> bytes:
+def dump(models: list[KindModel]) -> bytes:
     return msgspec.msgpack.encode({model.members.channel: fitted(model) for model in models})
 
 
-def load(state: bytes, models: list[Model]) -> None:
+def load(state: bytes, models: list[KindModel]) -> None:
     try:
         kinds = msgspec.msgpack.decode(state, type=dict[int, Fitted])
         for model in models:
@@ -71,11 +71,11 @@ def load(state: bytes, models: list[Model]) -> None:
         raise Damaged(f"the estimator's parameters cannot be read: {error}") from error
 
 
-def fitted(model: Model) -> Fitted:
+def fitted(model: KindModel) -> Fitted:
     kernel, channels = model.by_kernel.kernel, model.channels
     return Fitted(
         [
-            (each.window, Array.of(each.errors, "<f4"))
+            (each.window, SavedArray.of(each.errors, "<f4"))
             for channel in channels
             for each in channel.calibrations
         ],
@@ -84,7 +84,7 @@ def fitted(model: Model) -> Fitted:
     )
 
 
-def adopt(found: Fitted, model: Model) -> None:
+def adopt(found: Fitted, model: KindModel) -> None:
     """Takes each part that is newer than the model's own, and suits its sensors."""
     calibrations = [calibration for channel in model.channels for calibration in channel.calibrations]
     if max(window for window, _ in found.calibrations) > max(each.window for each in calibrations):
@@ -108,14 +108,14 @@ def _saved(kernel: Kernel, spacing_m: float) -> SavedKernel:
     drifts = [
         SavedDrift(
             (each.velocity.real, each.velocity.imag),
-            (Array.of(each.along), Array.of(each.across), Array.of(each.power)),
+            (SavedArray.of(each.along), SavedArray.of(each.across), SavedArray.of(each.power)),
             each.front,
             each.evidence,
             each.clarity,
         )
         for each in flow.drifts
     ]
-    still, confined, of_flow = map(Array.of, (kernel.still, kernel.confined, flow.still))
+    still, confined, of_flow = map(SavedArray.of, (kernel.still, kernel.confined, flow.still))
     return SavedKernel(spacing_m, kernel.window, kernel.span, still, confined, of_flow, flow.optimism, drifts)
 
 

@@ -10,11 +10,11 @@ from vicinal.core.city import EARTH_RADIUS_M
 from vicinal.core.errors import Damaged
 from vicinal.core.kinds import Transform
 from vicinal.core.layout import Layout
-from vicinal.estimator.channel import LeqChannel
-from vicinal.estimator.model import Model
-from vicinal.estimator.parameters import UNREADABLE, Array, Fitted, adopt, fitted
-from vicinal.estimator.small_network.kalman import Belief, Tracker
-from vicinal.estimator.small_network.var import Dynamics
+from vicinal.estimator.model import KindModel
+from vicinal.estimator.parameters import UNREADABLE, Fitted, SavedArray, adopt, fitted
+from vicinal.estimator.quantity import LeqQuantity
+from vicinal.estimator.small_network.kalman import Belief, KalmanFilter
+from vicinal.estimator.small_network.var import Autoregression
 
 FORMAT = 2
 MOVED_M = 10
@@ -26,10 +26,10 @@ class SavedTracker(msgspec.Struct):
     steps: int
     level: float
     mood: float
-    mean: Array
-    covariance: Array
-    pending: Array
-    dynamics: list[Array]
+    mean: SavedArray
+    covariance: SavedArray
+    pending: SavedArray
+    dynamics: list[SavedArray]
 
 
 class Saved(Fitted, kw_only=True):
@@ -37,24 +37,24 @@ class Saved(Fitted, kw_only=True):
 
     ids: list[str]
     edges: list[int]
-    total: Array
-    count: Array
-    last_heard: Array
-    lifts: Array | None
+    total: SavedArray
+    count: SavedArray
+    last_heard: SavedArray
+    lifts: SavedArray | None
     tracker: SavedTracker | None
     # Format 1 lacks these, and the kernel.
-    places: Array | None = None
+    places: SavedArray | None = None
     """(2, sensors): latitudes and longitudes."""
     transform: Transform | None = None
 
 
-class Snapshot(msgspec.Struct):
+class SavedEstimator(msgspec.Struct):
     format: int
     window_s: int
     kinds: dict[int, Saved]
 
 
-def dump(layout: Layout, models: list[Model]) -> bytes:
+def dump(layout: Layout, models: list[KindModel]) -> bytes:
     kinds = {}
     for model in models:
         history, sensors, last = model.by_kernel.history, model.geometry.sensors, model.channels[-1]
@@ -62,21 +62,21 @@ def dump(layout: Layout, models: list[Model]) -> bytes:
             **msgspec.structs.asdict(fitted(model)),
             ids=_ids(layout, model),
             edges=history.edges,
-            total=Array.of(history.total[history.rows, :sensors], "<f4"),
-            count=Array.of(history.count[history.rows, :sensors], "<u2"),
-            last_heard=Array.of(model.last_heard),
-            lifts=Array.of(last.lifts, "<f4") if isinstance(last, LeqChannel) else None,
+            total=SavedArray.of(history.total[history.rows, :sensors], "<f4"),
+            count=SavedArray.of(history.count[history.rows, :sensors], "<u2"),
+            last_heard=SavedArray.of(model.last_heard),
+            lifts=SavedArray.of(last.lifts, "<f4") if isinstance(last, LeqQuantity) else None,
             tracker=_dump_tracker(model.by_pairs.tracker) if model.by_pairs.tracker else None,
-            places=Array.of(_places(layout, model)),
+            places=SavedArray.of(_places(layout, model)),
             transform=model.members.spec.transform,
         )
-    return msgspec.msgpack.encode(Snapshot(FORMAT, layout.timing.window_s, kinds))
+    return msgspec.msgpack.encode(SavedEstimator(FORMAT, layout.timing.window_s, kinds))
 
 
-def load(state: bytes, layout: Layout, models: list[Model]) -> None:
+def load(state: bytes, layout: Layout, models: list[KindModel]) -> None:
     """Into models that have seen nothing. A kind that is now modelled in another way starts afresh."""
     try:
-        snapshot = msgspec.msgpack.decode(state, type=Snapshot)
+        snapshot = msgspec.msgpack.decode(state, type=SavedEstimator)
         if snapshot.format > FORMAT or snapshot.window_s != layout.timing.window_s:
             raise ValueError("it has a later format, or another window length")
         for model in models:
@@ -87,15 +87,15 @@ def load(state: bytes, layout: Layout, models: list[Model]) -> None:
         raise Damaged(f"the estimator's snapshot cannot be read: {error}") from error
 
 
-def _ids(layout: Layout, model: Model) -> list[str]:
+def _ids(layout: Layout, model: KindModel) -> list[str]:
     return [layout.city.sensor_ids[i] for i in model.members.sensors.tolist()]
 
 
-def _places(layout: Layout, model: Model) -> Floats:
+def _places(layout: Layout, model: KindModel) -> Floats:
     return np.array([layout.city.lat, layout.city.lon])[:, model.members.sensors]
 
 
-def _sources(saved: Saved, layout: Layout, model: Model) -> Ints:
+def _sources(saved: Saved, layout: Layout, model: KindModel) -> Ints:
     """Each sensor's place in the snapshot, or -1 if it is new or has moved."""
     place = {name: i for i, name in enumerate(saved.ids)}
     source = np.array([place.get(name, -1) for name in _ids(layout, model)])
@@ -106,36 +106,39 @@ def _sources(saved: Saved, layout: Layout, model: Model) -> Ints:
     return source
 
 
-def _load(saved: Saved, layout: Layout, model: Model) -> None:
+def _load(saved: Saved, layout: Layout, model: KindModel) -> None:
     source = _sources(saved, layout, model)
 
-    def carried(array: Array, absent: float = 0, dtype: str = "<f4") -> Floats:
+    def carried(array: SavedArray, absent: float = 0, dtype: str = "<f4") -> Floats:
         values = array.read(dtype).take(source, axis=-1)
         values[..., source < 0] = absent
         return values
 
     model.by_kernel.history.refill(saved.edges, carried(saved.total), carried(saved.count))
     model.last_heard = carried(saved.last_heard, -np.inf, "<f8")
-    if saved.lifts and isinstance(last := model.channels[-1], LeqChannel):
+    if saved.lifts and isinstance(last := model.channels[-1], LeqQuantity):
         last.lifts[:] = carried(saved.lifts)
     adopt(saved, model)
     if saved.tracker and np.array_equal(source, np.arange(len(saved.ids))):
         model.by_pairs.tracker = _load_tracker(saved.tracker, layout.timing.window_s)
 
 
-def _dump_tracker(tracker: Tracker) -> SavedTracker:
-    belief, dynamics = tracker.belief, [getattr(tracker.dynamics, field.name) for field in fields(Dynamics)]
+def _dump_tracker(tracker: KalmanFilter) -> SavedTracker:
+    belief, dynamics = (
+        tracker.belief,
+        [getattr(tracker.dynamics, field.name) for field in fields(Autoregression)],
+    )
     mean, covariance, pending, *rest = map(
-        Array.of, [belief.mean, belief.covariance, tracker.pending, *dynamics]
+        SavedArray.of, [belief.mean, belief.covariance, tracker.pending, *dynamics]
     )
     return SavedTracker(
         belief.window, tracker.steps, tracker.level, belief.mood, mean, covariance, pending, rest
     )
 
 
-def _load_tracker(saved: SavedTracker, window_s: int) -> Tracker:
-    tracker = Tracker(saved.window, np.nan_to_num(saved.pending.read()), window_s)
+def _load_tracker(saved: SavedTracker, window_s: int) -> KalmanFilter:
+    tracker = KalmanFilter(saved.window, np.nan_to_num(saved.pending.read()), window_s)
     tracker.belief = Belief(saved.window, saved.mean.read(), saved.covariance.read(), saved.mood)
-    tracker.dynamics = Dynamics(*(array.read() for array in saved.dynamics))
+    tracker.dynamics = Autoregression(*(array.read() for array in saved.dynamics))
     tracker.steps, tracker.level, tracker.pending = saved.steps, saved.level, saved.pending.read()
     return tracker

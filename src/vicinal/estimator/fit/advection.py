@@ -1,6 +1,6 @@
 """Fits the clusters' covariance, with whatever travels in it, by Newton steps on the likelihood of tiles.
 
-The energies give the powers a prior, and the vane gives one to each velocity. A fit goes on from the last
+The energies give the powers a prior, and optical flow one to each velocity. A fit goes on from the last
 one with a single step, or two in a small network. With none to go on from, it takes four.
 """
 
@@ -14,7 +14,7 @@ from vicinal.estimator.covariance.geometry import Geometry
 from vicinal.estimator.covariance.kernel import MOVING, RESOLUTION, Drift, Flow
 from vicinal.estimator.fit import tiles
 from vicinal.estimator.fit.likelihood import FORM, Likelihood
-from vicinal.estimator.fit.optical_flow import Vane
+from vicinal.estimator.fit.optical_flow import OpticalFlow
 from vicinal.estimator.history import Past
 
 
@@ -23,7 +23,7 @@ class Family:
     """A kind of drift, as the prior has it."""
 
     lengths: tuple[int, ...]
-    """The runs of windows in which the vane looks for it."""
+    """The runs of windows in which the optical flow looks for it."""
     ranges: tuple[float, ...]
     """Along its way, in cluster spacings."""
     stretch: float
@@ -35,11 +35,11 @@ class Family:
 EDDIES = Family((8, 16, 32), (0.6, 1.2, 2.4, 4.8, 9.6), 1, 0.3)
 FRONTS = Family((2, 4, 8), (1, 2, 4), 6, 0.1)
 KEPT, CLEAR = 15, 50
-"""The evidence for a drift to be kept whatever the vane says, and to count as the wind."""
+"""The evidence for a drift to be kept whatever the optical flow says, and to count as the wind."""
 SETTLED = 48
 """Windows. A shorter history gives less evidence by chance, so it needs less."""
 ASTRAY = 0.8
-"""An unclear drift starts again if the complex logarithm of its velocity is this far from the vane's."""
+"""An unclear drift starts again if the complex logarithm of its velocity is this far from its guess."""
 RANGE_MIN = 0.3
 """In cluster spacings. Anything finer is a cluster's own noise."""
 STEPS_AFRESH, FEW_TILES = 4, 4
@@ -61,7 +61,7 @@ COMMON = 100
 
 class FlowFitter:
     def __init__(self, geometry: Geometry) -> None:
-        self._geometry, self._vane = geometry, Vane(geometry)
+        self._geometry, self._optical_flow = geometry, OpticalFlow(geometry)
         finest = min(RANGE_MIN * geometry.cluster_spacing, geometry.ranges[-1])
         self._terms = np.r_[0, 1 + np.flatnonzero(geometry.ranges >= finest)]
         self._heights = geometry.self_correlation(geometry.clusters).mean(axis=1)
@@ -114,7 +114,7 @@ class FlowFitter:
         """Their priors, and where each starts."""
         guessed, starts = [], []
         for family in EDDIES, FRONTS:
-            guess = self._guess(family, expected, self._vane.guess(clusters, family.lengths))
+            guess = self._guess(family, expected, self._optical_flow.guess(clusters, family.lengths))
             last = next((drift for drift in before if drift.front == guess.front), None)
             if not guess.velocity:
                 if last is None or last.evidence < KEPT:

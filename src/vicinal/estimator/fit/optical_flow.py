@@ -36,7 +36,7 @@ def prevailing(drifts: Sequence[Drift]) -> complex:
     return 0j
 
 
-class Vane:
+class OpticalFlow:
     def __init__(self, geometry: Geometry) -> None:
         xy, self._clarity = geometry.clusters.xy, CLARITY_MIN + SINGLES_MORE * (not geometry.clustered)
         around = geometry.cluster_tree.query(xy, range(1, min(AROUND, len(xy)) + 1))[1]

@@ -6,10 +6,10 @@ import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
 from vicinal.core.estimates import Reason
-from vicinal.estimator.answers import Answer
+from vicinal.estimator.answers import RowEstimates
 from vicinal.estimator.covariance.geometry import Geometry
 from vicinal.estimator.covariance.kernel import RESOLUTION
-from vicinal.estimator.kriging.posterior import Field
+from vicinal.estimator.kriging.posterior import PosteriorField
 from vicinal.estimator.members import Members
 
 FRESH = 2
@@ -23,7 +23,7 @@ HEARD_MIN = 24
 FEW = 0.02
 
 
-def of_kernel(geometry: Geometry, field: Field, values: Floats) -> Ints:
+def of_kernel(geometry: Geometry, field: PosteriorField, values: Floats) -> Ints:
     """`values` are the window's. Knowing nothing is knowing only how the live sensors are spread.
 
     A small network falls back on that instead, in `variance.peers`.
@@ -40,7 +40,7 @@ def of_kernel(geometry: Geometry, field: Field, values: Floats) -> Ints:
     return np.where(field.age > FRESH, reason, Reason.KNOWN)
 
 
-def of_pairs(field: Field, heard: Floats, usual_variance: Floats) -> Ints:
+def of_pairs(field: PosteriorField, heard: Floats, usual_variance: Floats) -> Ints:
     """The last two follow the targets. Knowing nothing is knowing only a sensor's own long-run spread."""
     useless = (field.variance > USELESS * usual_variance + (10 * RESOLUTION) ** 2) & (field.age > FRESH)
     reason = np.where(useless, Reason.NO_NEIGHBOURS, Reason.KNOWN)
@@ -49,8 +49,8 @@ def of_pairs(field: Field, heard: Floats, usual_variance: Floats) -> Ints:
     )
 
 
-def without_past(found: Answer, members: Members, targets: Ints) -> Answer:
-    """Sensors that were never seen may all differ from the rest in one way, and no shadow could show it.
+def without_past(found: RowEstimates, members: Members, targets: Ints) -> RowEstimates:
+    """Sensors that were never seen may all differ from the rest in one way, and no hold-out could show it.
 
     In the very first window that is all of them, so a district that has more than a few is unknown.
     """

@@ -1,4 +1,4 @@
-"""How often the bounds have held, against shadow outages and against real data that came late."""
+"""How often the bounds have held, against hold-outs and against real data that came late."""
 
 from dataclasses import dataclass
 
@@ -24,7 +24,7 @@ class Tally:
 
 
 @dataclass
-class Promised:
+class PublishedBounds:
     """One window's bounds at the default confidence, for the results that were not unknown."""
 
     sensors: Ints
@@ -49,13 +49,13 @@ class Promised:
         tallies[1].add(np.array(held, bool))
 
 
-class Audit:
+class CoverageAudit:
     def __init__(self) -> None:
         self.tallies = {source: [Tally(), Tally()] for source in ("shadow", "late")}
         """For sensors, then districts."""
-        self.promised: dict[int, Promised] = {}
+        self.promised: dict[int, PublishedBounds] = {}
 
-    def remember(self, window: int, promised: Promised) -> None:
+    def remember(self, window: int, promised: PublishedBounds) -> None:
         """Keeps a sample of windows, which thins with age, so that a long outage is audited throughout."""
         self.promised[window] = promised
         if len(self.promised) > WINDOWS_MAX:

@@ -1,4 +1,4 @@
-"""Chooses shadow outages: live sensors to hide, in holes of the size and age of the real ones."""
+"""Chooses hold-outs: live sensors to hide, in holes of the size and age of the real ones."""
 
 from dataclasses import dataclass
 
@@ -16,12 +16,12 @@ DRILL_AGES = (1, 6, 24)
 
 
 @dataclass(frozen=True)
-class Shadow:
+class HoldOut:
     targets: Ints
     age: int
 
 
-def choose(geometry: Geometry, live: Bools, age: Floats, random: np.random.Generator) -> Shadow | None:
+def choose(geometry: Geometry, live: Bools, age: Floats, random: np.random.Generator) -> HoldOut | None:
     """`age` is how long each sensor has been silent: zero if live, infinite if it never reported."""
     alive, silent = np.flatnonzero(live), np.flatnonzero(age > 0)
     if len(alive) < 2:
@@ -50,7 +50,7 @@ def choose(geometry: Geometry, live: Bools, age: Floats, random: np.random.Gener
         distance = ((xy - centre) ** 2).sum(axis=1) + 1e-9 * unit[among]
         hidden.append(among[distance <= np.partition(distance, size - 1)[size - 1]])
     targets = np.unique(np.concatenate(hidden))
-    return Shadow(targets, int(min(windows, 1 << 30))) if len(targets) < len(alive) else None
+    return HoldOut(targets, int(min(windows, 1 << 30))) if len(targets) < len(alive) else None
 
 
 def _hole_size(geometry: Geometry, silent: Ints, model: int) -> int:

@@ -1,4 +1,4 @@
-"""Turns the errors of shadow outages into the curves of bounds, by scope, depth and age."""
+"""Turns the errors of hold-outs into the curves of bounds, by scope, depth and age."""
 
 import numpy as np
 from scipy.special import stdtr

@@ -15,14 +15,14 @@ ACROSS_PATCHES = 0.7
 
 
 @dataclass(frozen=True)
-class Coarse:
+class ClusterPosterior:
     patches: list[Patch]
     means: Floats
     """(clusters, intervals), with the dark clusters' gaps filled in."""
     depth: Floats
     """Each cluster's distance to a live one."""
     place: Ints
-    """Each cluster's place in the next two. The last place stands for all the live ones."""
+    """Each cluster's place in `doubt` and `surprise`. The last place stands for all the live ones."""
     doubt: Floats
     """The covariance of the present errors, as the kernel has it."""
     surprise: Floats
@@ -34,7 +34,7 @@ class Coarse:
 
 def estimate_clusters(
     geometry: Geometry, spans: Spans, means: Floats, dark: Ints, home: Ints, weights: Floats
-) -> Coarse:
+) -> ClusterPosterior:
     """`means` is NaN where unknown. `home` and `weights` are each target's cluster and change."""
     xy, live = geometry.clusters.xy, np.flatnonzero(~np.isnan(means[:, 0]))
     depth, (distance, around) = np.zeros(len(xy)), nearest(xy, live, xy[dark], NEAR_EACH)
@@ -47,19 +47,14 @@ def estimate_clusters(
     changes = [weights[np.isin(home, patch.dark)].mean(axis=0) for patch in patches]
     solvers = solvers_for(geometry, spans, patches, ~np.isnan(means))
     for patch, change, solver in zip(patches, changes, solvers, strict=True):
-        found, own = (
-            solver.condition(means, change, depth[patch.dark] + geometry.cluster_spacing),
-            place[patch.dark],
-        )
-        completed[patch.dark], doubt[np.ix_(own, own)], surprise[own] = (
-            found.values,
-            found.covariance,
-            found.surprise,
-        )
+        own = place[patch.dark]
+        found = solver.condition(means, change, depth[patch.dark] + geometry.cluster_spacing)
+        completed[patch.dark], surprise[own] = found.values, found.surprise
+        doubt[np.ix_(own, own)] = found.covariance
     if len(patches) > 1:
         # Between patches, errors are taken to be correlated for about as far as they are from live sensors.
         sd, reach = np.sqrt(doubt.diagonal()[:-1]), np.sqrt(np.outer(depth[order], depth[order])) + 1e-9
         number = np.repeat(np.arange(len(patches)), [len(patch.dark) for patch in patches])
         correlation = ACROSS_PATCHES * np.exp(-cdist(xy[order], xy[order]) / reach)
         doubt[:-1, :-1] += (number[:, None] != number) * correlation * np.outer(sd, sd)
-    return Coarse(patches, completed, depth, place, doubt, surprise)
+    return ClusterPosterior(patches, completed, depth, place, doubt, surprise)

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.estimator.kriging.posterior import Field
+from vicinal.estimator.kriging.posterior import PosteriorField
 from vicinal.estimator.members import Members
 
 MUTUAL = 0.95
@@ -13,7 +13,7 @@ MUTUAL = 0.95
 
 
 @dataclass(frozen=True)
-class Total:
+class DistrictTotal:
     """The targets of one district."""
 
     which: Ints
@@ -29,7 +29,7 @@ class Total:
     """The deviation that `value` would have if all their errors went the same way."""
 
 
-def totals(members: Members, field: Field) -> list[Total]:
+def totals(members: Members, field: PosteriorField) -> list[DistrictTotal]:
     found = []
     scale = members.scale
     mean, weights = scale.backward(field.mean), scale.weight(field.mean)
@@ -50,7 +50,7 @@ def totals(members: Members, field: Field) -> list[Total]:
         depth, age = field.depth[which].mean(), float(np.minimum(field.age[which], 1e6).mean())
         gain = scale.gain(weight)
         found.append(
-            Total(
+            DistrictTotal(
                 which,
                 scale.total(mean[which], sd[which]),
                 gateways,
@@ -64,7 +64,7 @@ def totals(members: Members, field: Field) -> list[Total]:
     return found
 
 
-def _own(field: Field, district: Ints, weights: Floats) -> Floats:
+def _own(field: PosteriorField, district: Ints, weights: Floats) -> Floats:
     """What each target's own error adds to the variance of its district's total."""
     own = weights * field.own
     if field.mates is not None and field.mutual is not None:

@@ -16,8 +16,8 @@ from vicinal.estimator.kriging.baselines import (
     interval_means,
     last_seen,
 )
-from vicinal.estimator.kriging.clusters import Coarse, estimate_clusters
-from vicinal.estimator.kriging.sensors import Groups, Inputs, downscale, gather
+from vicinal.estimator.kriging.clusters import ClusterPosterior, estimate_clusters
+from vicinal.estimator.kriging.sensors import Groups, Predictors, downscale, gather
 from vicinal.estimator.variance import cold_start, local_scale, peers
 
 PRIVATE = 5
@@ -37,7 +37,7 @@ class Neighbours:
 
 
 @dataclass(frozen=True)
-class Field:
+class PosteriorField:
     """The first arrays follow `targets`, on the model's scale."""
 
     targets: Ints
@@ -52,14 +52,14 @@ class Field:
     surprise: Floats
     """The factor that its neighbours' liveliness has put on the variance of its cluster's error."""
     home: Ints
-    """Its cluster's place in"""
+    """Its cluster's row in `covariance`."""
     covariance: Floats
-    """the covariance of the dark clusters' errors. The last place, all zeros, stands for the live ones."""
+    """Of the dark clusters' errors. The last row, all zeros, stands for the live ones."""
     neighbours: list[Neighbours]
     mates: Ints | None = None
-    """(targets, n): the places of the targets that it was estimated with, and"""
+    """(targets, n): the places of the targets that it was estimated with."""
     mutual: Floats | None = None
-    """the covariance of its own error with each of theirs."""
+    """(targets, n): the covariance of its own error with that of each of its `mates`."""
     falling: Floats | float = 0.0
     """The part of its variance that is there because its baseline may be too high."""
     change: Floats | float = 0.0
@@ -67,7 +67,7 @@ class Field:
     common: Floats | float = 0.0
     """The deviation of a part of its error that all targets share, wherever they are."""
 
-    def widened(self, factor: float) -> "Field":
+    def widened(self, factor: float) -> "PosteriorField":
         """With every variance times `factor`."""
         return replace(
             self,
@@ -96,7 +96,7 @@ class _Problem:
     spans: Spans
     weights: Floats
     """(targets, intervals): each one's change."""
-    coarse: Coarse
+    coarse: ClusterPosterior
     passing: Floats
     """For each cluster, the deviation of an event that its baseline may hold."""
 
@@ -109,7 +109,7 @@ def solve(
     values: Floats,
     targets: Ints,
     hidden_for: int = 0,
-) -> Field | None:
+) -> PosteriorField | None:
     """`values` are the window's. The targets' last `hidden_for` windows are treated as never received.
 
     None if no cluster has any data.
@@ -177,7 +177,7 @@ def _peers(live: Bools) -> Ints:
     return np.flatnonzero(live)[:: live.sum() // PEERS + 1]
 
 
-def _as_clusters(geometry: Geometry, problem: _Problem) -> Field:
+def _as_clusters(geometry: Geometry, problem: _Problem) -> PosteriorField:
     """In a small network each sensor is a cluster, so the first stage has done it all."""
     coarse, targets = problem.coarse, problem.targets
     lively = local_scale.measure(geometry, problem.spans.kernel, problem.past, targets)
@@ -187,7 +187,7 @@ def _as_clusters(geometry: Geometry, problem: _Problem) -> Field:
     mean, trust = peers.shrunk(problem.past.first(len(geometry.clusters)), mean, variance)
     kept[home] *= trust
     covariance = coarse.covariance(kept)
-    return Field(
+    return PosteriorField(
         targets,
         mean,
         covariance.diagonal()[home],
@@ -201,7 +201,7 @@ def _as_clusters(geometry: Geometry, problem: _Problem) -> Field:
     )
 
 
-def _to_sensors(geometry: Geometry, problem: _Problem, groups: Groups, zigzag: float) -> Field:
+def _to_sensors(geometry: Geometry, problem: _Problem, groups: Groups, zigzag: float) -> PosteriorField:
     coarse, targets, weights, count = problem.coarse, problem.targets, problem.weights, len(geometry.clusters)
     cluster, group = geometry.cluster[targets], groups.of_target
     clusters = np.where(np.isnan(coarse.means), problem.means[:count], coarse.means)
@@ -248,7 +248,7 @@ def _to_sensors(geometry: Geometry, problem: _Problem, groups: Groups, zigzag: f
     if (alone := home == len(kept) - 1).any():
         around = np.unique(groups.clusters[group[alone]])
         sets.append((alone, around[coarse.place[around] == len(kept) - 1]))
-    return Field(
+    return PosteriorField(
         targets,
         problem.level + baseline + fine.change,
         own + fine.shared * of_shared + passing**2 + common**2,
@@ -269,7 +269,9 @@ def _to_sensors(geometry: Geometry, problem: _Problem, groups: Groups, zigzag: f
     )
 
 
-def _inputs(problem: _Problem, groups: Groups, clusters: Floats, typical: Floats, lively: Floats) -> Inputs:
+def _inputs(
+    problem: _Problem, groups: Groups, clusters: Floats, typical: Floats, lively: Floats
+) -> Predictors:
     """Each neighbour's change over the past that is `typical` of the group's targets."""
     coarse, rim = problem.coarse, np.searchsorted(problem.rim, groups.rim)
     means = np.concatenate([clusters[groups.clusters], problem.means[len(clusters) + rim]], axis=1)
@@ -281,4 +283,4 @@ def _inputs(problem: _Problem, groups: Groups, clusters: Floats, typical: Floats
         ((typical @ in_time) * typical).sum(axis=2).T.clip(0)
         for in_time in (problem.spans.still, problem.spans.confined)
     )
-    return Inputs(change, power, confined, doubt, lively[rim])
+    return Predictors(change, power, confined, doubt, lively[rim])

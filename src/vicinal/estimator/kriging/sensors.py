@@ -26,7 +26,7 @@ SURPRISE_PRIOR = 6.0
 class Groups:
     of_target: Ints
     seat: Ints
-    """Each target's place among"""
+    """Each target's column in `members`."""
     members: Ints
     """(groups, n): its targets, then -1."""
     clusters: Ints
@@ -69,7 +69,7 @@ def gather(geometry: Geometry, targets: Ints, live: Bools) -> Groups:
 
 
 @dataclass(frozen=True)
-class Inputs:
+class Predictors:
     """For each group, its clusters and then its rim."""
 
     change: Floats
@@ -90,18 +90,18 @@ class Downscaled:
 
     change: Floats
     own: Floats
-    """The variance that would be left if the clusters were known,"""
+    """The variance that would be left if the clusters were known."""
     mutual: Floats
-    """(targets, n): its covariance with the other members of its group,"""
+    """(targets, n): its covariance with the other members of its group."""
     shared: Floats
-    """and what comes of their not being."""
+    """The variance that comes of the clusters' errors."""
     surprise: Floats
     """How far the rim lies from what the clusters predict, in units of its variance."""
     kept: Floats
     """The share of its cluster's variance that the rim leaves."""
 
 
-def downscale(geometry: Geometry, targets: Ints, groups: Groups, inputs: Inputs) -> Downscaled:
+def downscale(geometry: Geometry, targets: Ints, groups: Groups, inputs: Predictors) -> Downscaled:
     group, seat, count, power = groups.of_target, groups.seat, groups.clusters.shape[1], inputs.power
     used = ~np.isnan(inputs.change)
     change = np.where(used, inputs.change, 0)
@@ -134,7 +134,7 @@ def downscale(geometry: Geometry, targets: Ints, groups: Groups, inputs: Inputs)
 
 
 def _covariances(
-    geometry: Geometry, targets: Ints, groups: Groups, inputs: Inputs
+    geometry: Geometry, targets: Ints, groups: Groups, inputs: Predictors
 ) -> tuple[Floats, Floats, Floats]:
     """For each group: among its predictors, between those and its members, and among its members."""
     count, power, used = groups.clusters.shape[1], inputs.power, ~np.isnan(inputs.change)

@@ -1,4 +1,4 @@
-"""A Kalman filter under a small network's learned `Dynamics`, and a second one that plays shadow outages."""
+"""A Kalman filter under a small network's learned `Autoregression`, and a second one that plays hold-outs."""
 
 from dataclasses import dataclass, replace
 
@@ -6,7 +6,7 @@ import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
 from vicinal.estimator.covariance.kernel import RESOLUTION
-from vicinal.estimator.small_network.var import MEMORY_MIN, RATES, Dynamics, absorbed, clock
+from vicinal.estimator.small_network.var import MEMORY_MIN, RATES, Autoregression, absorbed, clock
 
 SENSORS_MAX, WINDOW_MIN_S = 80, 300
 SPAN_S = 7 * 86_400
@@ -46,18 +46,18 @@ class Belief:
         ), distance
 
 
-class Tracker:
+class KalmanFilter:
     """Values are on the model's scale. A window may be revised, so it is learned once the next arrives."""
 
     def __init__(self, window: int, values: Floats, window_s: int) -> None:
         self.window_s = window_s
         self.level = float(np.nanmean(values))
-        self.dynamics = Dynamics.random_walk(len(values), float(np.nanvar(values)) / 10 + RESOLUTION**2)
+        self.dynamics = Autoregression.random_walk(len(values), float(np.nanvar(values)) / 10 + RESOLUTION**2)
         self.belief = self._afresh(window, values)
         self.pending = values
         self.steps = 0
         self.hidden: Ints = np.zeros(0, np.int64)
-        self._shadow, self._hidden_in = self.belief, range(0)
+        self._holdout, self._hidden_in = self.belief, range(0)
         self._next: Belief | None = None
 
     def observe(self, window: int, values: Floats) -> None:
@@ -65,7 +65,7 @@ class Tracker:
             return
         if window > self.belief.window:
             self.belief, self._next = self._prior(window, values), None
-            self._follow_with_shadow(window)
+            self._follow_with_holdout(window)
         elif self._next is not None:
             return  # It has been learned from already.
         self.pending = values
@@ -76,14 +76,14 @@ class Tracker:
         return self._marginal(prior, values, targets)
 
     def hide(self, targets: Ints, windows: int) -> None:
-        """Begins a shadow outage in the newest window."""
-        self._shadow, self.hidden = self.belief, targets
+        """Begins a hold-out in the newest window."""
+        self._holdout, self.hidden = self.belief, targets
         self._hidden_in = range(self.belief.window, self.belief.window + windows)
 
-    def shadow(self) -> tuple[int, Floats, Floats]:
-        """The running shadow outage's age, with its targets' mean and covariance in the newest window."""
-        age = self._shadow.window - self._hidden_in.start + 1
-        return age, *self._marginal(self._shadow, self.pending, self.hidden)
+    def held_out(self) -> tuple[int, Floats, Floats]:
+        """The running hold-out's age, with its targets' mean and covariance in the newest window."""
+        age = self._holdout.window - self._hidden_in.start + 1
+        return age, *self._marginal(self._holdout, self.pending, self.hidden)
 
     def _marginal(self, prior: Belief, values: Floats, targets: Ints) -> tuple[Floats, Floats]:
         now = slice(-len(values), None)
@@ -139,9 +139,9 @@ class Tracker:
         )
         return Belief(window, np.concatenate([state, values]), covariance, posterior.mood)
 
-    def _follow_with_shadow(self, window: int) -> None:
-        if len(self.hidden) and self._shadow.window + 1 == window and window in self._hidden_in:
-            self._shadow = self._step(self._shadow.given(self._without(self.pending, self.hidden))[0])
+    def _follow_with_holdout(self, window: int) -> None:
+        if len(self.hidden) and self._holdout.window + 1 == window and window in self._hidden_in:
+            self._holdout = self._step(self._holdout.given(self._without(self.pending, self.hidden))[0])
         else:
             self.hidden = self.hidden[:0]
 

@@ -34,7 +34,7 @@ def absorbed(joint: Floats) -> Floats:
 
 
 @dataclass
-class Dynamics:
+class Autoregression:
     on_state: Floats
     """(sensors, state)"""
     on_clock: Floats
@@ -51,7 +51,7 @@ class Dynamics:
     """(sensors,): how many of the remembered windows each was heard in."""
 
     @classmethod
-    def random_walk(cls, sensors: int, variance: float) -> "Dynamics":
+    def random_walk(cls, sensors: int, variance: float) -> "Autoregression":
         state = sensors * len(RATES)
         return cls(
             np.eye(sensors, state),

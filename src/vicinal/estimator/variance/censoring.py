@@ -3,12 +3,12 @@
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats
-from vicinal.estimator.kriging.posterior import Field
+from vicinal.estimator.kriging.posterior import PosteriorField
 
 ALIKE_MIN = 3
 
 
-def common_error(field: Field, values: Floats, rejected: Bools) -> Floats:
+def common_error(field: PosteriorField, values: Floats, rejected: Bools) -> Floats:
     """For each target, the deviation of that part of its error. `values` are the window's.
 
     Sensors whose readings were `rejected` are silent because of what they read, so all their error counts.

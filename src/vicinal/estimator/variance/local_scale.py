@@ -37,7 +37,7 @@ _RESPONSES: WeakKeyDictionary[Geometry, tuple[Floats, Floats]] = WeakKeyDictiona
 
 
 @dataclass(frozen=True)
-class Liveliness:
+class LocalScale:
     """Ratios of variances, near 1 for all unless the history shows that they differ."""
 
     sensors: Floats
@@ -51,7 +51,7 @@ class Liveliness:
 
 
 def factors(
-    lively: Liveliness, cluster: Ints, of_rim: Floats, of_cluster: Floats, depth: Floats, confined: Floats
+    lively: LocalScale, cluster: Ints, of_rim: Floats, of_cluster: Floats, depth: Floats, confined: Floats
 ) -> Floats:
     """(3, targets): on the variance of a sensor's own noise, of the fine grain, and of its cluster's error.
 
@@ -65,11 +65,11 @@ def factors(
     return np.asarray(np.exp((1 - confined) * free) * of_street**confined)
 
 
-def measure(geometry: Geometry, kernel: Kernel, past: Past, sensors: Ints) -> Liveliness:
+def measure(geometry: Geometry, kernel: Kernel, past: Past, sensors: Ints) -> LocalScale:
     """The columns of `past` are all the clusters, and then `sensors`."""
     count, home = len(geometry.clusters), geometry.cluster[sensors]
     if count < 2:
-        return Liveliness(np.ones(len(sensors)), np.ones(count), np.ones(count), np.ones(len(sensors)))
+        return LocalScale(np.ones(len(sensors)), np.ones(count), np.ones(count), np.ones(len(sensors)))
     means = past.total / np.where(past.count > 0, past.count, np.nan)
     steps = np.diff(means, axis=0)
     power = kernel.over(STEP).still @ (1, -1) @ (1, -1)
@@ -83,7 +83,7 @@ def measure(geometry: Geometry, kernel: Kernel, past: Past, sensors: Ints) -> Li
     within = _shrunk(pooled[:3], pooled[3:])
     each = within[home] * _shrunk(total / within[home], seen)
     sway = _shrunk(*_sizes(_strayed(means[:, count:], steps, geometry.beside[:, 1:], home)))
-    return Liveliness(*(np.maximum(size**2, RATIO_MIN) for size in (each, clusters, within, sway)))
+    return LocalScale(*(np.maximum(size**2, RATIO_MIN) for size in (each, clusters, within, sway)))
 
 
 def _strayed(means: Floats, steps: Floats, around: Ints, home: Ints) -> Floats:

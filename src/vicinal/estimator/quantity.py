@@ -8,26 +8,26 @@ from vicinal.core.arrays import Floats, Ints
 from vicinal.core.estimates import Observations, Reason
 from vicinal.core.layout import Layout
 from vicinal.core.spread import CONFIDENCE_DEFAULT, offsets_at
-from vicinal.estimator.answers import Answer, answer
+from vicinal.estimator.answers import RowEstimates, answer
 from vicinal.estimator.covariance.geometry import Geometry
-from vicinal.estimator.intervals.coverage import Audit, Promised
+from vicinal.estimator.intervals.coverage import CoverageAudit, PublishedBounds
 from vicinal.estimator.intervals.inflation import half_widths
 from vicinal.estimator.intervals.quantiles import DISTRICT, KERNEL, PAIRS, SENSOR, Calibration, pool_of
-from vicinal.estimator.kriging.districts import Total, totals
-from vicinal.estimator.kriging.posterior import Field
+from vicinal.estimator.kriging.districts import DistrictTotal, totals
+from vicinal.estimator.kriging.posterior import PosteriorField
 from vicinal.estimator.members import Members
-from vicinal.estimator.plume.margin import Threat
+from vicinal.estimator.plume.margin import PlumeRisk
 
 LIFT_MEMORY = 200
 
 
-class Channel:
+class Quantity:
     """A kind's plain average."""
 
     def __init__(self, layout: Layout, channel: int, geometry: Geometry) -> None:
         self.members = Members.of(layout, channel)
         self.calibrations = [Calibration(len(geometry.clusters)) for _ in (KERNEL, PAIRS)]
-        self.audit = Audit()
+        self.audit = CoverageAudit()
         self._readings = layout.timing.readings
         self._geometry = geometry
 
@@ -38,13 +38,15 @@ class Channel:
     def observe(self, seen: Observations, values: Floats) -> None:
         """Called once for each new window, with its kind's usable values."""
 
-    def adapt(self, field: Field) -> Field:
+    def adapt(self, field: PosteriorField) -> PosteriorField:
         return field
 
-    def answer(self, window: int, field: Field, reason: Ints, route: int, threat: Threat) -> Answer:
+    def answer(
+        self, window: int, field: PosteriorField, reason: Ints, method: int, risk: PlumeRisk
+    ) -> RowEstimates:
         field = self.adapt(field)
         districts = totals(self.members, field)
-        found, promised = self._answer(window, field, reason, route, districts, threat)
+        found, promised = self._answer(window, field, reason, method, districts, risk)
         self.audit.remember(window, promised)
         return found
 
@@ -54,16 +56,18 @@ class Channel:
             truth = np.where(seen.count[self.members.sensors] == self._readings, self.read(seen), np.nan)
             promised.settle(truth, self.members.scale, self.audit.tallies["late"])
 
-    def score(self, window: int, field: Field, seen: Observations, route: int, reason: Ints | None) -> None:
-        """Learns from a shadow outage, whose targets `seen` has. With reasons, it is also audited."""
+    def score(
+        self, window: int, field: PosteriorField, seen: Observations, method: int, reason: Ints | None
+    ) -> None:
+        """Learns from a hold-out, whose targets `seen` has. With reasons, it is also audited."""
         geometry, scale, field = self._geometry, self.members.scale, self.adapt(field)
         truth, districts = self.read(seen), totals(self.members, field)
         if reason is not None:
-            threat = Threat.none(len(field.targets), len(districts))
-            _, promised = self._answer(window, field, reason, route, districts, threat)
+            risk = PlumeRisk.none(len(field.targets), len(districts))
+            _, promised = self._answer(window, field, reason, method, districts, risk)
             promised.settle(truth, scale, self.audit.tallies["shadow"])
-        truth, calibration = truth[field.targets], self.calibrations[route]
-        # Successive shadows of a small network, or of a long outage, see much the same errors again.
+        truth, calibration = truth[field.targets], self.calibrations[method]
+        # Successive hold-outs of a small network, or of a long outage, see much the same errors again.
         novelty = np.minimum(1, geometry.sensors / len(truth) / np.minimum(field.age, 60))
         weight = novelty / geometry.cluster_size[geometry.cluster[field.targets]] ** 0.7
         error = (scale.forward(truth) - field.mean) / np.sqrt(field.variance)
@@ -80,10 +84,16 @@ class Channel:
         calibration.add(window, DISTRICT, *map(np.array, zip(*found, strict=True)))
 
     def _answer(
-        self, window: int, field: Field, reason: Ints, route: int, districts: list[Total], threat: Threat
-    ) -> tuple[Answer, Promised]:
-        quantiles = self.calibrations[route].quantiles(window)
-        offsets = half_widths(self.members, field, districts, quantiles, threat, well_known=route == PAIRS)
+        self,
+        window: int,
+        field: PosteriorField,
+        reason: Ints,
+        method: int,
+        districts: list[DistrictTotal],
+        risk: PlumeRisk,
+    ) -> tuple[RowEstimates, PublishedBounds]:
+        quantiles = self.calibrations[method].quantiles(window)
+        offsets = half_widths(self.members, field, districts, quantiles, risk, well_known=method == PAIRS)
         found = answer(self.members, field, reason, districts, offsets)
         sides = offsets_at(found.curves, CONFIDENCE_DEFAULT) * (-1, 1)
         known = found.reason == Reason.KNOWN
@@ -93,10 +103,10 @@ class Channel:
             if hole.reason == Reason.KNOWN:
                 low, high = total.value + np.sqrt(hole.covariance.sum()) * sides[hole.shape]
                 holes.append((field.targets[total.which], low, high))
-        return found, Promised(field.targets[known], bounds[known], holes)
+        return found, PublishedBounds(field.targets[known], bounds[known], holes)
 
 
-class LeqChannel(Channel):
+class LeqQuantity(Quantity):
     """An energy average is the plain average plus a *lift*, taken from each sensor's past."""
 
     def __init__(self, layout: Layout, channel: int, geometry: Geometry) -> None:
@@ -114,7 +124,7 @@ class LeqChannel(Channel):
         self.lifts *= 1 - known / LIFT_MEMORY
         self.lifts += known, lift, lift**2
 
-    def adapt(self, field: Field) -> Field:
+    def adapt(self, field: PosteriorField) -> PosteriorField:
         usual = self.lifts.sum(axis=1, keepdims=True)
         sums = self.lifts[:, field.targets] + 10 * usual / max(usual[0, 0], 1)
         mean, square = sums[1:] / np.maximum(sums[0], 1)

@@ -1,4 +1,4 @@
-"""The two ways from a kind's data to a `Field`: a fitted kernel, and for a small network, learned pairs."""
+"""The two ways to a posterior: a fitted kernel, and for a small network, learned pairs."""
 
 from dataclasses import replace
 from functools import cached_property
@@ -13,8 +13,8 @@ from vicinal.estimator.covariance.kernel import Kernel
 from vicinal.estimator.fit.whittle import Fitter
 from vicinal.estimator.history import History
 from vicinal.estimator.intervals import abstain, holdout
-from vicinal.estimator.kriging.posterior import Field, Neighbours, solve
-from vicinal.estimator.small_network.kalman import SENSORS_MAX, SPAN_S, WINDOW_MIN_S, Tracker
+from vicinal.estimator.kriging.posterior import Neighbours, PosteriorField, solve
+from vicinal.estimator.small_network.kalman import SENSORS_MAX, SPAN_S, WINDOW_MIN_S, KalmanFilter
 
 WINDOWS_MIN = 3
 REFIT_S, HOLDOUT_S = 60, 40
@@ -30,7 +30,7 @@ EPISODE_MIN, EPISODE_MAX = 4, 100
 BLACKOUT_CHANCE = 0.15
 
 
-class KernelRoute:
+class KernelMethod:
     def __init__(self, geometry: Geometry, window_s: int) -> None:
         self.history = History(geometry)
         self.kernel: Kernel | None = None
@@ -42,7 +42,7 @@ class KernelRoute:
         """It is slow to make, and a standby never needs it."""
         return Fitter(self._geometry)
 
-    def estimate(self, window: int, values: Floats, targets: Ints, age: Floats) -> Field | None:
+    def estimate(self, window: int, values: Floats, targets: Ints, age: Floats) -> PosteriorField | None:
         """None while there is too little to fit. Refits only if the kernel has outlived its use."""
         if not self._geometry.clustered and len(self.history.rows) < WINDOWS_MIN:
             return None
@@ -76,7 +76,9 @@ class KernelRoute:
         fitted = self._fitter.fit(self.history, window, self.history.columns(values), self.kernel)
         self.kernel = fitted or self.kernel
 
-    def hold_out(self, window: int, values: Floats, age: Floats, random: np.random.Generator) -> Field | None:
+    def hold_out(
+        self, window: int, values: Floats, age: Floats, random: np.random.Generator
+    ) -> PosteriorField | None:
         self._held_out = window
         hidden = holdout.choose(self._geometry, ~np.isnan(values), age, random)
         if self.kernel is None or hidden is None:
@@ -84,13 +86,13 @@ class KernelRoute:
         kernel = replace(self.kernel)  # A copy, so that the real outage keeps its solvers.
         return solve(self._geometry, self.history, kernel, window, values, hidden.targets, hidden.age)
 
-    def publishable(self, field: Field, values: Floats) -> Ints:
+    def publishable(self, field: PosteriorField, values: Floats) -> Ints:
         return abstain.of_kernel(self._geometry, field, values)
 
 
-class PairsRoute:
+class PairsMethod:
     def __init__(self, geometry: Geometry, window_s: int) -> None:
-        self.tracker: Tracker | None = None
+        self.tracker: KalmanFilter | None = None
         self._geometry, self._window_s = geometry, window_s
         self._steps_min = max(PAIRS_STEPS_MIN, SPAN_S / window_s)
         self._held_out: int | None = None
@@ -103,13 +105,13 @@ class PairsRoute:
             except np.linalg.LinAlgError:
                 self.tracker = None
         elif self._suited and not np.isnan(values).all():
-            self.tracker = Tracker(window, values, self._window_s)
+            self.tracker = KalmanFilter(window, values, self._window_s)
 
     def ready(self, window: int) -> bool:
         tracker = self.tracker
         return tracker is not None and tracker.steps >= self._steps_min and window >= tracker.belief.window
 
-    def estimate(self, window: int, values: Floats, targets: Ints, age: Floats) -> Field | None:
+    def estimate(self, window: int, values: Floats, targets: Ints, age: Floats) -> PosteriorField | None:
         if self.tracker is None:
             return None
         return self._field(values, targets, age, *self.tracker.estimate(window, values, targets))
@@ -117,18 +119,20 @@ class PairsRoute:
     def overdue(self, window: int) -> bool:
         return self.tracker is not None and self._held_out != window
 
-    def hold_out(self, window: int, values: Floats, age: Floats, random: np.random.Generator) -> Field | None:
-        """Carries the running shadow outage on, or begins one."""
+    def hold_out(
+        self, window: int, values: Floats, age: Floats, random: np.random.Generator
+    ) -> PosteriorField | None:
+        """Carries the running hold-out on, or begins one."""
         self._held_out, tracker, live = window, self.tracker, ~np.isnan(values)
         if tracker is None or tracker.belief.window != window:
             return None
         if not len(tracker.hidden):
-            shadow = holdout.choose(self._geometry, live, age, random)
-            if shadow is None or random.random() < BLACKOUT_CHANCE:
+            held_out = holdout.choose(self._geometry, live, age, random)
+            if held_out is None or random.random() < BLACKOUT_CHANCE:
                 tracker.hide(np.arange(len(live)), EPISODE_MIN)
             else:
-                tracker.hide(shadow.targets, int(np.clip(shadow.age, EPISODE_MIN, EPISODE_MAX)))
-        targets, (windows, mean, covariance) = tracker.hidden, tracker.shadow()
+                tracker.hide(held_out.targets, int(np.clip(held_out.age, EPISODE_MIN, EPISODE_MAX)))
+        targets, (windows, mean, covariance) = tracker.hidden, tracker.held_out()
         kept = np.flatnonzero(live[targets])
         if not len(kept):
             return None
@@ -136,13 +140,15 @@ class PairsRoute:
             values, targets[kept], np.full(len(kept), windows), mean[kept], covariance[np.ix_(kept, kept)]
         )
 
-    def publishable(self, field: Field, values: Floats) -> Ints:
+    def publishable(self, field: PosteriorField, values: Floats) -> Ints:
         if self.tracker is None:
             return np.full(len(field.targets), Reason.LEARNING)
         dynamics = self.tracker.dynamics
         return abstain.of_pairs(field, dynamics.heard[field.targets], dynamics.variance()[field.targets])
 
-    def _field(self, values: Floats, targets: Ints, age: Floats, mean: Floats, covariance: Floats) -> Field:
+    def _field(
+        self, values: Floats, targets: Ints, age: Floats, mean: Floats, covariance: Floats
+    ) -> PosteriorField:
         geometry, live = self._geometry, ~np.isnan(values)
         live[targets] = False
         xy, heard = geometry.sites.xy, np.flatnonzero(live)
@@ -151,7 +157,7 @@ class PairsRoute:
         padded[:-1, :-1] = covariance
         neighbours = [Neighbours(targets, heard, heard[:0])]
         zeros, home = np.zeros(len(targets)), np.arange(len(targets))
-        return Field(
+        return PosteriorField(
             targets,
             mean,
             covariance.diagonal(),
