@@ -171,15 +171,16 @@ class Ingest:
         timing, gateway, decoded = self._site.settings.timing, batch.gateway, decode_report(body)
         window = decoded.window
         route = self._routes.of(batch, decoded)
-        check_report(decoded, route.facts, timing, self._site.widest_kinds)
         age_s = now_s - timing.close_s(window)
+        live = age_s < LIVE_WINDOWS * timing.window_s
+        too_old = age_s > settings.lateness_days * 86_400
+        if not (live or too_old or all(map(forwarder.wants_backlog, route.owners))):
+            raise Unavailable("live windows go first; send the backlog again shortly")
+        check_report(decoded, route.facts, timing, self._site.widest_kinds)
         if age_s < -SKEW_S_MAX:
             raise Unavailable("the report's window has not closed yet")
-        if age_s > settings.lateness_days * 86_400:
+        if too_old:
             raise InputError(f"late data is accepted for {settings.lateness_days} days, and this is older")
-        live = age_s < LIVE_WINDOWS * timing.window_s
-        if not live and not all(map(forwarder.wants_backlog, route.owners)):
-            raise Unavailable("live windows go first; send the backlog again shortly")
         self._registry.admit(window)
         report = Filed.of(window, body)
         if live:

@@ -25,8 +25,9 @@ from vicinal.site.auth.tls import PEER_MARK
 
 log = logging.getLogger(__name__)
 BACKLOG = 4096
-ACCEPTS_MAX = 128
 SLICE_S = 0.006
+ACCEPT_S = 0.002
+"""Less than a slice, or new connections would push out those that have yet to be read."""
 HANDSHAKE_THREADS, HANDSHAKES_A_JOB = 2, 32
 """OpenSSL lets go of the interpreter, so handshakes use a second core. One thread would often wait for it."""
 CROWD, CROWDED_MEMORY_S = 500, 2.0
@@ -148,6 +149,7 @@ class GatewayServer:
         self._sweeper = self._loop.call_later(SWEEP_S, self._sweep)
         for listening in self._listening:
             listening.setblocking(False)
+            listening.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)  # Its connections inherit it.
             self._loop.add_reader(listening.fileno(), self._accept, listening)
         self._loop.add_reader(self._selector.fileno(), self._wake)
 
@@ -214,21 +216,27 @@ class GatewayServer:
         self._unproven[stream] = None
 
     def _accept(self, listening: socket.socket) -> None:
-        for _ in range(ACCEPTS_MAX):
+        end_s = monotonic() + ACCEPT_S
+        while monotonic() < end_s:
             try:
                 client = listening.accept()[0]
             except BlockingIOError:
-                return
+                break
             except OSError:
                 self._evict()
-                return
+                break
             if len(self._hellos) + len(self._unproven) + len(self._proven) >= self._streams_max:
                 self._evict()
             self.counters["link_connections"] += 1
             client.setblocking(False)
             stream = Stream(self, client)
-            self._selector.register(client.fileno(), selectors.EVENT_READ, stream)
-            self._admit(stream)
+            if not self._sort_hello(stream):
+                self._await_data(stream)
+        self._answer_hellos()
+
+    def _await_data(self, stream: Stream) -> None:
+        self._selector.register(stream.socket.fileno(), selectors.EVENT_READ, stream)
+        self._admit(stream)
 
     def _evict(self) -> None:
         """Closes a client that has cost nothing yet, or else the idlest: a gateway's spare connection."""
@@ -281,9 +289,14 @@ class GatewayServer:
         except (OSError, ValueError):  # The second is from a socket that was closed meanwhile.
             stream.abort()
 
-    def _sort_hello(self, stream: Stream) -> None:
-        hello = stream.socket.recv(2048, socket.MSG_PEEK)
-        stream.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    def _sort_hello(self, stream: Stream) -> bool:
+        """Returns false if the client has yet to send anything."""
+        try:
+            hello = stream.socket.recv(2048, socket.MSG_PEEK)
+        except BlockingIOError:
+            return False
+        except OSError:
+            hello = b""
         self._forget(stream)
         if not hello:
             stream.abort()
@@ -291,6 +304,7 @@ class GatewayServer:
             self._on_peer(stream.socket)
         else:
             self._hellos.append(stream)
+        return True
 
     def _answer_hellos(self) -> None:
         if len(self._hellos) > CROWD:
@@ -317,8 +331,7 @@ class GatewayServer:
             if stream.closing or not self._listening:
                 stream.abort()
             else:
-                self._selector.register(stream.socket.fileno(), selectors.EVENT_READ, stream)
-                self._admit(stream)
+                self._await_data(stream)
         self._answer_hellos()
 
     def _shake_hands(self, stream: Stream, secure: ssl.SSLSocket) -> None:

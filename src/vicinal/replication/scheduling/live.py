@@ -251,6 +251,7 @@ class Turns:
                     await self._search(window)
                 if len(arrivals.missing(window)) == missing and self._due_s(window) <= self.age_s(window):
                     break
+            await asyncio.sleep(0.001)
         arrivals.concluded.add(window)
 
     def _due_s(self, window: int) -> float:
