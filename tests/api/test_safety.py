@@ -140,7 +140,11 @@ def test_a_repeated_read_takes_one_message_to_each_of_a_majority_for_all_cells(t
 def test_a_quorum_confirms_just_what_a_majority_holds(seed):
     chance = random.Random(seed)
     cells = {f"c{number}": tuple(chance.sample("abcde", 3)) for number in range(6)}
-    catalog = SimpleNamespace(site=SimpleNamespace(cell=lambda cell: SimpleNamespace(replicas=cells[cell])))
+    catalog = SimpleNamespace(
+        site=SimpleNamespace(
+            cell=lambda cell: SimpleNamespace(replicas=cells[cell]), newest=SimpleNamespace(cells=[])
+        )
+    )
 
     async def check(node, claims, timeout_s):
         await asyncio.sleep(min(delays_s[node], timeout_s))

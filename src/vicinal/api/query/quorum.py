@@ -1,6 +1,7 @@
 """Confirms claims by asking a majority of replicas at once, with one message to a node for all its cells."""
 
 import asyncio
+import math
 import time
 from collections import defaultdict
 
@@ -11,6 +12,8 @@ from vicinal.schema.upstream import Upstream
 
 GATHER_S = 0.014
 """The longest that a read waits for others to share its round, which costs as much as three reads."""
+GATHER_S_MAX = 0.06
+"""A node with more cells has less processor to spare, so its reads wait longer, up to this."""
 HEDGE_S = 0.02
 TIMEOUT_S = 0.3
 SHUN_S = 2.0
@@ -30,7 +33,9 @@ class Quorum:
         self._upstream = upstream
         self._lagged_s: dict[str, float] = {}
         """When each node last failed to confirm what the others did."""
-        self._rounds: Coalescer[Claim, bool] = Coalescer(self._round, GATHER_S)
+        cells = sum(name in cell.replicas for cell in catalog.site.newest.cells)
+        gather_s = min(GATHER_S * math.sqrt(max(cells, 1)), GATHER_S_MAX)
+        self._rounds: Coalescer[Claim, bool] = Coalescer(self._round, gather_s)
         self.confirm = self._rounds.join
         """Whether a majority held exactly what the claim says, after this call."""
 
