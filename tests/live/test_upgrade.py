@@ -14,6 +14,7 @@ import pytest
 from vicinal.chaos.checkers import checker
 from vicinal.chaos.cluster import VICINAL, Field
 from vicinal.chaos.history import FAULTS, Fault, add_fault, sent_by
+from vicinal.live.readers.log import Ask
 from vicinal.live.schedule import sleep_until
 from vicinal.site.port_allocation import loopback_addresses
 
@@ -68,7 +69,10 @@ def test_an_upgrade_under_load_loses_nothing(tmp_path, released):
         assert (old.wait(), new.unasked_endings()) == (0, [])
 
     history = checker.load(site, [new.records, site / "data" / "records"], faults)
-    verdict = checker.check(dataclasses.replace(history, rules=()))  # the release gave no warnings
+    # The release gave no warnings, and kept no first versions.
+    upgraded = history.story.timing.window_at(end_s)
+    reads = [read for read in history.reads if read.ask is not Ask.FIRST or read.windows[0] >= upgraded]
+    verdict = checker.check(dataclasses.replace(history, rules=(), reads=reads))
     assert verdict.verdict == "pass", verdict.describe()
     assert verdict.evidence["hours and days"] and verdict.evidence["alerts owed"]
     assert {each.time_s > end_s for each in history.received} == {False, True}
