@@ -66,6 +66,7 @@ class Field(LiveCity):
             arguments = (str(self.gateway_site(gateway)), gateway, data[gateway], dial[gateway])
             jobs.append(Job(f"gateway {gateway}", f"{body}:run", arguments, log, (), f"{body}:rehearse"))
             self._hosts[gateway] = jobs[-1].name
+        self._reserved.close()
         self._start(jobs)
 
     def start_readers(self, reads_per_s: float) -> None:

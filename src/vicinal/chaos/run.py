@@ -92,6 +92,7 @@ def run(trial: Trial, folder: Path, say: Callable[[str], None] = lambda _: None)
     with Cluster(folder, trial.node_command) as cluster:
         say(f"Warming up. Faults begin in {cluster.story.start_s + trial.window_s - time.time():.0f} s.")
         nemesis = Nemesis(cluster, trial.seed)
+        cluster.reserve_ports(cluster.gateways)
         cluster.warm(cluster.nodes)
         nemesis.copies = {node: cluster.copy_disk(node) for node in cluster.nodes}
         cluster.start_sensors(cluster.gateways)
