@@ -9,7 +9,7 @@ from aiohttp.test_utils import TestClient as Client
 from aiohttp.test_utils import TestServer as Server
 
 from tests.alerts.site import Reads, make_site
-from tests.alerts.town import UNKNOWN
+from tests.alerts.town import UNKNOWN, WARY, broken
 from vicinal.api.http.server import application
 from vicinal.api.node import ReadNode
 
@@ -105,6 +105,37 @@ def test_every_cap_message_of_the_feed_and_its_references_can_be_fetched(city):
                 assert ElementTree.fromstring(await get(f"/v1/alerts/cap/{identifier}"))[2].text == sent
 
     ask(city, story)
+
+
+def test_an_empty_list_is_an_all_clear_only_if_the_answer_says_so(city):
+    async def story(get):
+        south, north = [await get("/v1/alerts", district=name, rule="smoke") for name in ("south", "north")]
+        assert (south["clear"], south["undecided"]) == (False, ["south"]), "no such rule watches it"
+        assert (await get("/v1/alerts", district="south"))["clear"]
+        assert not (await get("/v1/alerts", state="past"))["clear"] and not north["clear"]
+        for path in ("/v1/alerts", "/v1/alerts/verdicts"):
+            assert "heat" in str(await get(path, 404, rule="Heat"))
+
+    ask(city, story)
+
+
+def test_warnings_notices_and_undecided_districts_are_listed_apart(tmp_path):
+    site, cells = make_site(tmp_path, rules=(WARY,), windows_ago=4)
+    [cell] = cells.values()
+    cell.run(1, only="south", suspects=[broken(900, 0)])
+    cell.run(1, mean=35, sd=1, observed=0.5)
+    cell.run(1, only=None, mean=34, sd=1, observed=0.5, suspects=[broken(900, 0)])
+
+    async def story(get):
+        answer = await get("/v1/alerts")
+        assert (answer["open"], answer["undecided"], answer["clear"]) == ([], ["north", "south"], False)
+        assert [(each["type"], each["district"]) for each in answer["warnings"]] == [("warning", "north")]
+        assert "16% chance" in answer["warnings"][0]["detail"] and len(answer["notices"]) == 2
+        north, _ = (await get("/v1/alerts/verdicts"))["verdicts"]
+        assert (north["level"], north["suspects"], north["as_read"]) == ("warning", ["north-0-0"], 250.5)
+        assert len(ElementTree.fromstring(await get("/v1/alerts/cap")).findall("{*}entry")) == 1
+
+    ask((site, cells, None), story)
 
 
 def test_bad_requests_are_refused(city):

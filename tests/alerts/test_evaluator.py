@@ -205,7 +205,7 @@ def test_sensors_that_send_every_five_minutes_are_not_dark_and_smoke_is_told(tog
 
 def test_with_five_minute_windows_the_first_smoky_one_alerts():
     cell = Cell(DEFAULT_RULES[2:3], town(timing=Timing(300, 300)), window=6_000_000)
-    assert not cell.run(5).tracks
+    assert not cell.run(1, **UNKNOWN).tracks and not cell.run(5).tracks
     assert open_alerts(cell.run(1, mean=100))
 
 

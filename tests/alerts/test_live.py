@@ -25,6 +25,15 @@ warn = false
 """
 
 
+async def get(url):
+    async with aiohttp.request("GET", url) as answer:
+        return await (answer.json() if "json" in answer.content_type else answer.text())
+
+
+async def has_problem(url, words):
+    return words in str((await get(url + "/v1/status"))["problems"])
+
+
 async def open_ids(url):
     async with aiohttp.request("GET", url + "/v1/alerts?rule=mild") as answer:
         return {alert["id"] for alert in (await answer.json()).get("open", ())}
@@ -49,11 +58,23 @@ def test_alerts_keep_their_identity_and_their_delivery_when_a_node_dies(tmp_path
             await asyncio.sleep(10)
             assert hook.events("mild") == ["opened"] * len(districts)
 
+            log = await get(urls[0] + "/v1/alerts/deliveries")
+            assert {each["key"] for each in log["deliveries"]} >= {f"{name}.opened" for name in before}
+            assert 'vicinal_alert_level{district="' in await get(urls[1] + "/metrics")
+
             live.kill_node(live.nodes[0])
             killed_s = time.time()
             await until(lambda: len(beats_after(hook, killed_s)) >= 2, 60)
             assert hook.events("mild") == ["opened"] * len(districts)
             assert await open_ids(urls[1]) == await open_ids(urls[2]) == before
+
+            (tmp_path / "alerts.toml").write_text("webhooks = oops")
+            await until(lambda: has_problem(urls[1], "last sound copy"))
+            edited_s = time.time()
+            await until(lambda: beats_after(hook, edited_s))
+            (tmp_path / "alerts.toml").write_text(SETTINGS.format(url=hook.url + "/gone"))
+            await until(lambda: has_problem(urls[1], "do not reach webhook"))
+            assert (await get(urls[1] + "/readyz"))["failing_receivers"] == 1
 
     async def run():
         hook = Hook()

@@ -140,10 +140,9 @@ class Assessment:
     def _darkness(self, track: Track, series: str, may_end: bool) -> Outcome:
         place, sight = self._judge.sampler.districts.index(track.district), self._sight
         known = Known(self._window, observed=round(float(self._sample.observed[place]), 4))
-        simulated = sight.simulated[self._recent.row_district == place].any()
         clear = may_end and sight.bright[place]
         evidence = Evidence(
-            None, lambda: known, bool(simulated), sure=bool(sight.dark[place]), clear=bool(clear)
+            None, lambda: known, bool(sight.fed[place]), sure=bool(sight.dark[place]), clear=bool(clear)
         )
         return lifecycle.advance(track, evidence, series)
 

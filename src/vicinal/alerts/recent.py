@@ -48,6 +48,8 @@ class Sight:
     dark: Bools
     bright: Bools
     """For each district: whether it has been out of sight for a minute, and whether in sight for one."""
+    fed: Bools
+    """For each district: whether its recent readings were made up, or if it has none, any of the cell's."""
 
 
 class Recent:
@@ -58,7 +60,7 @@ class Recent:
         self._layout = layout = judge.layout
         self._names = names = judge.sampler.districts
         place = {layout.city.district_index[name]: i for i, name in enumerate(names)}
-        self.row_district = np.array([place[d] for d in layout.total_district[judge.rows].tolist()], int)
+        self._row_district = np.array([place[d] for d in layout.total_district[judge.rows].tolist()], int)
         self._proposed: dict[int, Ints] = {}
         self._windows = np.full(length, -1)
         self._verdicts = np.full((length, len(judge.keys)), ABSENT, np.uint8)
@@ -119,16 +121,22 @@ class Recent:
             _since(rows, rows & Saw.SEEN.value > 0),
             _since(rows, rows & heard.value == heard.value),
         )
-        lacking = (silent[self.row_district] >= lag) | (2 * unheard >= patience)
-        dark[self.row_district[unseen >= patience]] = True
+        lacking = (silent[self._row_district] >= lag) | (2 * unheard >= patience)
+        dark[self._row_district[unseen >= patience]] = True
+        # A site's first window began before its gateways did.
+        dark &= noted.any()
         patchy = rapid & ~(rows[lately] & sighted.value > 0).all(0)
-        bright[self.row_district[patchy | (2 * unseen >= patience)]] = False
+        bright[self._row_district[patchy | (2 * unseen >= patience)]] = False
         read = rows & Saw.READINGS.value > 0
         last = read.argmax(0)
         made_up = rows[last, np.arange(len(last))] & Saw.SIMULATED.value > 0
         known = read.any(0)
-        simulated = np.where(known, made_up, made_up[known].any())
-        return Sight(lacking, np.where(known, last, self.length), simulated, known & ~made_up, dark, bright)
+        simulated = np.where(known, made_up, (districts & Saw.SIMULATED.value).any())
+        fed = np.asarray((districts & Saw.SIMULATED.value).any(0))
+        fed |= fed.any() & ~(districts & Saw.READINGS.value).any(0)
+        return Sight(
+            lacking, np.where(known, last, self.length), simulated, known & ~made_up, dark, bright, fed
+        )
 
     def _back(self, window: int, count: int) -> tuple[Ints, Bools]:
         windows = np.arange(window - 1, window - 1 - count, -1)
@@ -158,7 +166,10 @@ def _row_flags(sample: Sample) -> Ints:
 
 
 def _district_flags(sample: Sample) -> Ints:
-    return (Saw.NOTED.value + Saw.READINGS.value * sample.reported).astype(np.uint8)
+    flags = (
+        Saw.NOTED.value + Saw.READINGS.value * sample.reported + Saw.SIMULATED.value * sample.any_simulated
+    )
+    return np.asarray(flags, np.uint8)
 
 
 def _since(flags: Ints, found: Bools) -> Ints:

@@ -38,10 +38,11 @@ class Sample:
     rapid: Bools
     """Whether its sensors keep up with the windows: some gave several readings, or most gave all theirs."""
     districts: Ints
-    """Places among the sampler's districts. The next two follow it."""
+    """Places among the sampler's districts. The next three follow it."""
     reported: Bools
     """Whether any of its gateways did."""
     observed: Floats
+    any_simulated: Bools
 
 
 @dataclass(frozen=True)
@@ -70,18 +71,20 @@ class Sampler:
         silent[summary.silent_gateways] = True
         served = np.bincount(match.pair_row, match.pair_size * ~silent[match.pair_gateway])
         plain = ~is_leq(layout.total_channel)
-        reports, readings, sensors = (
+        made_up = summary.heard.simulated if summary.heard else np.zeros(len(plain), bool)
+        reports, readings, sensors, fed = (
             np.bincount(layout.total_district, each * plain)[match.their_districts]
-            for each in (served, read.count, layout.total_size)
+            for each in (served, read.count, layout.total_size, made_up)
         )
         rows = match.their_rows
         terms, extremes = _terms(summary, layout, rows, served[rows] / layout.total_size[rows])
-        simulated = summary.heard.simulated[rows] if summary.heard else np.zeros(len(rows), bool)
         reported, observed = reports + readings > 0, readings / (sensors * layout.timing.readings)
         count, size = summary.view(View.SCREENED).count[rows], layout.total_size[rows]
         rapid = count > (summary.heard.sensors[rows] if summary.heard else size)
         rapid |= count >= HEARD_SHARE_MIN * size * layout.timing.readings
-        return Sample(match.rows, terms, extremes, simulated, rapid, match.districts, reported, observed)
+        return Sample(
+            match.rows, terms, extremes, made_up[rows], rapid, match.districts, reported, observed, fed > 0
+        )
 
     def _match(self, layout: Layout) -> _Match:
         if layout not in self._matches:

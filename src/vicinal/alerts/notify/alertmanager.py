@@ -122,6 +122,10 @@ class AlertmanagerSender:
                 wanted.add(post.identity)
                 firing[post.identity] = _Firing(alert.rule, alert.district, alert.level == Level.ALERT, post)
                 yield post, _about(alert, view)
+                if view.warned and alert.opening and now_s < view.opened.timestamp() + RESOLVED_RESEND_S:
+                    # Whichever node posted the warning may since have died.
+                    warning = msgspec.structs.replace(post, labels=post.labels | {"severity": "warning"})
+                    yield _resolved(warning, view.warned, view.opened, going_on=True)
         for link in bulletin.recent:
             if link.record.district in due and (found := self._past(link, bulletin)):
                 yield found
@@ -133,19 +137,8 @@ class AlertmanagerSender:
                 del firing[identity]
             elif identity not in wanted and over and each.district in due:
                 del firing[identity]
-                going_on = bulletin.track(key).alert is not None
-                summary = (
-                    "This has been replaced by another. It is not an all-clear."
-                    if going_on
-                    else "This has ended."
-                )
-                notes = post.annotations | {"summary": summary, "state": "replaced" if going_on else "ended"}
-                starts_s = post.starts_at.timestamp()
-                ended = post_of(post.labels, notes, starts_s, max(starts_s, now_s - 1), post.generator_url)
-                yield (
-                    ended,
-                    (f"{notes['id']}.{notes['state']}", notes["state"], post.labels["alertname"], key[1]),
-                )
+                ends = max(post.starts_at, datetime.fromtimestamp(now_s - 1, UTC))
+                yield _resolved(post, post.starts_at, ends, going_on=bulletin.track(key).alert is not None)
 
     def _past(self, link: Link, bulletin: Bulletin) -> tuple[Post, About] | None:
         record, issued_s = link.record, bulletin.views.timing.close_s(link.window)
@@ -192,6 +185,14 @@ class AlertmanagerSender:
         changed, self._firing = firing.keys() != self._firing.keys(), firing
         if changed:
             await asyncio.to_thread(remember, self._path, msgspec.json.encode(firing))
+
+
+def _resolved(post: Post, starts: datetime, ends: datetime, going_on: bool) -> tuple[Post, About]:
+    state = "replaced" if going_on else "ended"
+    summary = "This has been replaced by another. It is not an all-clear." if going_on else "This has ended."
+    notes, labels = post.annotations | {"summary": summary, "state": state}, post.labels
+    about = (f"{notes['id']}.{state}", state, labels["alertname"], labels["district"])
+    return Post(labels, notes, starts, ends, post.generator_url), about
 
 
 def _about(alert: Alert, view: AlertView) -> About:

@@ -5,6 +5,7 @@ and sends the rest. So a message is normally sent once, and whatever fails, at l
 """
 
 import asyncio
+import math
 import time
 from collections import Counter
 from collections.abc import Iterator
@@ -77,7 +78,7 @@ class WebhookSender:
     def __init__(self, receiver: Receiver, outbox: Outbox) -> None:
         self.receiver, self._outbox = receiver, outbox
         self._path = outbox.data_dir / f"webhook-{receiver.id}.json"
-        self._receipts = recall(self._path, Receipts) or Receipts(time.time() - BACKLOG_S)
+        self._receipts = recall(self._path, Receipts) or Receipts(math.inf)
         self._ours_s: dict[str, float] = {}
         """When each owed message falls to this node, by the monotonic clock."""
         self._failures: Counter[str] = Counter()
@@ -106,6 +107,7 @@ class WebhookSender:
     def _owed(self, bulletin: Bulletin) -> list[_Item]:
         """Oldest first."""
         receipts, now_s = self._receipts, bulletin.now_s
+        receipts.since_s = min(receipts.since_s, now_s - BACKLOG_S)
         items = list(_items(bulletin, receipts.since_s, self._outbox.settings.webhook_watchdog_s))
         wanted = {item.key for item in items}
         receipts.keys = {
