@@ -12,10 +12,9 @@ from vicinal.core.errors import Unavailable
 from vicinal.replication.store import Filed
 
 GATEWAYS = [f"g{number}" for number in range(12)]
-HEDGE_S = 0.3
 
 
-async def deliver(world, hosts, name, report):
+async def deliver(world, hosts, name, report, hedge_s):
     """As a gateway does: it asks the next replica whenever one has not answered in time."""
 
     async def post(replica, host):
@@ -25,7 +24,7 @@ async def deliver(world, hosts, name, report):
     while True:
         for host in hosts:
             attempt = world.tasks.spawn(clients.on(host, lambda replica, host=host: post(replica, host)))
-            await asyncio.wait([attempt], timeout=HEDGE_S)
+            await asyncio.wait([attempt], timeout=hedge_s)
             if attempt.done() and not isinstance(attempt.exception(), Unavailable):
                 return
         await asyncio.sleep(world.random.uniform(0.1, 2))
@@ -33,6 +32,8 @@ async def deliver(world, hosts, name, report):
 
 class City:
     """Gateways that all report each window, and each window's first block: its wait and its gateways."""
+
+    hedge_s = 0.3
 
     def __init__(self, world):
         self.world, self.first, judged = world, {}, world.judge.commit
@@ -51,7 +52,9 @@ class City:
             await asyncio.sleep(TIMING.close_s(window) - true_s() + 0.01)
             for at, name in enumerate(GATEWAYS):
                 report = Filed.of(window, f"{name} {window}".encode())
-                self.world.tasks.spawn(deliver(self.world, (hosts * 2)[at % 3 :][:3], name, report))
+                self.world.tasks.spawn(
+                    deliver(self.world, (hosts * 2)[at % 3 :][:3], name, report, self.hedge_s)
+                )
 
     async def watch(self, seconds):
         """The worst wait of the windows that close in that time, and the fewest gateways in one."""
@@ -115,5 +118,16 @@ def test_after_all_are_cut_off_no_window_goes_without_its_gateways(seed):
         city.world.cut.subtract(links)
         wait_s, fewest = await city.watch(40)
         assert wait_s < 15 and fewest == len(GATEWAYS)
+
+    after_a_calm_start(story, seed)
+
+
+@pytest.mark.parametrize(("hedge_s", "wait_s_max"), [(0.3, 1.0), (2.9, 3.6)])
+@pytest.mark.parametrize("seed", range(3))
+def test_the_gateways_of_a_paused_replica_are_waited_for_until_they_come_elsewhere(seed, hedge_s, wait_s_max):
+    async def story(city, *hosts):
+        city.hedge_s, hosts[seed].frozen_until_s = hedge_s, monotonic_s() + 60
+        wait_s, fewest = await city.watch(2)
+        assert wait_s < wait_s_max and fewest == len(GATEWAYS)
 
     after_a_calm_start(story, seed)

@@ -53,10 +53,12 @@ class Share(Message, frozen=True, tag="Share"):
 
     reports: list[Filed]
     gateways: list[str]
+    via: str = ""
+    """The replica that took them."""
 
     @classmethod
-    def of(cls, reports: list[tuple[Filed, str]]) -> "Share":
-        return cls([report for report, _ in reports], [gateway for _, gateway in reports])
+    def of(cls, reports: list[tuple[Filed, str]], via: str = "") -> "Share":
+        return cls([report for report, _ in reports], [gateway for _, gateway in reports], via)
 
 
 class AskMissing(Message, frozen=True, tag="AskMissing"):

@@ -224,7 +224,7 @@ class Replica:
 
     async def _replicate(self, reports: list[tuple[Filed, str]]) -> None:
         """Our copy first. A peer that confirms, loses its disk and catches up then finds it again here."""
-        share = Share.of(reports)
+        share = Share.of(reports, self.seat.node)
         await self._store(share)
         if self.seat.peers:
             await self.peers.ask_any(share)

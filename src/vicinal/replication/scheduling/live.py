@@ -30,8 +30,8 @@ TAKE_OVER_S = 12.0
 """After a close. Past this, nobody waits for a peer's turn."""
 BEHIND_S = 6.0
 """After a close. Past this, a replica that is behind builds from what it has."""
-RECONNECT_S = 3.3
-"""Gateways that could not deliver try again within this."""
+RECONNECT_S = 3.5
+"""A gateway that could not deliver, or has had no answer, tries again or elsewhere within this."""
 RECONNECT_UNTIL_S = 13.0
 """After a close. The rest of the time is for a build without estimates."""
 SLOW_PEER_S = 1.5
@@ -74,6 +74,8 @@ class Turns:
         """The newest window whose reports could not be waited for."""
         self._reports: defaultdict[int, dict[str, Filed]] = defaultdict(dict)
         """Of recent windows, by gateway. They need not be on disk yet."""
+        self._via: defaultdict[tuple[int, str], set[str]] = defaultdict(set)
+        """By window and replica: the gateways whose reports it took."""
         self._resumed_s = monotonic_s()
         self.arrivals = Arrivals(seat.timing)
         self.live: dict[int, bool] = {}
@@ -92,6 +94,7 @@ class Turns:
             self.arrivals.stir(set(share.gateways))
         for window, reports in recent.items():
             self._reports[window] |= reports
+            self._via[window, share.via].update(reports)
             self.arrivals.note(window, reports, now_s, fetched)
         return bool(recent)
 
@@ -171,6 +174,8 @@ class Turns:
         self.arrivals.begin(window, self._seat.intake.gateways(window)[1])
         for old in [each for each in self._reports if each < window and each not in self.live]:
             del self._reports[old]
+        for key in [key for key in self._via if key[0] + 1 not in self.live and key[0] < window - 1]:
+            del self._via[key]
         self.live[window] = True
         self._background.spawn(self._see_to(window)).add_done_callback(lambda _: self.live.pop(window))
 
@@ -256,16 +261,20 @@ class Turns:
 
     def _due_s(self, window: int) -> float:
         due_s = self.arrivals.due_s(window, self._peer_quiet())
-        if self._healthy_peers() < len(self._peers.heard()):
+        healthy, missing = self._healthy_peers(), self.arrivals.missing(window)
+        if len(healthy) < len(self._peers.heard()):
             due_s = max(due_s, SLOW_PEER_S)
+        for peer in set(self._seat.peers) - healthy:
+            if not missing.isdisjoint(self._via.get((window - 1, peer), ())):
+                due_s = max(due_s, RECONNECT_S)
         due_s += CUT_OFF_S * self._seat.intake.neighbour_cut_off()
         return max(due_s, self.age_s(window) - self.taking_s() + RECONNECT_S)
 
     def _peer_quiet(self) -> bool:
-        return self._healthy_peers() < len(self._seat.peers)
+        return len(self._healthy_peers()) < len(self._seat.peers)
 
-    def _healthy_peers(self) -> int:
-        return sum(not peer.slow for peer in self._peers.prompt().values())
+    def _healthy_peers(self) -> set[str]:
+        return {peer for peer, standing in self._peers.prompt().items() if not standing.slow}
 
     async def _search(self, window: int) -> None:
         """One peer's answer shows every report that was acknowledged. Another is awaited if it is prompt."""
