@@ -292,6 +292,18 @@ def test_any_node_answers_for_cells_that_it_does_not_hold(tmp_path):
         assert rig.get(f"/v1/windows/{START_S + 20}?cell={far.id}&scope=district", stranger)["results"]
 
 
+@pytest.mark.parametrize("gap", [4, 400])
+def test_the_latest_window_is_the_newest_that_every_cell_has(tmp_path, gap):
+    with Rig(tmp_path / "site", city=small_city(4), sensors_max=12) as rig:
+        ahead, behind = (cell.id for cell in rig.site.plans[0].cells)
+        rig.publish(W)
+        rig.publish(W + gap + 1, cell=ahead)
+        rig.publish([W + 1, W + gap], cell=behind)
+        assert versions(rig.get("/v1/windows/latest")) == {("00:00:00", 1)}
+        rig.publish(W + 1, cell=ahead)
+        assert versions(rig.get("/v1/windows/latest")) == {("00:00:10", 1)}
+
+
 def test_cells_are_looked_up_by_window_across_a_change_of_plan(tmp_path):
     rig = Rig(tmp_path / "site")
     site, city = rig.site, small_city(8)

@@ -10,7 +10,7 @@ from vicinal.api.query.coalescer import Coalescer
 from vicinal.replication.store import Claim
 from vicinal.schema.upstream import Upstream
 
-GATHER_S = 0.014
+GATHER_S = 0.013
 """The longest that a read waits for others to share its round, which costs as much as three reads."""
 GATHER_S_MAX = 0.06
 """A node with more cells has less processor to spare, so its reads wait longer, up to this."""

@@ -13,11 +13,11 @@ from vicinal.api.http.params import SELECTION, scopes_of, selection_of
 from vicinal.api.http.routing import JSON, Param, Route, cacheable, choice
 from vicinal.api.http.streaming import send
 from vicinal.api.node import ReadNode
+from vicinal.api.query.coordinator import gather
 from vicinal.api.query.entry import Entry
 from vicinal.api.routes.excerpts import FORMS, Excerpt, assemble, excerpt_fragment
-from vicinal.api.routes.windows import newest_of_one_plan
 from vicinal.api.rows import Results
-from vicinal.schema.errors import NotFound, Superseded
+from vicinal.schema.errors import NotFound, NotPublished, Superseded
 from vicinal.schema.pointer import Newest, Pointer
 from vicinal.schema.text import one_of, time_text
 
@@ -29,10 +29,7 @@ _NAME = re.compile(r"(\d{1,12})-\d+-[0-9a-f]+")
 
 
 async def pointer(node: ReadNode, request: web.Request) -> web.StreamResponse:
-    entries, timing = (
-        await newest_of_one_plan(node, lambda plan: [c.id for c in plan.cells]),
-        node.site.settings.timing,
-    )
+    entries, timing = await _newest_of_one_plan(node), node.site.settings.timing
     cells = [
         Newest(e.cell, time_text(timing.start_s(e.window)), e.serial, f"/v1/blocks/{e.cell}/{e.content_name}")
         for e in entries
@@ -53,6 +50,14 @@ async def block(node: ReadNode, request: web.Request) -> web.StreamResponse:
     )
     fragments = [await excerpt_fragment(node, entry, scope, excerpt) for scope in scopes]
     return await send(request, *assemble(form, fragments), cacheable(node, FOR_EVER))
+
+
+async def _newest_of_one_plan(node: ReadNode) -> list[Entry]:
+    """Of the last plan whose cells have all published."""
+    for plan in reversed(node.site.plans):
+        if all(entries := await gather(node.reads.newest(cell.id) for cell in plan.cells)):
+            return list(filter(None, entries))
+    raise NotPublished("no window has been published yet")
 
 
 async def named_entry(node: ReadNode, cell: str, name: str, detail: bool) -> Entry:

@@ -16,6 +16,7 @@ from vicinal.api.query.entry import Entry
 from vicinal.api.routes.excerpts import FORMS, Excerpt, assemble, check_final, excerpt_fragment, format_param
 from vicinal.api.rows import Results
 from vicinal.core.errors import InputError
+from vicinal.core.timing import SPAN
 from vicinal.schema.errors import NotFound, NotPublished
 from vicinal.schema.limits import WAIT_S_MAX
 from vicinal.schema.text import number, time_s, time_text
@@ -49,8 +50,9 @@ async def window(node: ReadNode, request: web.Request) -> web.StreamResponse:
             check_final(entry, scope, excerpt)
         return entry
 
-    entries = await newest_of_one_plan(node, cells_of, detail) if start == "latest" else []
-    wanted = min(entry.window for entry in entries) if entries else _window_at(node, start)
+    wanted, entries = (
+        await _latest(node, cells_of, detail) if start == "latest" else (_window_at(node, start), [])
+    )
     if not (cells := cells_of(node.site.plan_at(wanted))):
         raise NotFound(f"cell {only!r} does not hold this window; /v1/cells lists those that do")
     _check_size(node, cells, scopes, excerpt)
@@ -70,15 +72,31 @@ def _window_at(node: ReadNode, start: str) -> int:
     return found
 
 
-async def newest_of_one_plan(
-    node: ReadNode, cells_of: Callable[[Plan], list[str]], detail: bool = False
-) -> list[Entry]:
-    """The newest entry of each chosen cell, in the last plan whose chosen cells have all published."""
+async def _latest(
+    node: ReadNode, cells_of: Callable[[Plan], list[str]], detail: bool
+) -> tuple[int, list[Entry]]:
+    """The newest window that all the chosen cells of a plan have, and each one's newest entry."""
     for plan in reversed(node.site.plans):
-        entries = await gather(node.reads.newest(cell, detail) for cell in cells_of(plan))
-        if entries and all(entries):
-            return list(filter(None, entries))
+        cells = cells_of(plan)
+        newest = await gather(node.reads.newest(cell, detail) for cell in cells)
+        if cells and len(entries := list(filter(None, newest))) == len(cells):
+            least = min(entry.window for entry in entries)
+            ahead = [entry.cell for entry in entries if entry.window > least]
+            if all(await gather(node.reads.window(cell, least, detail) for cell in ahead)):
+                return least, entries
+            if (shared := await _newest_shared(node, cells)) is not None:
+                return shared, entries
     raise NotPublished("no window has been published yet")
+
+
+async def _newest_shared(node: ReadNode, cells: list[str]) -> int | None:
+    """After an outage, a cell that is ahead may have yet to fill its gap."""
+    spans = await gather(map(node.reads.spans, cells))
+    for span in sorted(set(spans[0]).intersection(*spans), reverse=True):
+        held = await gather(node.reads.serials(cell, span * SPAN, (span + 1) * SPAN) for cell in cells)
+        if shared := set(held[0]).intersection(*held):
+            return max(shared)
+    return None
 
 
 def _check_size(node: ReadNode, cells: list[str], scopes: tuple[str, ...], excerpt: Excerpt) -> None:
