@@ -5,8 +5,8 @@
 Runs that are not yet in FOLDER are replayed and saved there, and all that are there are scored.
 A minute is one rule in one district whose 5-minute average covers a silent sensor. It is missed if the true
 average is over and nothing is raised, and false if something is raised and the true average is under.
-The live sensors raise whenever their average is over. An alert stays open for `clear_s` by design, so the
-minutes in which the truth was over within that long are counted apart, as lingering.
+The live sensors raise whenever their average is over. An alert stays open for `clear_s` by design, so those
+minutes are not counted. Longer than that is false, and is also shown apart, as held open.
 """
 
 import argparse
@@ -92,7 +92,7 @@ def minutes(run):
         live & ~over,
         over & (level == 0),
         (level > 0) & ~over & ~lingering,
-        lingering,
+        (level == 2) & ~recent,
     )
     clears = (run["cleared"] & over).sum()
     return np.array([*((each & counted).sum() * TIMING.window_s / 60 for each in found), clears, 1])
@@ -117,11 +117,11 @@ def main():
     for path in sorted(options.folder.glob("*.npz")):
         totals[GROUPS[path.name.split("-")[1]]] += minutes(np.load(path))
     print("| Case | Runs | Minutes over | Live sensors: missed / false | Vicinal: missed / false |", end="")
-    print(" Lingering | False all-clears |")
+    print(" Of those, held open | False all-clears |")
     print("|---" * 7 + "|")
-    for name, (over, *live, missed, false, lingering, clears, runs) in totals.items():
+    for name, (over, *live, missed, false, held, clears, runs) in totals.items():
         pairs = f"{live[0]:.0f} / {live[1]:.0f} | {missed:.0f} / {false:.0f}"
-        print(f"| {name} | {runs:.0f} | {over:.0f} | {pairs} | {lingering:.0f} | {clears:.0f} |")
+        print(f"| {name} | {runs:.0f} | {over:.0f} | {pairs} | {held:.0f} | {clears:.0f} |")
 
 
 if __name__ == "__main__":

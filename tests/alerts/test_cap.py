@@ -3,6 +3,7 @@ from xml.etree import ElementTree
 
 import numpy as np
 import pytest
+from msgspec.structs import replace as edit
 
 from tests.alerts.site import make_site
 from tests.alerts.town import NORTH, UNKNOWN, WARY, open_alerts
@@ -86,7 +87,7 @@ def test_notices_corrections_and_withdrawals_are_valid_whatever_the_districts_na
 
 
 def test_a_warning_is_possible_or_likely_and_the_all_clear_names_every_message(tmp_path):
-    site, cells = make_site(tmp_path, rules=(WARY,))
+    site, cells = make_site(tmp_path, rules=(edit(WARY, chance=0.4),))
     [cell], sent = cells.values(), {}
     for windows, values in [
         (1, {"mean": 34.9, "sd": 1, "observed": 0.5}),

@@ -104,6 +104,15 @@ def test_a_value_that_hovers_at_the_threshold_gives_one_warning():
     assert [events(link.record) for link in cell.records()] == [["warned", "warning_ended"]]
 
 
+def test_a_warning_that_comes_back_stays_for_the_rules_clear_time():
+    cell = Cell([edit(WARY, clear_s=300)])
+    for _ in range(10):
+        cell.run(1, mean=35.1)
+        cell.run(12, mean=34.9)
+    assert len(cell.records()) == 1 and warnings(cell.run(17, mean=34.9))
+    assert not warnings(cell.run(1, mean=34.9))
+
+
 def test_an_alert_clears_only_at_99_percent():
     cell = Cell()
     cell.run(3, mean=36)

@@ -17,8 +17,8 @@ from vicinal.results.block import Summary
 
 RECEDE_S = 60
 """How long a warning or a notice must be unfounded before it ends, and data be back before that is said."""
-UNLIKELY_SHARE = 0.5
-"""Of a rule's `chance`."""
+RELAPSE_S = 1800
+"""A warning that comes this soon after the last one ended must be unfounded for the rule's `clear_s`."""
 
 Outcome = tuple[Track, Link | None]
 
@@ -73,7 +73,7 @@ class Assessment:
                 clear[at] = not self._over_if_believed(
                     at, judgement.worst[at], track.alert.opening.known.window
                 )
-        unlikely = ~(judgement.judged["probability"] >= UNLIKELY_SHARE * judge.chance) & ~np.isnan(mean)
+        unlikely = ~(judgement.judged["probability"] >= judge.chance) & ~np.isnan(mean)
         flags = (
             (Mark.CLEAR, clear),
             (Mark.UNLIKELY, unlikely),
@@ -121,6 +121,10 @@ class Assessment:
         to_clear = windows_in(judge.layout, terms.clear_s or 0)
         # Only windows with readings finish the count.
         clear = may_end and runs["clear"][line] >= to_clear + sight.unread[row]
+        began = track.alert.steps[0].known.window if track.alert else self._window
+        relapsed = track.closed_at is not None and began - track.closed_at <= windows_in(
+            judge.layout, RELAPSE_S
+        )
         evidence = Evidence(
             terms,
             known,
@@ -129,7 +133,8 @@ class Assessment:
             pending=runs["over"][line] > 0,
             sure=judged["verdict"] == Verdict.OVER.value
             and runs["over"][line] >= windows_in(judge.layout, terms.duration_s),
-            receded=may_end and runs["unlikely"][line] >= min(self._recede, to_clear),
+            receded=may_end
+            and runs["unlikely"][line] >= (to_clear if relapsed else min(self._recede, to_clear)),
             clearing=runs["clear"][line] > 0,
             clear=bool(clear),
             lacking=runs["heard"][line] == 0,

@@ -40,7 +40,7 @@ class Mark(IntFlag):
     CLEAR = 1
     """Under at the confidence that an all-clear needs, even with the sensors that have turned suspect."""
     UNLIKELY = 2
-    """Well short of the chance that warns."""
+    """Short of the chance that warns."""
     SUSPECT = 4
     """Over as read, but not as screened."""
     LACKING = 8

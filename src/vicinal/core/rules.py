@@ -42,7 +42,7 @@ class Rule(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_default
     districts: tuple[str, ...] = ()
     """With none, the rule watches every district."""
     warn: bool = True
-    chance: float = 0.45
+    chance: float = 0.5
     """The probability of being over at which it warns."""
 
     def __post_init__(self) -> None:
