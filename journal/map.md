@@ -38,3 +38,22 @@ in a few requests, however long it was away.
   are 107 KB. The raw trace was a saw edge; smoothing each ring alone leaves small gaps where three meet.
 - One canvas holds all sensors. A change of view took 125 to 143 ms with 13,333 of them, and 135 to 239 ms with 40,000.
 - Age is judged by the node's clock, so that a wrong clock on the reader's laptop cannot hide stale data.
+
+## The first screen
+
+Tried as a duty officer would, the page said "No open alerts" while two districts were over the smoke threshold and a
+third was undecided. It read only the open alerts. It now joins them to the verdicts, and says "All clear" only when
+the node does.
+
+- **Three columns.** With the choice under the list, nine alerts pushed it off the screen. On a narrow screen it is a
+  sheet. The sheet first lay at the right, where it covered what had just been found.
+- **The address is the only state.** Every choice is a plain link, which gave the keyboard, Back and alerts' links at
+  once, and removed the callbacks that each panel had been handed.
+- **A gauge's scale** first followed the median district. In a city-wide episode every alert then sat on its right end,
+  so it now stretches to the furthest bound, up to four times.
+- **Ranking by chance** put an exact 83 above an estimated 104, since only exact values reach 1. Chances are now compared
+  to the nearest 5%.
+- **Each cell has its own pointer** to a frame that is named by its content, so caches can serve the frames. The city's
+  one pointer, `/v1/latest`, would stop the whole map when one cell lacks a majority.
+- **Firefox** is driven over WebDriver BiDi in 60 lines, since Playwright drives only its own build. It trusts the site's
+  authority through `certutil`, so a certificate that it rejects fails the test.

@@ -30,12 +30,12 @@ tuned on.
 
 | Missed / false flags, % | The sketch | The product |
 |---|---|---|
-| PM2.5 | 35 / 0.143 | 23 / 0.033 |
-| Temperature | 32 / 0.112 | 20 / 0.016 |
+| PM2.5 | 35 / 0.143 | 22 / 0.033 |
+| Temperature | 32 / 0.112 | 19 / 0.016 |
 | Noise | 66 / 0.055 | 51 / 0.012 |
 | Frozen PM2.5 sensors missed | 97 | 13 |
 | Flags in 1.17 million real readings | 40 | 53 |
-| ms a window, 40,000 sensors | 11.7 | 10.2, with the memory's update |
+| ms a window, 40,000 sensors | 11.7 | 11.4, with the memory's update |
 
 Of the 53, 51 are in the Intel lab. Every onset that I looked at there but one is a sensor falling from about 22 °C to
 near zero. The changes, with figures from seeds 0 to 3:
@@ -50,6 +50,10 @@ near zero. The changes, with figures from seeds 0 to 3:
   the network.
 - **Only close witnesses echo in a small network.** Three bad sensors of 16 crossed the smoke threshold in 4 of 20
   layouts in the study, and now in none of 200. Networks of three and four are judged against every witness.
+- **Wild witnesses with nothing in between are no skirt.** Found by accident, in a test of the map. With a tenth of the
+  sensors wild, up to a third of those had two wild witnesses, and were believed. Now over 90% are found in the first
+  window, and ceilings missed fell from 11% to 2%. In 20 fires from three generators, the worst district's screened
+  average still equalled the true one.
 - **Only candidates are scored.** A sensor near the network's median, with no raised neighbour, cannot be odd. Patches
   are sought among the rest alone, and neighbours are looked up when first needed. Tightening the candidates for
   patches took 14.4 ms to 9.4 and changed no miss rate by more than a point.
@@ -60,7 +64,8 @@ near zero. The changes, with figures from seeds 0 to 3:
 
 The screen runs before the estimator, which sees suspects as silent. Its answer is the screened view. The view as read is
 that one revised with the suspects' readings, by the code that takes late data. Calling the estimator twice was the
-alternative, at 100 ms a call with 60 gateways dead.
+alternative, at 100 ms a call with 60 gateways dead. The price is that one suspect makes a window with no silent sensor
+call the estimator, about 8 ms for each kind that has one.
 
 Strikes are stored in the block, so a standby takes them in under half a millisecond and never runs the buddy check.
 Memory is kept by sensor and not by window, so it also advances when every reading comes late.
