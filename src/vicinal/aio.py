@@ -15,6 +15,12 @@ def monotonic_s() -> float:
     return asyncio.get_running_loop().time()
 
 
+def until_tick_s(gap_s: float) -> float:
+    """The time to a coming multiple of `gap_s`. Loops that sleep for it share their wake-ups and packets."""
+    left_s = gap_s - monotonic_s() % gap_s
+    return left_s if left_s > gap_s / 10 else left_s + gap_s
+
+
 class Background:
     """Owns tasks that nobody awaits, so that they can all be stopped. Leaving `async with` stops them.
 

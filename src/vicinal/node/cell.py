@@ -9,7 +9,7 @@ from contextlib import closing
 from pathlib import Path
 from random import SystemRandom
 
-from vicinal.aio import Signal, monotonic_s, outcome, together
+from vicinal.aio import Signal, monotonic_s, outcome, together, until_tick_s
 from vicinal.core.errors import Damaged, Unavailable
 from vicinal.node.messages.worker import Fit
 from vicinal.node.rpc.peers import AskInheritance, AskModel, CellRequest, Forward, Inheritance, Mesh, Model
@@ -227,7 +227,7 @@ class HeldCell:
     async def _until_idle(self, replica: Replica) -> None:
         idle_s = IDLE_WINDOWS * max(self.seat.timing.window_s, 2)
         while not (self._ended() and monotonic_s() - self._wanted_s > idle_s and replica.settled()):
-            await asyncio.sleep(1.0)
+            await asyncio.sleep(until_tick_s(1.0))
 
     def _ended(self) -> bool:
         now_s = self._clock.now_s(monotonic_s()) or self._clock.wall_s()

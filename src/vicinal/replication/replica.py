@@ -7,7 +7,7 @@ from contextlib import suppress
 from random import Random
 from typing import Any
 
-from vicinal.aio import Background, Batcher, monotonic_s, together
+from vicinal.aio import Background, Batcher, monotonic_s, together, until_tick_s
 from vicinal.core.errors import Unavailable
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.durable_state import Ledger
@@ -292,8 +292,7 @@ class Replica:
                 self.trust.hear_peer(standing, asked_s, newest, monotonic_s())
             urgent = self.turns.live or not (self.trust.first < FOREVER and self.peers.heard())
             gap_s = quick_s if urgent or self.turns.calm_s() < quick_s else CALM_HEARTBEAT_S
-            # On a grid, so that the heartbeats of a node's cells share their packets.
-            await asyncio.sleep(min(gap_s - monotonic_s() % gap_s, max(self.turns.calm_s(), quick_s)))
+            await asyncio.sleep(min(until_tick_s(gap_s), max(self.turns.calm_s(), quick_s)))
 
 
 def _all_hold(reply: Reply) -> bool:

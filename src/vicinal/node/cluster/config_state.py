@@ -10,7 +10,7 @@ from random import SystemRandom
 from statistics import median_low
 from typing import Any, TypeVar
 
-from vicinal.aio import Background, Signal, monotonic_s, together
+from vicinal.aio import Background, Signal, monotonic_s, together, until_tick_s
 from vicinal.core.configuration import SharedSettings
 from vicinal.core.errors import Damaged, InputError, Unavailable
 from vicinal.node.cell import HeldCell
@@ -347,7 +347,7 @@ class ConfigState:
         while True:
             with suppress(Unavailable):
                 await self._ask_news(peer)
-            await asyncio.sleep(succession.GOSSIP_S)
+            await asyncio.sleep(until_tick_s(succession.GOSSIP_S))
 
     async def _ask_news(self, peer: str) -> None:
         asked_s, ask = monotonic_s(), AskNews(self._access.revision, self._site.node(self._name))

@@ -20,7 +20,7 @@ from typing import Any, Protocol
 
 from msgspec.structs import replace
 
-from vicinal.aio import Background, Signal, first_good, monotonic_s, outcome
+from vicinal.aio import Background, Signal, first_good, monotonic_s, outcome, until_tick_s
 from vicinal.core.errors import Unavailable
 from vicinal.replication import acceptor
 from vicinal.replication.messages import Done, Outbid, Promise
@@ -158,7 +158,7 @@ class Reconfiguration:
         while True:
             with suppress(Unavailable):
                 await self.learn_from(peer)
-            await news.wait(GOSSIP_S if peer in self._heard else RETRY_S)
+            await news.wait(until_tick_s(GOSSIP_S) if peer in self._heard else RETRY_S)
 
     async def learn_from(self, peer: str) -> None:
         first = peer not in self._heard

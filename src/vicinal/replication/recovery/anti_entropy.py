@@ -5,7 +5,7 @@ import logging
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
-from vicinal.aio import Signal, monotonic_s
+from vicinal.aio import Signal, monotonic_s, until_tick_s
 from vicinal.core.errors import Unavailable
 from vicinal.replication.durable_state import Ledger
 from vicinal.replication.interfaces import Seat
@@ -64,7 +64,7 @@ class Repair:
             self._trust.catch_up()
             log.info("cell %s has caught up, with %d windows fetched", self._seat.cell, self.fetched)
         while True:
-            await self._sweep_wanted.wait(SWEEP_S)
+            await self._sweep_wanted.wait(until_tick_s(SWEEP_S))
             for peer in self._peers.heard():
                 with suppress(Unavailable):
                     await self._sweep(peer)
@@ -104,7 +104,7 @@ class Repair:
             if peer in self._peers.heard():
                 with suppress(Unavailable):
                     await self._pull(peer, self._recent(), FOREVER, urgent=True)
-            await self._wanted[peer].wait(SWEEP_S)
+            await self._wanted[peer].wait(until_tick_s(SWEEP_S))
 
     async def _catch_up_from_all(self) -> None:
         self._booted_spans = list(await self._ledger.read(self._ledger.store.spans()))

@@ -6,7 +6,7 @@ import math
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 
-from vicinal.aio import Background, monotonic_s
+from vicinal.aio import Background, monotonic_s, until_tick_s
 from vicinal.core.errors import Unavailable
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.durable_state import Ledger
@@ -86,7 +86,7 @@ class LateWork:
             with suppress(Unavailable):
                 worked = await self._shift()
             idle = not self._gaps and self._ledger.waiting.keys() <= self._turns.live.keys()
-            await asyncio.sleep(REST_S if worked else IDLE_S if idle else POLL_S)
+            await asyncio.sleep(REST_S if worked else until_tick_s(IDLE_S) if idle else POLL_S)
 
     async def _shift(self) -> bool:
         now_s = self._clock.now_s(monotonic_s())

@@ -12,7 +12,7 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
 
-from vicinal.aio import Background, monotonic_s
+from vicinal.aio import Background, monotonic_s, until_tick_s
 from vicinal.core.errors import Unavailable
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.durable_state import Ledger
@@ -162,7 +162,7 @@ class Turns:
                     if window not in self.live and seat.first_window <= window < seat.end_window:
                         self._begin(window)
                 begun = closed
-            wake_s = monotonic_s() + min(timing.close_s(closed + 1) - now_s + 0.001, 1.0)
+            wake_s = monotonic_s() + min(timing.close_s(closed + 1) - now_s + 0.001, until_tick_s(1.0))
             await asyncio.sleep(wake_s - monotonic_s())
             if monotonic_s() - wake_s > HELD_UP_S:
                 self._resumed_s = monotonic_s()
