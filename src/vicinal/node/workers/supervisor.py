@@ -99,7 +99,8 @@ class WorkerBuilder:
                 await self._absorb(window - 1)
             built = await self._call(jobs.Build(window, None, reports, self._halo_of(window), overloaded))
         self._build_s = self._build_s / 2 if overloaded else monotonic_s() - began_s
-        self._overloaded_s = began_s if late and live else self._overloaded_s
+        if late and live and turns.taking_s() > turns.age_s(window):  # Or else a break made it late.
+            self._overloaded_s = began_s
         return built.summary, built.detail
 
     def problem(self) -> str:

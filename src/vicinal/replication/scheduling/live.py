@@ -157,8 +157,8 @@ class Turns:
                 continue
             closed = timing.window_at(now_s) - 1
             if closed != begun:
-                first = closed if begun is None else max(begun + 1, timing.window_at(now_s - LIVE_S))
-                for window in range(min(first, closed), closed + 1):
+                first = closed if begun is None else min(begun + 1, closed)
+                for window in range(max(first, timing.window_at(now_s - LIVE_S)), closed + 1):
                     if window not in self.live and seat.first_window <= window < seat.end_window:
                         self._begin(window)
                 begun = closed
