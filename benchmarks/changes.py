@@ -7,9 +7,11 @@ size    The time of the steps that grow with the sensor list, with no nodes.
 """
 
 import argparse
+import subprocess
+import sys
 import tempfile
-import threading
 import time
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
@@ -19,56 +21,45 @@ import psutil
 from tests.node.changing import ChangingTier
 from tests.node.tier import until
 from vicinal.admin.changes import Request, work_out
-from vicinal.core.timing import Timing
+from vicinal.client import Client
+from vicinal.live.bench import share_cores
+from vicinal.live.harness import LiveCity, prepare, usable_cores
 from vicinal.node.ingest.routing_table import routes_of
+from vicinal.recording.sensors import write_sensors
 from vicinal.site import enrolment
 from vicinal.site.auth.ca import Authority
 from vicinal.site.plan import Configuration, Contents, checked_header, pack_plan, write_packed_plan
-from vicinal.site.site import create_site
+from vicinal.site.site import Site, create_site
 from vicinal.synth import make_city
 
 
-def started(root, gateways, timing):
-    tier = ChangingTier(root, gateways=gateways, timing=timing)
-    tier.start()
-    return tier
-
-
 def switch(root, gateways, recut):
-    tier, waits = started(root, gateways, timing := Timing()), {}
-
-    def time_windows(first):
-        with tier.client() as client:
-            for window in range(first, first + 14):
-                client.window(timing.start_s(window), scope="district", wait=60)
-                waits[window] = time.time() - timing.close_s(window)
-
-    try:
-        tier.start_gateways(tier.files)
-        tier.ready()
-        if not recut:
-            tier.always = ()
-            tier.kill("n1")
-        time.sleep(60)
-        timer = threading.Thread(target=time_windows, args=[timing.window_at(time.time())])
-        timer.start()
-        tier.watch()
-        time.sleep(40)
-        began_s = time.monotonic()
-        rows = dict(list(tier.rows.items())[100:])
-        rows |= {name: [*row[:3], row[3] + 0.0005, row[4]] for name, row in list(rows.items())[:100]}
-        tier.apply(rows, "--in-seconds", 40)
-        print(f"apply took {time.monotonic() - began_s:.1f} s")
-        timer.join()
-        first = tier.site.newest.first_window
+    """100 sensors move, during the substation outage of `vicinal bench --light`."""
+    prepare(root, gateways, minutes=3)
+    with LiveCity(root) as live, Client.for_site(live.site.path) as client:
+        story, waits, city = live.story, {}, live.site.newest.city
+        write_sensors(replace(city, lat=city.lat + 0.0002 * (np.arange(len(city)) < 100)), root / "list.csv")
+        node_cores, load_cores = share_cores(live.nodes, 2, usable_cores())
+        live.warm(live.nodes)
+        live.start_light(live.gateways, cores=load_cores)
+        live.start_nodes(live.nodes, node_cores)
+        live.wait_ready(live.nodes)
+        command = [sys.executable, "-m", "vicinal", "apply", live.site.path, "--sensors", root / "list.csv"]
+        for number, window in enumerate(story.measured):
+            if number == 1 and not recut:
+                live.kill_node("n1")
+            if number == 7:
+                applying = subprocess.Popen([*command, "--in-seconds", "30", *["--recut"] * recut])
+            client.window(story.timing.start_s(window), scope="district", wait=60)
+            waits[window] = time.time() - story.timing.close_s(window)
+        assert applying.wait() == 0
+        first = Site.open(live.site.path).newest.first_window
         print("waits:", ", ".join(f"{window - first:+d}: {wait_s:.2f}" for window, wait_s in waits.items()))
-        print(f"{len(tier.seen)} reads, in order: {tier.seen == sorted(tier.seen)}, refused: {tier.refusals}")
-    finally:
-        tier.close()
 
 
 def ended(root, gateways, count=8):
-    tier = started(root, gateways, Timing(1, 1))
+    tier = ChangingTier(root, gateways=gateways)
+    tier.start()
 
     def measure(label):
         node = psutil.Process(tier.processes["n2"].pid)

@@ -6,7 +6,6 @@ import math
 import threading
 import time
 from contextlib import suppress
-from pathlib import Path
 
 import numpy as np
 import psutil
@@ -20,7 +19,6 @@ from vicinal.core.errors import VicinalError
 from vicinal.core.kinds import Kind
 from vicinal.gateway import datagram
 from vicinal.gateway.service import Gateway
-from vicinal.node.workers.pool import WORKER
 from vicinal.recording.sensors import write_sensors
 from vicinal.site.auth.tokens import Role
 from vicinal.site.bundle import bundle
@@ -188,12 +186,9 @@ class ChangingTier(Tier):
                 assert all(window in range(*site.span(cell)) for window in windows), cell
 
     def workers(self, name):
-        """The cells that a worker has loaded, and so has open to read."""
-        paths = []
-        for child in psutil.Process(self.processes[name].pid).children():
-            with suppress(psutil.Error):
-                paths += [Path(file.path) for file in child.open_files() if WORKER in child.cmdline()]
-        return sorted({path.parent.name for path in paths if path.name == "index.db"})
+        """The cells that a worker has loaded."""
+        with self.client(name) as client:
+            return client.status()["loaded_cells"]
 
     def signal(self, name, number):
         process = psutil.Process(self.processes[name].pid)

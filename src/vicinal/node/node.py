@@ -207,6 +207,7 @@ class Node:
             cells=[cell.status() for cell in awake],
             gateways=self._ingest.gateway_statuses(),
             problems=problems,
+            loaded_cells=self._pool.loaded_cells(),
             warnings=[*self._registry.warnings, *(each for cell in awake for each in cell.warnings())],
             counters={**self._ingest.counters, **self._server.counters},
             clock_agreed=agreed_s is not None,

@@ -63,6 +63,8 @@ class NodeStatus(msgspec.Struct, frozen=True):
     warnings: list[str] = []
     """What will become a problem unless someone acts."""
     receivers: list[ReceiverStatus] = []
+    loaded_cells: list[str] = []
+    """Those that a worker holds in memory."""
 
 
 class Upstream(Protocol):

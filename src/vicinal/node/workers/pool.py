@@ -166,6 +166,9 @@ class Pool:
         self._calm_s = calm_s
         self._workers: list[Worker] = []
 
+    def loaded_cells(self) -> list[str]:
+        return sorted(seat.cell for worker in self._workers for seat in worker.seats)
+
     @contextmanager
     def place(self, seat: Seat) -> Iterator[Worker]:
         """Spreads first turns evenly over the workers, and those that each peer's death would bring."""

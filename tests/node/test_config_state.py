@@ -1,0 +1,60 @@
+import asyncio
+import time
+from types import SimpleNamespace
+
+import pytest
+
+from verification.simulation.loop import VirtualLoop
+from vicinal.aio import Background, monotonic_s
+from vicinal.core.errors import Unavailable
+from vicinal.node.cluster.config_state import ConfigState
+from vicinal.node.cluster.fence_file import write_notes
+from vicinal.replication.clock import AgreedClock
+from vicinal.replication.reconfiguration.messages import AskNotes, Notes
+from vicinal.site.auth.tokens import Access
+from vicinal.site.port_allocation import loopback_addresses
+from vicinal.site.site import create_site
+from vicinal.synth import make_city
+
+FENCE = 180_000_000
+
+
+def test_a_fenced_node_confirms_no_read_on_the_word_of_its_own_clock(tmp_path):
+    site = create_site(tmp_path / "site", make_city(4, 1), loopback_addresses(3))
+    write_notes(tmp_path, Notes((1, 0), FENCE))
+    before_s = site.settings.timing.start_s(FENCE) - 3600
+
+    async def story():
+        clock = AgreedClock(lambda: before_s)
+        registry = ConfigState(site, "n1", tmp_path, None, None, clock, Background(), {}, None)
+        registry.booted_s -= 60
+        with pytest.raises(Unavailable, match="waits for a change of plan"):
+            registry.check_read(1)
+        clock.hear_peer("n2", before_s, monotonic_s(), monotonic_s())
+        registry.check_read(1)
+
+    asyncio.run(story())
+
+
+def test_a_recut_that_cannot_be_decided_says_when_publishing_stops_and_whom_to_start(tmp_path):
+    site = create_site(tmp_path / "site", make_city(4, 1), loopback_addresses(3))
+    write_notes(tmp_path, Notes((1, 0), FENCE))
+
+    async def call(peer, _, request, timeout_s):
+        if peer == "n3":
+            raise Unavailable("down")
+        return Notes((1, 0), FENCE) if isinstance(request, AskNotes) else None
+
+    async def story():
+        mesh = SimpleNamespace(call=call, strangers=set())
+        async with Background() as background:
+            clock = AgreedClock(time.time)
+            state = ConfigState(site, "n1", tmp_path, Access(site.path), mesh, clock, background, {}, None)
+            background.spawn(state.run())
+            await asyncio.sleep(60)
+            return state.problems()
+
+    with asyncio.Runner(loop_factory=VirtualLoop) as runner:
+        [problem] = runner.run(story())
+    assert "nothing is published from 2027-01-15T08:00:00Z" in problem
+    assert "start n3, on an empty disk if need be" in problem
