@@ -7,7 +7,7 @@ from tests.site.cities import grid_city
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
 from vicinal.core.timing import Timing
-from vicinal.site.cells import cut_cells, home_cells, layout_of
+from vicinal.site.cells import cut_cells, gateway_replicas, home_cells, layout_of
 
 
 def names(count):
@@ -58,3 +58,25 @@ def test_any_cut_owns_each_sensor_once_and_keeps_rosters_whole(seed):
 def test_two_nodes_are_refused():
     with pytest.raises(InputError, match="three nodes"):
         cut_cells(grid_city(), names(2), 1)
+
+
+@pytest.mark.parametrize("nodes", [3, 4, 6, 7])
+def test_a_dead_nodes_cells_and_gateways_fall_to_two_others_in_equal_shares(nodes):
+    city = grid_city(3000, 2, 3.7)
+    cells = cut_cells(city, names(nodes), 1, sensors_max=len(city) // (4 * nodes) + 1)
+    assert set(Counter(cell.replicas[:2] for cell in cells).values()) == {2}
+    assert len(set(Counter(node for cell in cells for node in cell.replicas).values())) == 1
+    heirs = Counter(order[1] for order in gateway_replicas(city, cells) if order[0] == "n1")
+    assert max(heirs.values()) < 0.55 * heirs.total()
+
+
+def test_a_gateway_on_a_border_knows_the_nodes_of_all_its_cells_and_tries_its_home_first():
+    city = grid_city(400, 6, 3.7)
+    cells = cut_cells(city, names(6), 1, sensors_max=400)
+    orders = gateway_replicas(city, cells)
+    assert any(len(order) == 6 for order in orders)
+    for gateway, home, order in zip(city.gateway_ids, home_cells(city, cells), orders, strict=True):
+        assert sorted(order) == sorted(
+            {node for cell in cells if gateway in cell.gateways for node in cell.replicas}
+        )
+        assert set(order[:3]) == set(home.replicas)
