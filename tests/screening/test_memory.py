@@ -38,6 +38,14 @@ def test_a_replica_that_has_seen_only_the_last_block_judges_as_its_author_would(
     assert block.summary.suspects.since.tolist() == [START + 6]
 
 
+def test_a_sensor_that_has_long_been_stuck_high_stays_suspect_through_real_smoke():
+    town = Town()
+    stuck = np.arange(len(town.x)) == 7
+    town.run(62, lambda: np.where(stuck, 999.9, town.air()))
+    town.run(10, lambda: np.where(stuck, 999.9, town.air(800, 20)))
+    assert town.publish(np.where(stuck, 999.9, town.air())).summary.suspects.since.tolist() == [START + 1]
+
+
 def test_suspicion_follows_its_sensor_into_another_layout():
     town = Town("temperature")
     town.run(7, lambda: town.air(20, 0.2) + 5 * (np.arange(len(town.x)) == 7))

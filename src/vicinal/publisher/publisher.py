@@ -131,6 +131,11 @@ class Publisher:
         with self._guard("alerts", window):
             self.alerts.note(block.summary)
 
+    def keep_suspects(self, block: Block) -> None:
+        """Takes only the suspects of the newest block, for a build that cannot wait until it is absorbed."""
+        unheard = np.full(len(self.layout.city), np.nan, np.float32)
+        self.screen.memory.observe(block.summary.window, unheard, block.standing)
+
     def inherit(self, summary: Summary, layout: Layout) -> None:
         """Gives the alerts a window of an earlier plan's cell."""
         with self._guard("alerts", summary.window):

@@ -17,6 +17,8 @@ PATIENCE_S, STRIKES_MIN = 60, 6
 HINDSIGHT = 2.0
 """The score that makes a suspect in late data, of a sensor that has been sound since."""
 CADENCE_MAX_S = 3600
+CHRONIC_S = 600
+"""A sensor that has been suspect for this long stays so until its value changes, whatever the air does."""
 
 
 class Screen:
@@ -98,6 +100,9 @@ class Screen:
             odd = np.flatnonzero((found.score != 0) | found.raised)
             for name, column in vars(scores).items():
                 column[sensors[odd]] = getattr(found, name)[odd]
+        chronic = np.flatnonzero(same & (memory.cause > Cause.MUTED))
+        chronic = chronic[(window - memory.since[chronic]) * self._layout.timing.window_s >= CHRONIC_S]
+        scores.score[chronic], scores.cause[chronic] = np.inf, memory.cause[chronic]
         return scores
 
     def _step(

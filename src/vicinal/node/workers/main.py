@@ -3,6 +3,7 @@
 import gc
 import logging
 import socket
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -94,6 +95,8 @@ class CellState:
                     publisher = self._publishers.for_revision(codec.decode_summary(previous[0]).configuration)
                 else:
                     publisher = self._publishers.for_first_block(window)
+                    if overloaded:
+                        self._keep_suspects(publisher)
                 reports = self._remapper.reports(reports, publisher.configuration)
                 return jobs.Built(*publisher.build(window, previous, reports, halo, overloaded=overloaded))
             case jobs.Absorb(window, halo):
@@ -140,6 +143,14 @@ class CellState:
                 publisher.absorb_block(block, halo)
             self._publishers.prepare(window + 1)
             self._publisher.review()
+
+    def _keep_suspects(self, publisher: Publisher) -> None:
+        """A cold worker has absorbed nothing yet. Damage here must not hold back a window."""
+        with suppress(Damaged):
+            if (extent := self._archive.extent()) and (value := self._archive.value(extent[1])):
+                block = codec.decode(value.summary, value.detail)
+                if self._site.layout(self._cell, block.summary.configuration) is publisher.layout:
+                    publisher.keep_suspects(block)
 
     def _save(self) -> None:
         try:
