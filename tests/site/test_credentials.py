@@ -251,3 +251,10 @@ def test_rotating_a_node_redates_a_site_from_1969_and_old_copies_still_work(tmp_
     for node in ("n1", "n2"):
         for client in (old_gateway, tls.client_context(site.path)):
             handshake(tls.link_server_context(site, node), client, node)
+
+
+def test_rules_that_would_stop_a_node_stop_its_bundle(site, tmp_path):
+    rule = "[[rules]]\nname = 'warm'\nkind = 'temperature'\nthreshold = 30\ndistricts = ['nowhere']\n"
+    (site.path / "alerts.toml").write_text(rule)
+    with pytest.raises(InputError, match="no district 'nowhere'"):
+        bundle(site, Role.NODE, "n1", tmp_path / "node")

@@ -91,6 +91,11 @@ def work_out(site: Site, request: Request, in_force: SharedSettings, settings: S
     found |= differences.of_mappings("District names and boundaries", old.districts, districts)
     lines = differences.lines_of(found) + differences.describe_settings(in_force, settings)
 
+    if lines and districts and (request.districts or relisted):
+        lines += differences.lines_of(
+            {"Districts with no boundary": set(city.district_ids) - districts.keys()}
+        )
+
     cells, because = old.cells, ""
     cut = partial(cut_cells, city, names, old.number + 1, sensors_max)
     if nodes != site.placed_on():

@@ -34,6 +34,7 @@ def holders(site: Site, role: Role) -> set[str]:
 
 
 def _node(site: Site, name: str, draft: Path) -> None:
+    _ = site.founding  # Raises now what would stop the node at its first start.
     key, host = paths.node_key(site.path, name), site.node(name).host
     if site.settings.reader_tls and not names_host(key, host):
         raise InputError(

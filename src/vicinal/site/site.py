@@ -3,6 +3,7 @@
 import secrets
 from bisect import bisect_right
 from collections.abc import Sequence
+from functools import cached_property
 from itertools import takewhile
 from pathlib import Path
 from weakref import WeakValueDictionary
@@ -17,6 +18,7 @@ from vicinal.core.kinds import DEFAULT_KINDS, Kinds, KindSettings, Ranges
 from vicinal.core.layout import Layout
 from vicinal.core.report import check_gateway_size
 from vicinal.core.roster import Roster
+from vicinal.core.rules import check_districts
 from vicinal.core.timing import FOREVER, Timing
 from vicinal.site import gateway_file, paths, port_allocation
 from vicinal.site.auth.signatures import naming_recut
@@ -69,7 +71,6 @@ class Site:
         self._cells: dict[str, tuple[int, Cell]] = {}
         self._layouts: WeakValueDictionary[tuple[str, int, Kinds], Layout] = WeakValueDictionary()
         self._of_cells: dict[tuple[str, int], CellConfiguration] = {}
-        self._widest: tuple[Configuration | None, Kinds] = (None, DEFAULT_KINDS)
         self.extend(configurations)
 
     @classmethod
@@ -121,6 +122,8 @@ class Site:
     def extend(self, configurations: list[Configuration]) -> None:
         """Takes up those that are new to it, with the nodes that they add."""
         later = [each for each in configurations if each.number > len(self.configurations)]
+        if not later:
+            return
         plans, cells = list(self.plans), dict(self._cells)
         for each in later:
             plans += [] if each.edit else [each]
@@ -142,6 +145,8 @@ class Site:
                 self.settings, nodes=[*self.settings.nodes, *added.values()]
             )
         self.configurations, self.plans, self._cells = self.configurations + later, plans, cells
+        for derived in ("listing", "widest_kinds"):
+            vars(self).pop(derived, None)
 
     def take_up_edits(self) -> None:
         """Reads the edits that the node has stored since, as far as the next recut."""
@@ -154,11 +159,24 @@ class Site:
 
     @property
     def founding(self) -> SharedSettings:
-        """The shared settings until the first `apply`: those of the files at the node's first start."""
+        """The shared settings until the first `apply`: those of the files at the node's first start.
+
+        A node that first starts after that takes the first that were signed.
+        """
         if self._founding is None:
-            made_with = SharedSettings(self.configurations[0].kinds or DEFAULT_KINDS)
-            self._founding = wanted_settings(self.path, self.settings, made_with)
+            signed = next(
+                (each.signed_settings for each in self.configurations if each.signed_settings), None
+            )
+            self._founding = (
+                msgspec.structs.replace(signed, mutes=()) if signed else self._settings_in_files()
+            )
         return self._founding
+
+    def _settings_in_files(self) -> SharedSettings:
+        made_with = SharedSettings(self.configurations[0].kinds or DEFAULT_KINDS)
+        wanted = wanted_settings(self.path, self.settings, made_with)
+        check_districts(wanted.rules, {name for _, cell in self._cells.values() for name in cell.districts})
+        return wanted
 
     def shared_settings(self, configuration: Configuration) -> SharedSettings:
         return configuration.signed_settings or self.founding
@@ -168,7 +186,7 @@ class Site:
         """The newest configuration's. Whatever goes into a block comes from `of_cell` instead."""
         return self.shared_settings(self.newest)
 
-    @property
+    @cached_property
     def listing(self) -> Configuration:
         """The newest configuration that gateways need to hear of: it changed the sensors or the kinds."""
         chain = self.configurations
@@ -177,17 +195,14 @@ class Site:
             at -= 1
         return chain[at]
 
-    @property
+    @cached_property
     def widest_kinds(self) -> Kinds:
         """The newest table, with ranges that take in all earlier ones, which a gateway may still go by."""
-        if self._widest[0] is not self.newest:
-            tables = {self.shared_settings(each).kinds for each in self.configurations}
-            wanted = {}
-            for name in self.shared.kinds.by_name:
-                specs = [table.by_name[name] for table in tables if name in table.by_name]
-                wanted[name] = KindSettings(range=(min(s.low for s in specs), max(s.high for s in specs)))
-            self._widest = (self.newest, self.shared.kinds.changed(wanted))
-        return self._widest[1]
+        tables, wanted = {self.shared_settings(each).kinds for each in self.configurations}, {}
+        for name in self.shared.kinds.by_name:
+            specs = [table.by_name[name] for table in tables if name in table.by_name]
+            wanted[name] = KindSettings(range=(min(s.low for s in specs), max(s.high for s in specs)))
+        return self.shared.kinds.changed(wanted)
 
     def gateway_proof(self) -> bytes:
         """What a gateway that knows `listing` shows to the nodes."""

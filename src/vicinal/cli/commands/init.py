@@ -69,6 +69,8 @@ def command(
         f"Wrote {site}. Sensors: {len(city):,}. Gateways: {len(city.gateway_ids):,}. "
         f"Districts: {len(city.district_ids):,}. Cells: {len(made.plans[0].cells):,}."
     )
+    if contents.districts and (lacking := set(city.district_ids) - contents.districts.keys()):
+        print(f"Districts with no boundary: {len(lacking):,}, such as {min(lacking)!r}.")
     for node, url in zip(made.settings.nodes, made.reader_urls(), strict=True):
         print(f"  {node.name}  readers {url}  gateways and peers on port {node.link_port}")
     if len(made.settings.nodes) == 1:

@@ -1,6 +1,7 @@
 """Checks the files of a node's plans, and fetches a damaged one from any other node."""
 
 import asyncio
+import itertools
 import logging
 from contextlib import suppress
 from functools import partial
@@ -12,13 +13,14 @@ from vicinal.node.rpc.peers import SITE, Mesh
 from vicinal.replication.reconfiguration.messages import AskPlan, Packed
 from vicinal.replication.reconfiguration.succession import TRANSFER_S
 from vicinal.site import paths
-from vicinal.site.plan import Plan, checked_header, write_packed_plan
+from vicinal.site.plan import Configuration, checked_header, write_packed_plan
 from vicinal.site.site import Site
 
 log = logging.getLogger(__name__)
 CHECK_S = 60.0
 RETRY_S = 1.0
 HEDGE_S = 1.0
+CHECKED_AT_ONCE = 8
 
 
 class ConfigRepair:
@@ -31,18 +33,25 @@ class ConfigRepair:
         """By plan."""
 
     async def run(self) -> None:
-        while True:
-            for plan in self._site.configurations:
+        for turn in itertools.count():
+            for plan in self._due(turn):
                 if not await self._sound(plan) and self._is_learned(plan):
                     with suppress(VicinalError, OSError):
                         await self._fetch(plan)
                         await self._sound(plan)
             await asyncio.sleep(RETRY_S if self.problems else CHECK_S)
 
-    def _is_learned(self, plan: Plan) -> bool:
+    def _due(self, turn: int) -> list[Configuration]:
+        """The damaged, the newest, and a share of the rest, since daily edits add up to gigabytes."""
+        chain = self._site.configurations
+        turns = -(-len(chain) // CHECKED_AT_ONCE)
+        always = {*self.problems, chain[-1].number, chain[-1].listed_in}
+        return [each for each in chain if each.number in always or each.number % turns == turn % turns]
+
+    def _is_learned(self, plan: Configuration) -> bool:
         return plan.path.is_relative_to(self._learned)
 
-    async def _sound(self, plan: Plan) -> bool:
+    async def _sound(self, plan: Configuration) -> bool:
         try:
             await asyncio.to_thread(plan.checked_files)
         except (Damaged, OSError) as error:
@@ -57,7 +66,7 @@ class ConfigRepair:
             log.info("plan %d is whole again", plan.number)
         return True
 
-    async def _fetch(self, plan: Plan) -> None:
+    async def _fetch(self, plan: Configuration) -> None:
         peers = [node.name for node in self._site.settings.nodes if node.name != self._name]
         if peers:
             calls = [partial(self._ask, peer, plan.number) for peer in peers]
