@@ -65,7 +65,21 @@ With frost read as −3276, part-filled sensors held 0.49 at 0.95, and districts
 biased, by about 1.3 usual steps for each one rejected. A term of 1.5 steps, shared by all such sensors, gives 1.00 for
 both, with sensors' bounds 0.33 °C wide in place of 0.11. Cutting off PM2.5 from above gave the same, from 0.46 and 0.08.
 The centre already adds what one gateway's sensors share as standard deviations, so a term across gateways was dropped.
-At a sensor's floor, with 5% loss, part-filled sensors held 0.97 to 1.00 and districts 0.99 to 1.00, so nothing changed.
+
+## Sensors at their floor
+
+With 95% of PM2.5 readings at zero and 20% lost, districts held 0.90 to 0.97 at 0.95, and one moving sensor among 39 flat
+ones held 0.73. Rehearsals on flat sensors have no error, and drew the calibration to its least.
+
+| Option | Districts | The moving sensor | Mean sd of a sensor |
+|---|---|---|---|
+| As it was | 0.947 | 0.73 | 0.0037 |
+| Cut large errors less when most are zero | 0.947 | Not run | 0.0038 |
+| Leave flat sensors out of the window's roughness | 1.000 | 0.78 | 0.0099 |
+| Rehearse no flat sensor | 0.997 | Not run | 0.0102 |
+| **Rehearse at most three flat ones for each moving one** | 0.989 | 0.97 | 0.0077 |
+
+The 64 runs on synthetic cities did not change.
 
 ## Checking a report
 

@@ -171,3 +171,18 @@ def test_the_largest_report_of_the_largest_gateway_fits_a_batch(kinds, most):
     readings[:, 4] = np.inf
     body = Closer(roster, TIMING, Kinds(), "0123456789abcdef").close(7, readings)
     assert unpack(body, roster) and 0.98 * REPORT_BYTES_MAX < len(body) <= REPORT_BYTES_MAX
+
+
+def test_sensors_that_sit_at_a_floor_do_not_narrow_the_bounds_of_one_that_leaves_it():
+    roster = msgspec.structs.replace(make_roster(40), kinds=(1,) * 40)
+    truth = np.zeros((40, 1500), np.float32)
+    wave = make_readings(roster, 1500, memory=0.5)[0]
+    truth[0] = (wave - wave.mean()).clip(0)
+    given = np.where(np.random.default_rng(0).random(truth.shape) < 0.2, np.nan, truth)
+    errors = [
+        abs(truth[0, (report.window - 1000) * 10 :][:10].mean() - means[0])
+        / np.frombuffer(report.covariance, "<f4")[0] ** 0.5
+        for report, counts, means in close_all(given, roster)
+        if 0 < counts[0] < 10
+    ]
+    assert np.mean(np.array(errors) < offsets_at(SENSOR_CURVES, 0.95)[1, 0]) >= 0.93

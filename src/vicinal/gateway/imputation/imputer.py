@@ -24,6 +24,8 @@ LONG_WINDOW_LEQ_SLACK = 1.25
 """A long window's gaps can hide whole loud events, too rare for rehearsals to find in time."""
 REJECTED_STEPS = 1.5
 """The deviation of a rejected reading's bias, in usual changes from one reading to the next."""
+FLAT_PER_MOVING = 3
+"""In a rehearsal. Sensors at a floor are imputed without error, and would hide the others' errors."""
 NEPERS_PER_DB = np.log(10) / 10
 
 
@@ -78,6 +80,8 @@ class Imputer:
         wanted = gaps & (series == series)
         wanted[:, :CONTEXT] = False
         wanted[np.isnan(hidden[:, CONTEXT:]).all(axis=1) | suspect] = False
+        tried, flat = wanted.any(axis=1), np.fmax.reduce(series, axis=1) == np.fmin.reduce(series, axis=1)
+        wanted[np.flatnonzero(tried & flat)[FLAT_PER_MOVING * np.count_nonzero(tried & ~flat) :]] = False
         if not wanted.any():
             return
         raw = self._estimate(hidden, wanted, suspect)
