@@ -17,7 +17,7 @@ import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
 from benchmarks.accuracy.cases import TIMING, Case, in_parallel
-from vicinal.alerts.samples import row_keys
+from vicinal.alerts.judging.samples import row_keys
 from vicinal.alerts.state import LEVELS, Event, decode
 from vicinal.core.layout import Layout
 from vicinal.replay.run import Replay

@@ -5,9 +5,9 @@ import pytest
 from msgspec.structs import replace as edit
 
 from tests.alerts.town import HEAT, NORTH, START, UNKNOWN, WARY, Cell, Disk, open_alerts
-from vicinal.alerts.corrections import corrected_verdicts
+from vicinal.alerts.judging.corrections import corrected_verdicts
+from vicinal.alerts.judging.verdicts import Judge
 from vicinal.alerts.state import Correction, Level, Verdict, decode
-from vicinal.alerts.verdicts import Judge
 
 VAGUE = {"mean": 30, "sd": 20, "observed": 0.5}
 

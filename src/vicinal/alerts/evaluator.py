@@ -11,11 +11,12 @@ from functools import partial
 import numpy as np
 from msgspec.structs import replace
 
-from vicinal.alerts.assessment import Assessment
-from vicinal.alerts.corrections import Reviewer, may_differ
 from vicinal.alerts.history import History
+from vicinal.alerts.judging.assessment import Assessment
+from vicinal.alerts.judging.corrections import Reviewer, may_differ
+from vicinal.alerts.judging.recent import Recent
+from vicinal.alerts.judging.verdicts import Judge, lines_of, terms_of, windows_in
 from vicinal.alerts.merge import LOOK_BACK_WINDOWS, is_lasting, merge_into
-from vicinal.alerts.recent import Recent
 from vicinal.alerts.state import (
     Alert,
     Key,
@@ -26,7 +27,6 @@ from vicinal.alerts.state import (
     decode,
     encode,
 )
-from vicinal.alerts.verdicts import Judge, lines_of, terms_of, windows_in
 from vicinal.core.layout import Layout
 from vicinal.core.rules import DEFAULT_RULES, Rule
 from vicinal.core.timing import FOREVER, SPAN

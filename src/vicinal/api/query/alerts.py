@@ -5,13 +5,13 @@ import time
 from contextlib import suppress
 from weakref import WeakKeyDictionary
 
-from vicinal.alerts.corrections import corrected_verdicts
+from vicinal.alerts.judging.corrections import corrected_verdicts
+from vicinal.alerts.judging.suspects import Doubted
+from vicinal.alerts.judging.verdicts import Judge, lines_of
 from vicinal.alerts.notify import cap
 from vicinal.alerts.past import Past
 from vicinal.alerts.standing import Follower, Standing, Tip
 from vicinal.alerts.state import Alert, Key, Known, Terms, Track, Verdict, decode
-from vicinal.alerts.suspects import Doubted
-from vicinal.alerts.verdicts import Judge, lines_of
 from vicinal.alerts.views import AlertView, Verdicts, Views, map_url
 from vicinal.api.node import ReadNode
 from vicinal.api.query.coordinator import gather

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from vicinal.alerts.samples import IDLE, SEEN, TERMS, Sample
+from vicinal.alerts.judging.samples import IDLE, SEEN, TERMS, Sample
 from vicinal.core.arrays import Floats, Ints
 from vicinal.results.rollup import COUNT, VERSION, WINDOWS
 

@@ -10,10 +10,10 @@ from enum import IntFlag
 
 import numpy as np
 
-from vicinal.alerts import samples
+from vicinal.alerts.judging import samples
+from vicinal.alerts.judging.samples import Sample
+from vicinal.alerts.judging.verdicts import CADENCE_S_MAX, LAG_S, Judge, windows_in
 from vicinal.alerts.merge import LOOK_BACK_WINDOWS
-from vicinal.alerts.samples import Sample
-from vicinal.alerts.verdicts import CADENCE_S_MAX, LAG_S, Judge, windows_in
 from vicinal.core.arrays import Bools, Ints
 from vicinal.results import rollup
 

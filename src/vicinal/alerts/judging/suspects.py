@@ -4,7 +4,7 @@ from functools import cached_property
 
 import numpy as np
 
-from vicinal.alerts.samples import level, linear
+from vicinal.alerts.judging.samples import level, linear
 from vicinal.core.arrays import Ints
 from vicinal.core.channels import is_leq
 from vicinal.core.layout import Layout

@@ -13,10 +13,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from vicinal.alerts.history import History
+from vicinal.alerts.judging.recent import ABSENT
+from vicinal.alerts.judging.verdicts import Judge, windows_in
 from vicinal.alerts.lifecycle import identity
-from vicinal.alerts.recent import ABSENT
 from vicinal.alerts.state import JUDGED, LEVELS, Correction, Key, Known, Level, State, Track, Verdict, decode
-from vicinal.alerts.verdicts import Judge, windows_in
 from vicinal.core.arrays import Bools, Ints
 from vicinal.core.layout import Layout
 from vicinal.core.timing import SPAN

@@ -11,9 +11,9 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.special import ndtr
 
-from vicinal.alerts import samples
-from vicinal.alerts.average import Average
-from vicinal.alerts.samples import Sample, Sampler, row_keys, shared_places
+from vicinal.alerts.judging import samples
+from vicinal.alerts.judging.average import Average
+from vicinal.alerts.judging.samples import Sample, Sampler, row_keys, shared_places
 from vicinal.alerts.state import JUDGED, Lines, State, Terms, Verdict
 from vicinal.core.arrays import Floats, Ints
 from vicinal.core.channels import is_leq, leq_channel, limits_of

@@ -6,11 +6,11 @@ from functools import cached_property, partial
 import numpy as np
 
 from vicinal.alerts import lifecycle
+from vicinal.alerts.judging.recent import ABSENT, Recent
+from vicinal.alerts.judging.suspects import Doubted
+from vicinal.alerts.judging.verdicts import Judge, windows_in
 from vicinal.alerts.lifecycle import Evidence
-from vicinal.alerts.recent import ABSENT, Recent
 from vicinal.alerts.state import Event, Key, Known, Link, Mark, Phase, Track, Verdict, notice_rule
-from vicinal.alerts.suspects import Doubted
-from vicinal.alerts.verdicts import Judge, windows_in
 from vicinal.core.arrays import Bools, Ints
 from vicinal.core.rules import DARK
 from vicinal.results.block import Summary
