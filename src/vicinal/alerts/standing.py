@@ -1,8 +1,9 @@
 """How every district's alerts stand now, from the newest block of its cell."""
 
 import asyncio
+import itertools
 import math
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Hashable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cached_property
@@ -58,6 +59,7 @@ class Tip:
     """Whether such a block was looked for, and the search failed."""
     anchor: int | None = None
     """The newest such block, even if windows after it are missing."""
+    number: int = field(default_factory=itertools.count().__next__)
 
     def is_provisional(self, alert: Alert) -> bool:
         """Whether a window that is still missing may turn out to have opened it earlier."""
@@ -95,6 +97,12 @@ class Standing:
     """Their open alerts, withdrawn."""
     unread: list[Stay] = field(default_factory=list)
     """Long retired districts whose last alerts could not be read."""
+
+    @property
+    def edition(self) -> Hashable:
+        """Two standings with the same edition say the same."""
+        doubts = map(frozenset, (self.stale, self.unavailable, self.doubtful))
+        return frozenset(tip.number for tip in self.tips.values()), *doubts, self.as_of, len(self.ended)
 
     @property
     def open(self) -> list[tuple[Track, Alert]]:

@@ -10,6 +10,7 @@ import numpy as np
 
 from vicinal.alerts import wording
 from vicinal.alerts.state import (
+    JUDGED,
     Alert,
     Correction,
     Event,
@@ -158,7 +159,11 @@ class Verdicts:
         return Known.of(self.state.window, self._judged[line], as_read, suspects)
 
     def verdict(self, line: int) -> Verdict:
-        return Verdict(self._judged["verdict"][line])
+        return Verdict(self.state.verdicts[line * JUDGED.itemsize])
+
+    def is_under(self, line: int) -> bool:
+        """Surely, and with readings."""
+        return self.verdict(line) == Verdict.UNDER and not self.has(line, Mark.LACKING)
 
     def has(self, line: int, mark: Mark) -> bool:
         return bool(self.state.marks and self.state.marks[line] & mark)

@@ -8,7 +8,7 @@ this node may have been cut off since, so what it may say depends on the block's
 from dataclasses import dataclass, field
 
 from vicinal.alerts.standing import STALE_AFTER_S, Standing, Tip
-from vicinal.alerts.state import Alert, Correction, Key, Level, Link, Mark, Track, Verdict
+from vicinal.alerts.state import Alert, Correction, Key, Level, Link, Track, Verdict
 from vicinal.alerts.views import AlertView, Verdicts, Views
 
 RECENT_S = 86_400
@@ -43,11 +43,7 @@ class Bulletin:
         verdicts = self.verdicts(key[1])
         if verdicts is None or (line := verdicts.line(key)) is None:
             return self.is_quiet(key)
-        return (
-            self.is_quiet(key)
-            and verdicts.verdict(line) == Verdict.UNDER
-            and not verdicts.has(line, Mark.LACKING)
-        )
+        return self.is_quiet(key) and verdicts.is_under(line)
 
     def track(self, key: Key) -> Track:
         return self.standing.tracks.get(key) or Track(*key)

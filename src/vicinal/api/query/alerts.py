@@ -25,6 +25,8 @@ from vicinal.site.alerts_file import AlertSettings
 SETTINGS_S = 2.0
 """How long the node's copy of the settings is taken to stand."""
 
+Corrected = dict[Key, tuple[Verdict, Known]]
+
 
 class AlertReader:
     def __init__(self, node: ReadNode) -> None:
@@ -66,17 +68,19 @@ class AlertReader:
             self._verdicts[tip] = Verdicts(tip.state, lines, suspects if doubted else None)
         return self._verdicts.get(tip)
 
-    def view(self, standing: Standing, track: Track, alert: Alert) -> AlertView:
+    def view(self, views: Views, standing: Standing, track: Track, alert: Alert) -> AlertView:
         """Of an alert that is open."""
         tip = standing.tips[alert.district]
         unseen = alert.district in standing.stale or alert.district in standing.unavailable
-        view = self.views().present(alert, track, self.verdicts(tip), unseen)
+        view = views.present(alert, track, self.verdicts(tip), unseen)
         view.provisional = tip.is_provisional(alert)
         return view
 
-    async def corrected(self, tip: Tip, verdicts: Verdicts) -> dict[Key, tuple[Verdict, Known]]:
+    async def corrected(self, tip: Tip) -> Corrected:
         """The verdicts that the stored results now give otherwise."""
-        site, state = self._catalog.site, verdicts.state
+        site, state = self._catalog.site, tip.state
+        if state is None:
+            return {}
         if state.lines is None:
             return {(change.rule, change.district): (change.now, change.known) for change in state.changes}
         judge = Judge(self._layout(tip.cell, tip.summary), state.rules, state.lines)

@@ -3,30 +3,34 @@
 import asyncio
 import itertools
 import time
+from collections.abc import Callable, Hashable, Iterator
 from dataclasses import dataclass
 from datetime import UTC, datetime
 
 import msgspec
 from aiohttp import web
+from msgspec.json import encode
 
 from vicinal.alerts.notify import cap
 from vicinal.alerts.notify.bulletin import RECENT_S, Bulletin
 from vicinal.alerts.notify.receiver import Delivery, DeliveryLog
+from vicinal.alerts.past import Page
 from vicinal.alerts.standing import Standing, Tip
-from vicinal.alerts.state import Alert, Event, Link, Mark, Verdict, public_rule
+from vicinal.alerts.state import Alert, Event, Key, Level, Link, Track, public_rule
 from vicinal.alerts.views import (
     AlertView,
     CorrectionView,
     NoticeView,
     RuleView,
+    Verdicts,
     VerdictView,
     WarningView,
     rule_view,
 )
 from vicinal.api.http.params import confidence_of
-from vicinal.api.http.routing import Param, Route, choice, json_response
+from vicinal.api.http.routing import JSON, Param, Route, choice, json_response
 from vicinal.api.node import ReadNode
-from vicinal.api.query.alerts import AlertReader, reader_of
+from vicinal.api.query.alerts import AlertReader, Corrected, reader_of
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.rules import DARK, SUSPECT
 from vicinal.schema.errors import NotFound, NotPublished
@@ -75,32 +79,32 @@ class Deliveries(msgspec.Struct):
 async def alerts(node: ReadNode, request: web.Request) -> web.Response:
     reader, state = reader_of(node), one_of("state", request.query.get("state"), STATES)
     first, end = _closing_from(node, request, "from") or 0, _closing_from(node, request, "to")
-    limit, standing, views = _limit(request), await reader.standing(), reader.views()
+    limit, standing, page = _limit(request), await reader.standing(), Page()
     chosen = _Chosen.of(node, request, standing)
-    unsure, past, following = set(standing.doubtful), list[Link](), None
     if state != "open":
         page = await reader.past.page(standing, chosen.has, first, end, limit)
         if page.unread and (state == "past" or end is not None):
             raise Unavailable(f"some past alerts of district {min(page.unread)} cannot be confirmed")
-        unsure, past, following = unsure | page.unread, page.links, page.following
-    unseen = standing.stale | standing.unavailable
-    present = [
-        reader.view(standing, track, alert) for track, alert in standing.open if chosen.has(*track.key)
-    ]
-    listed = [] if state == "past" else present
-    undecided = _undecided(reader, standing, chosen)
-    doubts = [district for district in unseen | standing.doubtful if chosen.has(None, district)]
-    return json_response(
-        Alerts(
-            *_freshness(reader, standing, unsure),
-            clear=not (present or undecided or doubts),
-            undecided=undecided,
-            open=[view for view in listed if type(view) is AlertView],
-            warnings=[view for view in listed if isinstance(view, WarningView)],
-            notices=[view for view in listed if isinstance(view, NoticeView)],
-            past=[views.record(link) for link in past],
-            next=None if following is None else views.time(following),
-        )
+    key = ("alerts", standing.edition, chosen, state, first, end, limit, frozenset(page.unread))
+    return _shared(node, key, JSON, lambda: encode(_alerts(reader, standing, chosen, page, state != "past")))
+
+
+def _alerts(
+    reader: AlertReader, standing: Standing, chosen: "_Chosen", page: Page, with_open: bool
+) -> Alerts:
+    views, undecided = reader.views(), _undecided(reader, standing, chosen)
+    present = [(track, alert) for track, alert in standing.open if chosen.has(*track.key)]
+    listed = [reader.view(views, standing, *each) for each in present] if with_open else []
+    doubts = (chosen.has(None, name) for name in standing.stale | standing.unavailable | standing.doubtful)
+    return Alerts(
+        *_freshness(reader, standing, standing.doubtful | page.unread),
+        clear=not (present or undecided or any(doubts)),
+        undecided=undecided,
+        open=[view for view in listed if type(view) is AlertView],
+        warnings=[view for view in listed if isinstance(view, WarningView)],
+        notices=[view for view in listed if isinstance(view, NoticeView)],
+        past=[views.record(link) for link in page.links],
+        next=None if page.following is None else views.time(page.following),
     )
 
 
@@ -112,23 +116,24 @@ async def verdicts(node: ReadNode, request: web.Request) -> web.Response:
         window = node.site.settings.timing.window_at(time_s(at, "at")) - 1
         if not (standing := await reader.standing_at(window)).tips:
             raise NotPublished(f"no verdicts were published at {reader.views().time(window).isoformat()}")
-    chosen, views = _Chosen.of(node, request, standing), reader.views()
-    rules, found = dict[str, RuleView](), list[VerdictView]()
-    for tip in _tips(standing, chosen):
-        if (judged := reader.verdicts(tip)) is None:
-            continue
-        corrected = {} if at is None else await reader.corrected(tip, judged)
-        rules |= {terms.name: rule_view(terms) for terms in judged.state.rules}
-        for line, (terms, district) in enumerate(judged.keys):
-            key = (terms.name, district)
-            if (
-                chosen.has(*key)
-                and standing.tips.get(district) is tip
-                and district not in standing.unavailable
-            ):
-                found.append(views.verdict(judged, line, standing.tracks.get(key)))
-                found[-1].corrected = views.bare_verdict(key, *corrected[key]) if key in corrected else None
-    return json_response(VerdictList(*_freshness(reader, standing, set()), rules, found))
+    chosen, corrected = _Chosen.of(node, request, standing), Corrected()
+    for tip in () if at is None else _tips(standing, chosen):
+        corrected |= await reader.corrected(tip)
+    key = ("verdicts", standing.edition, chosen)
+    return _shared(node, key, JSON, lambda: encode(_verdicts(reader, standing, chosen, corrected)))
+
+
+def _verdicts(
+    reader: AlertReader, standing: Standing, chosen: "_Chosen", corrected: Corrected
+) -> VerdictList:
+    views, rules, found = reader.views(), dict[str, RuleView](), list[VerdictView]()
+    for judged, line, key in _lines(reader, standing, chosen):
+        if key[0] not in rules:
+            rules[key[0]] = rule_view(judged.keys[line][0])
+        if key[1] not in standing.unavailable:
+            found.append(views.verdict(judged, line, standing.tracks.get(key)))
+            found[-1].corrected = views.bare_verdict(key, *corrected[key]) if key in corrected else None
+    return VerdictList(*_freshness(reader, standing, set()), rules, found)
 
 
 async def cap_feed(node: ReadNode, request: web.Request) -> web.Response:
@@ -145,8 +150,9 @@ async def cap_feed(node: ReadNode, request: web.Request) -> web.Response:
     bulletin = Bulletin(judged_s, standing, page.links, views, 0.0)
     past = [link for link in page.links if not _misleads(link, bulletin)][:LIMIT_DEFAULT]
     links = [*(cap.link_of(alert) for _, alert in standing.open), *past]
-    feed = reader.cap_writer().feed(list(filter(cap.is_public, links)), datetime.fromtimestamp(judged_s, UTC))
-    return web.Response(body=feed, content_type=ATOM, charset="utf-8")
+    public, updated = list(filter(cap.is_public, links)), datetime.fromtimestamp(judged_s, UTC)
+    key = ("cap", standing.edition, frozenset(page.unread))
+    return _shared(node, key, ATOM, lambda: reader.cap_writer().feed(public, updated))
 
 
 async def cap_message(node: ReadNode, request: web.Request) -> web.Response:
@@ -216,22 +222,29 @@ def _tips(standing: Standing, chosen: _Chosen) -> list[Tip]:
     return list(dict.fromkeys(tip for district, tip in standing.tips.items() if chosen.has(None, district)))
 
 
+def _lines(reader: AlertReader, standing: Standing, chosen: _Chosen) -> Iterator[tuple[Verdicts, int, Key]]:
+    for tip in _tips(standing, chosen):
+        if judged := reader.verdicts(tip):
+            for line, (terms, district) in enumerate(judged.keys):
+                if chosen.has(terms.name, district) and standing.tips.get(district) is tip:
+                    yield judged, line, (terms.name, district)
+
+
 def _undecided(reader: AlertReader, standing: Standing, chosen: _Chosen) -> list[str]:
     """A district that was asked about, and that none of the chosen rules watches, is undecided too."""
-    found, watched = set(), set()
-    for tip in _tips(standing, chosen):
-        judged = reader.verdicts(tip)
-        for line, (terms, district) in enumerate(judged.keys if judged else ()):
-            if judged and chosen.has(terms.name, district) and standing.tips.get(district) is tip:
-                watched.add(district)
-                track = standing.tracks.get((terms.name, district))
-                under = judged.verdict(line) == Verdict.UNDER and not judged.has(line, Mark.LACKING)
-                found |= set() if under or (track and track.alert and track.alert.opening) else {district}
-        if judged is None:
-            found |= {name for name, each in standing.tips.items() if each is tip and chosen.has(None, name)}
-    if chosen.district is not None and chosen.district not in watched and chosen.rule not in (DARK, SUSPECT):
-        found.add(chosen.district)
-    return sorted(found)
+    found = {name for name, tip in standing.tips.items() if tip.state is None and chosen.has(None, name)}
+    unwatched = set() if chosen.district is None or chosen.rule in (DARK, SUSPECT) else {chosen.district}
+    for judged, line, key in _lines(reader, standing, chosen):
+        unwatched.clear()
+        if not judged.is_under(line) and standing.tracks.get(key, Track(*key)).level != Level.ALERT:
+            found.add(key[1])
+    return sorted(found | unwatched)
+
+
+def _shared(node: ReadNode, key: Hashable, media: str, make: Callable[[], bytes]) -> web.Response:
+    """An alert sends everyone to the same answer, so it is rendered once for each block."""
+    body = node.rendered.get(key) or node.remember(key, make())
+    return web.Response(body=body, content_type=media, charset=None if media == JSON else "utf-8")
 
 
 def _misleads(link: Link, bulletin: Bulletin) -> bool:
