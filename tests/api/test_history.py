@@ -13,12 +13,12 @@ import pytest
 from msgspec.structs import replace
 
 from tests.api.rig import DARK, ODD_IDS, START_S, Rig, W, until
+from vicinal.api.history import pages
 from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.requests import Tallies
 from vicinal.api.rollups import builder, loader
 from vicinal.api.rollups import cache as hourly
 from vicinal.api.rollups.periods import days_from
-from vicinal.api.routes import history
 from vicinal.core.timing import Timing
 from vicinal.replication.store import SPAN
 from vicinal.results.block import View
@@ -156,7 +156,7 @@ def test_a_damaged_cache_is_built_again(tmp_path, monkeypatch):
 
 
 def test_many_districts_come_in_one_request(hours, monkeypatch):
-    monkeypatch.setattr(history, "PAGE_PIECES", 900)
+    monkeypatch.setattr(pages, "PAGE_PIECES", 900)
     client, order = hours.client(), [(name, "ascending") for name in ("window_start", "id", "kind", "stat")]
 
     def in_order(table):

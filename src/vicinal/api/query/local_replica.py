@@ -16,7 +16,8 @@ from cachetools import LRUCache
 from msgspec.structs import replace
 
 from vicinal.aio import Background, first_good
-from vicinal.api.query import remote, series
+from vicinal.api.history import series
+from vicinal.api.query import remote
 from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.coalescer import Coalescer
 from vicinal.api.query.requests import (

@@ -19,8 +19,8 @@ import msgspec
 import numpy as np
 import zstandard
 
+from vicinal.api.history.scan import Run, scan
 from vicinal.api.query.catalog import Catalog
-from vicinal.api.query.scan import Run, scan
 from vicinal.core.arrays import Ints
 from vicinal.core.configuration import Name
 from vicinal.core.errors import Damaged

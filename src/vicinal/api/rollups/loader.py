@@ -8,9 +8,9 @@ from functools import cache as remembered
 import numpy as np
 from cachetools import LRUCache
 
+from vicinal.api.history.scan import scan
 from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.requests import Piece, Tallied, Tallies
-from vicinal.api.query.scan import scan
 from vicinal.api.rollups import cache
 from vicinal.core.arrays import Ints
 from vicinal.core.errors import Unavailable

@@ -8,11 +8,11 @@ import numpy as np
 from aiohttp import web
 
 from vicinal.api import rows
+from vicinal.api.history import retired
 from vicinal.api.http.params import SELECTION, flag_of, format_of, selection_of
 from vicinal.api.http.routing import CSV, JSON, Param, Route, json_response
 from vicinal.api.http.streaming import send
 from vicinal.api.node import ReadNode
-from vicinal.api.query import retired
 from vicinal.api.query.entry import Entry
 from vicinal.api.routes.excerpts import FORMS, Excerpt, assemble, check_final, excerpt_fragment, format_param
 from vicinal.core.arrays import Ints

@@ -6,11 +6,11 @@ import contextlib
 import msgspec
 from aiohttp import web
 
+from vicinal.api.history.silence import silent_since
 from vicinal.api.http.routing import TEXT, Route, json_response
 from vicinal.api.node import ReadNode
 from vicinal.api.query.coordinator import gather
 from vicinal.api.query.requests import Fetch
-from vicinal.api.query.silence import silent_since
 from vicinal.core.errors import Unavailable, VicinalError
 from vicinal.core.report import CONTENT_TYPE, content_type
 from vicinal.schema.health import SilentGateway, Status

@@ -5,9 +5,9 @@ from dataclasses import replace
 
 import numpy as np
 
+from vicinal.api.history.scan import scan
 from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.requests import Series
-from vicinal.api.query.scan import scan
 from vicinal.api.rows import items, results_of
 from vicinal.core.arrays import Ints
 from vicinal.core.configuration import CellConfiguration

@@ -1,0 +1,1 @@
+"""Reads that go through many stored windows."""

@@ -1,0 +1,125 @@
+"""Values over the latest hours: rolling averages, and the NowCast."""
+
+import itertools
+import math
+from functools import partial
+
+import msgspec
+from aiohttp import web
+
+from vicinal.api.history.pages import period_rows, published_until, subject_of
+from vicinal.api.http.params import SELECTION, VIEWS, confidence_of, selection_of
+from vicinal.api.http.routing import JSON, Param, Route, choice, json_response
+from vicinal.api.node import ReadNode
+from vicinal.api.query.catalog import Catalog
+from vicinal.api.query.requests import Tallied
+from vicinal.api.rollups import periods
+from vicinal.api.rollups.periods import DAY_S, HOUR_S, Period, Subject
+from vicinal.api.rows import Results
+from vicinal.results.block import View
+from vicinal.results.rollup import Tally
+from vicinal.results.rollup_aqi import NOWCAST_HOURS, PM25, aqi, nowcast
+from vicinal.results.selection import Selection
+from vicinal.results.table import SCOPES
+from vicinal.schema.errors import NotPublished
+from vicinal.schema.text import one_of, time_s, time_text
+
+ROLLING = {"hour": HOUR_S, "day": DAY_S}
+NOWCAST_VIEWS = tuple(sorted(VIEWS, key=lambda view: view != View.SCREENED))
+AT = Param("at", "Ends the period by this time, in place of the newest window's close")
+
+
+class Nowcast(msgspec.Struct):
+    """PM2.5 over the last 12 whole hours, the latest weighing most, with its US Air Quality Index."""
+
+    window_start: str
+    window_end: str
+    id: str
+    unit: str
+    status: str
+    mean: float | None
+    lo: float | None
+    hi: float | None
+    confidence: float
+    observed: float
+    version: int
+    suspect: bool
+    aqi: int | None
+    aqi_lo: int | None
+    aqi_hi: int | None
+    category: str | None
+
+
+async def rolling(scope: str, node: ReadNode, request: web.Request) -> web.StreamResponse:
+    subject = await subject_of(
+        node, scope, [request.match_info["id"]], selection_of(request, node.catalog.kinds)
+    )
+    length_s = ROLLING[one_of("period", request.query.get("period"), list(ROLLING))]
+    end_s = await _end_of(node, request, subject, node.site.settings.timing.window_s)
+    rows = await period_rows(node, subject, [(max(end_s - length_s, 0), end_s)], False)
+    return web.Response(body=b'{"results":[%b]}' % rows, content_type=JSON)
+
+
+async def district_nowcast(node: ReadNode, request: web.Request) -> web.StreamResponse:
+    name, view = request.match_info["id"], View(one_of("view", request.query.get("view"), NOWCAST_VIEWS))
+    subject = await subject_of(
+        node, "district", [name], Selection(confidence_of(request), (PM25.name,), ("avg",), view)
+    )
+    end_s = await _end_of(node, request, subject, HOUR_S)
+    hours = list(itertools.islice(periods.hours_from(end_s - NOWCAST_HOURS * HOUR_S), NOWCAST_HOURS))
+    tallies = await periods.collect(node, subject, hours, joint=True)
+    return json_response(await node.workers.run(_nowcast, name, subject.selection.confidence, hours, tallies))
+
+
+def _nowcast(
+    catalog: Catalog, name: str, confidence: float, hours: list[Period], tallies: list[list[Tallied]]
+) -> Nowcast:
+    timing, nothing = catalog.site.settings.timing, Tallied([PM25.code], Tally.empty(1).to_bytes())
+    hourly = [
+        periods.rolled_of(timing, [hour], [[nothing, *parts]])[2]
+        for hour, parts in zip(hours, tallies, strict=True)
+    ]
+    rolled = nowcast(hourly[::-1])
+    start, end = time_text(hours[0][0]), time_text(hours[-1][1])
+    if not rolled.version[0]:
+        raise NotPublished(f"district {name!r} has no PM2.5 results from {start} to {end}")
+    mean, lo, hi = (each.item() for each in (rolled.mean, *rolled.bound(confidence)))
+    index, low, high = (aqi(each) if math.isfinite(each) else (None, None) for each in (mean, lo, hi))
+    return Nowcast(
+        *(start, end, name, PM25.unit, rolled.status[0], mean, lo, hi, confidence),
+        *(rolled.observed.item(), rolled.version.item(), rolled.suspect.item()),
+        aqi=index[0],
+        aqi_lo=low[0],
+        aqi_hi=high[0],
+        category=index[1],
+    )
+
+
+async def _end_of(node: ReadNode, request: web.Request, subject: Subject, step_s: int) -> int:
+    at_s = time_s(request.query["at"], "at") if "at" in request.query else None
+    published_s = await published_until(node, subject)
+    end_s = int((published_s if at_s is None else at_s) // step_s) * step_s
+    if not 0 < end_s <= published_s:
+        raise NotPublished("the last window of this period has not been published")
+    return end_s
+
+
+ROUTES = [
+    *(
+        Route(
+            f"/v1/{scope}s/{{id}}/rolling",
+            partial(rolling, scope),
+            f"A {scope}'s results over the last hour or 24 hours",
+            (*SELECTION, Param("period", "How far back it reaches", choice(*ROLLING)), AT),
+            answer=Results,
+        )
+        for scope in SCOPES
+    ),
+    Route(
+        "/v1/districts/{id}/nowcast",
+        district_nowcast,
+        "A district's PM2.5 NowCast and AQI",
+        (AT, Param("view", "Which values it is made of", choice(*NOWCAST_VIEWS))),
+        answer=Nowcast,
+    ),
+]
