@@ -11,6 +11,7 @@ import argparse
 import asyncio
 import contextlib
 import gc
+import os
 import resource
 import time
 from collections import Counter, defaultdict
@@ -144,10 +145,14 @@ def main():
     options = parser.parse_args()
     shares = [
         (rate / count, new)
-        for rate, new, most in ((options.kept, False, 4000), (options.new, True, 750))
+        for rate, new, most in ((options.kept, False, 4000), (options.new, True, 600))
         for count in [int(-(-rate // most))]
         for _ in range(count)
     ]
+    everywhere = os.sched_getaffinity(0)
+    os.sched_setaffinity(
+        0, everywhere - set(processes_of(options.site)["n1"][0].cpu_affinity()) or everywhere
+    )
     start_s = time.time() + 4
     with ProcessPoolExecutor(len(shares) or 1) as pool:
         runs = [

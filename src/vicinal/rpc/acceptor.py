@@ -1,6 +1,6 @@
 """Accepts connections no faster than the event loop can shake hands with them.
 
-A TLS handshake costs a hundred times as much as a refusal. So connections wait in a short queue, and each
+A TLS handshake costs a hundred times as much as a refusal. So connections wait in a queue, and each
 turn of the loop takes up only a few, which leaves time for those that are open. The newest go first, since
 in a storm the oldest are those whose clients are about to give up. The rest are reset, unread.
 """
@@ -15,9 +15,11 @@ from collections.abc import Callable
 from contextlib import suppress
 from itertools import islice
 
-WAITING_MAX = 1024
-"""In the kernel's queue, in this one, and in their handshakes, each."""
-WAIT_S = 2.0
+BACKLOG = 2048
+WAITING_MAX = 4096
+WAIT_S = 5.0
+"""Waiting costs nothing, so a burst that the node can get through is not refused."""
+SHAKING_MAX = 1024
 HANDSHAKE_S = 10.0
 ACCEPTS_A_TURN = 12
 HANDSHAKES_A_TURN = 2
@@ -53,7 +55,7 @@ class Acceptor:
         self._sockets: list[socket.socket] = []
         try:
             for family, *_, address in set(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)):
-                self._sockets.append(socket.create_server(address, family=family, backlog=WAITING_MAX))
+                self._sockets.append(socket.create_server(address, family=family, backlog=BACKLOG))
                 self._listen(self._sockets[-1])
         except OSError:
             self.close()
@@ -101,7 +103,7 @@ class Acceptor:
                 self._refuse(client)
                 continue
             room -= 1
-            for stalled in islice(self._shaking, max(len(self._shaking) + 1 - WAITING_MAX, 0)):
+            for stalled in islice(self._shaking, max(len(self._shaking) + 1 - SHAKING_MAX, 0)):
                 stalled.cancel()
             task = self._loop.create_task(self._shake_hands(client))
             self._shaking[task] = None
