@@ -4,7 +4,7 @@ from collections import deque
 
 import numpy as np
 
-from vicinal.core.arrays import Bools, Ints
+from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.timing import Timing
 
 WAIT_S_MAX = 0.15
@@ -30,6 +30,8 @@ class Arrivals:
         self._prompt_s, self._off_s, self._since_s = np.full((3, sensors), -np.inf)
         """When it was last on time, when it last was not, and since when it has had `lag_s`."""
         self.lag_s = np.zeros(sensors)
+        self.all_prompt = True
+        """Whether every reading so far has been on time."""
         self._overruns_s = deque([WAIT_S_MAX] * 2 + [-np.inf] * (WAIT_WINDOWS - 2), WAIT_WINDOWS)
         """The longest of each window. The first two closes wait in full."""
         self._closed_s = -np.inf
@@ -57,20 +59,21 @@ class Arrivals:
         self._since_s[rows] = np.where(steady, self._since_s[rows], now_s)
         self.lag_s[rows] = np.where(steady, self.lag_s[rows], lag_s)
         self._off_s[rows] = now_s
+        self.all_prompt = False
 
     def wait_s(self) -> float:
         """How long after its end a window's missing readings may still be on their way."""
         return min(max(max(self._overruns_s) + WAIT_MARGIN_S, 0.0), WAIT_S_MAX)
 
-    def close(self, window: int, several: Bools | None, now_s: float) -> None:
-        """Learns the cadences. `several` marks the sensors with more than one reading in the window."""
+    def close(self, window: int, values: Floats | None, now_s: float) -> None:
+        """Learns the cadences. A new sensor with several of the window's `values` is taken to be quick."""
         heard = np.maximum(self._prompt_s, self._off_s) > self._closed_s
         gaps = window - self._heard
-        if several is not None:
-            gaps[several & np.isinf(gaps)] = 1
-        known = heard & np.isfinite(gaps)
-        latest = np.column_stack([self._gaps[:, 1:], gaps])
-        self._gaps[known] = np.where(np.isnan(latest), gaps[:, None], latest)[known]
+        if np.count_nonzero(self._gaps != gaps[:, None]):
+            if values is not None:
+                gaps[np.isinf(gaps) & ((values == values).sum(axis=1) > 1)] = 1
+            known, latest = heard & np.isfinite(gaps), np.column_stack([self._gaps[:, 1:], gaps])
+            self._gaps[known] = np.where(np.isnan(latest), gaps[:, None], latest)[known]
         self._heard[heard], self._closed_s = window, now_s
         self._overruns_s.append(-np.inf)
 

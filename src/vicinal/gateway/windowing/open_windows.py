@@ -41,7 +41,7 @@ class OpenWindows:
 
     def close(self, window: int, now_s: float) -> None:
         sheet, arrivals = self.buffer.sheets.get(window), self.buffer.arrivals
-        arrivals.close(window, (sheet.values == sheet.values).sum(axis=1) > 1 if sheet else None, now_s)
+        arrivals.close(window, sheet.values if sheet else None, now_s)
         if window in self.buffer.changed:
             self.report(window, now_s)
         elif early := self._spool.unsent(window):
@@ -72,9 +72,8 @@ class OpenWindows:
             return
         complete = complete_rows(values)
         crowded = {row: [value for _, value in sheet.readings(row)] for row in sheet.extra if complete[row]}
-        misdated = self.buffer.arrivals.misdated(now_s)
-        if crowded or misdated.any():
-            report = self._closer.amended(report, crowded, misdated)
+        if crowded or not self.buffer.arrivals.all_prompt:
+            report = self._closer.amended(report, crowded, self.buffer.arrivals.misdated(now_s))
         for row in crowded:
             if len(crowded[row]) > self._timing.readings + 1:
                 self._tally.add("fast", self.buffer.names[row])
