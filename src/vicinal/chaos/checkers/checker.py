@@ -169,10 +169,6 @@ class _Results:
         self._held: dict[int, dict[int, set[int]]] = {}
         self._parsed: dict[tuple[int, int], Rows] = {}
         self._settled_s = history.final_s - ABSORB_S
-        self._edited = np.zeros(self._things.count, bool)
-        """The things that change with the list."""
-        self._edited[self._things.district_of[self._things.spare]] = True
-        self._edited[: len(history.city)] = self._things.spare
         self.levels: dict[str, dict[int, Bound]] = defaultdict(dict)
         self.missed: dict[int, tuple[int, int]] = {}
 
@@ -271,7 +267,7 @@ class _Results:
     def _check_window(self, window: int, answers: list[Rows], expected: Expected) -> None:
         rows, reads = np.concatenate(answers), self._history.reads
         self._checks.among_themselves(rows)
-        known = rows if len(answers) > 1 else rows[~self._edited[rows["thing"]]]
+        known = rows if len(answers) > 1 else rows[~self._things.edited[rows["thing"]]]
         self._checks.against(known, Expected(*(column[known["thing"]] for column in expected)))
         if window not in self._history.story.measured:
             return
@@ -298,7 +294,7 @@ class _Results:
         readings = sums[1, 0, columns] * ((spans["end_s"] - spans["start_s"]) // window_s)
         self._checks.among_themselves(spans)
         known = (spans["start_s"] >= self._timing.start_s(first)) | (not self._history.older)
-        known &= ~self._edited[spans["thing"]]
+        known &= ~self._things.edited[spans["thing"]]
         self._checks.against(spans[known], Expected(*(column[known] for column in (readings, *expected[1:]))))
         self._findings.evidence["hours and days"] = len(spans)
 

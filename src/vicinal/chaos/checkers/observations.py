@@ -68,6 +68,10 @@ class Things:
         self.count = len(city) + len(Kind) * len(city.district_ids)
         self.district_of = len(city) + len(Kind) * city.district.astype(np.int64) + city.kind
         """The district's thing that each sensor is part of."""
+        self.edited = np.isin(
+            np.arange(self.count), [*np.flatnonzero(self.spare), *self.district_of[self.spare]]
+        )
+        """The things that change with the list."""
         self._ids = pa.array(city.sensor_ids), pa.array(city.district_ids)
         self._labels = {name: pa.array(labels) for name, labels in _LABELS.items()}
 

@@ -61,7 +61,9 @@ class RowChecks:
         # A longer period also gains a version from a window in which nothing was heard.
         window = after["end_s"] - after["start_s"] < 3600
         gain = after["observed"] - before["observed"]
-        self._report(Promise.STAYS_EXACT, after, revised & np.where(window, gain <= 0, gain < -1e-12), before)
+        # While it is incomplete, an edit changes how many readings it awaits.
+        falls = (gain < -1e-12) & ~(self._things.edited[after["thing"]] & (before["status"] != EXACT))
+        self._report(Promise.STAYS_EXACT, after, revised & np.where(window, gain <= 0, falls), before)
         self._findings.evidence["revisions"] += int(revised.sum())
         self._findings.evidence["estimates read twice"] += int((repeat & (after["lo"] < after["hi"])).sum())
 
