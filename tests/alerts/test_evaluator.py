@@ -206,7 +206,7 @@ def test_sensors_that_send_every_five_minutes_are_not_dark_and_smoke_is_told(tog
             yield cell.run(1, mean=np.nan, heard=level if share else np.nan, observed=share, reporting=True)
 
     assert not any(state.tracks for state in run(150, 12))
-    smoke = list(run(45, 200))
+    smoke = list(run(25, 200))
     assert smoke[7].tracks[0].alert and set(open_alerts(smoke[-1])) == {("smoke", "north")}
     assert not list(run(90, 12))[-1].tracks[0].alert
     assert DARK in open_alerts(cell.run(6, **UNKNOWN))

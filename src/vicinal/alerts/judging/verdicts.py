@@ -152,10 +152,16 @@ class Judge:
         """The mean, offsets, share observed, mean as read, and whether it may be under and may be over."""
         layout, span = self.layout, average.windows
         channel = layout.total_channel[self.rows[average.rows]]
+        size, readings = layout.total_size[self.rows[average.rows]], layout.timing.readings
         windows = np.maximum(span, sums[:, rollup.WINDOWS])
-        rolled = rollup.roll(
-            sums[:, : rollup.TERMS], extremes, windows, channel, layout.timing.readings, 1 - 1e-9
-        )
+        observed = sums[:, rollup.COUNT] / (windows * size * readings)
+        # Between the readings of slow sensors nothing is missing, so those windows are no gaps.
+        slow = (sums[:, rollup.COUNT] <= sums[:, samples.SEEN] * size) & (sums[:, samples.SEEN] > 0)
+        between = sums[:, samples.IDLE] * slow * (readings > 1)
+        windows -= between
+        sums[:, rollup.WINDOWS] -= between
+        sums[:, rollup.SENSORS] -= between * size
+        rolled = rollup.roll(sums[:, : rollup.TERMS], extremes, windows, channel, readings, 1 - 1e-9)
         seen, glimpsed = sums[:, samples.SEEN], sums[:, samples.GLIMPSED]
         unseen, allowed = span - seen - sums[:, samples.IDLE], span * rollup.GAP_SHARE_MAX
         void = unseen - glimpsed > max(allowed, GAP_S_MAX // layout.timing.window_s)
@@ -167,7 +173,7 @@ class Judge:
         return (
             mean,
             self._possible(rolled, sums, windows, channel),
-            rolled.observed,
+            observed,
             as_read,
             np.column_stack([may_be_under, may_be_over]),
         )
