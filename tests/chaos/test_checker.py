@@ -316,6 +316,11 @@ def never_settles_an_opening(record):
     record.answers.append(Answer(Ask.ALERTS, "n3", FINAL_S + 4, page))
 
 
+def uses_an_id_again(record):
+    record.tell("cleared", CLOSE_S)
+    record.tell("warned", CLOSE_S + 10)
+
+
 SPOILERS = {
     Promise.FIRST: [forgets_a_first_version],
     Promise.TOLD: [
@@ -345,6 +350,7 @@ SPOILERS = {
     Promise.FEED: [keeps_a_revision_from_the_feed, feeds_versions_backwards],
     Promise.ALERTS: [
         reopens_an_alert,
+        uses_an_id_again,
         never_settles_an_opening,
         renames_an_alert,
         forgets_an_alert,
@@ -394,6 +400,16 @@ def test_an_alert_that_loses_its_majority_is_due_30_s_after_that_returns(after_s
     record = faultless()
     loud_spell(record, opened=after_s)
     record.faults.append(Fault("split", START_S + 47, START_S + 48, NODES, majority=False))
+    assert broken(record) == promises
+
+
+@pytest.mark.parametrize(("gap", "promises"), [(True, set()), (False, {Promise.TOLD})])
+def test_an_alert_may_open_a_window_later_only_if_its_hold_had_a_gap(gap, promises):
+    record = faultless()
+    record.measure_noise([50, 50, 70, 70, 70])
+    record.tell("warned", START_S + 30)
+    record.tell("opened", START_S + 50)
+    record.faults += [Fault("split", START_S + 29.5, START_S + 29.9, NODES, majority=False)] * gap
     assert broken(record) == promises
 
 

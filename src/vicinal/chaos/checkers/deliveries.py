@@ -74,10 +74,10 @@ class _Episode:
     steps: dict[str, _Step]
     end_s: float = math.inf
 
-    def told_s(self, events: Sequence[str], close_s: float) -> float:
-        """When the webhook first knew that one of these held in the window."""
+    def told_s(self, events: Sequence[str], close_s: float, by_s: float) -> float:
+        """When the webhook first knew of one of these that began by `by_s`, and outlasted the window."""
         steps = (step for event, step in self.steps.items() if event in events)
-        return min((s.got_s for s in steps if s.time_s <= close_s < self.end_s), default=math.inf)
+        return min((s.got_s for s in steps if s.time_s <= by_s and close_s < self.end_s), default=math.inf)
 
 
 def alerts_reach_the_receiver(
@@ -112,6 +112,9 @@ def _episodes(received: Iterable[Received], findings: Findings) -> dict[tuple[st
                 by_series[alert.rule, alert.district].append(by_id[alert.id])
             episode, time_s = by_id[alert.id], message.time.timestamp()
             episode.steps.setdefault(message.event, _Step(time_s, each.time_s))
+            if message.event in (WARNED, OPENED) and time_s > episode.end_s:
+                what = f"{alert.id} ended at {episode.end_s:.0f}, and was {message.event} at {time_s:.0f}"
+                findings.broke(Promise.ALERTS, what)
             if message.event in ENDINGS:
                 episode.end_s = time_s
     return by_series
@@ -134,15 +137,19 @@ class _Series:
         for window in times.measured:
             bound, level = self.bounds.get(window), ""
             if bound and (due_s := times.alert_due_s(window)):
-                held = all(self._side(earlier) > 0 for earlier in range(window - hold + 1, window + 1))
+                spell = range(window - hold + 1, window + 1)
+                held = all(self._side(earlier) > 0 for earlier in spell)
                 level = "alert" if held else "warning" if bound.likely_over(self.rule.threshold) else ""
                 if level:
-                    self._check_level(level, window, due_s, new=level != before)
+                    # A hold may count a window that was filled in later, and then be completed later.
+                    has_gap = held and not all(map(times.alert_due_s, spell))
+                    self._check_level(level, window, due_s, has_gap, new=level != before)
             before = level
 
-    def _check_level(self, level: str, window: int, due_s: float, new: bool) -> None:
+    def _check_level(self, level: str, window: int, due_s: float, has_gap: bool, new: bool) -> None:
         close_s, events = self.timing.close_s(window), [OPENED] if level == "alert" else [WARNED, OPENED]
-        told_s = min((episode.told_s(events, close_s) for episode in self.episodes), default=math.inf)
+        by_s = due_s if has_gap else close_s
+        told_s = min((episode.told_s(events, close_s, by_s) for episode in self.episodes), default=math.inf)
         self.findings.evidence[f"due {level}s"] += new
         if told_s > due_s:
             came = "never came" if math.isinf(told_s) else f"came after {told_s - close_s:.1f} s"
