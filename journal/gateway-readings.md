@@ -23,16 +23,23 @@ Waiting only for the last period was the alternative, but one window in five los
 waits for the slowest of 800 gateways.
 
 `benchmarks/gateway/hearing.py`, 300 windows of 50 sensors with 2% loss: the mean wait fell from 150 ms to 1 ms, all of
-it in the first two windows. CPU for a window, old and new alternately on a busy machine:
+it in the first two windows. CPU for a window, three runs each, alternately, on a quiet machine:
 
 | Datagrams | Loss | Old hearing, µs | New | Old closing, µs | New |
 |---|---|---|---|---|---|
-| One a second | 0 | 188–208 | 201 | 99–100 | 117–153 |
-| One a second | 2% | 267–284 | 331 | 822–926 | 1,050–1,157 |
-| One a reading | 0 | 3,312–4,563 | 2,745 | 299–467 | 345–492 |
-| One a reading | 2% | 3,830–3,890 | 3,286 | 1,492 | 1,232–1,635 |
+| One a second | 0 | 298–530 | 312–409 | 139–202 | 140–169 |
+| One a second | 2% | 433–479 | 390–402 | 1,111–1,204 | 1,097–1,123 |
+| One a reading | 0 | 4,337–5,518 | 4,027–4,961 | 184–286 | 228–323 |
+| One a reading | 2% | 4,359–5,123 | 4,083–4,995 | 1,257–1,485 | 1,320–1,731 |
 
-The first attempt cost 440 µs in the second row, because it indexed away silent sensors' rows.
+The first attempt cost 60% more to hear in the second row, because it indexed away silent sensors' rows.
+
+## Slow sensors
+
+With 64 devices that each sent every five minutes, 12 of 16 gateways were silent. A field for sensors that are not yet
+due would have had to pass through the block to the alerts. An empty report says the same with no new field, so a gateway
+sends one until every sensor is overdue by the median of its last three gaps. Live, none was silent once each had heard a
+device. With 300 s windows, smoke was told at the first close after it began.
 
 ## Floods
 
@@ -54,7 +61,8 @@ After a 3 s error for 90 s, 28 reports were withheld for good.
 
 **Chosen.** Under an unverified clock a window keeps its readings, and each sensor's lag. Once a clock of the same boot is
 verified, the difference of origins is the error. A stamp is kept if it was prompt by the right clock, and moved if it was
-prompt by the wrong one. A fleet whose delay equals the error of a slow clock would be misjudged.
+prompt by the wrong one. Deciding window by window was a mistake, since some part of a backlog looks prompt by a slow
+clock, so all of a sensor's windows vote. A fleet whose delay equals the error of a slow clock would be misjudged.
 
 A sensor's own slow clock cannot be told from a delay in transit. So it is always a notice, and a suspicion only when most
 of its siblings are on time.
