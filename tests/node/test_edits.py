@@ -95,6 +95,30 @@ def test_sensors_are_added_moved_and_retired_with_a_node_down(tier):
         assert means == pytest.approx([level(sensor, window) for window in windows], 1e-4)
 
 
+def test_in_several_cells_a_sensor_keeps_its_row_when_a_gateway_of_another_cell_takes_it(make_tier):
+    tier = make_tier(gateways=24, sensors_max=700)
+    tier.always, client, began = (), tier.client(), now() + 1
+    ours, theirs = tier.site.newest.cells[:2]
+    taker = next(name for name in theirs.gateways if name not in ours.gateways)
+    sensor = next(name for name, row in tier.rows.items() if row[1] in ours.districts)
+    giver = tier.rows[sensor][0]
+    control.hold(tier.root / "gateways" / giver)
+    assert "This is an edit" in tier.apply(tier.rows | {sensor: [taker, *tier.rows[sensor][1:]]})
+    switch = tier.site.newest.first_window
+    sleep_until(switch + 3)
+    tier.radio[taker] = [*tier.radio[taker], sensor]
+    sleep_until(now() + 2)
+    tier.radio[giver] = [name for name in tier.radio[giver] if name != sensor]
+    sleep_until(now() + 2)
+    control.resume(tier.root / "gateways" / giver)
+    exact_throughout(client, sensor, began, now())
+    rows = client.window(switch + 4, scope="sensor", stat="avg").to_pylist()
+    assert sorted(row["id"] for row in rows) == sorted(tier.rows)
+
+    crossing = tier.rows | {sensor: [taker, theirs.districts[0], *tier.rows[sensor][2:]]}
+    assert "recut, because sensor" in tier.apply(crossing, "--dry-run")
+
+
 def test_rules_and_settings_change_with_no_restart(tier):
     client = tier.client()
     until(lambda: open_rules(client) == {"warm"})
