@@ -75,3 +75,21 @@ Memory is kept by sensor and not by window, so it also advances when every readi
 A claimed error is compared with the sensor's usual step between windows. The limits are wide, since a gateway knows
 more than the centre. Of honest part-filled results, they overruled none of 123,000 under radio loss and a fire, 2 of
 12,869 with 5-minute windows, and 32 of 19,415 on AQI-36 with 6-hour windows. A lie of ten times passes.
+
+## What the estimator forgets
+
+At first it forgot a suspect's last three minutes. Run through the real alert rule, three adjacent gateways with blocked
+inlets then kept a district at a warning for good: their sensors were estimated at 35 for a true 60. Two things were wrong.
+
+| District mean, true 52.4 or 61.3 | Three minutes | And their gateways' means | All of the past |
+|---|---|---|---|
+| Blocked from the start, found at once | 57.1 ± 3.1 | 61.1 ± 0.1 | 61.1 ± 0.1 |
+| Blocked in air too clean to show it, then smoke | | 50.9 ± 1.4 | 52.4 ± 0.04 |
+
+So a suspect's whole past goes, unless it only spiked.
+
+## A faulty sensor that falls silent
+
+The promises are about what sensors read. A gateway that sent 6553.5 and then died was estimated as clean air, and 0 of
+50 district bounds held. Publishing the district as unknown would last as long as a dead sensor does. So the sensor is
+unknown, and for a day the district's bound as read leaves room for its last reading. The screened view does not.

@@ -10,7 +10,7 @@ from vicinal.core.layout import Layout
 from vicinal.publisher.publisher import Publisher
 from vicinal.results import codec
 from vicinal.results.block import Cause, View
-from vicinal.results.table import sensor_values
+from vicinal.results.table import district_values, sensor_values
 
 
 def test_a_suspect_is_estimated_without_the_fault_that_came_before_it_was_found():
@@ -55,13 +55,32 @@ def test_suspicion_follows_its_sensor_into_another_layout():
     assert causes(successor.first(town.window + 1, [], [])) == {4: Cause.APART}
 
 
-def test_a_suspect_that_falls_silent_stays_one_and_its_reading_is_not_guessed():
+def test_a_suspect_that_falls_silent_stays_one_and_its_district_allows_for_the_fault():
     town = Town()
     faulty = np.arange(len(town.x)) == 7
     town.run(30, lambda: np.where(faulty, 900, town.air()), learn=True)
-    block = town.publish(np.where(faulty, np.nan, town.air()), learn=True)
+    block = town.publish(air := np.where(faulty, np.nan, town.air()), learn=True)
     assert causes(block) == {7: Cause.APART}
     assert block.sensors.reason[7] != Reason.KNOWN
+    for later in (block, town.revise(town.publish(np.where(town.gateway < 2, np.nan, air), learn=True), air)):
+        read, screened = (
+            district_values(town.layout, later.summary.view(view), 0.95)
+            for view in (View.READ, View.SCREENED)
+        )
+        for still_reads in (12, 900):
+            assert read.lo[0] < np.where(faulty, still_reads, air)[town.district == 0].mean() < read.hi[0]
+        assert screened.hi[0] - screened.lo[0] < 0.1
+
+
+def test_a_fault_that_showed_only_once_smoke_came_is_forgotten_whole():
+    town = Town()
+    blocked = np.isin(town.gateway, (7, 8))
+    assert not causes(
+        town.run(50, lambda: np.where(blocked, town.air(0.6, 0.1), town.air(4, 0.2)), learn=True)
+    )
+    for level in range(4, 61, 4):
+        block = town.publish(np.where(blocked, town.air(0.6, 0.1), town.air(level, 0.2)), learn=True)
+    assert block.view(View.SCREENED).mean[blocked].mean() == pytest.approx(60, abs=2)
 
 
 def test_a_backlog_is_screened():

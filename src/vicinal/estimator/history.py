@@ -14,6 +14,7 @@ SPAN_MAX = 1 << 14
 UNMERGED = 6
 LAST_BLOCKS = 2
 OFFSET_MEMORY = 32
+TAINTED_SHARE = 0.2
 CLUSTER_QUORUM = 0.6
 TURNS_MIN, ZIGZAG_MEMORY = 4, 4
 REFILL_PASSES = 2
@@ -132,10 +133,16 @@ class History:
             self.recount(row)
 
     def forget(self, sensors: Ints, windows: int) -> None:
-        """Takes these sensors out of every block that reaches into the newest `windows`."""
+        """Takes these sensors out of every block that reaches into the newest `windows`.
+
+        A cluster's mean goes too, if they are much of it.
+        """
         if self.edges:
-            first = max(bisect_right(self.edges, self.edges[-1] - windows) - 1, 0)
-            cells = np.ix_(np.array(self.rows[first:]), sensors)
+            geometry, first = self._geometry, max(bisect_right(self.edges, self.edges[-1] - windows) - 1, 0)
+            lost = np.bincount(geometry.cluster[sensors], minlength=len(geometry.clusters))
+            tainted = np.flatnonzero(lost > TAINTED_SHARE * geometry.cluster_size)
+            self._expected[tainted] = np.nan
+            cells = np.ix_(np.array(self.rows[first:]), np.concatenate([sensors, geometry.sensors + tainted]))
             self.total[cells] = self.count[cells] = 0
             self.offset[sensors] = self.sightings[sensors] = 0
 

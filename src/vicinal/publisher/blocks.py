@@ -11,11 +11,21 @@ import numpy as np
 from vicinal.core.arrays import Floats
 from vicinal.core.estimates import Evidence, Hole, Observations, Reason
 from vicinal.publisher.district_errors import shrink_holes
-from vicinal.publisher.districts import district_rows, heard_rows, revised_rows
+from vicinal.publisher.districts import district_rows, heard_rows, revised_rows, with_silent_faults
 from vicinal.publisher.indices import Indices
 from vicinal.publisher.observations import Received, subset_sd, sums
 from vicinal.publisher.sensors import with_received, without_idle_guesses, without_spare_curves
-from vicinal.results.block import Block, Cause, Overlay, SensorRows, Standing, Summary, Suspects, View
+from vicinal.results.block import (
+    Block,
+    Cause,
+    DistrictRows,
+    Overlay,
+    SensorRows,
+    Standing,
+    Summary,
+    Suspects,
+    View,
+)
 
 
 def first_block(
@@ -31,9 +41,7 @@ def first_block(
     indices = received.indices
     screened, screened_holes = without_spare_curves(without_idle_guesses(indices, screened, holes), holes)
     # Nothing says what a faulty sensor would have read, had it not been silent.
-    faulty = standing.sensor[standing.cause > Cause.MUTED]
-    faulty = faulty[received.count[faulty] == 0]
-    if len(faulty):
+    if len(faulty := standing.sensor[np.isfinite(standing.last_read) & (standing.cause != Cause.MUTED)]):
         hidden = np.isin(indices.layout.row_sensor, faulty) & (screened.reason == Reason.KNOWN)
         screened.reason[hidden] = Reason.UNVOUCHED
     read, holes = screened, screened_holes
@@ -43,13 +51,13 @@ def first_block(
     districts = district_rows(indices, read, holes, received.pair_variance)
     summary = Summary(
         window,
-        districts,
+        with_silent_faults(indices, districts, read, standing),
         received.silent_gateways(),
         b"",
         heard=heard_rows(indices, read, received.simulated),
     )
     block = Block(summary, read, holes, evidence, received.pair_variance, outside)
-    return _with_screened(indices, block, screened, screened_holes, standing)
+    return _with_screened(indices, block, districts, screened, screened_holes, standing)
 
 
 def revised_block(before: Block, received: Received, standing: Standing) -> Block:
@@ -71,7 +79,9 @@ def revised_block(before: Block, received: Received, standing: Standing) -> Bloc
         block,
         summary=replace(
             block.summary,
-            districts=revised_rows(summary.districts, fresh, changed),
+            districts=revised_rows(
+                summary.districts, with_silent_faults(indices, fresh, read, standing), changed
+            ),
             first=summary.view(View.FIRST),
             heard=heard_rows(indices, read, received.simulated),
         ),
@@ -87,7 +97,7 @@ def revised_block(before: Block, received: Received, standing: Standing) -> Bloc
         screened, _ = with_received(earlier, received.trusted(), version_step=0)
         plain = [hole for hole in before.holes if not summary.districts.suspect[hole.total]]
         screened_holes = shrink_holes(indices, plain + before.screened_holes, earlier, screened)
-    block = _with_screened(indices, block, screened, screened_holes, standing)
+    block = _with_screened(indices, block, fresh, screened, screened_holes, standing)
     if block.summary.screened is None:
         return block
     districts = revised_rows(summary.view(View.SCREENED), block.summary.screened, changed)
@@ -95,20 +105,23 @@ def revised_block(before: Block, received: Received, standing: Standing) -> Bloc
 
 
 def _with_screened(
-    indices: Indices, block: Block, screened: SensorRows, holes: list[Hole], standing: Standing
+    indices: Indices,
+    block: Block,
+    districts: DistrictRows,
+    screened: SensorRows,
+    holes: list[Hole],
+    standing: Standing,
 ) -> Block:
-    read, summary, stand_ins = block.sensors, block.summary, screened.mean
+    """`districts` are the rows as read, before any room is left for faults."""
+    read, stand_ins = block.sensors, screened.mean
     if len(rows := np.flatnonzero(read.suspect)):
         screened = replace(screened, suspect=read.suspect, version=read.version, curves=read.curves)
-        holes = [hole for hole in holes if summary.districts.suspect[hole.total]]
+        holes = [hole for hole in holes if districts.suspect[hole.total]]
         variance = _without_suspects(indices, block.imputed_variance, read, screened)
         stand_ins = screened.mean.copy()
-        districts = district_rows(indices, screened, holes, variance, stand_ins)
-        doubted = summary.districts.suspect
-        districts = replace(
-            revised_rows(summary.districts, districts, doubted), version=summary.districts.version
+        districts = revised_rows(
+            districts, district_rows(indices, screened, holes, variance, stand_ins), districts.suspect
         )
-        summary = replace(summary, screened=districts)
         overlays = block.overlays | {View.SCREENED: Overlay(rows, screened.take(rows))}
         block = replace(block, overlays=overlays, screened_holes=holes)
     sensor = indices.layout.row_sensor
@@ -122,7 +135,9 @@ def _with_screened(
         np.where(read.count[listed] > 0, read.mean[listed], np.nan),
         stand_ins[listed],
     )
-    return replace(block, standing=standing, summary=replace(summary, suspects=suspects))
+    districts = replace(districts, version=block.summary.districts.version)
+    summary = replace(block.summary, suspects=suspects, screened=districts if len(listed) else None)
+    return replace(block, standing=standing, summary=summary)
 
 
 def _without_suspects(

@@ -18,6 +18,7 @@ from vicinal.core.estimates import Evidence, Hole, Reason
 from vicinal.core.layout import Layout
 from vicinal.core.rules import Rule
 from vicinal.estimator.engine import Estimator
+from vicinal.estimator.history import SPAN_MAX
 from vicinal.publisher.blocks import first_block, revised_block
 from vicinal.publisher.district_errors import first_holes
 from vicinal.publisher.indices import Indices
@@ -28,7 +29,7 @@ from vicinal.publisher.sensors import (
     with_received,
 )
 from vicinal.results import codec
-from vicinal.results.block import NO_STANDING, Block, SensorRows, Standing, Summary
+from vicinal.results.block import NO_STANDING, Block, Cause, SensorRows, Standing, Summary
 from vicinal.results.columns import Column
 from vicinal.screening.memory import Memory
 from vicinal.screening.screen import Screen
@@ -36,8 +37,6 @@ from vicinal.screening.variances import absurd_errors
 
 log = logging.getLogger(__name__)
 
-FORGET_STRIKES = 3
-"""A fault is often older than the strikes that find it, so this many times as long is forgotten."""
 WARN_S = 600
 
 
@@ -210,9 +209,14 @@ class Publisher:
         return standing
 
     def _forget(self, window: int, standing: Standing) -> None:
-        """Or the estimator would carry a fault on as its sensor's offset, under a tight bound."""
-        if len(sensors := self.screen.memory.newly_suspect(window, standing)):
-            self.estimator.forget(sensors, FORGET_STRIKES * self.screen.strikes_max)
+        """Or the estimator would carry a fault on as its sensor's offset, under a tight bound.
+
+        A fault may be far older than its discovery, as a blocked inlet in clean air is. A spike is not.
+        """
+        new, erratic = self.screen.memory.newly_suspect(window, standing), standing.cause == Cause.ERRATIC
+        for chosen, windows in ((new & erratic, self.screen.strikes_max), (new & ~erratic, SPAN_MAX)):
+            if chosen.any():
+                self.estimator.forget(standing.sensor[chosen], windows)
 
     def _estimate(
         self, window: int, received: Received, standing: Standing, overloaded: bool

@@ -103,6 +103,8 @@ class Standing:
     strikes: Ints
     cause: Ints
     since: Ints
+    last_read: Floats
+    """What a faulty sensor that has fallen silent last read, and so may be reading still. Else NaN."""
 
     def spread(self, sensors: int) -> tuple[Ints, Ints, Ints]:
         """The strikes, cause and since of every sensor."""
@@ -112,7 +114,7 @@ class Standing:
         return strikes, cause, since
 
 
-NO_STANDING = Standing(*(np.zeros(0, kind) for kind in ("i4", "u1", "u1", "i8")))
+NO_STANDING = Standing(*(np.zeros(0, kind) for kind in ("i4", "u1", "u1", "i8", "f4")))
 
 
 @dataclass(frozen=True)
@@ -141,7 +143,7 @@ class Summary:
     """The number and digest of the configuration that it was built under. None means its plan's own."""
     suspects: Suspects = NO_SUSPECTS
     screened: DistrictRows | None = None
-    """None if no reading is suspect. Use `view`."""
+    """None if it is the same as `districts`. Use `view`."""
     first: DistrictRows | None = None
     """None if no row has been revised. Use `view`."""
     heard: Heard | None = None

@@ -6,7 +6,7 @@ from functools import lru_cache
 
 import numpy as np
 
-from vicinal.core.arrays import Floats, Ints
+from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.kinds import CODES, Kinds
 from vicinal.core.layout import Layout
 from vicinal.results.block import Cause, Standing
@@ -66,10 +66,10 @@ class Memory:
         np.copyto(self.value, values, where=new)
         np.copyto(self.window, window, where=new)
 
-    def newly_suspect(self, window: int, standing: Standing) -> Ints:
-        """The sensors that this standing is the first to call suspect."""
+    def newly_suspect(self, window: int, standing: Standing) -> Bools:
+        """Which of the standing's sensors it is the first to call suspect."""
         at = standing.sensor
-        return at.compress((standing.cause > 0) & (self.cause[at] == 0) & (self.window[at] < window))
+        return np.asarray((standing.cause > 0) & (self.cause[at] == 0) & (self.window[at] < window))
 
     def dump(self, layout: Layout) -> dict[str, Column]:
         return {name: pack(column) for name, column in (vars(self) | {"key": _keys(layout)}).items()}

@@ -17,6 +17,8 @@ PATIENCE_S, STRIKES_MIN = 60, 6
 HINDSIGHT = 2.0
 """The score that makes a suspect in late data, of a sensor that has been sound since."""
 CADENCE_MAX_S = 3600
+LAST_READ_S = 86_400
+"""A suspect that has been silent for longer has probably been taken down or replaced."""
 CHRONIC_S = 600
 """A sensor that has been suspect for this long stays so until its value changes, whatever the air does."""
 
@@ -70,7 +72,14 @@ class Screen:
         cause[muted], strikes[muted] = Cause.MUTED, 0
         since[at] = np.where(memory.cause[at] > 0, np.minimum(memory.since[at], window), window)
         listed = np.flatnonzero(strikes | cause)
-        return Standing(listed.astype(np.int32), strikes[listed], cause[listed], since[listed])
+        last_read = np.full(size, np.nan, np.float32)
+        if before is None:
+            recent = (window - memory.window[listed]) * self._layout.timing.window_s <= LAST_READ_S
+            last_read[listed[recent]] = memory.value[listed[recent]]
+        else:
+            last_read[before.sensor] = before.last_read
+        last_read = np.where(np.isnan(values[listed]) & (cause[listed] > 0), last_read[listed], np.nan)
+        return Standing(listed.astype(np.int32), strikes[listed], cause[listed], since[listed], last_read)
 
     def _check(self, window: int, values: Floats, judged: Bools) -> Scores:
         """A stuck sensor's score is gross."""
