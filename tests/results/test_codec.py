@@ -10,7 +10,7 @@ from hypothesis.extra import numpy as arrays
 from tests.publisher.town import WINDOW, make_layout, make_publisher, make_readings, reports, seen_by_reader
 from vicinal.core.errors import Damaged, VicinalError
 from vicinal.results import codec
-from vicinal.results.columns import pack, rounded_up, unpack, unpack_at
+from vicinal.results.columns import pack, rounded_up, unpack, unpack_at, unpack_many
 from vicinal.results.table import sensor_values
 
 DTYPES = (
@@ -33,6 +33,13 @@ def test_a_column_keeps_every_bit(array):
     assert (back.dtype, back.shape, back.tobytes()) == (array.dtype, array.shape, array.tobytes())
     at = np.arange(array.size)[::-3]
     assert unpack_at(pack(array.ravel()), at).tobytes() == array.ravel()[at].tobytes()
+
+
+@settings(derandomize=True, deadline=None, max_examples=300)
+@given(arrays.arrays(DTYPES, arrays.array_shapes(max_side=20, min_dims=2, max_dims=3)))
+def test_many_columns_unpack_together_as_each_does_alone(array):
+    back = unpack_many([pack(each) for each in array])
+    assert (back.dtype, back.shape, back.tobytes()) == (array.dtype, array.shape, array.tobytes())
 
 
 def test_spreads_are_only_ever_rounded_up():

@@ -27,7 +27,7 @@ from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.kinds import Kinds
 from vicinal.core.layout import Layout
 from vicinal.core.timing import FOREVER, SPAN, Timing
-from vicinal.results.codec import decode_configuration, decode_districts, decode_sensors
+from vicinal.results.codec import PackedDistricts, decode_configuration, decode_sensors
 from vicinal.results.index import Index
 from vicinal.results.selection import Selection
 from vicinal.results.table import district_values, sensor_values
@@ -217,7 +217,9 @@ class Export:
                 if part.scope == "sensor":
                     values = sensor_values(index.layout, decode_sensors(detail, None, selection.view), *how)
                 else:
-                    values = district_values(index.layout, decode_districts(summary, selection.view), *how)
+                    values = district_values(
+                        index.layout, PackedDistricts(summary, selection.view).decode(), *how
+                    )
                 tables.append(
                     self._finished(index.table.arrow(window, values, selection.stats), part.scope, [index])
                 )

@@ -4,7 +4,8 @@ Each of the two parts is a format byte and a checksummed Zstandard frame of Mess
 by field name and keep their type and every bit, so a decoded block reads exactly as its source did.
 """
 
-from collections.abc import Iterable
+import threading
+from collections.abc import Iterable, Sequence
 from dataclasses import replace
 from typing import Any, TypeVar
 
@@ -29,13 +30,23 @@ from vicinal.results.block import (
     Suspects,
     View,
 )
-from vicinal.results.columns import Column, pack, unpack, unpack_at
+from vicinal.results.columns import Column, pack, unpack, unpack_at, unpack_many
 
 FORMAT = 2
 """Format 1 lacks the fields that have defaults here. `_lift` does the rest."""
 
 T = TypeVar("T")
 Columns = dict[str, Column]
+
+
+class _PerThread(threading.local):
+    """Making a decompressor costs more than decompressing a summary, and threads cannot share one."""
+
+    def __init__(self) -> None:
+        self.decompress = zstandard.ZstdDecompressor().decompress
+
+
+_own = _PerThread()
 
 
 class _Summary(msgspec.Struct, array_like=True):
@@ -138,11 +149,27 @@ def decode_configuration(summary: bytes) -> tuple[int, bytes] | None:
     return _unwrap(summary, _Summary).configuration
 
 
-def decode_districts(summary: bytes, view: View = View.READ) -> DistrictRows:
-    """`decode_summary(summary).view(view)`, without the work of the rest."""
-    stored = _unwrap(summary, _Summary)
-    changes = {View.SCREENED: stored.screened, View.FIRST: stored.first}.get(view)
-    return DistrictRows(**_unpack_fields(stored.districts | (changes or {})))
+class PackedDistricts:
+    """One view of a block's district rows, decompressed but still packed, so that many unpack together."""
+
+    def __init__(self, summary: bytes, view: View = View.READ) -> None:
+        stored = _unwrap(summary, _Summary)
+        changes = {View.SCREENED: stored.screened, View.FIRST: stored.first}.get(view)
+        self._columns = stored.districts | (changes or {})
+        self.configuration = stored.configuration
+        self.size = len(self._columns["offsets"].planes) + 32 * self._columns["mean"].shape[0]
+
+    def decode(self) -> DistrictRows:
+        return DistrictRows(**_unpack_fields(self._columns))
+
+    @staticmethod
+    def decode_many(blocks: "Sequence[PackedDistricts]", rows: Ints) -> DistrictRows:
+        """These rows of the first block, then of the second, and so on. All have one layout."""
+        first, columns = blocks[0]._columns, dict[str, Any]()
+        for name in first.keys() - {"limits"}:
+            chosen = unpack_many([block._columns[name] for block in blocks])[:, rows]
+            columns[name] = chosen.reshape(-1, *chosen.shape[2:])
+        return DistrictRows(**columns, limits=unpack(first["limits"]) if "limits" in first else None)
 
 
 def decode(summary: bytes, detail: bytes) -> Block:
@@ -180,6 +207,16 @@ class PackedSensors:
         if view not in self._overlays:
             return sensors
         return _unpack_overlay(*self._overlays[view], sensors).over(sensors, rows)
+
+    @staticmethod
+    def decode_many(blocks: "Sequence[PackedSensors]", rows: Ints | None, view: View) -> SensorRows:
+        """These rows of the first block, then of the second, and so on. All have one layout."""
+        parts = [block.decode(rows, view) for block in blocks]
+        columns = {n: np.concatenate([vars(part)[n] for part in parts]) for n in (*SENSOR_COLUMNS, "curves")}
+        first_curves = np.cumsum([0, *(len(part.curves) for part in parts[:-1])])
+        return replace(
+            parts[0], **columns | {"shape": columns["shape"] + first_curves.repeat(len(parts[0].mean))}
+        )
 
 
 def decode_sensors(detail: bytes, rows: Ints | None, view: View = View.READ) -> SensorRows:
@@ -239,7 +276,7 @@ def _unwrap(data: bytes, kind: type[T]) -> T:
     if data and not 1 <= data[0] <= FORMAT:
         raise VicinalError(f"a block has format {data[0]}, and this release reads up to {FORMAT}")
     try:
-        stored = msgspec.msgpack.decode(zstandard.decompress(data[1:]), type=kind)
+        stored = msgspec.msgpack.decode(_own.decompress(memoryview(data)[1:]), type=kind)
     except (zstandard.ZstdError, msgspec.DecodeError) as error:
         raise Damaged(f"a block cannot be read: {error}") from error
     if data[0] == 1:

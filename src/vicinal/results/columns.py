@@ -1,6 +1,7 @@
 """Arrays as bytes, bit for bit, in a form that is small when most entries are the same."""
 
 import math
+from collections.abc import Sequence
 from typing import Any
 
 import msgspec
@@ -48,6 +49,23 @@ def unpack(column: Column) -> NDArray[Any]:
         if column.unusual:
             bits[np.unpackbits(np.frombuffer(column.unusual, np.uint8), count=size).view(bool)] = stored
     return bits.view(column.dtype).reshape(column.shape)
+
+
+def unpack_many(columns: Sequence[Column]) -> NDArray[Any]:
+    """`np.stack` of the columns unpacked, with the work of one. They have one shape."""
+    dtype, shape = columns[0].dtype, columns[0].shape
+    if any(column.dtype != dtype for column in columns):
+        return np.stack([unpack(column) for column in columns])
+    size, width = math.prod(shape), np.dtype(dtype).itemsize
+    none, every = bytes(-(-size // 8)), b"\xff" * -(-size // 8)
+    flags = b"".join([every if each.usual is None else each.unusual or none for each in columns])
+    stored = np.unpackbits(np.frombuffer(flags, np.uint8).reshape(len(columns), -1), 1, size).view(bool)
+    lengths = [(each.planes, len(each.planes) // width) for each in columns]
+    planes = (b"".join([data[at * n : at * n + n] for data, n in lengths]) for at in range(width))
+    entries = np.stack([np.frombuffer(plane, np.uint8) for plane in planes], axis=1)
+    bits = np.array([each.usual or 0 for each in columns], f"<u{width}")[:, None].repeat(size, 1)
+    bits[stored] = entries.reshape(-1).view(f"<u{width}")
+    return bits.view(dtype).reshape(len(columns), *shape)
 
 
 def unpack_at(column: Column, at: NDArray[Any]) -> NDArray[Any]:

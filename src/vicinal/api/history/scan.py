@@ -2,8 +2,8 @@
 
 import itertools
 from collections.abc import Callable, Hashable, Iterator
-from dataclasses import dataclass, replace
-from typing import NamedTuple
+from dataclasses import dataclass
+from typing import Any, NamedTuple
 
 import numpy as np
 from cachetools import LRUCache
@@ -11,13 +11,12 @@ from cachetools import LRUCache
 from vicinal.api.query.catalog import Catalog
 from vicinal.core.arrays import Ints
 from vicinal.core.configuration import Name
-from vicinal.results.block import SENSOR_COLUMNS, DistrictRows, SensorRows, View
-from vicinal.results.codec import PackedSensors, decode_configuration, decode_districts
+from vicinal.results.block import DistrictRows, SensorRows, View
+from vicinal.results.codec import PackedDistricts, PackedSensors, decode_configuration
 from vicinal.results.index import Index
 
 RECENT_BYTES_MAX = 128 << 20
 """Room for an hour of a full cell's sensors."""
-DISTRICT_COLUMNS = ["mean", "count", "reason", "suspect", "version", "offsets", "fleeting_sd"]
 
 Part = SensorRows | DistrictRows
 
@@ -28,11 +27,11 @@ class _Opened(NamedTuple):
     configuration: Name | None
     format: int
     """Only newer blocks have limits."""
-    rows: PackedSensors | DistrictRows
-    size: int
+    rows: Any
+    """`PackedSensors` or `PackedDistricts`."""
 
 
-_recent: LRUCache[Hashable, _Opened] = LRUCache(RECENT_BYTES_MAX, lambda block: block.size)
+_recent: LRUCache[Hashable, _Opened] = LRUCache(RECENT_BYTES_MAX, lambda block: block.rows.size + 4096)
 
 
 @dataclass(frozen=True)
@@ -61,12 +60,14 @@ def scan(
     blocks = _blocks(catalog, cell, scope, view, windows, keep=choose is not None)
     for (name, _), run in itertools.groupby(blocks, lambda block: (block.configuration, block.format)):
         index = catalog.index(cell, name)
-        chosen, serials, parts = choose(index) if choose else None, {}, list[Part]()
-        for block in run:
-            serials[block.window], held = block.serial, block.rows
-            parts.append(held.decode(chosen, view) if isinstance(held, PackedSensors) else held)
-        rows = np.arange(len(index.owner[scope])) if chosen is None else chosen
-        yield Run(name, index, rows, serials, _joined(parts, rows))
+        rows, opened = choose(index) if choose else np.arange(len(index.owner[scope])), list(run)
+        packed = [block.rows for block in opened]
+        part = (
+            PackedSensors.decode_many(packed, rows if choose else None, view)
+            if scope == "sensor"
+            else PackedDistricts.decode_many(packed, rows)
+        )
+        yield Run(name, index, rows, {block.window: block.serial for block in opened}, part)
 
 
 def _blocks(
@@ -84,27 +85,14 @@ def _blocks(
     for window, block in known.items():
         if block is None:
             if window in summaries:
-                block = _opened(*summaries[window], decode_districts(summaries[window][2], view))
+                _, serial, summary = summaries[window]
+                districts = PackedDistricts(summary, view)
+                block = _Opened(window, serial, districts.configuration, summary[0], districts)
             elif kind is None and (value := archive.value(window)):
-                block = _opened(window, value.serial, value.summary, PackedSensors(value.detail))
+                name = decode_configuration(value.summary)
+                block = _Opened(window, value.serial, name, value.summary[0], PackedSensors(value.detail))
             else:
                 continue
             if keep:
                 _recent[cell, kind, window, block.serial] = block
         yield block
-
-
-def _opened(window: int, serial: int, summary: bytes, rows: PackedSensors | DistrictRows) -> _Opened:
-    size = rows.size if isinstance(rows, PackedSensors) else 2 * rows.offsets.nbytes
-    return _Opened(window, serial, decode_configuration(summary), summary[0], rows, size + 4096)
-
-
-def _joined(parts: list[Part], rows: Ints) -> Part:
-    first = parts[0]
-    names = [*SENSOR_COLUMNS, "curves"] if isinstance(first, SensorRows) else DISTRICT_COLUMNS
-    columns = {name: np.concatenate([getattr(part, name) for part in parts]) for name in names}
-    if isinstance(first, SensorRows):
-        curves = np.cumsum([0, *(len(part.curves) for part in parts if isinstance(part, SensorRows))])
-        return replace(first, **columns | {"shape": columns["shape"] + np.repeat(curves[:-1], len(rows))})
-    chosen = (np.arange(len(parts))[:, None] * len(first.mean) + rows).ravel()
-    return replace(first, **{name: column[chosen] for name, column in columns.items()})

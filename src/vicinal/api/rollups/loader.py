@@ -111,8 +111,12 @@ class _Loader:
     def _from_blocks(self, first: int, end: int) -> tuple[int, Found]:
         serials, request = self._catalog.archive(self._cell).serials(first, end), self._request
         whose = (self._cell, self._scope, tuple(request.ids.values()), request.selection)
-        digest, found = 0, Found()
-        for _, group in itertools.groupby(sorted(serials.items()), lambda pair: pair[0] // BLOCK):
+        digest, found, step = (
+            0,
+            Found(),
+            SPAN if len(serials) == SPAN and self._scope == "district" else BLOCK,
+        )
+        for _, group in itertools.groupby(sorted(serials.items()), lambda pair: pair[0] // step):
             pairs = tuple(group)
             if (known := _recent.get((whose, pairs))) is None:
                 windows = [window for window, _ in pairs]
