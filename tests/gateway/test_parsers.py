@@ -7,12 +7,13 @@ import msgspec
 import numpy as np
 import pytest
 
-from tests.gateway.street import TIMING, make_readings, make_roster, unpack
+from tests.gateway.street import TIMING, make_file, make_readings, make_roster, unpack
 from tests.gateway.test_core import START, open_core
 from vicinal.core.city import City
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
 from vicinal.core.layout import Layout
+from vicinal.core.reportcheck import RosterFacts, check_report
 from vicinal.gateway import datagram
 from vicinal.gateway.windowing.aggregate import Closer
 from vicinal.publisher.publisher import Publisher
@@ -123,3 +124,25 @@ def test_the_most_extreme_report_that_passes_gives_finite_bounds(variance, leq_s
     unpack(body, ROSTER)
     districts = decode(*make_publisher().build(5, None, [body], [])).summary.districts
     assert np.isfinite(districts.offsets[districts.reason == 0]).all() and (districts.reason == 0).sum() == 3
+
+
+def test_a_report_of_format_1_is_read_as_it_was():
+    new = unpack(part_filled(), ROSTER)[0]
+    old = msgspec.msgpack.encode([1, *msgspec.structs.astuple(new)[1:10]])
+    assert check_report(old, RosterFacts.of(ROSTER, "site"), TIMING, Kinds()) == msgspec.structs.replace(
+        new, format=1
+    )
+
+
+def test_a_report_for_another_site_is_refused():
+    body = Closer(ROSTER, TIMING, Kinds(), "trial").silence(5)
+    with pytest.raises(InputError, match="made for site 'trial'"):
+        check_report(body, RosterFacts.of(ROSTER, "real"), TIMING, Kinds())
+
+
+@pytest.mark.parametrize(
+    ("change", "format_"), [({}, 1), ({"kinds": (0, 1, 2, 0, 1, 4)}, 2), ({"sensors": tuple("aabcde")}, 2)]
+)
+def test_a_gateways_file_needs_format_2_only_for_what_format_1_would_misread(change, format_):
+    file = make_file(msgspec.structs.replace(ROSTER, **change))
+    assert msgspec.json.decode(file.encode())["format"] == format_
