@@ -2,6 +2,7 @@
 
 from contextlib import suppress
 from dataclasses import replace
+from functools import cached_property
 
 import numpy as np
 
@@ -19,7 +20,11 @@ from vicinal.estimator.model import KindModel
 class Estimator:
     def __init__(self, layout: Layout) -> None:
         self._layout = layout
-        self._models = _fresh_models(layout)
+
+    @cached_property
+    def _models(self) -> list[KindModel]:
+        """Slow to make, so not made for an estimator that is about to be restored."""
+        return _fresh_models(self._layout)
 
     def estimate(self, window: int, seen: Observations) -> Estimates:
         """Every silent sensor and its district's share. Uses only windows before this one, and `seen`."""
