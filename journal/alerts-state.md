@@ -33,11 +33,13 @@ every other opening to one time. Three things keep it rare, or make it harmless:
 
 - **Holds are counted from the stored verdicts**, not carried as a counter. A counter is wrong after any fork: three
   windows built from one state each counted one.
-- **A builder remembers its own proposals.** Their verdicts count toward holds, and only one of them opens an alert.
-  With that, the test that decides a stall's windows in any order passes with no provisional opening excused.
+- **A builder's own undecided verdicts count toward holds.** I also let it carry an opening from one undecided block
+  into the next, which kept `opened` still through a stall. A fault run with slow disks then told a warning from a
+  block that had lost its vote, against an exact result, so that is gone.
 - **An id is the site, the day and a count of endings**, so both sides of a fork agree on it. It used to hold the first
   window that the builder knew of, which a new cell or an empty disk gets wrong. The day is there because a count
-  can go back, after a restore, and a receiver would then drop a real alert as a repeat.
+  can go back, after a restore, and a receiver would then drop a real alert as a repeat. A builder
+  that has missed a whole alert uses its id again, so an opening over a gap also has its window in its webhook key.
 
 An average also went unknown for 225 s after any gap, being over a quarter missing. It now goes on with the windows
 that exist. My first version let the gap's bound run far below zero, so smoke of 400 µg/m³ after a gap of four

@@ -181,6 +181,25 @@ async def test_a_node_that_is_behind_sends_no_all_clear_and_one_far_behind_sends
 
 
 @with_webhook
+async def test_an_alert_from_a_node_that_missed_a_whole_earlier_one_is_no_repeat(hook, nodes):
+    cell = nodes.cell
+    cell.run(2)
+    behind, first = cell.cut_off(), cell.window
+    nodes.start(0)
+    cell.run(3, mean=36)
+    cell.run(6)
+    await nodes.all_know(hook, 3)
+    await nodes.stop()
+    for window in range(first, cell.window):
+        del cell.summaries[window]
+    cell.evaluator = behind
+    nodes.start(0)
+    cell.run(3, mean=36)
+    await nodes.all_know(hook, 5)
+    assert hook.events()[3:] == ["warned", "opened"] and len({each["key"] for each in hook.accepted}) == 5
+
+
+@with_webhook
 async def test_a_past_window_that_cannot_be_read_stops_nothing(hook, nodes):
     nodes.cell.run(3, mean=36)
     nodes.cell.run(50)

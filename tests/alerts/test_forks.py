@@ -16,11 +16,14 @@ AT_ONCE = edit(HEAT, duration_s=0, clear_s=10)
 
 
 def served(reader, cell):
-    """Each alert's id, with its opening and its closing."""
+    """Each alert's id, with its opening unless that is provisional, and its closing."""
     seen = reader.read(just_after(cell))
     past = [link for link in seen.recent if isinstance(link.record, Alert)]
     found = {link.record.id: (link.record.steps[0].known.window, link.window) for link in past}
-    return found | {alert.id: (alert.steps[0].known.window, None) for alert in seen.open}
+    for alert in seen.open:
+        provisional = seen.standing.tips[alert.district].is_provisional(alert)
+        found[alert.id] = (None if provisional else alert.steps[0].known.window, None)
+    return found
 
 
 @pytest.mark.parametrize("history", [False, True])
@@ -44,7 +47,7 @@ def test_windows_built_in_a_stall_and_decided_in_any_order_give_each_alert_one_s
                 stories[name].add(story)
     assert len(stories) >= 5
     for story in stories.values():
-        assert len({opened for opened, _ in story}) == 1
+        assert len({opened for opened, _ in story} - {None}) == 1
         assert len({closed for _, closed in story} - {None}) <= 1
 
 
@@ -53,6 +56,15 @@ def test_windows_built_in_a_stall_count_toward_the_hold():
     cell.run(4)
     built = [cell.build(cell.window + step, mean=36) for step in range(3)]
     assert [bool(open_alerts(decode(each.alerts))) for each in built] == [False, False, True]
+
+
+def test_an_opening_that_lost_its_vote_is_never_told():
+    cell = Cell([AT_ONCE])
+    cell.run(4)
+    lost, later = (cell.build(cell.window + step, mean=36 + step) for step in range(2))
+    cell.commit(cell.build(lost.window, cell.cut_off()))
+    known = open_alerts(cell.commit(later))[NORTH].opening.known
+    assert (known.window, known.mean) == (later.window, 37)
 
 
 def test_a_gap_holds_back_the_all_clear_but_not_the_alert():

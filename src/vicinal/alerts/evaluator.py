@@ -4,7 +4,6 @@ Everything here follows from committed summaries, so any replica can publish the
 for a window that it lacks: an alert told twice is better than one missed, and `merge` joins the tellings.
 """
 
-from collections import deque
 from collections.abc import Mapping, Sequence
 from functools import partial
 
@@ -57,7 +56,6 @@ class Evaluator:
         """The oldest that needs none before it: its builder had missed nothing, or began the site."""
         self._serials: Mapping[int, int] = {}
         self._noted: dict[int, set[int]] = {}
-        self._proposals: deque[tuple[int, dict[str, Alert]]] = deque(maxlen=LOOK_BACK_WINDOWS)
         self._reviewer = Reviewer(judge, history, self._tracks) if history else None
         self._reviewed = -1
         self._is_warm = False
@@ -113,13 +111,12 @@ class Evaluator:
         )
         if not state.live:
             return encode(state)
-        missed = self._has_missed(window)
+        missed = self._missed(window)
         state = replace(state, founding=not (self._noted or (self._history and self._history.first_window)))
         tracks, records = dict(self._tracks), list[Link]()
-        for track, record in now.advance(partial(self._series, window), may_end=not missed):
+        for track, record in now.advance(partial(self._series, window), missed):
             tracks[track.key] = track
             records += [record] if record else []
-        self._keep_to_proposals(window, tracks)
         self._recent.propose(window, now.judgement.judged["verdict"])
         if self._reviewer:
             records += () if missed else self._corrections(self._reviewer, window, tracks)
@@ -130,7 +127,7 @@ class Evaluator:
         kept = (
             track for _, track in sorted(tracks.items()) if track.phase != Phase.QUIET or is_lasting(track)
         )
-        return encode(replace(state, tracks=tuple(kept), records=tuple(records), missed=missed))
+        return encode(replace(state, tracks=tuple(kept), records=tuple(records), missed=missed > 0))
 
     def revised(self, previous: bytes) -> bytes:
         """The state for a revision. It changes only from format 1, whose corrected verdicts are now stale."""
@@ -141,10 +138,11 @@ class Evaluator:
     def _is_inherited(self, window: int) -> bool:
         return self._history is not None and window < self._history.first_window
 
-    def _has_missed(self, window: int) -> bool:
+    def _missed(self, window: int) -> int:
+        """How many of the windows that come just before it have not been noted."""
         history = self._history
         first = max(0 if self._root is None else self._root, window - LOOK_BACK_WINDOWS)
-        return not self._recent.holds(first, window, history.since if history else {})
+        return self._recent.lacks(first, window, history.since if history else {})
 
     def _series(self, window: int, district: str) -> str:
         """With the day in it, an id is not used again soon even if a track's past is lost."""
@@ -160,7 +158,6 @@ class Evaluator:
         self._newest = max(self._newest, window)
         if state.founding or not state.missed:
             self._root = window if self._root is None else min(self._root, window)
-        self._proposals = deque((p for p in self._proposals if p[0] != window), LOOK_BACK_WINDOWS)
 
     def _followed_from(self, end: int) -> int:
         return max(0, end - self.reach) // SPAN * SPAN
@@ -186,29 +183,13 @@ class Evaluator:
         known, first = self._serials, self._followed_from(end)
         self._serials = history.serials(first, end)
         wanted = [window for window, serial in self._serials.items() if known.get(window) != serial]
-        if self._has_missed(end - 1):
+        if self._missed(end - 1):
             last = _newest_before(history, first)
             wanted += [last] if last is not None and last not in self._noted else []
         wanted.sort()
         for run in np.split(wanted, np.flatnonzero(np.diff(wanted) > 1) + 1) if wanted else ():
             for summary, layout in history.summaries(int(run[0]), int(run[-1]) + 1):
                 self.note(summary, layout)
-
-    def _keep_to_proposals(self, window: int, tracks: dict[Key, Track]) -> None:
-        """After a stall, several windows are built before any is decided. Only one of them opens an alert."""
-        begun = {}
-        for key, track in tracks.items():
-            if (alert := track.alert) is None or (alert.opening or alert.steps[0]).known.window != window:
-                continue
-            others = ((at, each.get(alert.id)) for at, each in self._proposals if at != window)
-            at, other = next(((at, o) for at, o in others if o and o.level == alert.level), (window, None))
-            if other is None:
-                begun[alert.id] = alert
-            elif at < window:
-                tracks[key] = replace(track, alert=other)
-            else:
-                tracks[key] = self._tracks.get(key) or Track(*key)
-        self._proposals.append((window, begun))
 
     def _corrections(self, reviewer: Reviewer, window: int, tracks: dict[Key, Track]) -> list[Link]:
         links = [Link(window, finding.after, finding.correction) for finding in reviewer.findings]

@@ -38,6 +38,7 @@ class Evidence:
     lacking: bool = False
     restored: bool = False
     """Data has been back for long enough to say so."""
+    blind: bool = False
 
 
 def identity(prefix: str, *parts: str | int | None) -> str:
@@ -52,7 +53,7 @@ def advance(track: Track, now: Evidence, series: str) -> tuple[Track, Link | Non
             track = begin(track, Event.OPENED if now.sure else Event.WARNED, now, series)
     elif alert.opening is None and now.sure:
         alert = replace(alert, terms=now.terms)
-        track = replace(track, alert=_stepped(alert, Event.OPENED, now.known(), now.lacking))
+        track = replace(track, alert=_stepped(alert, Event.OPENED, now.known(), now.lacking, now.blind))
     elif now.clear if alert.opening else now.receded:
         return close(track, _ending(alert, now), now.known())
     elif now.restored if alert.lacking_data else now.lacking:
@@ -68,7 +69,7 @@ def advance(track: Track, now: Evidence, series: str) -> tuple[Track, Link | Non
 def begin(track: Track, event: Event, now: Evidence, series: str) -> Track:
     """`series` keeps apart the ids of tracks that start afresh."""
     name = identity(track.rule.replace(":", "-"), track.district, series, track.closings)
-    steps = (Step(0, event, now.known(), now.lacking),)
+    steps = (Step(0, event, now.known(), now.lacking, now.blind),)
     return replace(track, alert=Alert(name, *track.key, now.terms, steps, (), now.simulated))
 
 
@@ -90,8 +91,8 @@ def _ending(alert: Alert, now: Evidence) -> Event:
     return Event.CLEARED if alert.opening else Event.WARNING_ENDED
 
 
-def _stepped(alert: Alert, event: Event, known: Known, lacking: bool) -> Alert:
-    steps = (*alert.steps, Step(alert.steps[-1].number + 1, event, known, lacking))
+def _stepped(alert: Alert, event: Event, known: Known, lacking: bool, blind: bool = False) -> Alert:
+    steps = (*alert.steps, Step(alert.steps[-1].number + 1, event, known, lacking, blind))
     dropped = [step for step in steps if step.event not in _KEPT][:-LATER_STEPS_MAX]
     return replace(
         alert,

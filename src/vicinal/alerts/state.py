@@ -142,6 +142,8 @@ class Step(msgspec.Struct, frozen=True, array_like=True):
     event: Event
     known: Known
     lacking_data: bool
+    blind: bool = False
+    """Its builder lacked windows that could hide a whole alert of this id. It must not pass for a repeat."""
 
 
 class Alert(msgspec.Struct, frozen=True, array_like=True, tag=0):

@@ -33,8 +33,11 @@ class Assessment:
         self.judgement = judge.judge(summary.window, sample)
         self.marks = self._marks()
 
-    def advance(self, series: Callable[[str], str], may_end: bool) -> Iterator[Outcome]:
-        """The tracks that are stirring, one window on. `series` is for the ids of a district's new alerts."""
+    def advance(self, series: Callable[[str], str], missed: int) -> Iterator[Outcome]:
+        """The tracks that are stirring, one window on. `series` is for the ids of a district's new alerts.
+
+        `missed` is how many recent windows the builder lacks. While it lacks any, nothing ends.
+        """
         judge, judged = self._judge, self.judgement.judged
         raised = (judged["verdict"] == Verdict.OVER.value) | (judged["probability"] >= judge.chance)
         keys = {key for key, track in self._tracks.items() if track.alert or track.phase != Phase.QUIET}
@@ -46,12 +49,12 @@ class Assessment:
         for key in sorted(keys):
             track = self._tracks.get(key) or Track(*key)
             if (line := judge.line_of.get(key)) is not None:
-                yield from self._hazard(track, line, series(key[1]), may_end)
+                yield from self._hazard(track, line, series(key[1]), missed)
             elif key[0] == DARK and key[1] in judge.sampler.districts:
-                yield self._darkness(track, series(key[1]), may_end)
+                yield self._darkness(track, series(key[1]), missed)
             elif key in self._notice_lines:
-                yield self._notice(track, self._notice_lines[key], series(key[1]), may_end)
-            elif may_end:
+                yield self._notice(track, self._notice_lines[key], series(key[1]), missed)
+            elif not missed:
                 yield lifecycle.close(track, Event.WITHDRAWN, Known(self._window))
 
     def _marks(self) -> Ints:
@@ -110,7 +113,7 @@ class Assessment:
             "trusted": run(Mark.SUSPECT, False),
         }
 
-    def _hazard(self, track: Track, line: int, series: str, may_end: bool) -> Iterator[Outcome]:
+    def _hazard(self, track: Track, line: int, series: str, missed: int) -> Iterator[Outcome]:
         judge, sight, runs = self._judge, self._sight, self._runs
         terms, row, judged = judge.keys[line][0], judge.line_row[line], self.judgement.judged[line]
         known = partial(self._known, line)
@@ -120,7 +123,7 @@ class Assessment:
             yield track, record
         to_clear = windows_in(judge.layout, terms.clear_s or 0)
         # Only windows with readings finish the count.
-        clear = may_end and runs["clear"][line] >= to_clear + sight.unread[row]
+        clear = not missed and runs["clear"][line] >= to_clear + sight.unread[row]
         began = track.alert.steps[0].known.window if track.alert else self._window
         relapsed = track.closed_at is not None and began - track.closed_at <= windows_in(
             judge.layout, RELAPSE_S
@@ -133,31 +136,39 @@ class Assessment:
             pending=runs["over"][line] > 0,
             sure=judged["verdict"] == Verdict.OVER.value
             and runs["over"][line] >= windows_in(judge.layout, terms.duration_s),
-            receded=may_end
+            receded=not missed
             and runs["unlikely"][line] >= (to_clear if relapsed else min(self._recede, to_clear)),
             clearing=runs["clear"][line] > 0,
             clear=bool(clear),
             lacking=runs["heard"][line] == 0,
+            blind=missed > 1,
             restored=runs["heard"][line] >= self._recede,
         )
         yield lifecycle.advance(track, evidence, series)
 
-    def _darkness(self, track: Track, series: str, may_end: bool) -> Outcome:
+    def _darkness(self, track: Track, series: str, missed: int) -> Outcome:
         place, sight = self._judge.sampler.districts.index(track.district), self._sight
         known = Known(self._window, observed=round(float(self._sample.observed[place]), 4))
-        clear = may_end and sight.bright[place]
+        clear = not missed and sight.bright[place]
         evidence = Evidence(
-            None, lambda: known, bool(sight.fed[place]), sure=bool(sight.dark[place]), clear=bool(clear)
+            None,
+            lambda: known,
+            bool(sight.fed[place]),
+            sure=bool(sight.dark[place]),
+            clear=bool(clear),
+            blind=missed > 1,
         )
         return lifecycle.advance(track, evidence, series)
 
-    def _notice(self, track: Track, lines: list[int], series: str, may_end: bool) -> Outcome:
+    def _notice(self, track: Track, lines: list[int], series: str, missed: int) -> Outcome:
         line = min(lines, key=lambda line: self._runs["trusted"][line])
         if track.alert is None:
             simulated = bool(self._sight.simulated[self._judge.line_row[line]])
-            evidence = Evidence(self._judge.keys[line][0], partial(self._known, line), simulated)
+            evidence = Evidence(
+                self._judge.keys[line][0], partial(self._known, line), simulated, blind=missed > 1
+            )
             return lifecycle.begin(track, Event.NOTICE, evidence, series), None
-        if may_end and self._runs["trusted"][line] >= self._recede:
+        if not missed and self._runs["trusted"][line] >= self._recede:
             return lifecycle.close(track, Event.NOTICE_ENDED, self._known(line))
         return track, None
 

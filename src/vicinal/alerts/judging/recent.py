@@ -95,11 +95,11 @@ class Recent:
                 verdicts[back] = proposed
         return verdicts, marks
 
-    def holds(self, first: int, end: int, since: Mapping[str, int]) -> bool:
-        """Whether every district has all of these windows, or those `since` it began."""
+    def lacks(self, first: int, end: int, since: Mapping[str, int]) -> int:
+        """How many of these windows some district lacks, `since` it began."""
         slots, noted = self._back(end, end - first)
         owed = np.arange(end - 1, first - 1, -1)[:, None] >= [since.get(name, 0) for name in self._names]
-        return bool((~owed | (noted[:, None] & self._held[slots])).all())
+        return int((owed & ~(noted[:, None] & self._held[slots])).any(1).sum())
 
     def sight(self, window: int, sample: Sample) -> Sight:
         """Silence is counted in windows that were noted, so that a gap alone makes nothing dark."""

@@ -201,6 +201,7 @@ def _items(bulletin: Bulletin, since_s: float, watchdog_s: int) -> Iterator[_Ite
         for place, step in enumerate(alert.steps):
             repeats = step.event in (Event.DATA_LOST, Event.DATA_BACK)
             key = f"{alert.id}.{step.event}" + (f".{step.number}" if repeats else "")
+            key += f".{step.known.window}" if step.blind else ""
             yield _Item(
                 (alert.rule, alert.district), key, step.event, close_s(step.known.window), alert, place
             )
