@@ -2,7 +2,8 @@
 
 ## The problem
 
-A cell's sensors and replicas never change, so a new list means new cells from some window W. Windows are
+A recut makes new cells from some window W. (Changes that keep the cells are [edits](edits.md). The code now calls seals fences.)
+Windows are
 decided one by one, with no log, so nothing orders "the plan changed" against "W was published". If two replicas
 that have not heard of the change publish W in the old cell, while two that have publish it in the new one, the
 window has two histories. It must be safe with one node down, and with a node on an old disk.

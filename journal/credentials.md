@@ -13,7 +13,7 @@ These choices were argued, not raced.
 | Revocation | One allow-list of token hashes and certificate serials, so a lost entry fails closed | A CRL is a second mechanism with dates of its own |
 | Spreading it | One file with a revision, signed by the CA, which nodes pass on | A replicated register would let one stolen node change it |
 | A node's identity | Its name, with its host as a second name for readers | The address alone: replacing a machine would need new certificates before any peer could call |
-| Validity | 1969 to 9999 | Ten years, from a day back. A gateway that boots in 1970 could not connect to be told that its clock is wrong, and an expiry stops all three nodes in the same second |
+| Validity | 1970 to 9999 | From 1969, which Firefox and rustls reject. Ten years, from a day back. A gateway that boots in 1970 could not connect to be told that its clock is wrong, and an expiry stops all three nodes in the same second |
 
 **Rotation without a restart.** asyncio and uvloop both call `wrap_bio` for each connection, so a context subclass
 checks its file there. The file is tried on a spare context first, since a load that fails halfway can leave a
@@ -64,3 +64,12 @@ a change, or a restarted peer, by claiming a plan that it cannot show.
 
 Gateways and readers do not see the allow-list, so a revoked node's key can still pose as that node to them, given
 control of the network. The CA cannot be rotated. Both need a way to push trust to every gateway.
+
+## A signature must be checked on loading too
+
+It was checked only on a list that arrived. One flipped bit raised a stored list's revision, so the node took every later
+list for older, and kept a revoked token while the command said "In force". Now every load checks it. A damaged file is passed
+over, and written again once a peer or the operator has shown that the list in force is the newest. The operator's commands
+check it as well, or they would sign the damage.
+
+Redating the authority keeps its name and key, so gateways that hold the old certificate still verify new nodes.

@@ -74,3 +74,31 @@ and one stale peer could confirm an old version.
 | Check | Result |
 |---|---|
 | `chain`, `edits`, `level` and `newest`, with 3 ballots and 1 restart | 0.9, 0.5, 2.0 and 3.1 million states, with no violation. Each of 19 removals fails |
+| The real `ConfigState`, `HeldCell`, replicas and files in virtual time: 4 nodes, rival operators, crashes, partitions, empty and old disks. One seed in four is a blackout during an edit | No violation in 1,500 schedules, with 4,899 edits, 1,775 recuts and 903 handovers. Each of 6 removals is caught, the rarest at seed 51 |
+| A real gateway of 0.1.0, while one of its sensors was retired and brought back with a node down | Exact in the last window before, and the first after |
+
+The models leave out edits interleaved with recuts, which the simulation has. Both leave out the worker, and hours and days.
+
+## What it costs
+
+Waits in seconds, at 800 light gateways during the substation outage, with the first node killed. The edit moved 100 sensors.
+It was decided during windows −4 and −3, and began at 0.
+
+| Run | −5 | −4 | −3 | −2 | −1 | 0 | +1 |
+|---|---|---|---|---|---|---|---|
+| 1 | 0.31 | 0.26 | 0.37 | 0.33 | 0.29 | 0.32 | 0.21 |
+| 2 | 0.34 | 0.44 | 0.40 | 0.40 | 0.36 | 0.33 | 0.25 |
+| 3 | 0.53 | 0.48 | 0.48 | 0.54 | 0.55 | 0.51 | 0.40 |
+
+The worker takes up the list when it has absorbed the window before: 0.67 core-seconds, against 0.01 for a usual absorb. The
+first build then took 0.185 against 0.14. A cell that an edit leaves as it was keeps its layout, and so its models.
+
+The first attempt at this measurement ran 800 full gateways in one process. Its waits of 1 to 7 s were that process's own,
+before the edit as after it, and showed nothing.
+
+## What went wrong on the way
+
+- A gateway's file was given the table of kinds before its new roster, so a sensor of a new kind found no table.
+- An heir counted its cells by the replicas that their plan had first named, found none, and divided by zero.
+- The read process cached a sensor's history without `raw` in the key.
+- Checking every list's checksum each minute would have read half a gigabyte a minute after a year of daily edits.
