@@ -39,7 +39,6 @@ def test_an_outage_and_a_killed_node_break_no_promise(tmp_path):
         assert result.flat()[name] > 0
 
 
-@pytest.mark.loaded
 def test_light_gateways_with_radio_loss_break_no_promise_through_a_stall(tmp_path):
     trial = bench.Trial(40, 0.8, reads=20, fault=Fault.STALL, window_s=3, history=40, light=True)
     result = bench.run(trial, tmp_path)
