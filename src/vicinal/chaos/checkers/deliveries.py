@@ -7,7 +7,7 @@ threshold to call, or whose first version no reader saw, makes nothing due.
 import itertools
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import datetime
 from typing import NamedTuple
@@ -49,7 +49,7 @@ class _Alert(msgspec.Struct):
     id: str
     rule: str
     district: str
-    closed: datetime | None = None
+    provisional: bool = False
 
 
 class _Message(msgspec.Struct):
@@ -97,8 +97,9 @@ def alerts_reach_the_receiver(
         series.check_told(times)
 
 
-def _episodes(received: Iterable[Received], findings: Findings) -> dict[tuple[str, str], list[_Episode]]:
-    by_id, by_series = dict[str, _Episode](), defaultdict[tuple[str, str], list[_Episode]](list)
+def _messages(received: Iterable[Received], findings: Findings) -> Iterator[tuple[float, _Message]]:
+    """Each with the time that it came. Repeats of a key are dropped, as receivers are told to."""
+    keys = set[str]()
     for each in received:
         try:
             message = msgspec.json.decode(each.body, type=_Message)
@@ -106,17 +107,29 @@ def _episodes(received: Iterable[Received], findings: Findings) -> dict[tuple[st
             findings.broke(Promise.WELL_FORMED, f"the message that came at {each.time_s:.3f}: {error}")
             continue
         findings.evidence["messages"] += 1
-        if alert := message.alert:
-            if alert.id not in by_id:
-                by_id[alert.id] = _Episode(alert.id, {})
-                by_series[alert.rule, alert.district].append(by_id[alert.id])
-            episode, time_s = by_id[alert.id], message.time.timestamp()
-            episode.steps.setdefault(message.event, _Step(time_s, each.time_s))
-            if message.event in (WARNED, OPENED) and time_s > episode.end_s:
+        if message.key not in keys:
+            keys.add(message.key)
+            yield each.time_s, message
+
+
+def _episodes(received: Iterable[Received], findings: Findings) -> dict[tuple[str, str], list[_Episode]]:
+    """Only an opening that says it is provisional may use an id that has ended."""
+    by_id, by_series = dict[str, _Episode](), defaultdict[tuple[str, str], list[_Episode]](list)
+    for got_s, message in _messages(received, findings):
+        if not (alert := message.alert):
+            continue
+        episode, time_s = by_id.get(alert.id), message.time.timestamp()
+        if episode and message.event in (WARNED, OPENED) and time_s > episode.end_s:
+            if not alert.provisional:
                 what = f"{alert.id} ended at {episode.end_s:.0f}, and was {message.event} at {time_s:.0f}"
                 findings.broke(Promise.ALERTS, what)
-            if message.event in ENDINGS:
-                episode.end_s = time_s
+            episode = None
+        if episode is None:
+            episode = by_id[alert.id] = _Episode(alert.id, {})
+            by_series[alert.rule, alert.district].append(episode)
+        episode.steps.setdefault(message.event, _Step(time_s, got_s))
+        if message.event in ENDINGS:
+            episode.end_s = time_s
     return by_series
 
 
