@@ -52,6 +52,16 @@ def test_a_district_goes_from_undecided_to_an_alert_and_into_the_recent_past(pag
     expect(page.locator("#recent")).to_contain_text("d0 smoke alert cleared")
 
 
+def test_a_correction_of_a_cold_spell_says_which_side_it_was_on(page, rig, story):
+    story.publish()
+    record = {"type": "correction", "rule": "cold", "district": "d3", "now": "over", "summary": ""}
+    record |= dict.fromkeys(("issued", "start", "end"), "2023-11-15T00:00:00Z")
+    record["terms"] = {"kind": "temperature", "below": True}
+    page.route("**/v1/alerts?state=past*", lambda route: route.fulfill(json={"past": [record]}))
+    visit(page, rig)
+    expect(page.locator("#recent li")).to_have_text(re.compile("d3 cold corrected: .* was under$"))
+
+
 def test_hazards_come_before_dark_districts_and_labels_say_what_for(page, rig, story):
     story.publish(8, silent=range(24, 32), temperature=HOT)
     visit(page, rig)

@@ -58,20 +58,20 @@ class Received:
 
     @classmethod
     def in_block(cls, indices: Indices, block: Block) -> "Received":
-        heard, rows, owned = cls.nothing(indices), block.sensors, indices.layout.owned
+        received, rows, owned = cls.nothing(indices), block.sensors, indices.layout.owned
         silent = rows.count == 0
         mean, sd = np.where(silent, np.nan, rows.mean), np.where(silent, 0, rows.sd)
-        heard.count[:owned], heard.suspect[:owned] = rows.count[:owned], rows.suspect[:owned]
-        heard.mean[:owned], heard.sd[:owned] = mean[:owned], sd[:owned]
-        heard.leq[indices.leq_sensor], heard.leq_sd[indices.leq_sensor] = mean[owned:], sd[owned:]
+        received.count[:owned], received.suspect[:owned] = rows.count[:owned], rows.suspect[:owned]
+        received.mean[:owned], received.sd[:owned] = mean[:owned], sd[:owned]
+        received.leq[indices.leq_sensor], received.leq_sd[indices.leq_sensor] = mean[owned:], sd[owned:]
         for name in ("count", "mean", "sd", "leq", "suspect"):
-            getattr(heard, name)[indices.outside] = getattr(block.outside, name)
+            getattr(received, name)[indices.outside] = getattr(block.outside, name)
         if block.summary.heard:
-            heard.simulated[:] = block.summary.heard.simulated
-        heard.pair_variance[:] = block.imputed_variance
-        heard.reported[indices.own_gateways] = True
-        heard.reported[block.summary.silent_gateways] = False
-        return heard
+            received.simulated[:] = block.summary.heard.simulated
+        received.pair_variance[:] = block.imputed_variance
+        received.reported[indices.own_gateways] = True
+        received.reported[block.summary.silent_gateways] = False
+        return received
 
     def silent_gateways(self) -> Ints:
         gateways = self.indices.own_gateways

@@ -8,7 +8,10 @@ export const state = { choice: null, kind: null, mode: "value", span: "short", a
 /** The address of a choice. What it leaves out stays as it is. */
 export const addressOf = (scope, id, kind) => `#${new URLSearchParams({ [scope]: id, ...(kind && { kind }) })}`;
 
+let known = null; // the address as it was last read or written
+
 export function readAddress() {
+  known = location.hash;
   const given = new URLSearchParams(location.hash.slice(1)), scope = SCOPES.find((each) => given.has(each));
   const at = given.get("at")?.split(",").map(Number);
   state.choice = scope ? { scope, id: given.get(scope) } : null;
@@ -19,10 +22,12 @@ export function readAddress() {
   }
 }
 
-/** A choice that the page only suggested is left out. */
+/** A choice that the page only suggested is left out. A link that is followed, but not yet read, is left alone. */
 export function writeAddress() {
+  if (location.hash !== known) return;
   const { choice, kind, mode, span, at } = state;
   const chosen = choice && !choice.suggested && { [choice.scope]: choice.id };
   const hash = `#${new URLSearchParams({ ...chosen, kind, mode, span, ...(at && { at }) })}`.replaceAll("%2C", ",");
   if (hash !== location.hash) history.replaceState(null, "", hash);
+  known = location.hash;
 }

@@ -78,7 +78,9 @@ const locate = paced(async () => {
 
 function chooseOnMap(scope, id, kind) {
   history.pushState(null, "", addressOf(scope, id, kind));
-  Object.assign(state, { choice: { scope, id }, kind: kind ?? state.kind });
+  const { at } = state;
+  readAddress();
+  state.at = at;
   detail.open();
   draw();
 }

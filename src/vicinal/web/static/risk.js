@@ -70,7 +70,7 @@ export function showRisk(city) {
 
 function lineLink(city, line, scale) {
   const { district, stage, terms, known, alert } = line;
-  const name = element("span", element("b", city.nameOf(district)), " ", stage !== "under" && tag(stage));
+  const name = element("span", element("b", city.nameOf(district)), " ", stage !== "under" && tag(stage), known && alert?.lacking_data && [" ", tag("lacking data", "unknown")]);
   const value = known ? figures(line) : element("span.quiet", since(alert.opened));
   const made = link("district", district, (terms ?? alert.terms)?.kind, [name, value, known && gauge(line, scale)]);
   made.classList.add("line", stage);
@@ -138,10 +138,11 @@ function judgement(city, line) {
 }
 
 export function showRecent(city) {
+  const shown = ({ now, terms }) => ({ over: side(terms), under: side({ below: !terms.below }) })[now] ?? now;
   const item = (record) => {
     const corrected = record.type === "correction";
     const what = corrected
-      ? `corrected: ${clock(seconds(record.start))} to ${clock(seconds(record.end))} was ${record.now}`
+      ? `corrected: ${clock(seconds(record.start))} to ${clock(seconds(record.end))} was ${shown(record)}`
       : `${record.type} ${record.state}, after ${duration(seconds(record.closed) - seconds(record.opened))}`;
     const name = link("district", record.district, record.terms?.kind, city.nameOf(record.district));
     const made = element("li", element("span.quiet", `${moment(seconds(record.issued ?? record.closed))} `), name, ` ${record.rule} ${what}`);
