@@ -2,7 +2,7 @@
 
 Every gateway posts in the same instant, and after a power cut all shake hands at once. On the event loop's
 own selector, that would hold up the peers for seconds. Here the loop is given back after each slice,
-handshakes run on other threads, and a replica can ask whether reports still wait unread.
+handshakes run on another thread, and a replica can ask whether reports still wait unread.
 """
 
 import asyncio
@@ -25,11 +25,10 @@ from vicinal.site.auth.tls import PEER_MARK
 
 log = logging.getLogger(__name__)
 BACKLOG = 4096
-SLICE_S = 0.006
-ACCEPT_S = 0.002
-"""Less than a slice, or new connections would push out those that have yet to be read."""
-HANDSHAKE_THREADS, HANDSHAKES_A_JOB = 2, 32
-"""OpenSSL lets go of the interpreter, so handshakes use a second core. One thread would often wait for it."""
+SLICE_S, SLICE_S_MAX = 0.006, 0.05
+"""While work waits, a slice lasts twice as long as the rest of the loop took, within these limits."""
+HANDSHAKES_A_JOB = 32
+"""OpenSSL lets go of the interpreter, so handshakes run on a thread, and can use a second core."""
 CROWD, CROWDED_MEMORY_S = 500, 2.0
 """With this many handshakes waiting, the rest of the node does less."""
 HELLO_S = 18.0
@@ -133,13 +132,13 @@ class GatewayServer:
         """Both have the least recently used first."""
         self._hellos: deque[Stream] = deque()
         """Waiting for their handshakes, and so not in the selector. The newest goes first."""
-        self._threads = ThreadPoolExecutor(HANDSHAKE_THREADS, "handshakes")
+        self._thread = ThreadPoolExecutor(1, "handshakes")
         self._answering = 0
-        """Jobs that the threads have."""
+        """Jobs that the thread has: one in progress, and the next."""
         self._readable: list[Stream] = []
         """The next is last."""
         self._polled_s = self._read_until_s = self._shook_s = float("-inf")
-        self._crowded_s = float("-inf")
+        self._sliced_s = self._crowded_s = float("-inf")
         self._progress = Signal()
         self._next_slice: asyncio.Handle | None = None
         self._files_max = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
@@ -186,7 +185,7 @@ class GatewayServer:
         for stream in [*self._hellos, *self._unproven, *self._proven]:
             stream.abort()
         self._listening, self._hellos = [], deque()
-        self._threads.shutdown(wait=False)
+        self._thread.shutdown(wait=False)
         self._loop.remove_reader(self._selector.fileno())
         self._selector.close()
 
@@ -216,7 +215,7 @@ class GatewayServer:
         self._unproven[stream] = None
 
     def _accept(self, listening: socket.socket) -> None:
-        end_s = monotonic() + ACCEPT_S
+        end_s = monotonic() + SLICE_S
         while monotonic() < end_s:
             try:
                 client = listening.accept()[0]
@@ -258,14 +257,17 @@ class GatewayServer:
 
     def _slice(self) -> None:
         self._next_slice, began_s = None, monotonic()
+        others_s = began_s - self._sliced_s if self._readable else 0.0
+        end_s = began_s + min(max(2 * others_s, SLICE_S), SLICE_S_MAX)
         if not self._readable:
             self._polled_s = began_s
             self._readable = sorted((key.data for key, _ in self._selector.select(0)), key=_RANK)[::-1]
         readable = self._readable
-        while readable and monotonic() < began_s + SLICE_S:
+        while readable and monotonic() < end_s:
             self._serve(readable.pop())
         self._answer_hellos()
         if readable:
+            self._sliced_s = monotonic()
             self._schedule()
         else:
             self._read_until_s = self._polled_s
@@ -307,13 +309,14 @@ class GatewayServer:
         return True
 
     def _answer_hellos(self) -> None:
+        """Only between rounds of reading. A handshake is wasted if the request after it is not served."""
         if len(self._hellos) > CROWD:
             self._crowded_s = monotonic()
-        while self._hellos and self._answering <= HANDSHAKE_THREADS:
+        while self._hellos and self._answering < 2 and not self._readable:
             streams = [self._hellos.pop() for _ in range(min(len(self._hellos), HANDSHAKES_A_JOB))]
             streams = list(filter(self._wrap, streams))
             self._answering, self._shook_s = self._answering + 1, monotonic()
-            job = self._loop.run_in_executor(self._threads, _answer, streams)
+            job = self._loop.run_in_executor(self._thread, _answer, streams)
             job.add_done_callback(partial(self._answered, streams))
 
     def _wrap(self, stream: Stream) -> bool:
