@@ -49,6 +49,8 @@ CHECK_PATIENCE_S = 0.04
 CHECK_TIMEOUT_S = 2.0
 WAITING_REPORTS_MAX = 600_000
 """Room for a day of 60 gateways, so that each window is revised once and not for each few of them."""
+PRESSED_WINDOWS, PRESSED_PAUSE_S = 3, 30.0
+"""While live windows are short of time, backlog is taken only if so few windows have reports waiting."""
 UNSYNCED_REPORTS_MAX = 50_000
 """A disk that is further behind than this gets no more, and catches up from the committed values."""
 
@@ -119,10 +121,13 @@ class Replica:
     def able(self) -> bool:
         return self.majority() and self._builder.ready and not (self.ledger.write_failure or self.pace.slow)
 
-    def wants_backlog(self) -> bool:
-        """Whether to take reports for old windows now. If not, their gateways keep them and try again."""
-        room = self.ledger.waiting_reports < WAITING_REPORTS_MAX
-        return room and not (self.turns.rush() or self.seat.intake.crowded())
+    def backlog_pause_s(self) -> float:
+        """How long gateways should keep reports for old windows before they offer them again, or zero."""
+        intake = self.seat.intake
+        if (intake.crowded() or self.turns.behind()) and len(self.ledger.waiting) > PRESSED_WINDOWS:
+            return PRESSED_PAUSE_S
+        full = self.ledger.waiting_reports >= WAITING_REPORTS_MAX // intake.cells
+        return float(intake.cells) if full or self.turns.rush() else 0.0
 
     def take(self, reports: Sequence[tuple[Filed, str]]) -> asyncio.Task[None]:
         """Takes reports, each with its gateway. Await the `outcome` of the task, which others share.

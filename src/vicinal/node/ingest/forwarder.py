@@ -47,8 +47,8 @@ class Forwarder:
             with suppress(Unavailable):
                 cell.replica.turns.arrivals.stir([gateway])
 
-    def wants_backlog(self, cell: str) -> bool:
-        return cell not in self._cells or self._cells[cell].awake().wants_backlog()
+    def backlog_pause_s(self, cell: str) -> float:
+        return self._cells[cell].awake().backlog_pause_s() if cell in self._cells else 0.0
 
     def store(self, cell: str, reports: list[tuple[Filed, str]]) -> asyncio.Task[None]:
         """The task, which others share, ends once a majority of the cell's replicas have the reports.

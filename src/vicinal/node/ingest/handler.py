@@ -29,14 +29,12 @@ from vicinal.replication.clock import AgreedClock
 from vicinal.replication.store import Filed
 from vicinal.schema.upstream import GatewayStatus
 from vicinal.site.auth.tokens import Access
-from vicinal.site.cells import REPLICAS
 from vicinal.site.site import Site
 
 BEHIND_S_MAX = 30.0
 """A batch that claims to have been sent longer ago than this comes from a slow clock."""
 LIVE_WINDOWS = 2
-RETRIES_PER_S = 1000
-"""A gateway whose backlog is refused is told to wait so long that all together would ask this often."""
+RETRY_S = 1.0
 NOTICES_MAX = 8
 NOTICE_CHARACTERS_MAX = 300
 STATUS_MEMORY_S = 120.0
@@ -59,6 +57,15 @@ class _Submission:
     writes: dict[asyncio.Task[None], list[int]]
     """The places of the reports that each unfinished write holds."""
     detail: str = ""
+    retry_s: float = RETRY_S
+
+
+class _NoRoom(Unavailable):
+    """The rest of the batch is backlog too, so it is not even read."""
+
+    def __init__(self, retry_s: float) -> None:
+        super().__init__("live windows go first; send the backlog again later")
+        self.retry_s = retry_s
 
 
 class Ingest:
@@ -79,8 +86,6 @@ class Ingest:
         self._routes = routes
         self._registry = registry
         self.orders = orders
-        held = [cell for cell in site.newest.cells if forwarder.node in cell.replicas]
-        self._retry_s = max(sum(len(cell.gateways) for cell in held) / RETRIES_PER_S / REPLICAS, 1.0)
         self._statuses: dict[str, GatewayStatus] = {}
         self._outcomes = Counter(dict.fromkeys(Outcome, 0))
 
@@ -147,6 +152,9 @@ class Ingest:
             except InputError as error:
                 submission.outcomes[place] = Outcome.REFUSED
                 submission.detail = refusal = str(error)
+            except _NoRoom as error:
+                submission.detail, submission.retry_s = submission.detail or str(error), error.retry_s
+                break
             except Unavailable as error:
                 submission.detail = submission.detail or str(error)
         self._note(
@@ -163,7 +171,9 @@ class Ingest:
             self._answer(submission)
 
     def _answer(self, submission: _Submission) -> None:
-        submission.reply(*self._receipt(submission.batch, submission.outcomes, submission.detail))
+        submission.reply(
+            *self._receipt(submission.batch, submission.outcomes, submission.detail, submission.retry_s)
+        )
 
     def _dispatch(self, batch: Batch, body: bytes, now_s: float) -> list[asyncio.Task[None]]:
         """Raises `InputError` if the report can never be stored, and `Unavailable` if not now."""
@@ -174,8 +184,8 @@ class Ingest:
         age_s = now_s - timing.close_s(window)
         live = age_s < LIVE_WINDOWS * timing.window_s
         too_old = age_s > settings.lateness_days * 86_400
-        if not (live or too_old or all(map(forwarder.wants_backlog, route.owners))):
-            raise Unavailable("live windows go first; send the backlog again shortly")
+        if not (live or too_old) and (retry_s := max(map(forwarder.backlog_pause_s, route.owners))):
+            raise _NoRoom(retry_s)
         check_report(decoded, route.facts, timing, self._site.widest_kinds)
         if age_s < -SKEW_S_MAX:
             raise Unavailable("the report's window has not closed yet")
@@ -196,12 +206,14 @@ class Ingest:
         else:
             self._statuses.pop(batch.gateway, None)
 
-    def _receipt(self, batch: Batch, outcomes: list[Outcome], detail: str) -> tuple[int, bytes]:
+    def _receipt(
+        self, batch: Batch, outcomes: list[Outcome], detail: str, retry_s: float
+    ) -> tuple[int, bytes]:
         for each in outcomes:
             self._outcomes[each] += 1
-        status, retry_s = HTTPStatus.OK, 0.0
+        status, retry_s = HTTPStatus.OK, retry_s * (Outcome.RETRY in outcomes)
         if Outcome.RETRY in outcomes:
-            status, retry_s = HTTPStatus.SERVICE_UNAVAILABLE, self._retry_s
+            status = HTTPStatus.SERVICE_UNAVAILABLE
         elif Outcome.REFUSED in outcomes:
             status = HTTPStatus.UNPROCESSABLE_ENTITY
         now_s = self._clock.now_s(monotonic_s()) or 0.0

@@ -27,6 +27,8 @@ log = logging.getLogger(__name__)
 BACKLOG = 4096
 SLICE_S, SLICE_S_MAX = 0.006, 0.05
 """While work waits, a slice lasts twice as long as the rest of the loop took, within these limits."""
+ROUND_S = 0.3
+"""Reading keeps up if it gets through all the connections that wait within this."""
 HANDSHAKES_A_JOB = 32
 """OpenSSL lets go of the interpreter, so handshakes run on a thread, and can use a second core."""
 CROWD, CROWDED_MEMORY_S = 500, 2.0
@@ -309,10 +311,14 @@ class GatewayServer:
         return True
 
     def _answer_hellos(self) -> None:
-        """Only between rounds of reading. A handshake is wasted if the request after it is not served."""
+        """Only while reading keeps up. A handshake is wasted if the request after it is not served."""
         if len(self._hellos) > CROWD:
             self._crowded_s = monotonic()
-        while self._hellos and self._answering < 2 and not self._readable:
+        while (
+            self._hellos
+            and self._answering < 2
+            and (not self._readable or monotonic() < self._polled_s + ROUND_S)
+        ):
             streams = [self._hellos.pop() for _ in range(min(len(self._hellos), HANDSHAKES_A_JOB))]
             streams = list(filter(self._wrap, streams))
             self._answering, self._shook_s = self._answering + 1, monotonic()

@@ -28,6 +28,8 @@ STARVED_S = 60.0
 SHIFT_S = 0.6
 REST_S = 0.1
 """A pause after each shift, in which readers can confirm an hour that is being revised."""
+PRESSED_REST_S = 30.0
+"""The pause while live windows are short of time."""
 BUSY_S = TURN_S + 2 * SHIFT_S
 LANES = 4
 """Revisions in progress at once, so that one is built while others are voted on."""
@@ -90,7 +92,8 @@ class LateWork:
 
     async def _shift(self) -> bool:
         now_s = self._clock.now_s(monotonic_s())
-        if now_s is None:
+        pressed = self._seat.intake.crowded() or self._turns.behind()
+        if now_s is None or (pressed and monotonic_s() - self._progress_s < PRESSED_REST_S):
             return False
         first = max(self._trust.first, self._peers.trusted_from(), self._trust.floor(monotonic_s()))
         end = min(self._seat.timing.window_at(now_s), self._seat.end_window)
@@ -117,8 +120,7 @@ class LateWork:
         """The last two windows, then those with reports, the longest waiting first."""
         ahead = self._peers.ahead(self._able())
         behind_busy = any(peer.busy for peer in ahead.values())
-        intake = self._seat.intake
-        gather_s = STARVED_S if intake.crowded() else GATHER_S * math.sqrt(intake.cells)
+        gather_s = GATHER_S * math.sqrt(self._seat.intake.cells)
         patience_s = (STARVED_S if behind_busy else gather_s) + TURN_S * len(ahead)
         now_s = monotonic_s()
         self._failed = {window: at_s for window, at_s in self._failed.items() if now_s - at_s < TURN_S}

@@ -125,6 +125,10 @@ class Turns:
             return True
         return current - 1 in self.live and into_s < min(RUSH_AFTER_S, timing.window_s / 2)
 
+    def behind(self) -> bool:
+        """Whether a window has lately gone without the reports that were still on their way."""
+        return self.age_s(self._cut_short) < BEHIND_S + LIVE_S
+
     def age_s(self, window: int) -> float:
         """How long ago the window closed."""
         return (self._clock.now_s(monotonic_s()) or 0.0) - self._seat.timing.close_s(window)
