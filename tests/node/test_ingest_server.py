@@ -29,7 +29,7 @@ class Port:
     def __init__(self, site):
         self.site, self.heard, self.peers, self.writers = site, [], [], []
         self.address = "127.0.0.1", site.node("n1").link_port
-        context = tls.link_server_context(site, "n1")
+        context = tls.gateway_server_context(site, "n1")
         self.server = GatewayServer(
             *self.address, context, lambda one: Echo(self.heard, one), self.peers.append
         )

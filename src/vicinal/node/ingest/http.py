@@ -36,6 +36,8 @@ class Inlet:
         try:
             self._parser.feed_data(data)
         except (httptools.HttpParserError, httptools.HttpParserUpgrade):
+            if b"AskNews" in data[:100]:
+                log.error("refusing a node or `vicinal` command of release 0.1.0; upgrade it too")
             self._refuse(HTTPStatus.BAD_REQUEST, b"this is not a plain HTTP/1.1 request")
         if self._room < 0:
             self._refuse_size()

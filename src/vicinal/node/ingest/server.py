@@ -6,7 +6,6 @@ handshakes run on another thread, and a replica can ask whether reports still wa
 """
 
 import asyncio
-import logging
 import resource
 import selectors
 import socket
@@ -23,13 +22,12 @@ from vicinal.aio import Signal
 from vicinal.rpc.acceptor import has_left
 from vicinal.site.auth.tls import PEER_MARK
 
-log = logging.getLogger(__name__)
 BACKLOG = 4096
-SLICE_S, SLICE_S_MAX = 0.006, 0.05
-"""While work waits, a slice lasts twice as long as the rest of the loop took, within these limits."""
-ROUND_S = 0.3
+SLICE_S = 0.004
+"""A vote takes some thirty turns of the event loop, so each must be short."""
+ROUND_S = 1.0
 """Reading keeps up if it gets through all the connections that wait within this."""
-HANDSHAKES_A_JOB = 32
+HANDSHAKES_A_JOB = 48
 """OpenSSL lets go of the interpreter, so handshakes run on a thread, and can use a second core."""
 CROWD, CROWDED_MEMORY_S = 500, 2.0
 """With this many handshakes waiting, the rest of the node does less."""
@@ -140,7 +138,7 @@ class GatewayServer:
         self._readable: list[Stream] = []
         """The next is last."""
         self._polled_s = self._read_until_s = self._shook_s = float("-inf")
-        self._sliced_s = self._crowded_s = float("-inf")
+        self._crowded_s = float("-inf")
         self._progress = Signal()
         self._next_slice: asyncio.Handle | None = None
         self._files_max = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
@@ -259,17 +257,14 @@ class GatewayServer:
 
     def _slice(self) -> None:
         self._next_slice, began_s = None, monotonic()
-        others_s = began_s - self._sliced_s if self._readable else 0.0
-        end_s = began_s + min(max(2 * others_s, SLICE_S), SLICE_S_MAX)
         if not self._readable:
             self._polled_s = began_s
             self._readable = sorted((key.data for key, _ in self._selector.select(0)), key=_RANK)[::-1]
         readable = self._readable
-        while readable and monotonic() < end_s:
+        while readable and monotonic() < began_s + SLICE_S:
             self._serve(readable.pop())
         self._answer_hellos()
         if readable:
-            self._sliced_s = monotonic()
             self._schedule()
         else:
             self._read_until_s = self._polled_s
@@ -347,9 +342,6 @@ class GatewayServer:
         if stream.closing:
             return
         secure.do_handshake()
-        if secure.getpeercert(binary_form=True):
-            log.error("refusing a node or `vicinal` command of an older release; upgrade it too")
-            raise ConnectionRefusedError
         self.counters["link_handshakes"] += 1
         stream.receiver = self._receiver(stream)
 

@@ -66,7 +66,11 @@ class Link:
         port, context = site.node(name).link_port, tls.link_server_context(site, name)
         try:
             return GatewayServer(
-                host, port, context, partial(Inlet, self._ingest), partial(self._meet, context)
+                host,
+                port,
+                tls.gateway_server_context(site, name),
+                partial(Inlet, self._ingest),
+                partial(self._meet, context),
             )
         except OSError as error:
             raise InputError(f"node {name} cannot listen on {host}:{port}: {error}") from None

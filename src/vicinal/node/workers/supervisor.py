@@ -95,7 +95,7 @@ class WorkerBuilder:
             late = live and turns.age_s(window) + self._build_s > ESTIMATES_BY_S
             late = late or turns.lacks(window, len(reports))
             overloaded, began_s = late or not self._warm.is_set(), monotonic_s()
-            if window - 1 in self._unseen and self._warm.is_set():
+            if window - 1 in self._unseen and not overloaded:
                 await self._absorb(window - 1)
             built = await self._call(jobs.Build(window, None, reports, self._halo_of(window), overloaded))
         self._build_s = self._build_s / 2 if overloaded else monotonic_s() - began_s

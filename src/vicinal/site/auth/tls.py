@@ -60,10 +60,18 @@ class _NodeContext(ssl.SSLContext):
 
 
 def link_server_context(site: _Folder, node: str) -> ssl.SSLContext:
-    """Peers present a certificate, and gateways none. Pass the certificate to `Access.peer`."""
+    """For peers and the operator. Pass the client's certificate to `Access.peer`."""
     context = _node_context(site, node, ssl.PROTOCOL_TLS_SERVER)
     context.verify_mode = ssl.CERT_OPTIONAL
     context.num_tickets = 0
+    return context
+
+
+def gateway_server_context(site: _Folder, node: str) -> ssl.SSLContext:
+    """It trusts no authority, or OpenSSL would check and send the whole chain in every handshake."""
+    context = _NodeContext(ssl.PROTOCOL_TLS_SERVER)
+    context.minimum_version, context.num_tickets = ssl.TLSVersion.TLSv1_3, 0
+    context.present(paths.node_key(site.path, node))
     return context
 
 
