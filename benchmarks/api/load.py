@@ -143,16 +143,16 @@ def main():
         parser.add_argument(f"--{name}", type=float, default=default)
     parser.add_argument("--nodes", type=int, default=3, help="how many to read from")
     options = parser.parse_args()
-    shares = [
-        (rate / count, new)
-        for rate, new, most in ((options.kept, False, 4000), (options.new, True, 600))
-        for count in [int(-(-rate // most))]
-        for _ in range(count)
-    ]
     everywhere = os.sched_getaffinity(0)
     os.sched_setaffinity(
         0, everywhere - set(processes_of(options.site)["n1"][0].cpu_affinity()) or everywhere
     )
+    shares = [
+        (rate / count, new)
+        for rate, new, most in ((options.kept, False, 4000), (options.new, True, 600))
+        for count in [min(int(-(-rate // most)), len(os.sched_getaffinity(0)))]
+        for _ in range(count)
+    ]
     start_s = time.time() + 4
     with ProcessPoolExecutor(len(shares) or 1) as pool:
         runs = [

@@ -15,13 +15,16 @@ from collections.abc import Callable
 from contextlib import suppress
 from itertools import islice
 
-BACKLOG = 2048
+BACKLOG = 512
+"""The kernel's queue is oldest first, so it must be short. What overflows it costs this process nothing."""
 WAITING_MAX = 4096
 WAIT_S = 5.0
 """Waiting costs nothing, so a burst that the node can get through is not refused."""
 SHAKING_MAX = 1024
 HANDSHAKE_S = 10.0
-ACCEPTS_A_TURN = 12
+ACCEPTS_A_TURN = 64
+REFUSALS_A_TURN = 8
+"""Once the queue is full, each connection that is accepted pushes one out."""
 HANDSHAKES_A_TURN = 2
 HANDSHAKES_PER_S_MIN = 100
 """When turns are long, each takes up more, so that open connections cannot shut out new ones."""
@@ -81,7 +84,7 @@ class Acceptor:
 
     def _accept(self, listening: socket.socket) -> None:
         now_s = self._loop.time()
-        for _ in range(ACCEPTS_A_TURN):
+        for _ in range(min(max(WAITING_MAX - len(self._waiting), REFUSALS_A_TURN), ACCEPTS_A_TURN)):
             try:
                 self._waiting.append((listening.accept()[0], now_s))
             except OSError as error:
@@ -96,7 +99,7 @@ class Acceptor:
         waiting, now_s = self._waiting, self._loop.time()
         while waiting and (len(waiting) > WAITING_MAX or waiting[0][1] < now_s - WAIT_S):
             self._refuse(waiting.popleft()[0])
-        room = HANDSHAKES_A_TURN + min(int((now_s - last_s) * HANDSHAKES_PER_S_MIN), ACCEPTS_A_TURN)
+        room = HANDSHAKES_A_TURN + min(int((now_s - last_s) * HANDSHAKES_PER_S_MIN), REFUSALS_A_TURN)
         while waiting and room:
             client = waiting.pop()[0]
             if self._context and has_left(client):
