@@ -6,7 +6,7 @@ import time
 from vicinal.chaos import fault_shim
 from vicinal.chaos.cluster import FEW, MOST, SIDES, between
 from vicinal.chaos.faults import helpers
-from vicinal.chaos.history import Fault
+from vicinal.chaos.history import Fault, load_joined
 from vicinal.chaos.nemesis import CLOCK_ERRORS_S, Nemesis
 from vicinal.live.schedule import sleep_until
 
@@ -67,7 +67,9 @@ def clocks_leap(s: Nemesis) -> Fault:
     for node in cluster.nodes if restarted else ():
         cluster.restart_node(node)
     note = f"by {error_s:+} s, {'restarted' if restarted else 'running'}"
-    fault = s.last(cluster.nodes, at_least_s=s.window_s + 12, majority=False, began_s=began_s, note=note)
+    # Gateways reach the nodes that were added during the run without a proxy.
+    facts = {"majority": False, "may_acknowledge": bool(load_joined(cluster.records)), "began_s": began_s}
+    fault = s.last(cluster.nodes, at_least_s=s.window_s + 12, note=note, **facts)
     for node in cluster.nodes:
         cluster.dials[node][fault_shim.CLOCK_S] = 0
     cluster.network.heal(reset=True)
