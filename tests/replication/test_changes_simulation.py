@@ -1,10 +1,10 @@
 import pytest
 
 from verification.simulation.changes.mutants import MUTANTS
-from verification.simulation.changes.run import run
+from verification.simulation.changes.run import BLACKOUT_EVERY, run
 
-# Seeds that last caught the rarer mutants. If the protocol's timing changes, the search goes on from zero.
-LIKELY_SEEDS = {"an edit takes seals": [32], "a recut takes no seals": [51]}
+# The rarer mutants are looked for here first: among the blackouts, or where one was last caught.
+LIKELY_SEEDS = {"an edit takes fences": range(0, 400, BLACKOUT_EVERY), "a recut takes no fences": [51]}
 
 
 @pytest.mark.parametrize("first", [0, 12])

@@ -85,17 +85,7 @@ class Host:
     async def call(self, peer, cell, request, timeout_s):
         if self.replica is None or self.store.crashed:
             raise Unavailable("crashed")
-        reply = asyncio.get_running_loop().create_future()
-        target = self.world.hosts[peer]
-        self.world.send(self, target, request, lambda: target.receive(self, request, reply))
-        try:
-            async with asyncio.timeout(timeout_s):
-                answer = await reply
-        except TimeoutError:
-            raise Unavailable("timed out") from None
-        if isinstance(answer, Unavailable):
-            raise answer
-        return answer
+        return await self.world.exchange(self, peer, request, request, timeout_s)
 
     def receive(self, caller, request, reply):
         def answer(message, held_s=0.0):
@@ -148,6 +138,19 @@ class World:
         for _ in range(1 + (random.random() < self.repeat)):
             delay_s = held_s + source.thaw_s() + random.expovariate(1 / self.delay_s.get(kind, 0.002))
             asyncio.get_running_loop().call_later(delay_s, arrive)
+
+    async def exchange(self, source, peer, request, envelope, timeout_s):
+        """The peer receives the `envelope`. Faults go by the type of the `request` in it."""
+        reply, target = asyncio.get_running_loop().create_future(), self.hosts[peer]
+        self.send(source, target, request, lambda: target.receive(source, envelope, reply))
+        try:
+            async with asyncio.timeout(timeout_s):
+                answer = await reply
+        except TimeoutError:
+            raise Unavailable("timed out") from None
+        if isinstance(answer, Unavailable):
+            raise answer
+        return answer
 
     def on_commit(self, value):
         self.judge.commit(value, true_s())

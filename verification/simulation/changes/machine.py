@@ -152,16 +152,7 @@ class Machine:
         routed = ToCell(
             cell, request, len(self.site.plans), self.site.newest.number, self.registry.edit_in_use
         )
-        reply, target = asyncio.get_running_loop().create_future(), self.world.hosts[peer]
-        self.world.send(self, target, request, lambda: target.receive(self, routed, reply))
-        try:
-            async with asyncio.timeout(timeout_s):
-                answer = await reply
-        except TimeoutError:
-            raise Unavailable("timed out") from None
-        if isinstance(answer, Unavailable):
-            raise answer
-        return answer
+        return await self.world.exchange(self, peer, request, routed, timeout_s)
 
     def receive(self, caller, routed, reply):
         def answer(message):
