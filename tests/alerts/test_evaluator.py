@@ -6,7 +6,19 @@ import pytest
 from msgspec.structs import replace as edit
 from scipy.special import ndtr
 
-from tests.alerts.town import HEAT, NORTH, START, UNKNOWN, WARY, Cell, broken, events, open_alerts, town
+from tests.alerts.town import (
+    HEAT,
+    NORTH,
+    START,
+    UNKNOWN,
+    WARY,
+    Cell,
+    broken,
+    events,
+    open_alerts,
+    summary_of,
+    town,
+)
 from vicinal.alerts.evaluator import Evaluator
 from vicinal.alerts.state import Level, Verdict, decode
 from vicinal.core.errors import Damaged
@@ -210,6 +222,23 @@ def test_sensors_that_send_every_five_minutes_are_not_dark_and_smoke_is_told(tog
     assert smoke[7].tracks[0].alert and set(open_alerts(smoke[-1])) == {("smoke", "north")}
     assert not list(run(90, 12))[-1].tracks[0].alert
     assert DARK in open_alerts(cell.run(6, **UNKNOWN))
+
+
+@pytest.mark.parametrize(("observed", "windows"), [(1.0, 6), (0.025, 90)])
+def test_a_district_that_has_never_reported_is_given_the_time_that_the_others_need(observed, windows):
+    cell = Cell()
+
+    def run():
+        south = summary_of(cell.layout, cell.window, observed=observed, reporting=True)
+        summary = summary_of(cell.layout, cell.window, only="north", **UNKNOWN)
+        for ours, theirs in (
+            (summary.districts.count, south.districts.count),
+            (summary.heard.sensors, south.heard.sensors),
+        ):
+            ours[ours > 0] = theirs[ours > 0]
+        return cell.commit(replace(summary, alerts=cell.evaluator.decide(summary)))
+
+    assert [bool(run().tracks) for _ in range(windows)] == [False] * (windows - 1) + [True]
 
 
 def test_with_five_minute_windows_the_first_smoky_one_alerts():

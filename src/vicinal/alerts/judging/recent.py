@@ -40,14 +40,14 @@ class Sight:
 
     lacking: Bools
     """For each watched row."""
+    dark: Bools
+    bright: Bools
+    """For each district: whether it has been out of sight for a minute, and whether in sight for one."""
     unread: Ints
     """For each watched row, how many windows have passed since one had a reading."""
     simulated: Bools
     real: Bools
-    """For each watched row, what its last reading was. A row that has had none is neither."""
-    dark: Bools
-    bright: Bools
-    """For each district: whether it has been out of sight for a minute, and whether in sight for one."""
+    """For each watched row, what its last reading was. With none, it goes by the rest of the cell."""
     fed: Bools
     """For each district: whether its recent readings were made up, or if it has none, any of the cell's."""
 
@@ -57,7 +57,9 @@ class Recent:
 
     def __init__(self, judge: Judge, length: int) -> None:
         self.length = length
-        self._layout = layout = judge.layout
+        layout = judge.layout
+        self._dark_after, self._lag = windows_in(layout, DARK_AFTER_S), windows_in(layout, LAG_S)
+        self._cadence = max(windows_in(layout, CADENCE_S_MAX), 3)
         self._names = names = judge.sampler.districts
         place = {layout.city.district_index[name]: i for i, name in enumerate(names)}
         self._row_district = np.array([place[d] for d in layout.total_district[judge.rows].tolist()], int)
@@ -103,40 +105,44 @@ class Recent:
 
     def sight(self, window: int, sample: Sample) -> Sight:
         """Silence is counted in windows that were noted, so that a gap alone makes nothing dark."""
-        layout = self._layout
-        dark_after, cadence, lag = (windows_in(layout, s) for s in (DARK_AFTER_S, CADENCE_S_MAX, LAG_S))
-        cadence = max(cadence, 3)
-        slots, noted = self._back(window, cadence)
+        slots, noted = self._back(window, self._cadence)
         rows = np.vstack([_row_flags(sample), self._rows[slots[noted]]])
         districts = np.vstack([_district_flags(sample), self._districts[slots[noted]]])
-        silent = _since(districts, districts & Saw.READINGS.value > 0)
-        dark = silent >= dark_after
-        # The newest windows may still be on their way, so sight is judged a little before them.
-        lately = slice(lag - 1, lag - 1 + dark_after)
-        bright = (districts[lately] & Saw.READINGS.value > 0).all(0) & (silent < lag)
-        # A row whose sensors are slow may go a long while between values.
-        rapid, heard, sighted = (rows & Saw.RAPID.value).any(0), Saw.SEEN | Saw.READINGS, Saw.SEEN | Saw.IDLE
-        patience = np.where(rapid, dark_after, cadence)
-        unseen, unheard = (
-            _since(rows, rows & Saw.SEEN.value > 0),
-            _since(rows, rows & heard.value == heard.value),
-        )
-        lacking = (silent[self._row_district] >= lag) | (2 * unheard >= patience)
-        dark[self._row_district[unseen >= patience]] = True
-        # A site's first window began before its gateways did.
-        dark &= noted.any()
-        patchy = rapid & ~(rows[lately] & sighted.value > 0).all(0)
-        bright[self._row_district[patchy | (2 * unseen >= patience)]] = False
-        read = rows & Saw.READINGS.value > 0
-        last = read.argmax(0)
-        made_up = rows[last, np.arange(len(last))] & Saw.SIMULATED.value > 0
-        known = read.any(0)
-        simulated = np.where(known, made_up, (districts & Saw.SIMULATED.value).any())
-        fed = np.asarray((districts & Saw.SIMULATED.value).any(0))
-        fed |= fed.any() & ~(districts & Saw.READINGS.value).any(0)
+        read, reported = _has(rows, Saw.READINGS), _has(districts, Saw.READINGS)
+        last, known = read.argmax(0), read.any(0)
+        made_up = _has(rows[last, np.arange(len(last))], Saw.SIMULATED)
+        fed = np.asarray(_has(districts, Saw.SIMULATED).any(0))
         return Sight(
-            lacking, np.where(known, last, self.length), simulated, known & ~made_up, dark, bright, fed
+            *self._visibility(rows, districts),
+            unread=np.where(known, last, self.length),
+            simulated=np.where(known, made_up, fed.any()),
+            real=known & ~made_up,
+            fed=np.where(reported.any(0), fed, fed.any()),
         )
+
+    def _visibility(self, rows: Ints, districts: Ints) -> tuple[Bools, Bools, Bools]:
+        """`Sight.lacking`, `dark` and `bright`, from flags that go back from the present window."""
+        minute, lag, district_of = self._dark_after, self._lag, self._row_district
+        reported, seen = _has(districts, Saw.READINGS), _has(rows, Saw.SEEN)
+        rapid = _has(rows, Saw.RAPID).any(0)
+        patience = np.where(rapid, minute, self._cadence)
+        silent, unseen = _since(districts, reported), _since(rows, seen)
+        lacking = (silent[district_of] >= lag) | (
+            2 * _since(rows, seen & _has(rows, Saw.READINGS)) >= patience
+        )
+
+        # Where only slow sensors have been heard so far, a district may not have had its turn yet.
+        awaited = ~reported.any(0) & (_has(rows, Saw.READINGS).any() and not rapid.any())
+        dark = silent >= np.where(awaited, self._cadence, minute)
+        dark[district_of[unseen >= patience]] = True
+        dark &= len(rows) > 1  # A site's first window began before its gateways did.
+
+        # The newest windows may still be on their way, so sight is judged a little before them.
+        lately = slice(lag - 1, lag - 1 + minute)
+        bright = reported[lately].all(0) & (silent < lag)
+        patchy = rapid & ~_has(rows[lately], Saw.SEEN | Saw.IDLE).all(0)
+        bright[district_of[patchy | (2 * unseen >= patience)]] = False
+        return lacking, dark, bright
 
     def _back(self, window: int, count: int) -> tuple[Ints, Bools]:
         windows = np.arange(window - 1, window - 1 - count, -1)
@@ -170,6 +176,10 @@ def _district_flags(sample: Sample) -> Ints:
         Saw.NOTED.value + Saw.READINGS.value * sample.reported + Saw.SIMULATED.value * sample.any_simulated
     )
     return np.asarray(flags, np.uint8)
+
+
+def _has(flags: Ints, any_of: Saw) -> Bools:
+    return flags & any_of.value > 0
 
 
 def _since(flags: Ints, found: Bools) -> Ints:
