@@ -413,6 +413,14 @@ def test_an_alert_may_open_a_window_later_only_if_its_hold_had_a_gap(gap, promis
     assert broken(record) == promises
 
 
+def test_a_gateway_that_was_silent_until_the_close_need_not_be_awaited():
+    record = faultless()
+    record.sent = [replace(each, posted_s=CLOSE_S + 0.1) for each in record.sent if each.window <= WINDOW] + [
+        each for each in record.sent if each.window > WINDOW
+    ]
+    assert broken(record) == set()
+
+
 def test_sensors_may_be_estimated_while_their_gateways_are_stranded():
     record = faultless()
     estimates_a_prompt_gateway(record)

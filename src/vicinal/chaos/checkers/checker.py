@@ -200,7 +200,7 @@ class _Results:
             sums[window - first + 1] = sums[window - first] + np.array(expected)[:, watched]
             at = np.searchsorted(small["start_s"], [timing.start_s(window), timing.close_s(window)])
             self._check_window(window, [small[at[0] : at[1]], *wholes], expected)
-            self._count_missed(window, wholes, sent[window])
+            self._count_missed(window, wholes, sent[window], sent[window - 1])
         self._check_spans(spans, columns, sums, first)
         self._check_deliveries()
         return self._held
@@ -212,9 +212,11 @@ class _Results:
         self._findings.evidence["windows under an edited list"] += lacks
         return lacks
 
-    def _count_missed(self, window: int, wholes: list[Rows], sent: Sequence[Sent]) -> None:
+    def _count_missed(
+        self, window: int, wholes: list[Rows], sent: Sequence[Sent], before: Sequence[Sent]
+    ) -> None:
         """A prompt gateway's sensor has a second version only if its first lacked the report."""
-        city, names = self._history.city, prompt_gateways(sent, self._timing.close_s(window))
+        city, names = self._history.city, prompt_gateways(sent, before, self._timing.close_s(window))
         if wholes and names:
             prompt = np.flatnonzero(np.isin(city.gateway, [city.gateway_index[name] for name in names]))
             revised = wholes[-1]["thing"][wholes[-1]["version"] > 1]

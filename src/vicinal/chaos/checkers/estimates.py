@@ -13,17 +13,15 @@ NEEDLESS_SHARE_MAX = 0.001
 SLOW_KINDS = {"slow-node", "slow-disk", "slow-links"}
 
 
-def prompt_gateways(sent: Sequence[Sent], close_s: float) -> list[str]:
-    """Those that made one report of the window, and sent it at once."""
+def prompt_gateways(sent: Sequence[Sent], before: Sequence[Sent], close_s: float) -> list[str]:
+    """Those that made one report of the window, and sent it at once.
+
+    Each must have sent that of the window `before` by then too. Nodes do not wait for a silent gateway.
+    """
     reports = Counter(each.gateway for each in sent)
-    return [
-        each.gateway
-        for each in sent
-        if reports[each.gateway] == 1
-        and each.vouched
-        and each.posted_s
-        and each.posted_s < close_s + PROMPT_S
-    ]
+    awake = {each.gateway for each in before if each.posted_s and each.posted_s < close_s}
+    prompt = (e.gateway for e in sent if e.vouched and e.posted_s and e.posted_s < close_s + PROMPT_S)
+    return [gateway for gateway in prompt if reports[gateway] == 1 and gateway in awake]
 
 
 def live_sensors_are_heard(missed: Mapping[int, tuple[int, int]], times: Times, findings: Findings) -> None:
