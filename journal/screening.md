@@ -25,17 +25,17 @@ silent gave 56.8 for a true 61.0; forgetting the minute before gave 61.0 to 61.2
 
 ## From the sketch to the product
 
-`benchmarks/screening` has other faults than that study, so only these two columns compare. Seeds 100 to 107 were not
-tuned on.
+`benchmarks/screening` has other faults than that study, so only these columns compare. Seeds 100 to 107 were not tuned
+on. That of 0.1.0 is its central screen alone, without its gateways' flags.
 
-| Missed / false flags, % | The sketch | The product |
-|---|---|---|
-| PM2.5 | 35 / 0.143 | 22 / 0.033 |
-| Temperature | 32 / 0.112 | 19 / 0.016 |
-| Noise | 66 / 0.055 | 51 / 0.012 |
-| Frozen PM2.5 sensors missed | 97 | 13 |
-| Flags in 1.17 million real readings | 40 | 53 |
-| ms a window, 40,000 sensors | 11.7 | 11.4, with the memory's update |
+| Missed / false flags, % | 0.1.0 | The sketch | The product |
+|---|---|---|---|
+| PM2.5 | 67 / 0.000 | 35 / 0.143 | 22 / 0.033 |
+| Temperature | 61 / 0.000 | 32 / 0.112 | 19 / 0.016 |
+| Noise | 67 / 0.004 | 66 / 0.055 | 51 / 0.012 |
+| Frozen PM2.5 sensors missed | 12 | 97 | 13 |
+| Flags in 1.17 million real readings | 77 | 40 | 53 |
+| ms a window, 40,000 sensors | | 11.7 | 10 to 14, with the memory's update |
 
 Of the 53, 51 are in the Intel lab. Every onset that I looked at there but one is a sensor falling from about 22 °C to
 near zero. The changes, with figures from seeds 0 to 3:
