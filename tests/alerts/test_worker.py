@@ -3,13 +3,15 @@
 import asyncio
 from types import SimpleNamespace
 
-from tests.alerts.site import add_plan
+from tests.alerts.site import add_plan, make_site, replan
 from tests.alerts.town import open_alerts, town
 from tests.publisher.town import WINDOW, make_publisher, make_readings, reports
 from tests.site.cities import grid_city
+from vicinal.alerts.evaluator import Evaluator
 from vicinal.alerts.state import decode
 from vicinal.core.rules import DEFAULT_RULES
 from vicinal.core.timing import Timing
+from vicinal.node.alerting.disk import LocalHistory
 from vicinal.node.messages import worker as jobs
 from vicinal.node.rpc.peers import Inheritance
 from vicinal.node.workers.handover import InheritingBuilder
@@ -95,3 +97,26 @@ def test_a_new_cells_worker_asks_again_for_a_window_that_its_forebear_decides_la
     store = asyncio.run(SqliteStore.open(tmp_path / "data", new.id))
     asyncio.run(store.close())
     asyncio.run(story())
+
+
+def test_late_data_for_an_earlier_cell_on_other_nodes_is_corrected(tmp_path):
+    site, cells = make_site(tmp_path)
+    [(name, old)] = cells.items()
+    old.run(35, mean=30, sd=9, observed=0.5)
+    site, new = replan(site, cells, ("north", "south"))
+    history = LocalHistory(site, list(cells)[1], tmp_path / "empty")
+    new.evaluator = Evaluator(new.layout, new.rules, history)
+
+    def hand_over():
+        for summary in old.summaries.values():
+            history.hand_over(name, summary)
+            new.evaluator.note(summary, old.layout)
+
+    hand_over()
+    new.run(5)
+    old.revise(old.window - 3, mean=40)
+    hand_over()
+    new.run(5)
+    assert [(link.record.first, link.record.now.label) for link in new.records()] == [
+        (old.window - 3, "over")
+    ]

@@ -25,18 +25,27 @@ def _readable(archive: Archive, first: int, end: int) -> Iterator[Summary]:
 
 
 class LocalHistory:
-    """A cell's `alerts.history.History`. Earlier cells that this node did not hold read as empty."""
+    """A cell's `alerts.history.History`. Of an earlier cell on other nodes, it has what was handed over."""
 
     def __init__(self, site: Site, cell: str, data_dir: Path) -> None:
         stays = stays_by_cell(site)
         self.site_id, self.first_window = site.id, site.span(cell)[0]
         self.since = {stay.district: stay.first for stay in stays[cell]}
         self._site, self._cell = site, cell
+        self._handed: dict[tuple[int, str], Summary] = {}
         self._archives = {
             other: Archive(data_dir, other)
             for other, theirs in stays.items()
             if other == cell or (site.span(other)[1] <= self.first_window and set(theirs) & set(stays[cell]))
         }
+
+    def hand_over(self, cell: str, summary: Summary) -> None:
+        """Keeps an earlier cell's summary, unless that window is on this disk."""
+        with suppress(VicinalError):
+            if cell in self._archives and not self._archives[cell].serials(
+                summary.window, summary.window + 1
+            ):
+                self._handed[summary.window, cell] = summary
 
     def summaries(self, first: int, end: int) -> Iterator[tuple[Summary, Layout]]:
         for start in range(max(first, 0), end, SPAN):
@@ -45,12 +54,16 @@ class LocalHistory:
                 for cell, archive in self._over(start, min(start + SPAN, end))
                 for summary in _readable(archive, start, min(start + SPAN, end))
             ]
+            found += self._handed_over(start, min(start + SPAN, end))
             for summary, cell in sorted(found, key=lambda each: each[0].window):
                 with suppress(VicinalError):
                     yield summary, self._site.layout(cell, summary.configuration)
 
     def serials(self, first: int, end: int) -> dict[int, int]:
-        return self._summed(first, end, lambda archive: archive.serials(first, end))
+        serials = self._summed(first, end, lambda archive: archive.serials(first, end))
+        for summary, _ in self._handed_over(first, end):
+            serials[summary.window] = serials.get(summary.window, 0) + int(summary.districts.version.sum())
+        return serials
 
     def digests(self) -> dict[int, int]:
         """Earlier cells are left out once no late data can reach them."""
@@ -68,6 +81,9 @@ class LocalHistory:
     def close(self) -> None:
         for archive in self._archives.values():
             archive.close()
+
+    def _handed_over(self, first: int, end: int) -> list[tuple[Summary, str]]:
+        return [(summary, cell) for (window, cell), summary in self._handed.items() if first <= window < end]
 
     def _over(self, first: int, end: int) -> list[tuple[str, Archive]]:
         spans = {cell: self._site.span(cell) for cell in self._archives}

@@ -30,6 +30,8 @@ PAGE_S = 2.0
 HEDGE_S = 0.3
 POLL_SHARE = 0.1
 """Of a window."""
+LATE_POLL_WINDOWS = 6
+"""How often a cell on other nodes is asked for its revisions, so that they are corrected."""
 
 Ask = Callable[[str, str, AskInheritance, float], Awaitable[Any]]
 
@@ -106,12 +108,22 @@ class InheritingBuilder:
             if not owed or replica.ledger.newest_window >= begins + self.worker.history_windows:
                 break
             await asyncio.sleep(self._window_s * (POLL_SHARE if replica.ledger.newest_window < 0 else 1))
+        await self._follow_late_changes(forebears, replica)
+        await asyncio.Event().wait()
+
+    async def _follow_late_changes(self, forebears: dict[str, int], replica: Replica) -> None:
+        """`forebears` has the oldest window that is wanted of each. The alerts read those on this disk."""
+        site, begins = self._site, replica.seat.first_window
         # A window below those that they have given may be decided late, and may have moved the alerts on.
         while forebears and replica.ledger.newest_window < begins + LOOK_BACK_WINDOWS:
             await asyncio.sleep(self._window_s)
             for cell, oldest in forebears.items():
                 await self._recall(site.cell(cell), max(begins - LOOK_BACK_WINDOWS, oldest), replica)
-        await asyncio.Event().wait()
+        remote = [cell for cell in map(site.cell, forebears) if replica.seat.node not in cell.replicas]
+        while remote and replica.ledger.newest_window < begins + self.worker.history_windows:
+            await asyncio.sleep(self._window_s * LATE_POLL_WINDOWS)
+            for earlier in remote:
+                await self._recall(earlier, forebears[earlier.id], replica)
 
     async def _recall(self, cell: Cell, first: int, replica: Replica) -> int:
         """Returns the first window that the cell still owes."""

@@ -131,6 +131,7 @@ class CellState:
 
     def _inherit(self, cell: str, summaries: list[bytes], snapshot: bytes | None) -> None:
         for summary in map(codec.decode_summary, summaries):
+            self._history.hand_over(cell, summary)
             self._publisher.inherit(summary, self._site.layout(cell, summary.configuration))
         if snapshot:
             self._publisher.restore(snapshot)
