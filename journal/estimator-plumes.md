@@ -1,0 +1,97 @@
+# Candidate plumes in place of fitted widths
+
+**Problem.** The bounds of 0.1.0 held, but on independent cities they scored 0.8 to 1.4 times what plain inverse distance does, though the
+means were far better. Its `widths.json` left room in every outage for one fire at the worst place for each result. In a calm outage that
+room was most of the bound. The targets were 0.62 of its district score and 0.76 of its sensors', with coverage first.
+
+Scores are 95% interval scores with unknowns charged, as geometric means over runs and kinds. A run *holds* if it is within 2 points at
+0.8, 0.9, 0.95 and 0.99: *pooled* over all its estimates, or for *each* kind and scope.
+
+## The first sketches
+
+270 real replays on three generators, 100 with fires. Scores are over 0.1.0's.
+
+| Bounds | District | Sensor | Pooled | Each, of 170 calm | Each, of 100 fires |
+|---|---|---|---|---|---|
+| 0.1.0 | 1 | 1 | 269 | 170 | 97 |
+| Slack, a rim term and a fixed hazard | 0.64 | 0.71 | 241 | 144 | 35 |
+| 256 plumes weighed by the rim, with a third of the caution | 0.51 | 0.60 | 256 | 159 | 53 |
+| The same at full caution (the *sketch*) | 0.64 | 0.76 | 269 | 167 | 80 |
+
+The second row looked good offline on one generator and failed in replays. No gain came from more hold-out districts, shrinking to the
+sensors' quantiles, a range fitted beside the hole, or conformal hold-outs. Our own variances, scaled with hindsight, score 0.33.
+
+## Fitting the constants
+
+Bounds do not feed back into the model. So the error, the deviation, the hold-out quantiles, the plume terms and a dozen features were
+saved for up to 600 sensors' and 320 districts' results of each channel in 1,110 runs (seeds from 800000, 390 with fires). The constants of
+`intervals/inflation.py` were then found by gradient descent, on the mean log score plus a price for each run that misses, and rounded.
+The scripts were not kept. Scores in this section are over the sketch's, and are in sample. Some rows are of an earlier set of 675 runs.
+
+| Tried | Result |
+|---|---|
+| A low price on misses | 0.58 for districts and 0.68 for sensors, but 15% of calm runs and two thirds of fires missed |
+| No room for a source at all | 0.82 and 0.78, against 0.95 and 0.94 with it, and half or more of the fires inside the hole missed |
+| Wind from PM2.5 alone, since cloud shadows mislead temperature's | No change (0.766 against 0.763) |
+| A quarter of the plumes in any direction; no wind at all | 0.755; 0.770. Knowing the wind is worth 1 to 2% to the room |
+| Likelihoods tempered by 1 or 0.2, weaker sources, fewer that pool | Along the same trade of score for misses |
+| Twelve features on the slack | 1 to 5%. Kept: depth, surprise above 1, and the size of the estimated change |
+| The hazard times the dark districts^−0.75 | Kept. Pooled district misses fell from 15 to 9, and the score by 2% (with three other features) |
+| Less hazard in holes at the city's edge | A gain in the fit. Dropped: it only learned that our generators light no fires there |
+| One concave hazard for all kinds | The same as a gain for each transform, which is simpler |
+
+I expected better knowledge to reach 0.5. The frontier is flat instead. A district's error lasts for a whole outage, so a run is about one
+draw, and holding in 99% of runs takes 2.6 deviations or more at any confidence. That, and not the fire, is most of the width. What is left
+is the means, whose district errors are 11 to 21% over an oracle's. Learning the city's own rate of fires was not built: a run's
+history holds no fire, so it would only lower the dial. `source` is a site setting instead.
+
+One calm run in 1,110 broke the pooled promise under every rule tried. A front entered a dark edge of the city from outside, and the
+district's temperature was 30 deviations off before any live sensor moved.
+
+## Campaigns
+
+330 real replays each, 230 calm and 100 with fires, beside 0.1.0 on the same seeds.
+
+| Estimator | Seeds from | District | Sensor | Pooled | Districts apart | Each, calm | Each, fires |
+|---|---|---|---|---|---|---|---|
+| 0.1.0 | 900000 | 1 | 1 | 330 | 330 | 230 | 98 |
+| First fit | 900000 | 0.649 | 0.734 | 330 | 326 | 225 | 86 |
+| 0.1.0 | 910000 | 1 | 1 | 329 | 328 | 229 | 94 |
+| With cold starts doubted, small cells learning sooner, less slack at 0.95 and more at 0.8 | 910000 | 0.603 | 0.718 | 329 | 322 | 229 | 78 |
+| **With more room for smoke: the product** | 910000 | **0.614** | **0.754** | **330** | 322 | 229 | 81 |
+
+The pooled miss was an ordinary fire that stayed unseen for five minutes, in which sensors' PM2.5 held 78% at 0.95. The fit had given them
+little room at that confidence, since the other kinds' surplus covered for them in its runs. The last row raises that room, so its seeds
+are not fresh for that choice. [coverage-runs.md](coverage-runs.md) lists its misses.
+Of the 60 fires in the hole or at its edge it holds 43 for each kind and scope, where 0.1.0 holds 54. At 0.8, 0.9 and 0.99 its district
+scores are 0.63, 0.57 and 0.64, and its sensors' 0.69, 0.65 and 0.79.
+
+## Ablation
+
+135 runs of the estimator alone, under the sketch's widths. Percent on the score, for temperature, PM2.5 and noise.
+
+| Change | Sensors | Districts | Verdict |
+|---|---|---|---|
+| No hold-outs | +12, +9, +25 | +11, +6, +19 | Kept |
+| No wind | +1.8, +3.2, 0 | +4.7, +3.5, +0.3 | Kept |
+| No innovation scale | +0.9, +0.7, +1.5 | +1.5, +0.3, +3.2 | Kept; 14 runs miss without it, against 9 |
+| No local scale | +0.4, +1.1, +1.1 | +0.2, +0.6, +0.3 | Kept |
+| No far clusters | 0 | +0.3, +0.1, +0.2 | Dropped |
+| 8 near clusters for 5 | 0 | −0.1 | Not taken |
+| No common course | 0 | 0 | Kept: ten lines, for a swing of the whole town that no generator has |
+| No doubting of cold starts | 0 | 0 | Dropped, **wrongly** |
+
+Two of the first campaign's five calm misses were cold starts, one with a loud event in the only windows heard, which is just what that
+stage is for. A mean over runs cannot show a stage that saves one run in a hundred. It is back.
+
+## Bounds that were wrong
+
+| Case | Cause | Remedy | Before, after |
+|---|---|---|---|
+| All sensors slower than the window | Those not heard in the first window never got an offset. So clusters had data in every other window, and a rise counted twice | Newcomers count where they are all that was heard. Turns are tied by the cluster's last mean, and what zigzag remains is added to the variance | A mean 90 µg/m³ too high, to under 0.2; 0.84 to 0.99 |
+| The same, every third window | A gap's bridge summed its steps, and drifted | It returns to the cluster's own values | Errors of 4 µg/m³, to 0.8 |
+| Frost sent as −3276 | Silent sensors are the cold ones, so their errors add up | They add linearly, and such sensors are no evidence. The gateway widens part-filled windows | Districts 0.02, to 1.0 |
+| Readings at a floor | Estimates lie a little above it, all the same way | The share of live sensors at the floor is the correlation of that excess | Districts 0.84, to 1.0 |
+| Small networks with 5-minute windows | The kernel's variance passed the spread of the few live sensors, which meant unknown | Fall back on the peers. Learn pairs after a week | 12 to 22% unknown, to none |
+
+Learned pairs after only a day were sharper in some networks (0.50 of inverse distance against 0.91), but held 78% at 0.95 in another.
