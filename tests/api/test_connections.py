@@ -165,6 +165,13 @@ def test_a_reader_that_half_closes_gets_every_answer(plain, targets):
         assert file.read() == b""
 
 
+def test_a_connection_is_read_again_after_a_long_pipeline(plain):
+    with connect(plain) as connection, connection.makefile("rb") as file:
+        for count in (200, 1):
+            connection.sendall(request("/v1/sensors/s9") * count)
+            assert all(b"200" in answer(file)[0] for _ in range(count))
+
+
 def test_work_is_dropped_when_its_reader_gives_up(plain, port_of, monkeypatch):
     monkeypatch.setattr(connections, "HALF_CLOSE_S", 0.0)
     limits = port_of(plain).node.limits

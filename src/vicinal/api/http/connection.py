@@ -137,7 +137,7 @@ class Connection(asyncio.Protocol):
         self.busy, self._answered_s = False, time.monotonic()
         if self._last:
             self._transport.close()
-        elif self._buffer or self._ended:
+        else:
             self._began_s = self._answered_s
             self._take_next()
 
