@@ -27,7 +27,7 @@ from vicinal.site.auth import credentials
 from vicinal.site.auth.tokens import Access, Role
 from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.site import Site, create_site
-from vicinal.storage import checkpoint, hot
+from vicinal.storage import checkpoint, database, hot
 from vicinal.storage.archive import Archive
 from vicinal.storage.backup import back_up, restore
 from vicinal.storage.datadir import claim
@@ -365,3 +365,9 @@ def test_a_retraction_takes_out_only_its_windows_and_keeps_their_files(tmp_path)
     use(tmp_path, look)
     copies = CellFiles(tmp_path, CELL).folder.glob("retracted/*/*.db")
     assert any(void[0].detail[:100] in path.read_bytes() for path in copies)
+
+
+def test_an_old_sqlite_is_refused_by_name(tmp_path, monkeypatch):
+    monkeypatch.setattr(database.sqlite3, "sqlite_version_info", (3, 31, 1))
+    with pytest.raises(InputError, match=r"3\.32"):
+        database.connect(tmp_path / "x.db", "rwc")

@@ -13,11 +13,13 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from vicinal.core.errors import Damaged, Unavailable
+from vicinal.core.errors import Damaged, InputError, Unavailable
 from vicinal.site.files import check_format, sync
 
 FORMAT = 2
 """A file of format 1 is the same, but its label does not name the site."""
+SQLITE_MIN = (3, 32)
+"""The first that takes more than 999 values in one statement."""
 BUSY_S_MAX = 5.0
 WAL_BYTES_KEPT = 8 << 20
 ROWS_PER_STATEMENT = 240
@@ -95,6 +97,11 @@ def checksum(fields: Sequence[object]) -> int:
 
 
 def connect(path: Path, mode: str) -> sqlite3.Connection:
+    if sqlite3.sqlite_version_info < SQLITE_MIN:
+        needed = ".".join(map(str, SQLITE_MIN))
+        raise InputError(
+            f"this Python has SQLite {sqlite3.sqlite_version}, and a node needs {needed} or later"
+        )
     connection = sqlite3.connect(
         f"{path.absolute().as_uri()}?mode={mode}",
         uri=True,
