@@ -403,3 +403,33 @@ def test_a_large_gateway_can_get_its_whole_window_at_the_close(tmp_path):
     core = GatewayCore(make_file(roster), Spool(tmp_path, Notices("g")), Notices("g"), START)
     send(core, START, make_readings(roster, 10), START + 9.99, roster.sensors)
     assert (unpack(core.step(START + 10)[0][0].report, roster)[1] == 10).all()
+
+
+@pytest.mark.parametrize("singly", [False, True])
+@pytest.mark.parametrize("lasting_s", [5, 60])
+@pytest.mark.parametrize("error_s", [3, -3, 7, -7, 25, -25, 3600])
+def test_a_backlog_from_before_a_jump_is_never_moved(tmp_path, monkeypatch, error_s, lasting_s, singly):
+    """The sensors share the gateway's clock, and one hands over stored readings just after it goes wrong."""
+    truth, true_time = make_readings(ROSTER, 140), time.time
+    for jump in range(50, 60):
+        monkeypatch.setattr(time, "time", true_time)
+        core, stored = open_core(tmp_path / str(jump)), range(jump - 16 - jump % 9, jump)
+        core.judge_clock(core.clock.origin, 0.0)
+        for second in range(140):
+            off_s = error_s * (jump <= second < jump + lasting_s)
+            monkeypatch.setattr(time, "time", lambda off_s=off_s: true_time() + off_s)
+            now_s, rows = START + second + off_s, slice(second in stored, None)
+            send(core, now_s, truth[rows, second], now_s + 0.1, ROSTER.sensors[rows])
+            for first in (stored if singly else stored[::10]) if second == jump else ():
+                values = truth[:1, first : first + 1 if singly else min(first + 10, jump)]
+                send(core, START + first, values, now_s + 0.2, ["s000"])
+            reports(core, now_s + 0.9)
+        reports(core, START + 141)
+        core.spool.drop_refiled([entry for entry in place_withheld(core) if entry])
+        exact = set()
+        for entry in core.due(1000, START + 150, set()):
+            _, counts, means = unpack(entry.report, ROSTER)
+            right = truth[:, 10 * (entry.window - WINDOW) :][:, :10].mean(axis=1)
+            np.testing.assert_allclose(means[counts == 10], right[counts == 10], rtol=1e-6)
+            exact |= {entry.window} if (counts[1:] == 10).all() else set()
+        assert len(exact) == 14

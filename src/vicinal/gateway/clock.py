@@ -74,14 +74,17 @@ def error_s(sent_s: float, round_trip_s: float, central_s: float) -> float | Non
     return 0.0 if round_trip_s <= ROUND_TRIP_S_MAX else None
 
 
-def stamper_of(lag_s: float, ahead_s: float) -> Stamper | None:
-    """Which clock made a stamp that was `lag_s` old on arrival, by a gateway clock `ahead_s` wrong.
+def stamper_of(least_s: float, most_s: float, ahead_s: float) -> Stamper | None:
+    """Which clock stamped readings that came with these lags, by a gateway clock that was `ahead_s` wrong.
 
-    A sensor either has a right clock of its own, or shares the gateway's. The one by which its reading
-    was prompt is the one that stamped it. None means that neither fits, or that both do.
+    A sensor either has a right clock of its own, or shares the gateway's. Moving a stamp takes proof, so
+    only readings that were all prompt by the wrong clock are ascribed to it. None means that it is unclear.
     """
-    for low_s, high_s in (PROMPT_S, PLAUSIBLE_S):
-        own, shared = low_s <= lag_s - ahead_s <= high_s, low_s <= lag_s <= high_s
-        if own != shared:
-            return "own" if own else "shared"
-    return None
+
+    def fits(lags_s: tuple[float, float], error_s: float) -> bool:
+        return lags_s[0] <= least_s - error_s and most_s - error_s <= lags_s[1]
+
+    if fits(PROMPT_S, 0):
+        return "shared"
+    could_be_shared = least_s <= PLAUSIBLE_S[1] and most_s >= PLAUSIBLE_S[0]
+    return "own" if fits(PROMPT_S, ahead_s) or (fits(PLAUSIBLE_S, ahead_s) and not could_be_shared) else None

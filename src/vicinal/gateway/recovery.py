@@ -18,7 +18,6 @@ from vicinal.gateway.windowing.open_windows import OpenWindows
 from vicinal.gateway.windowing.sheet import Sheet
 from vicinal.site.files import unwrap, wrap
 
-VOTES_TO_ONE = 3
 DRAFT = "open-windows"
 _MAGIC, _FORMAT = b"VICIOPEN", 1
 
@@ -26,31 +25,47 @@ _MAGIC, _FORMAT = b"VICIOPEN", 1
 def place_withheld(core: GatewayCore) -> Iterator[Entry | None]:
     """Files again, under the verified clock, what a wrong one filed since the machine booted.
 
-    Which clock stamped a sensor's readings is decided from all its windows, as a backlog can make one look
-    prompt by either. It takes one report at each step, and yields it if new reports hold all its readings.
+    Part of a backlog can look prompt by either clock. So most of a sensor's windows must agree on which
+    stamped it, and a window is moved only if those on both sides of it agree too. It takes one report at
+    each step, and yields it if new reports hold all its readings.
     """
-    votes: defaultdict[tuple[int, int, int], Counter[Stamper | None]] = defaultdict(Counter)
+    verdicts: defaultdict[tuple[int, int, int], _Verdicts] = defaultdict(_Verdicts)
     for entry, found in _withheld(core):
         if found:
             for row, stamper in found.stampers.items():
-                votes[entry.origin, found.windows.digest, row][stamper] += 1
+                verdicts[entry.origin, found.windows.digest, row].add(entry.window, stamper)
         yield None
     for entry, found in _withheld(core):
         if found is None:
             yield None if any(decode_report(entry.report).counts) else entry
             continue
         shifts_s = {}
-        for row, stamper in found.stampers.items():
-            tally = votes[entry.origin, found.windows.digest, row]
-            if tally["own"] > VOTES_TO_ONE * tally["shared"]:
-                shifts_s[row] = 0.0
-            elif tally["shared"] > VOTES_TO_ONE * tally["own"] and stamper != "own":
-                shifts_s[row] = -found.ahead_s
+        for row in found.stampers.keys() - found.sheet.doubtful:
+            if stamper := verdicts[entry.origin, found.windows.digest, row].at(entry.window):
+                shifts_s[row] = 0.0 if stamper == "own" else -found.ahead_s
         windows, now_s = found.windows, time.time()
         touched = windows.refile(entry.window, found.sheet, shifts_s, now_s)
         for window in sorted(touched & windows.buffer.changed.keys()):
             windows.report(window, now_s)
         yield entry if len(shifts_s) == len(found.stampers) else None
+
+
+class _Verdicts:
+    """Of one sensor's windows under one wrong clock."""
+
+    def __init__(self) -> None:
+        self._votes: Counter[Stamper | None] = Counter()
+        self._unshared: set[int] = set()
+
+    def add(self, window: int, stamper: Stamper | None) -> None:
+        self._votes[stamper] += 1
+        if stamper != "shared":
+            self._unshared.add(window)
+
+    def at(self, window: int) -> Stamper | None:
+        stamper, votes = self._votes.most_common(1)[0] if self._votes else (None, 0)
+        doubted = stamper == "shared" and not self._unshared.isdisjoint((window - 1, window, window + 1))
+        return stamper if 2 * votes > self._votes.total() and not doubted else None
 
 
 class _Found(NamedTuple):
@@ -77,7 +92,10 @@ def _withheld(core: GatewayCore) -> Iterator[tuple[Entry, _Found | None]]:
             if (lags_s := sheet.lags_s) is not None:
                 rows = np.flatnonzero(np.isfinite(sheet.values).any(axis=1)).tolist()
                 found = _Found(
-                    windows, sheet, ahead_s, {row: stamper_of(lags_s[row], ahead_s) for row in rows}
+                    windows,
+                    sheet,
+                    ahead_s,
+                    {row: stamper_of(lags_s[row, 0], lags_s[row, 1], ahead_s) for row in rows},
                 )
         yield entry, found
 

@@ -128,7 +128,7 @@ class ReadingBuffer:
                 window,
                 sheet,
                 heard,
-                stamp + self._period_ms * (instants - 1),
+                (stamp, stamp + self._period_ms * (instants - 1)),
                 accepted,
                 now_s,
                 piece.simulated,
@@ -185,7 +185,7 @@ class ReadingBuffer:
             self._extras += 1
         else:
             sheet.values[row, column], sheet.stamps[row, column] = value, stamp
-        self._note(window, sheet, row, stamp, value < math.inf, now_s, simulated)
+        self._note(window, sheet, row, (stamp, stamp), value < math.inf, now_s, simulated)
 
     def _may_straddle(self, stamp: int) -> bool:
         """Whether a copy of a reading with this stamp could be in the period before or after."""
@@ -243,7 +243,7 @@ class ReadingBuffer:
         window: int,
         sheet: Sheet,
         rows: Ints | slice | int,
-        stamp: int,
+        stamps: tuple[int, int],
         count: int,
         now_s: float,
         simulated: bool,
@@ -251,6 +251,8 @@ class ReadingBuffer:
         self.sheets[window], sheet.touched_s = sheet, now_s
         sheet.simulated |= simulated
         if sheet.lags_s is not None:
-            sheet.lags_s[rows] = now_s - self._timing.start_s(window) - stamp / 1000
+            most_s, least_s = (now_s - self._timing.start_s(window) - stamp / 1000 for stamp in stamps)
+            sheet.lags_s[rows, 0] = np.fmin(sheet.lags_s[rows, 0], least_s)
+            sheet.lags_s[rows, 1] = np.fmax(sheet.lags_s[rows, 1], most_s)
         self.changed.setdefault(window, now_s)
         self._tally.counts["readings"] += count

@@ -110,7 +110,7 @@ class OpenWindows:
         report = record and decode_report(record.report)
         if not (record and report and report.roster == self.digest and (record.sheet or any(report.counts))):
             sheet = Sheet.blank(self.shape)
-            sheet.lags_s = None if verified else np.full(self.shape[0], np.nan)
+            sheet.lags_s = None if verified else np.full((self.shape[0], 2), np.nan)
             return sheet
         if not record.sheet:
             return None

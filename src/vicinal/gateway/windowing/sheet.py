@@ -37,7 +37,7 @@ class Sheet:
     """Rows that had a reading which could not be kept. They are never called complete."""
     simulated: bool = False
     lags_s: Floats | None = None
-    """Only under an unverified clock: how long after its stamp each sensor's last reading came."""
+    """Only under an unverified clock: the least and the most lag of each sensor's readings."""
     final: Bools | None = None
     """Rows that have been reported as complete. The centre takes no more of those."""
     touched_s: float = 0.0
@@ -59,7 +59,7 @@ class Sheet:
             stored.extra,
             stored.doubtful,
             stored.simulated,
-            np.frombuffer(stored.lags, "<f8").copy() if stored.lags else None,
+            np.frombuffer(stored.lags, "<f8").reshape(-1, 2).copy() if stored.lags else None,
             np.frombuffer(stored.final, bool) if stored.final else None,
         )
 
