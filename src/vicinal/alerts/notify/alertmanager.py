@@ -78,8 +78,6 @@ class AlertmanagerSender:
             labels = self._labels(bulletin.views.simulated, alertname=WATCHDOG, severity="none")
             until_s, link = bulletin.publishing_until_s, bulletin.views.link()
             body.append(post_of(labels, {"summary": summary}, bulletin.now_s - 60, until_s, link))
-        # A post that seems to fail may yet have arrived.
-        await self._keep(self._firing | firing)
         error = await self.receiver.post(self._outbox.session, body) if body else None
         for post, about in posts.values():
             if about[0] not in self._logged or (self._logged[about[0]] and not error):
@@ -88,6 +86,7 @@ class AlertmanagerSender:
         self.receiver.pending = len(body) if error else 0
         if error:
             self.receiver.fail(error)
+            await self._keep(self._firing | firing)  # It may yet have arrived.
             return None
         self.receiver.error = None if body else self.receiver.error
         self._posted |= {district: (window, bulletin.now_s) for district, window in due.items()}
