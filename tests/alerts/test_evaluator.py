@@ -224,6 +224,22 @@ def test_sensors_that_send_every_five_minutes_are_not_dark_and_smoke_is_told(tog
     assert DARK in open_alerts(cell.run(6, **UNKNOWN))
 
 
+@pytest.mark.parametrize(("levels", "warned", "opened"), [([150] * 30, 10, 21), ([900, *[12] * 29], 0, None)])
+def test_slow_sensors_are_judged_by_their_readings_and_not_by_estimates_that_lag(levels, warned, opened):
+    cell = Cell(DEFAULT_RULES[2:3], town(each=15))
+
+    def run(level):
+        share = (cell.window % 2 == 0) / 150
+        summary = summary_of(cell.layout, cell.window, 12, 9, share, only="north", reporting=True)
+        summary.heard.mean[summary.heard.sensors == 1] = level
+        return cell.commit(replace(summary, alerts=cell.evaluator.decide(summary)))
+
+    assert not any(run(12).tracks for _ in range(60))
+    states = [run(level) for level in levels]
+    assert next(at for at, state in enumerate(states) if warnings(state)) <= warned
+    assert next((at for at, state in enumerate(states) if open_alerts(state)), None) == opened
+
+
 @pytest.mark.parametrize(("observed", "windows"), [(1.0, 6), (0.025, 90)])
 def test_a_district_that_has_never_reported_is_given_the_time_that_the_others_need(observed, windows):
     cell = Cell()

@@ -13,6 +13,7 @@ from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.channels import is_leq
 from vicinal.core.estimates import Reason
 from vicinal.core.layout import Layout
+from vicinal.core.spread import KNOT_Z
 from vicinal.results import rollup
 from vicinal.results.block import Summary, View
 
@@ -21,9 +22,11 @@ HEARD_SHARE_MIN = 0.75
 
 # The columns after those of `rollup`.
 SEEN, GLIMPSED, IDLE, READ_KNOWN, READ_TOTAL = range(rollup.TERMS, rollup.TERMS + 5)
-TERMS = READ_TOTAL + 1
 """A window is *seen* if its value can be relied on, and *glimpsed* if it has one from too few sensors. It is
 *idle* if it has none although its gateways reported, as between the readings of slow or late sensors."""
+HEARD, HEARD_TOTAL, HEARD_SQUARES, REPEATS, UNSERVED = range(READ_TOTAL + 1, READ_TOTAL + 6)
+"""Sensors heard, sums of their mean, their readings beyond one each, and the share with no gateway."""
+TERMS = UNSERVED + 1
 
 
 @dataclass(frozen=True)
@@ -129,7 +132,32 @@ def _terms(summary: Summary, layout: Layout, rows: Ints, served: Floats) -> tupl
     as_read = np.where(read.reason[rows] == Reason.KNOWN.value, read.mean[rows], samples.mean)
     terms[:, READ_KNOWN] = np.isfinite(as_read)
     terms[:, READ_TOTAL] = np.nan_to_num(linear(as_read, is_leq(channel)))
+    terms[:, HEARD:] = 0
+    if summary.heard:
+        heard, mean = summary.heard.sensors[rows], np.nan_to_num(summary.heard.mean[rows].astype(np.float64))
+        terms[:, HEARD:] = np.column_stack(
+            [heard, heard * mean, heard * mean**2, samples.count - heard, 1 - served]
+        )
     return terms, samples.extremes()
+
+
+def polled(sums: Floats, size: Ints, channel: Ints) -> tuple[Bools, Floats, Floats]:
+    """The rows whose span is a poll of slow sensors, and for those the readings' mean and its offsets.
+
+    Few such sensors report in any window, so each window's estimate lags by minutes. But over a span in which
+    most have reported, the readings themselves are a fair sample of the average.
+    """
+    count, windows = sums[:, HEARD], np.maximum(sums[:, rollup.WINDOWS], 1)
+    unserved = sums[:, UNSERVED] / windows
+    chosen = (
+        (HEARD_SHARE_MIN * size <= count) & (count <= size * windows / 4) & (sums[:, REPEATS] <= count / 10)
+    )
+    chosen &= (unserved <= 1 - HEARD_SHARE_MIN) & ~is_leq(channel)
+    count, sums, unserved = count[chosen], sums[chosen], unserved[chosen, None, None]
+    mean = sums[:, HEARD_TOTAL] / count
+    spread = np.maximum(sums[:, HEARD_SQUARES] / count - mean**2, 0)[:, None, None] * KNOT_Z**2
+    reach = rollup.gap_offsets(mean, mean[:, None] * rollup.SIDES, channel[chosen])
+    return chosen, mean, np.sqrt((spread + reach**2) / count[:, None, None]) + reach * unserved
 
 
 def linear(values: Floats, leq: Bools | bool) -> Floats:

@@ -155,6 +155,7 @@ class Judge:
         size, readings = layout.total_size[self.rows[average.rows]], layout.timing.readings
         windows = np.maximum(span, sums[:, rollup.WINDOWS])
         observed = sums[:, rollup.COUNT] / (windows * size * readings)
+        poll = samples.polled(sums, size, channel) if readings > 1 and (observed < 0.5).any() else None
         # Between the readings of slow sensors nothing is missing, so those windows are no gaps.
         slow = (sums[:, rollup.COUNT] <= sums[:, samples.SEEN] * size) & (sums[:, samples.SEEN] > 0)
         between = sums[:, samples.IDLE] * slow * (readings > 1)
@@ -169,10 +170,12 @@ class Judge:
         may_be_under = may_be_over & (unseen <= max(allowed, LAG_S // layout.timing.window_s))
         known = np.where(sums[:, rollup.SUSPECT] > 0, sums[:, samples.READ_KNOWN], 0)
         as_read = samples.level(sums[:, samples.READ_TOTAL] / np.where(known, known, np.nan), is_leq(channel))
-        mean = np.where(void, np.nan, rolled.mean)
+        mean, offsets = rolled.mean, self._possible(rolled, sums, windows, channel)
+        if poll is not None:
+            mean[poll[0]], offsets[poll[0]] = poll[1:]
         return (
-            mean,
-            self._possible(rolled, sums, windows, channel),
+            np.where(void, np.nan, mean),
+            offsets,
             observed,
             as_read,
             np.column_stack([may_be_under, may_be_over]),
