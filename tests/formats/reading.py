@@ -80,9 +80,9 @@ def node_files(path):
         finally:
             await store.close()
 
-    return plain(
-        [datadir.read_stamp(data), read_notes(data), digest(checkpoint.load(data, cell)), asyncio.run(read())]
-    )
+    notes = read_notes(data)
+    stored = ["Notes", notes.turn, notes.fence, notes.vote]
+    return plain([datadir.read_stamp(data), stored, digest(checkpoint.load(data, cell)), asyncio.run(read())])
 
 
 def gateway_files(path):
