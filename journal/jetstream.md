@@ -92,7 +92,7 @@ and the slow disk is simulated in Python, where the server does not feel it.
 one alert id was served with two opening or closing times. Results were right in all six. The alert code is shared,
 and went wrong where windows were published out of order, which our protocol does more readily. Three of our five came
 after a first fix. After the second, at `fc78b14`, all six of our runs (three seeds, old and empty) and one of
-JetStream's passed. [The alerts' manual](../docs/alerts.md) gives the limit that remains, for gaps of over 30 windows.
+JetStream's passed. `alerts-state.md` has the design that has since replaced that one.
 
 ## Disk, installation and code
 

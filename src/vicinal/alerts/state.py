@@ -17,6 +17,8 @@ from vicinal.core.kinds import DEFAULT_KINDS
 from vicinal.core.rules import SUSPECT
 
 FORMAT = 2
+SUSPECTS_MAX = 20
+"""How many a verdict names."""
 
 Key = tuple[str, str]
 """A rule's name and a district's id."""

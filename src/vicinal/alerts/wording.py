@@ -2,7 +2,7 @@
 
 from datetime import datetime
 
-from vicinal.alerts.state import Alert, Correction, Event, Known, Level, Terms, Verdict
+from vicinal.alerts.state import SUSPECTS_MAX, Alert, Correction, Event, Known, Level, Terms, Verdict
 from vicinal.core.channels import is_leq
 
 _SUBJECTS = {"temperature": "air temperature", "pm25": "PM2.5", "pm10": "PM10", "no2": "NO2"}
@@ -31,7 +31,8 @@ def summary(alert: Alert, terms: Terms | None, known: Known, lacking: bool) -> s
     if event == Event.NOTICE_ENDED:
         return f"{what} is no longer {past} {threshold} by suspect sensors alone."
     if alert.is_notice:
-        named = ", ".join(known.suspects or alert.steps[0].known.suspects)
+        suspects = known.suspects or alert.steps[0].known.suspects
+        named = ", ".join(suspects) + " and any others on the map" * (len(suspects) == SUSPECTS_MAX)
         return (
             f"{what} went {past} {threshold} by suspect sensors alone. This is not an alert. Check {named}."
         )

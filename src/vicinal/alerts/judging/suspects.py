@@ -5,12 +5,11 @@ from functools import cached_property
 import numpy as np
 
 from vicinal.alerts.judging.samples import level, linear
+from vicinal.alerts.state import SUSPECTS_MAX
 from vicinal.core.arrays import Ints
 from vicinal.core.channels import is_leq
 from vicinal.core.layout import Layout
 from vicinal.results.block import Cause, Summary
-
-NAMED_MAX = 20
 
 
 class Doubted:
@@ -37,7 +36,7 @@ class Doubted:
         if not len(found := np.flatnonzero(self._total == row)):
             return ()
         distance = np.nan_to_num(np.abs(suspects.read[found] - suspects.estimate[found]))
-        found = found[np.lexsort((-distance, suspects.cause[found] == Cause.MUTED.value))][:NAMED_MAX]
+        found = found[np.lexsort((-distance, suspects.cause[found] == Cause.MUTED.value))][:SUSPECTS_MAX]
         return tuple(layout.city.sensor_ids[i] for i in layout.row_sensor[suspects.row[found]].tolist())
 
     def believing(self, row: int, value: float, after: int = -1) -> float | None:
