@@ -90,7 +90,7 @@ def broken(read, since, cause=Cause.APART):
 class Disk:
     """An `alerts.history.History` over some of a cell's windows, and over earlier cells."""
 
-    site_id = "site"
+    site_id, lateness_windows = "site", 8640
 
     def __init__(self, cell, hidden=(), forebears=(), first_window=0, since=None):
         self.cells, self.hidden, self.first_window = [*forebears, cell], copy(hidden), first_window

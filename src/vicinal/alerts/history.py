@@ -24,6 +24,10 @@ class History(Protocol):
     def since(self) -> Mapping[str, int]:
         """For each of the cell's districts, the window since which every plan has had it."""
 
+    @property
+    def lateness_windows(self) -> int:
+        """No late data reaches a window that is older than this."""
+
     def summaries(self, first: int, end: int) -> Iterable[tuple[Summary, Layout]]:
         """Oldest first. A window of earlier cells may have several."""
 

@@ -5,8 +5,9 @@ verdict, or a later correction. So the outcome does not depend on the order in w
 reviewing twice does no harm. Every replica reviews, and the next live block announces what its builder found.
 """
 
-from collections.abc import Generator, Iterable, Iterator, Mapping
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
 from dataclasses import dataclass
+from functools import cache
 from itertools import groupby, pairwise
 
 import numpy as np
@@ -16,7 +17,19 @@ from vicinal.alerts.history import History
 from vicinal.alerts.judging.recent import ABSENT
 from vicinal.alerts.judging.verdicts import Judge, windows_in
 from vicinal.alerts.lifecycle import identity
-from vicinal.alerts.state import JUDGED, LEVELS, Correction, Key, Known, Level, State, Track, Verdict, decode
+from vicinal.alerts.state import (
+    JUDGED,
+    LEVELS,
+    Correction,
+    Key,
+    Known,
+    Level,
+    Link,
+    State,
+    Track,
+    Verdict,
+    decode,
+)
 from vicinal.core.arrays import Bools, Ints
 from vicinal.core.layout import Layout
 from vicinal.core.timing import SPAN
@@ -108,8 +121,9 @@ class Reviewer:
         """Does a bounded share. It finds the revisions before `followed_from`, which begins a span."""
         if newest - self._polled >= self._settle:
             self._polled, known, self._digests = newest, self._digests, self._history.digests()
+            revisable = range((newest - self._history.lateness_windows) // SPAN, followed_from // SPAN)
             for span, digest in self._digests.items():
-                if known is not None and span * SPAN < followed_from and known.get(span) != digest:
+                if known is not None and span in revisable and known.get(span) != digest:
                     self.touch(span * SPAN, (span + 1) * SPAN - 1, newest)
         budget = STEP_WINDOWS
         while budget > 0 and (self._under_way or self._begin(newest)):
@@ -143,10 +157,11 @@ class Reviewer:
             self.findings.remove(finding)
             if not first <= finding.correction.first <= finding.correction.last < end:
                 self.touch(finding.correction.first, finding.correction.last, newest)
+        records = cache(self._records_in)
         for line, (terms, district) in enumerate(judge.keys):
             track = self._tracks.get((terms.name, district)) or Track(terms.name, district)
             told, corrected = table.told[:, line].copy(), np.zeros(len(table.told), bool)
-            for earlier in reversed(list(self._announced(track, first))):
+            for earlier in reversed(list(_announced(track, first, records))):
                 if earlier.terms.question == terms.question:
                     windows = slice(max(earlier.first - first, 0), max(earlier.last + 1 - first, 0))
                     told[windows] = np.where(told[windows] == ABSENT, ABSENT, earlier.now)
@@ -154,19 +169,9 @@ class Reviewer:
             for start, stop in _spells(table, line, told, corrected):
                 self.findings.append(self._finding(table, line, slice(start, stop), told, track))
 
-    def _announced(self, track: Track, first: int) -> Iterator[Correction]:
-        """The track's corrections that were issued from that window on, newest first."""
-        window = track.corrected_at
-        while window is not None and window >= first:
-            states = (decode(summary.alerts) for summary, _ in self._history.summaries(window, window + 1))
-            window = None
-            for link in (link for state in states if state for link in state.records):
-                if (
-                    isinstance(link.record, Correction)
-                    and (link.record.rule, link.record.district) == track.key
-                ):
-                    window = link.previous
-                    yield link.record
+    def _records_in(self, window: int) -> list[Link]:
+        states = (decode(summary.alerts) for summary, _ in self._history.summaries(window, window + 1))
+        return [link for state in states if state for link in state.records]
 
     def _finding(self, table: _Table, line: int, spell: slice, told: Ints, track: Track) -> Finding:
         terms, final = self._judge.keys[line][0], table.final[spell, line]
@@ -183,6 +188,17 @@ class Reviewer:
     def _corrected_at(self, correction: Correction) -> int | None:
         track = self._tracks.get((correction.rule, correction.district))
         return track.corrected_at if track else None
+
+
+def _announced(track: Track, first: int, records: Callable[[int], list[Link]]) -> Iterator[Correction]:
+    """The track's corrections that were issued from that window on, newest first."""
+    window = track.corrected_at
+    while window is not None and window >= first:
+        links, window = records(window), None
+        for link in links:
+            if isinstance(record := link.record, Correction) and (record.rule, record.district) == track.key:
+                window = link.previous
+                yield record
 
 
 def _judged_afresh(like: Judge, history: History, first: int, end: int) -> Generator[None, None, _Table]:

@@ -39,6 +39,10 @@ class LocalHistory:
             if other == cell or (site.span(other)[1] <= self.first_window and set(theirs) & set(stays[cell]))
         }
 
+    @property
+    def lateness_windows(self) -> int:
+        return self._site.shared.lateness_days * 86_400 // self._site.settings.timing.window_s
+
     def hand_over(self, cell: str, summary: Summary) -> None:
         """Keeps an earlier cell's summary, unless that window is on this disk."""
         with suppress(VicinalError):
@@ -67,11 +71,10 @@ class LocalHistory:
 
     def digests(self) -> dict[int, int]:
         """Earlier cells are left out once no late data can reach them."""
-        timing, days = self._site.settings.timing, self._site.shared.lateness_days
         newest = 0
         with suppress(VicinalError):
             newest = (self._archives[self._cell].extent() or (0, 0))[1]
-        first = max(newest, self.first_window) - days * 86_400 // timing.window_s
+        first = max(newest, self.first_window) - self.lateness_windows
         return self._summed(
             first,
             self.first_window + 1,
