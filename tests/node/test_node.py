@@ -41,7 +41,8 @@ def test_an_acknowledged_report_survives_its_node_and_reaches_an_empty_disk(make
 def test_a_lone_node_acknowledges_nothing_and_missed_windows_are_filled_in(make_tier):
     tier = make_tier()
     gateway, cell = next(iter(tier.files)), tier.site.plans[0].cells[0].id
-    first = last_window()
+    tier.deliver("n1", gateway, tier.report(gateway, last_window()))
+    first = last_window() + 2  # Windows from before the site first ran are not filled in.
     tier.deliver("n1", gateway, tier.report(gateway, first))
     until(lambda: tier.holds("n1", gateway, first))
     tier.kill("n2", "n3")
