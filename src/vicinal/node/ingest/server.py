@@ -22,7 +22,8 @@ from vicinal.aio import Signal
 from vicinal.rpc.acceptor import has_left
 from vicinal.site.auth.tls import PEER_MARK
 
-BACKLOG = 4096
+BACKLOG, HELLOS_MAX = 512, 1024
+"""Callers beyond these wait outside, where they cost nothing. Inside, each would time out and call again."""
 SLICE_S = 0.004
 """A vote takes some thirty turns of the event loop, so each must be short."""
 ROUND_S = 1.0
@@ -149,7 +150,8 @@ class GatewayServer:
         for listening in self._listening:
             listening.setblocking(False)
             listening.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)  # Its connections inherit it.
-            self._loop.add_reader(listening.fileno(), self._accept, listening)
+        self._accepting = False
+        self._set_accepting(True)
         self._loop.add_reader(self._selector.fileno(), self._wake)
 
     async def drained(self) -> None:
@@ -214,9 +216,17 @@ class GatewayServer:
         stream.used_s = monotonic()
         self._unproven[stream] = None
 
+    def _set_accepting(self, accepting: bool) -> None:
+        for listening in self._listening if accepting != self._accepting else ():
+            if accepting:
+                self._loop.add_reader(listening.fileno(), self._accept, listening)
+            else:
+                self._loop.remove_reader(listening.fileno())
+        self._accepting = accepting
+
     def _accept(self, listening: socket.socket) -> None:
         end_s = monotonic() + SLICE_S
-        while monotonic() < end_s:
+        while monotonic() < end_s and len(self._hellos) < HELLOS_MAX:
             try:
                 client = listening.accept()[0]
             except BlockingIOError:
@@ -238,12 +248,10 @@ class GatewayServer:
         self._admit(stream)
 
     def _evict(self) -> None:
-        """Closes a client that has cost nothing yet, or else the idlest: a gateway's spare connection."""
+        """Closes the idlest connection. That is a gateway's spare one, to its second or third node."""
         self.counters["link_evictions"] += 1
         oldest = [next(iter(streams)) for streams in (self._unproven, self._proven) if streams]
-        if len(self._hellos) > CROWD or (self._hellos and not oldest):
-            self._hellos.popleft().abort()
-        elif stream := min(oldest, key=attrgetter("used_s"), default=None):
+        if stream := min(oldest, key=attrgetter("used_s"), default=None):
             if stream in self._proven and monotonic() - stream.used_s < IN_USE_S:
                 self._short_s = monotonic()
             stream.abort()
@@ -319,6 +327,7 @@ class GatewayServer:
             self._answering, self._shook_s = self._answering + 1, monotonic()
             job = self._loop.run_in_executor(self._thread, _answer, streams)
             job.add_done_callback(partial(self._answered, streams))
+        self._set_accepting(len(self._hellos) < HELLOS_MAX)
 
     def _wrap(self, stream: Stream) -> bool:
         try:
@@ -349,6 +358,7 @@ class GatewayServer:
         self._sweeper, now_s = self._loop.call_later(SWEEP_S, self._sweep), monotonic()
         while self._hellos and now_s - self._hellos[0].used_s > HELLO_S:
             self._hellos.popleft().abort()
+        self._answer_hellos()
         if self.crowded():
             return
         if now_s - self._read_until_s > SWEEP_S and (self._readable or self._selector.select(0)):

@@ -6,7 +6,7 @@ from typing import Any
 
 import msgspec
 
-from vicinal.aio import Background, monotonic_s, outcome
+from vicinal.aio import Background, first_good, monotonic_s, outcome
 from vicinal.core.errors import Unavailable
 from vicinal.node.messages.alerts import AlertReply, AlertRequest
 from vicinal.node.messages.cluster import SiteReply, SiteRequest
@@ -21,6 +21,7 @@ from vicinal.site.site import Site
 
 CONNECT_S = 3.0
 REDIAL_S = 0.1
+DIAL_HEDGE_S = 0.2
 QUIET_S = 2.0
 """Every node asks every other for news each second."""
 SITE = ""
@@ -147,19 +148,42 @@ class Mesh:
         for channel in self._channels.values():
             channel.close()
 
+    async def _connect(self, peer: str, node: Node) -> tuple[asyncio.Transport, Channel]:
+        """A node that gateways crowd drops most first packets, and TCP would try again only after seconds."""
+        made: list[tuple[asyncio.Transport, Channel]] = []
+
+        async def attempt() -> OSError | None:
+            try:
+                made.append(
+                    await asyncio.get_running_loop().create_connection(
+                        lambda: Channel(peer, _REPLIES),
+                        node.host,
+                        node.link_port,
+                        ssl=self._context,
+                        server_hostname=peer,
+                    )
+                )
+            except OSError as error:
+                return error
+            return None
+
+        async with Background() as attempts:
+            failure = await first_good(
+                attempts, [attempt] * int(CONNECT_S / DIAL_HEDGE_S), stagger_s=DIAL_HEDGE_S
+            )
+        if failure and not made:
+            raise failure
+        for transport, _ in made[1:]:
+            transport.abort()
+        return made[0]
+
     async def _dial(self, peer: str) -> Channel:
         listed = any(node.name == peer for node in self._site.settings.nodes)
         node = self.callers[peer] if peer in self.callers and not listed else self._site.node(peer)
         stranger = False
         try:
             async with asyncio.timeout(CONNECT_S):
-                transport, channel = await asyncio.get_running_loop().create_connection(
-                    lambda: Channel(peer, _REPLIES),
-                    node.host,
-                    node.link_port,
-                    ssl=self._context,
-                    server_hostname=peer,
-                )
+                transport, channel = await self._connect(peer, node)
             certificate = transport.get_extra_info("peercert")
             if stranger := self._access.peer(certificate) != peer:
                 transport.abort()
