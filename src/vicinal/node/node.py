@@ -46,6 +46,8 @@ from vicinal.site.site import Site
 from vicinal.storage import datadir
 
 log = logging.getLogger(__name__)
+GC_THRESHOLDS = 50_000, 20, 100
+"""A close makes tens of thousands of objects that live for a second, and hardly any cycles."""
 SWITCH_INTERVAL_S = 0.0005
 """The store's thread waits this long for the interpreter while the event loop is busy."""
 
@@ -236,6 +238,7 @@ def run(site_path: Path, name: str, data_dir: Path | None = None) -> None:
         except OSError as error:
             log.warning("cannot keep a copy of the settings: %s", error)
         gc.freeze()
+        gc.set_threshold(*GC_THRESHOLDS)
         await together(node.run(), stop.wait())
 
     try:

@@ -24,7 +24,7 @@ from vicinal.site.auth.tls import PEER_MARK
 
 BACKLOG, HELLOS_MAX = 512, 1024
 """Callers beyond these wait outside, where they cost nothing. Inside, each would time out and call again."""
-SLICE_S = 0.004
+SLICE_S = 0.008
 """A vote takes some thirty turns of the event loop, so each must be short."""
 ROUND_S = 1.0
 """Reading keeps up if it gets through all the connections that wait within this."""
