@@ -395,7 +395,22 @@ def test_a_backlog_that_looks_prompt_by_a_slow_clock_keeps_its_own_stamps(core, 
     reports(core, START + 400)
     core.spool.drop_refiled([entry for entry in place_withheld(core) if entry])
     means = {e.window - WINDOW: unpack(e.report, ROSTER)[2][0] for e in core.due(1000, START + 410, set())}
-    assert means == pytest.approx(dict(enumerate(truth[0].reshape(40, 10).mean(axis=1))))
+    assert means.keys() >= set(range(10, 40)) and core.withheld() >= 40 - len(means)
+    assert means == pytest.approx({w: truth[0, 10 * w : 10 * w + 10].mean() for w in means})
+
+
+def test_a_backlog_with_stamps_of_an_earlier_wrong_clock_is_not_vouched_for_by_its_right_ones(
+    core, monkeypatch
+):
+    true_time = time.time
+    core.judge_clock(core.clock.origin, 0.0)
+    monkeypatch.setattr(time, "time", lambda: true_time() + 3600)
+    for stamp_s in (-86_400, 10, 20):
+        send(core, START + stamp_s, TRUTH[:1], START + 30 + 3600, ["s000"])
+    monkeypatch.setattr(time, "time", true_time)
+    reports(core, START + 35)
+    core.spool.drop_refiled([entry for entry in place_withheld(core) if entry])
+    assert [entry.window - WINDOW for entry in core.due(9, START + 40, set())] == [1, 2]
 
 
 def test_a_large_gateway_can_get_its_whole_window_at_the_close(tmp_path):

@@ -55,17 +55,18 @@ class _Verdicts:
 
     def __init__(self) -> None:
         self._votes: Counter[Stamper | None] = Counter()
-        self._unshared: set[int] = set()
+        self._by_window: dict[int, Stamper | None] = {}
 
     def add(self, window: int, stamper: Stamper | None) -> None:
         self._votes[stamper] += 1
-        if stamper != "shared":
-            self._unshared.add(window)
+        self._by_window[window] = stamper if self._by_window.get(window, stamper) == stamper else None
 
     def at(self, window: int) -> Stamper | None:
-        stamper, votes = self._votes.most_common(1)[0] if self._votes else (None, 0)
-        doubted = stamper == "shared" and not self._unshared.isdisjoint((window - 1, window, window + 1))
-        return stamper if 2 * votes > self._votes.total() and not doubted else None
+        stamper = self._by_window.get(window)
+        agreed = stamper == "own" or all(
+            self._by_window.get(window + step, stamper) == stamper for step in (-1, 1)
+        )
+        return stamper if agreed and 2 * self._votes[stamper] > self._votes.total() else None
 
 
 class _Found(NamedTuple):
