@@ -197,7 +197,7 @@ class Turns:
             if monotonic_s() > deadline_s:
                 return
             ahead = self._peers.ahead(self._able())
-            if any(window in peer.attending for peer in ahead.values()) and self.age_s(window) < TAKE_OVER_S:
+            if self._left_to_a_peer(window):
                 awaited_s = monotonic_s()
             if monotonic_s() < awaited_s + TURN_S * len(ahead):
                 await self._ledger.changed.wait(POLL_S)
@@ -210,7 +210,9 @@ class Turns:
                     await self._propose(window, partial(self._draft_stands, window))
                     continue
                 await self._gather(window)
-                still_ours = len(self._peers.ahead(self._able())) <= len(ahead)
+                still_ours = len(self._peers.ahead(self._able())) <= len(ahead) and not self._left_to_a_peer(
+                    window
+                )
                 if still_ours and not await self._ledger.serial(window):
                     self._peers.check_reachable()
                     await self._propose(window)
@@ -218,6 +220,10 @@ class Turns:
                 log.debug("window %d of cell %s waits: %s", window, self._seat.cell, error)
                 self.live[window] = False
                 await asyncio.sleep(RETRY_S)
+
+    def _left_to_a_peer(self, window: int) -> bool:
+        ahead = self._peers.ahead(self._able()).values()
+        return any(window in peer.attending for peer in ahead) and self.age_s(window) < TAKE_OVER_S
 
     async def _propose(self, window: int, stands: Callable[[int], Awaitable[bool]] | None = None) -> None:
         reports = list(self._reports[window].values())
