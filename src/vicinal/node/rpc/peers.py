@@ -1,6 +1,7 @@
 """This node's connections to the others, over mutual TLS."""
 
 import asyncio
+import socket
 from collections.abc import Callable
 from typing import Any
 
@@ -22,6 +23,8 @@ from vicinal.site.site import Site
 CONNECT_S = 3.0
 REDIAL_S = 0.1
 DIAL_HEDGE_S = 0.2
+UNACKNOWLEDGED_S = 5.0
+"""Then the kernel ends the connection, even if every caller has given up before its timeout."""
 QUIET_S = 2.0
 """Every node asks every other for news each second."""
 SITE = ""
@@ -175,6 +178,8 @@ class Mesh:
             raise failure
         for transport, _ in made[1:]:
             transport.abort()
+        if hasattr(socket, "TCP_USER_TIMEOUT") and (plain := made[0][0].get_extra_info("socket")):
+            plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(UNACKNOWLEDGED_S * 1000))
         return made[0]
 
     async def _dial(self, peer: str) -> Channel:

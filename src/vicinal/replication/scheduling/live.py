@@ -210,10 +210,8 @@ class Turns:
                     await self._propose(window, partial(self._draft_stands, window))
                     continue
                 await self._gather(window)
-                still_ours = len(self._peers.ahead(self._able())) <= len(ahead) and not self._left_to_a_peer(
-                    window
-                )
-                if still_ours and not await self._ledger.serial(window):
+                overtaken = len(self._peers.ahead(self._able())) > len(ahead) or self._left_to_a_peer(window)
+                if not (overtaken or await self._ledger.serial(window)):
                     self._peers.check_reachable()
                     await self._propose(window)
             except Unavailable as error:

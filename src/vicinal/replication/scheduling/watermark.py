@@ -97,7 +97,7 @@ class Arrivals:
     def lull_s(self, window: int) -> float:
         """When, after the close, the window's reports are usually all in, and have stopped coming."""
         usual_s = median_low(self._slowest_s or [self.grace_s])
-        return max(usual_s, self._last_delay_s.get(window, 0.0)) + LULL_S / 2
+        return min(max(usual_s, self._last_delay_s.get(window, 0.0)) + LULL_S / 2, self._limit_s)
 
     def due_s(self, window: int, peer_quiet: bool) -> float:
         """When, after the close, to stop waiting for the missing gateways."""
