@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace as edit
 
 from tests.alerts.site import Reader, just_after, make_site
-from tests.alerts.town import HEAT, NORTH, UNKNOWN, Cell, open_alerts
+from tests.alerts.town import HEAT, NORTH, UNKNOWN, WARY, Cell, events, open_alerts
 from vicinal.alerts.merge import LOOK_BACK_WINDOWS
 from vicinal.alerts.state import Alert, decode
 
@@ -56,6 +56,23 @@ def test_windows_built_in_a_stall_count_toward_the_hold():
     cell.run(4)
     built = [cell.build(cell.window + step, mean=36) for step in range(3)]
     assert [bool(open_alerts(decode(each.alerts))) for each in built] == [False, False, True]
+
+
+@pytest.mark.parametrize("hold", [1, 3])
+def test_a_window_that_is_decided_out_of_turn_still_raises_what_it_calls_for(hold):
+    cell = Cell([edit(WARY, duration_s=10 * hold)])
+    cell.run(4)
+    late = cell.window
+    cell.window += 1
+    for mean in [36] * (hold - 1) + [20]:
+        assert not open_alerts(cell.run(1, mean=mean))
+    assert not cell.commit(cell.build(late, mean=36)).live
+    opening = open_alerts(state := cell.run(1))[NORTH].opening
+    assert (opening.known.window, opening.known.mean, opening.window) == (late + hold - 1, 36, state.window)
+    cell.run(20)
+    assert [events(link.record)[-2:] for link in cell.records() if isinstance(link.record, Alert)] == [
+        ["opened", "cleared"]
+    ]
 
 
 def test_an_opening_that_lost_its_vote_is_never_told():

@@ -75,8 +75,12 @@ class Evaluator:
         if (state := decode(summary.alerts)) is None:
             return
         ours, theirs = self._judge.match(state, layout)
+        if self._history and self._is_inherited(window):
+            since, lines = self._history.since, np.arange(len(self._judge.keys))[ours]
+            stayed = np.array([since.get(self._judge.keys[line][1], 0) <= window for line in lines], bool)
+            ours, theirs = lines[stayed], np.arange(len(state.judged))[theirs][stayed]
         marks = np.frombuffer(state.marks, np.uint8) if state.marks else np.zeros(len(state.judged), np.uint8)
-        self._recent.note_verdicts(window, ours, state.judged["verdict"][theirs], marks[theirs])
+        self._recent.note_verdicts(window, ours, state.judged[theirs], marks[theirs])
         if state.live:
             self._note_tracks(state)
         if self._reviewer:

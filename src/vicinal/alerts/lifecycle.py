@@ -66,6 +66,18 @@ def advance(track: Track, now: Evidence, series: str) -> tuple[Track, Link | Non
     return (track if phase == track.phase else replace(track, phase=phase)), None
 
 
+def catch_up(track: Track, event: Event, then: Evidence, series: str, window: int) -> Track:
+    """Takes, in this window, the warning or opening that an earlier one called for and did not get."""
+    if track.alert is None:
+        alert = begin(track, event, then, series).alert
+        assert alert is not None
+    else:
+        alert = _stepped(replace(track.alert, terms=then.terms), event, then.known(), False, then.blind)
+    return replace(
+        track, alert=replace(alert, steps=(*alert.steps[:-1], replace(alert.steps[-1], issued=window)))
+    )
+
+
 def begin(track: Track, event: Event, now: Evidence, series: str) -> Track:
     """`series` keeps apart the ids of tracks that start afresh."""
     name = identity(track.rule.replace(":", "-"), track.district, series, track.closings)
@@ -97,5 +109,5 @@ def _stepped(alert: Alert, event: Event, known: Known, lacking: bool, blind: boo
     return replace(
         alert,
         steps=tuple(step for step in steps if step not in dropped),
-        dropped=(*alert.dropped, *(step.known.window for step in dropped)),
+        dropped=(*alert.dropped, *(step.window for step in dropped)),
     )

@@ -43,5 +43,5 @@ def _progress(track: Track) -> tuple[int, ...]:
     if (alert := track.alert) is None:
         return track.closings, 0, -(track.closed_at or 0)
     opening = alert.opening
-    began = (opening or alert.steps[0]).known.window
+    began = (opening or alert.steps[0]).window
     return track.closings, 2 if opening else 1, -began, alert.steps[-1].number

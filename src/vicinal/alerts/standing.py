@@ -64,7 +64,7 @@ class Tip:
     def is_provisional(self, alert: Alert) -> bool:
         """Whether a window that is still missing may turn out to have opened it earlier."""
         settled = max(self.anchor or 0, self.summary.window - LOOK_BACK_WINDOWS)
-        return not self.whole and (alert.opening or alert.steps[0]).known.window > settled
+        return not self.whole and (alert.opening or alert.steps[0]).window > settled
 
     @cached_property
     def by_district(self) -> dict[str, list[Track]]:

@@ -146,6 +146,12 @@ class Step(msgspec.Struct, frozen=True, array_like=True):
     lacking_data: bool
     blind: bool = False
     """Its builder lacked windows that could hide a whole alert of this id. It must not pass for a repeat."""
+    issued: int | None = None
+    """The window whose block took the step, if that is later than the one that called for it."""
+
+    @property
+    def window(self) -> int:
+        return self.issued or self.known.window
 
 
 class Alert(msgspec.Struct, frozen=True, array_like=True, tag=0):

@@ -10,13 +10,15 @@ from vicinal.alerts.judging.recent import ABSENT, Recent
 from vicinal.alerts.judging.suspects import Doubted
 from vicinal.alerts.judging.verdicts import Judge, windows_in
 from vicinal.alerts.lifecycle import Evidence
-from vicinal.alerts.state import Event, Key, Known, Link, Mark, Phase, Track, Verdict, notice_rule
+from vicinal.alerts.state import Event, Key, Known, Level, Link, Mark, Phase, Track, Verdict, notice_rule
 from vicinal.core.arrays import Bools, Ints
 from vicinal.core.rules import DARK
 from vicinal.results.block import Summary
 
 RECEDE_S = 60
 """How long a warning or a notice must be unfounded before it ends, and data be back before that is said."""
+CATCH_UP_S = 60
+"""A window that is decided out of turn still raises what it calls for, if it is no older than this."""
 RELAPSE_S = 1800
 """A warning that comes this soon after the last one ended must be unfounded for the rule's `clear_s`."""
 
@@ -30,6 +32,7 @@ class Assessment:
         self._doubted = Doubted(summary, judge.layout)
         self._sight = recent.sight(summary.window, sample)
         self._recede = windows_in(judge.layout, RECEDE_S)
+        self._lately = recent.judged(summary.window, windows_in(judge.layout, CATCH_UP_S))
         self.judgement = judge.judge(summary.window, sample)
         self.marks = self._marks()
 
@@ -39,7 +42,8 @@ class Assessment:
         `missed` is how many recent windows the builder lacks. While it lacks any, nothing ends.
         """
         judge, judged = self._judge, self.judgement.judged
-        raised = (judged["verdict"] == Verdict.OVER.value) | (judged["probability"] >= judge.chance)
+        lately = np.vstack([judged, self._lately])
+        raised = ((lately["verdict"] == Verdict.OVER.value) | (lately["probability"] >= judge.chance)).any(0)
         keys = {key for key, track in self._tracks.items() if track.alert or track.phase != Phase.QUIET}
         keys |= {(judge.keys[line][0].name, judge.keys[line][1]) for line in np.flatnonzero(raised).tolist()}
         keys |= {
@@ -121,6 +125,11 @@ class Assessment:
             # A real hazard must not hide behind an exercise.
             track, record = lifecycle.close(track, Event.WITHDRAWN, known())
             yield track, record
+        if track.level != Level.ALERT:
+            before = track.alert
+            track = self._caught_up(track, line, series, missed)
+            if track.alert != before:
+                missed = max(missed, 1)  # Nothing ends in the window in which it begins.
         to_clear = windows_in(judge.layout, terms.clear_s or 0)
         # Only windows with readings finish the count.
         clear = not missed and runs["clear"][line] >= to_clear + sight.unread[row]
@@ -145,6 +154,28 @@ class Assessment:
             restored=runs["heard"][line] >= self._recede,
         )
         yield lifecycle.advance(track, evidence, series)
+
+    def _caught_up(self, track: Track, line: int, series: str, missed: int) -> Track:
+        """With any warning or opening that was due lately, in a window whose own block could not raise it."""
+        judge, verdicts = self._judge, self._past[0][:, line]
+        terms, simulated = judge.keys[line][0], bool(self._sight.simulated[judge.line_row[line]])
+        for back in range(min(len(self._lately), self._window - 1 - (track.closed_at or 0)), 0, -1):
+            judged, counted = self._lately[back - 1, line], verdicts[back:]
+            counted = counted[np.logical_and.accumulate(counted != Verdict.UNDER.value)]
+            over = judged["verdict"] == Verdict.OVER.value
+            sure = over and (counted == Verdict.OVER.value).sum() >= windows_in(
+                judge.layout, terms.duration_s
+            )
+            if sure or (track.alert is None and judged["probability"] >= judge.chance[line]):
+                then = Evidence(
+                    terms, partial(Known.of, self._window - back, judged), simulated, blind=missed > 1
+                )
+                track = lifecycle.catch_up(
+                    track, Event.OPENED if sure else Event.WARNED, then, series, self._window
+                )
+            if sure:
+                break
+        return track
 
     def _darkness(self, track: Track, series: str, missed: int) -> Outcome:
         place, sight = self._judge.sampler.districts.index(track.district), self._sight

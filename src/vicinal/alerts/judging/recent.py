@@ -9,11 +9,13 @@ from dataclasses import dataclass
 from enum import IntFlag
 
 import numpy as np
+from numpy.typing import NDArray
 
 from vicinal.alerts.judging import samples
 from vicinal.alerts.judging.samples import Sample
 from vicinal.alerts.judging.verdicts import CADENCE_S_MAX, LAG_S, Judge, windows_in
 from vicinal.alerts.merge import LOOK_BACK_WINDOWS
+from vicinal.alerts.state import JUDGED
 from vicinal.core.arrays import Bools, Ints
 from vicinal.results import rollup
 
@@ -66,6 +68,7 @@ class Recent:
         self._proposed: dict[int, Ints] = {}
         self._windows = np.full(length, -1)
         self._verdicts = np.full((length, len(judge.keys)), ABSENT, np.uint8)
+        self._judged = np.zeros((length, len(judge.keys)), JUDGED)
         self._marks = np.zeros((length, len(judge.keys)), np.uint8)
         self._rows = np.zeros((length, len(judge.rows)), np.uint8)
         self._held = np.zeros((length, len(names)), bool)
@@ -78,9 +81,17 @@ class Recent:
             self._rows[slot, sample.rows] |= _row_flags(sample)
             self._districts[slot, sample.districts] |= _district_flags(sample)
 
-    def note_verdicts(self, window: int, lines: Ints | slice, verdicts: Ints, marks: Ints) -> None:
+    def note_verdicts(self, window: int, lines: Ints | slice, judged: NDArray[np.void], marks: Ints) -> None:
         if (slot := self._slot(window)) is not None:
-            self._verdicts[slot, lines], self._marks[slot, lines] = verdicts, marks
+            self._verdicts[slot, lines], self._marks[slot, lines] = judged["verdict"], marks
+            self._judged[slot, lines] = judged
+
+    def judged(self, window: int, count: int) -> NDArray[np.void]:
+        """`JUDGED` of so many windows before this one, newest first. It is zero where none was noted."""
+        slots, noted = self._back(window, count)
+        judged = self._judged[slots]
+        judged[~noted[:, None] | (self._verdicts[slots] == ABSENT)] = 0
+        return judged
 
     def propose(self, window: int, verdicts: Ints) -> None:
         """Verdicts that this replica has built. They count toward holds until their window is noted."""

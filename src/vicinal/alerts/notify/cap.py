@@ -26,7 +26,7 @@ def identifier(link: Link) -> str:
 
 def link_of(alert: Alert) -> Link:
     """An alert's latest step, as something issued in a window."""
-    return Link(alert.steps[-1].known.window, None, alert)
+    return Link(alert.steps[-1].window, None, alert)
 
 
 def is_public(link: Link) -> bool:
@@ -60,7 +60,7 @@ class Writer:
         record = link.record
         steps, dropped = (record.steps, record.dropped) if isinstance(record, Alert) else ((), ())
         event = steps[-1].event if steps else None
-        earlier = sorted([*dropped, *(step.known.window for step in steps[:-1])])
+        earlier = sorted({*dropped, *(step.window for step in steps)} - {link.window})
         message = Element("alert", xmlns=CAP)
         _add(
             message,
