@@ -4,7 +4,7 @@ from verification.simulation.mutants import MUTANTS
 from verification.simulation.schedule import run
 
 # Seeds that last caught the rarer mutants. If the protocol's timing changes, the search goes on from zero.
-LIKELY_SEEDS = (249, 355, 478)
+LIKELY_SEEDS = (191, 372, 446, 2999)
 
 
 @pytest.mark.parametrize("first", range(0, 200, 25))
