@@ -24,7 +24,7 @@ from vicinal.chaos.checkers.truth import Expected, expect
 from vicinal.chaos.checkers.verdict import Broken, Findings, Promise, Verdict
 from vicinal.chaos.city import spare_sensors
 from vicinal.chaos.history import Fault, Received, Rule, Sent, Watch
-from vicinal.core.arrays import Floats
+from vicinal.core.arrays import Bools, Floats
 from vicinal.core.city import City
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kind
@@ -195,7 +195,7 @@ class _Results:
                 self._history.truth(window),
                 sent[window] if window >= live else None,
                 self._counts,
-                ~(self._things.spare & self._lacks_spares(wholes)),
+                self._listed(wholes),
             )
             sums[window - first + 1] = sums[window - first] + np.array(expected)[:, watched]
             at = np.searchsorted(small["start_s"], [timing.start_s(window), timing.close_s(window)])
@@ -205,12 +205,15 @@ class _Results:
         self._check_deliveries()
         return self._held
 
-    def _lacks_spares(self, wholes: list[Rows]) -> bool:
-        """Whether the window was published under the shorter list. Every answer is then held to that one."""
-        spares = np.flatnonzero(self._things.spare)
-        lacks = bool(len(spares) and wholes) and not np.isin(spares, wholes[0]["thing"]).any()
-        self._findings.evidence["windows under an edited list"] += lacks
-        return lacks
+    def _listed(self, wholes: list[Rows]) -> Bools:
+        """The sensors on the list that each cell published the window under. Every answer is held to it."""
+        spare = self._things.spare
+        if not wholes:
+            return np.ones(len(spare), bool)
+        parts, served = self._part[: len(spare)], np.isin(np.arange(len(spare)), wholes[0]["thing"])
+        listed = ~spare | np.isin(parts, parts[spare & served])
+        self._findings.evidence["windows under an edited list"] += not listed.all()
+        return np.asarray(listed)
 
     def _count_missed(
         self, window: int, wholes: list[Rows], sent: Sequence[Sent], before: Sequence[Sent]
