@@ -59,11 +59,12 @@ def test_a_districts_total_has_the_variance_of_its_error(loss):
         dark = {"hole": hole(layout, 10), "scattered": scattered(layout, seed)}.get(loss, singles)
         arguments = outage(layout, values, dark, 30)
         field = solve(*arguments)
-        for total in totals(members, field):
-            error = values[-1, field.targets[total.which]].sum() - total.value
-            errors.append(error / np.sqrt(total.covariance.sum()))
-            homes = field.home[total.which]
-            of_clusters = field.covariance[np.ix_(homes, homes)].sum() / total.covariance.sum()
+        found = totals(members, field)
+        for district, (value, sd) in enumerate(zip(found.value, found.sd, strict=True)):
+            which = found.of_target == district
+            errors.append((values[-1, field.targets[which]].sum() - value) / sd)
+            homes = field.home[which]
+            of_clusters = field.covariance[np.ix_(homes, homes)].sum() / sd**2
             assert loss == "single sensors" or of_clusters > 0.9  # Own errors cancel over a cluster.
     assert 0.75 < rms(errors) < 1.25
 

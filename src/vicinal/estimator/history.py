@@ -6,6 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.estimator.columnwise import accumulate, median, zeroed
 from vicinal.estimator.covariance.geometry import Geometry
 
 BLOCKS = 56
@@ -38,7 +39,7 @@ class Past:
         seen = ~np.isnan(values)
         gap = int(self.edges[0] > 1)
         head = np.zeros((2, 1 + gap, len(values)), np.float32)
-        head[:, 0] = np.where(seen, values, 0), seen
+        head[:, 0] = zeroed(values), seen
         return Past(
             np.concatenate([np.arange(1 + gap), self.edges]),
             np.concatenate([head[0], self.total]),
@@ -49,10 +50,15 @@ class Past:
     def first(self, columns: int) -> "Past":
         return Past(self.edges, self.total[:, :columns], self.count[:, :columns], self.fullest)
 
+    def values(self) -> Floats:
+        """Each block's mean. NaN where it is empty."""
+        with np.errstate(invalid="ignore"):
+            return self.total / self.count
+
     def last_heard(self, columns: int) -> Floats:
         """For the last `columns`: the mean of the newest few blocks that hold each. NaN if none does."""
         total, count = self.total[:, -columns:], self.count[:, -columns:]
-        newest = (count > 0).cumsum(axis=0, dtype=np.int8) <= LAST_BLOCKS
+        newest = accumulate((count > 0).view(np.int8)) <= LAST_BLOCKS
         heard = (count * newest).sum(axis=0)
         return np.asarray((total * newest).sum(axis=0) / np.where(heard > 0, heard, np.nan))
 
@@ -107,7 +113,7 @@ class History:
         row, span = self.rows[block], self.edges[block + 1] - self.edges[block]
         seen = ~np.isnan(columns)
         if span == 1:
-            self.total[row], self.count[row] = np.where(seen, columns, 0), seen
+            self.total[row], self.count[row] = zeroed(columns), seen
         else:
             seen &= self.count[row] < span
             self.total[row] += np.where(seen, columns, 0)
@@ -154,7 +160,7 @@ class History:
         blocks = max(bisect_right(self.edges, window) - 1, 0)
         rows = np.array(self.rows[:blocks][::-1], np.int64)
         edges = window + 1 - np.array(self.edges[: blocks + 1][::-1] or [window], np.int64)
-        total, count = (each.take(columns, axis=1)[rows] for each in (self.total, self.count))
+        total, count = (each.take(columns, axis=1, mode="clip")[rows] for each in (self.total, self.count))
         return Past(edges, total, count, self.fullest[rows])
 
     def quiet_for(self, window: int) -> float:
@@ -173,8 +179,10 @@ class History:
         (members,) = self._by_cluster(known[None])
         seen = ~np.isnan(values)
         # Newcomers have no offset yet, so they count only where they are all that was heard.
-        used = seen & (known | (self._by_cluster(seen & known) == 0).take(self._geometry.cluster, axis=1))
-        count, total = self._by_cluster(used), self._by_cluster(np.where(used, values - self.offset, 0))
+        count = self._by_cluster(used := seen & known)
+        if (seen & ~known).any():
+            count = self._by_cluster(used := used | seen & (count == 0).take(self._geometry.cluster, axis=1))
+        total = self._by_cluster(np.where(used, values - self.offset, 0))
         if not self.rows:
             members = self._geometry.cluster_size
         usual = (count.sum(axis=1) / ((count > 0) @ members).clip(1)).clip(0, 1)
@@ -186,7 +194,7 @@ class History:
         geometry = self._geometry
         values, means = np.split(columns, [geometry.sensors])
         steps = (means - self._expected)[~np.isnan(means + self._expected)]
-        expected = self._expected + (np.median(steps) if len(steps) else 0)
+        expected = self._expected + (median(steps) if len(steps) else 0)
         heard = np.bincount(geometry.cluster, ~np.isnan(values))
         turns = (heard < CLUSTER_QUORUM * geometry.cluster_size) & ~np.isnan(means + expected)
         is_new = np.bincount(geometry.cluster, ~np.isnan(values) * self.sightings) == 0

@@ -6,6 +6,7 @@ Such a leap is too small or too brief to make the sensor suspect. It is still pu
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats
+from vicinal.estimator.columnwise import median
 from vicinal.estimator.covariance.geometry import Geometry
 
 ODD, WILD = 7.0, 70.0
@@ -22,6 +23,8 @@ class Winsorizer:
         self._geometry = geometry
         self._usual = np.full(geometry.sensors, np.nan)
         """What each sensor has read lately."""
+        self._witnesses = np.full((geometry.sensors, min(WITNESSES + 1, geometry.sensors)), -1, np.int32)
+        """Each sensor and its nearest, looked up at its first leap."""
 
     def evidence(self, values: Floats, remember: bool) -> Floats:
         """With lone leaps cut short, and NaN for wild ones. Each new window is to be remembered once."""
@@ -40,13 +43,14 @@ class Winsorizer:
         if len(known) < LIVE_MIN or not geometry.clustered:
             return values, wild
         sample = leap[known[:: len(known) // 500 + 1]]
-        leap -= (middle := np.median(sample))
-        limit = ODD * 1.48 * np.median(np.abs(sample - middle))
+        leap -= (middle := median(sample))
+        limit = ODD * 1.48 * median(np.abs(sample - middle))
         odd = np.flatnonzero(np.abs(leap) > limit)
         if limit == 0 or not len(odd):
             return values, wild
-        witnesses = geometry.tree.query(geometry.sites.xy[odd], min(WITNESSES + 1, geometry.sensors))[1]
-        echoes = leap[witnesses] / leap[odd, None]
+        if len(new := odd[self._witnesses[odd, 0] < 0]):
+            self._witnesses[new] = geometry.tree.query(geometry.sites.xy[new], self._witnesses.shape[1])[1]
+        echoes = leap[self._witnesses[odd]] / leap[odd, None]
         lone = odd[((echoes > ECHO).sum(axis=1) <= 1) & ((~np.isnan(echoes)).sum(axis=1) > 2)]
         clipped = values.copy()
         clipped[lone] -= leap[lone] - limit * np.sign(leap[lone])

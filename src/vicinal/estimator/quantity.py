@@ -13,7 +13,7 @@ from vicinal.estimator.covariance.geometry import Geometry
 from vicinal.estimator.intervals.coverage import CoverageAudit, PublishedBounds
 from vicinal.estimator.intervals.inflation import half_widths
 from vicinal.estimator.intervals.quantiles import DISTRICT, KERNEL, PAIRS, SENSOR, Calibration, pool_of
-from vicinal.estimator.kriging.districts import DistrictTotal, totals
+from vicinal.estimator.kriging.districts import DistrictTotals, totals
 from vicinal.estimator.kriging.posterior import PosteriorField
 from vicinal.estimator.members import Members
 from vicinal.estimator.plume.margin import PlumeRisk
@@ -72,16 +72,11 @@ class Quantity:
         weight = novelty / geometry.cluster_size[geometry.cluster[field.targets]] ** 0.7
         error = (scale.forward(truth) - field.mean) / np.sqrt(field.variance)
         calibration.add(window, SENSOR, pool_of(field.depth, field.age), error, weight)
-        found = [
-            (
-                pool_of(total.depth, total.age),
-                (scale.total(truth[total.which], np.zeros(1)) - total.value)
-                / np.sqrt(total.covariance.sum()),
-                min(weight[total.which].sum(), novelty[total.which].max()),
-            )
-            for total in districts
-        ]
-        calibration.add(window, DISTRICT, *map(np.array, zip(*found, strict=True)))
+        error = (scale.totals(truth, 0, districts.of_target) - districts.value) / districts.sd
+        most = np.zeros(len(districts))
+        np.maximum.at(most, districts.of_target, novelty)
+        weight = np.minimum(np.bincount(districts.of_target, weight), most)
+        calibration.add(window, DISTRICT, pool_of(districts.depth, districts.age), error, weight)
 
     def _answer(
         self,
@@ -89,21 +84,18 @@ class Quantity:
         field: PosteriorField,
         reason: Ints,
         method: int,
-        districts: list[DistrictTotal],
+        districts: DistrictTotals,
         risk: PlumeRisk,
     ) -> tuple[RowEstimates, PublishedBounds]:
         quantiles = self.calibrations[method].quantiles(window)
         offsets = half_widths(self.members, field, districts, quantiles, risk, well_known=method == PAIRS)
         found = answer(self.members, field, reason, districts, offsets)
         sides = offsets_at(found.curves, CONFIDENCE_DEFAULT) * (-1, 1)
-        known = found.reason == Reason.KNOWN
-        bounds = found.mean[:, None] + found.sd[:, None] * sides[found.shape]
-        holes = []
-        for total, hole in zip(districts, found.holes, strict=True):
-            if hole.reason == Reason.KNOWN:
-                low, high = total.value + np.sqrt(hole.covariance.sum()) * sides[hole.shape]
-                holes.append((field.targets[total.which], low, high))
-        return found, PublishedBounds(field.targets[known], bounds[known], holes)
+        of_sensors = found.mean[:, None] + found.sd[:, None] * sides[found.shape]
+        of_districts = districts.value[:, None] + districts.sd[:, None] * sides[-len(districts) :]
+        of_sensors[found.reason != Reason.KNOWN] = np.nan
+        of_districts[[hole.reason != Reason.KNOWN for hole in found.holes]] = np.nan
+        return found, PublishedBounds(field.targets, districts.of_target, (of_sensors, of_districts))
 
 
 class LeqQuantity(Quantity):

@@ -41,7 +41,7 @@ class Sites:
         return len(self.size)
 
     def take(self, which: Ints) -> "Sites":
-        return Sites(self.xy[which], self.blur[which], self.size[which])
+        return Sites(self.xy.take(which, axis=0), self.blur[which], self.size[which])
 
     def apart(self) -> Floats:
         """(n, n): each site's place less each other's, as east + i·north."""
@@ -122,6 +122,11 @@ class Geometry:
         inverse *= width
         terms *= inverse
         return result
+
+
+def distinct(*numbers: Ints) -> Ints:
+    """The union of some sites' or gateways' numbers, rising. Counting is far quicker than `np.unique`."""
+    return np.flatnonzero(np.bincount(np.concatenate(numbers, axis=None)))
 
 
 def joined(pairs: Ints, count: int) -> Ints:

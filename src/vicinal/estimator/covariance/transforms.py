@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from vicinal.core.arrays import Floats
+from vicinal.core.arrays import Floats, Ints
 from vicinal.core.kinds import KindSpec
 
 ROOT = 0.4
@@ -24,16 +24,13 @@ class Scale:
         """Real units for each unit of the scale."""
         return np.ones_like(scaled)
 
-    def weight(self, scaled: Floats) -> Floats:
-        """Proportional to what a unit of the scale adds to a total."""
+    def weights(self, scaled: Floats, district: Ints) -> Floats:
+        """What a unit of the scale adds to its district's total."""
         return self.slope(scaled)
 
-    def total(self, value: Floats, sd: Floats) -> float:
-        return float(value.sum())
-
-    def gain(self, weight: Floats) -> float:
-        """What turns the weights into the total's unit."""
-        return 1.0
+    def totals(self, value: Floats, sd: Floats | float, district: Ints) -> Floats:
+        """Districts are numbered from zero, and none is empty."""
+        return np.bincount(district, value).astype(np.float64)
 
 
 class RootScale(Scale):
@@ -56,15 +53,16 @@ class RootScale(Scale):
 class EnergyScale(Scale):
     """Decibels, whose total is their energy average."""
 
-    def weight(self, scaled: Floats) -> Floats:
-        return np.asarray(np.exp(NEPERS_PER_DB * (scaled.clip(-300, 300) - 60)))
+    def weights(self, scaled: Floats, district: Ints) -> Floats:
+        energy = self._energy(scaled)
+        return np.asarray(energy / np.bincount(district, energy)[district])
 
-    def total(self, value: Floats, sd: Floats) -> float:
-        energy = self.weight(value + NEPERS_PER_DB * np.minimum(sd, 10) ** 2 / 2)
-        return float(60 + np.log(energy.mean()) / NEPERS_PER_DB)
+    def totals(self, value: Floats, sd: Floats | float, district: Ints) -> Floats:
+        energy = self._energy(value + NEPERS_PER_DB * np.minimum(sd, 10) ** 2 / 2)
+        return np.asarray(60 + np.log(np.bincount(district, energy) / np.bincount(district)) / NEPERS_PER_DB)
 
-    def gain(self, weight: Floats) -> float:
-        return float(1 / weight.sum())
+    def _energy(self, level: Floats) -> Floats:
+        return np.asarray(np.exp(NEPERS_PER_DB * (level.clip(-300, 300) - 60)))
 
 
 def scale_of(spec: KindSpec, leq: bool = False) -> Scale:

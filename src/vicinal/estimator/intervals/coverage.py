@@ -25,28 +25,23 @@ class Tally:
 
 @dataclass
 class PublishedBounds:
-    """One window's bounds at the default confidence, for the results that were not unknown."""
+    """One window's bounds at the default confidence. They are NaN where unknown, or once scored."""
 
     sensors: Ints
-    bounds: Floats
-    """(sensors, 2)"""
-    districts: list[tuple[Ints, float, float]]
-    """The silent sensors of each, and the bound on their total."""
+    district: Ints
+    """For each of the sensors, its row among the districts' bounds."""
+    bounds: tuple[Floats, Floats]
+    """(sensors, 2), and (districts, 2) on the totals of those sensors."""
 
     def settle(self, truth: Floats, scale: Scale, tallies: list[Tally]) -> None:
         """Scores, and forgets, whatever `truth` has. It is NaN for the rest."""
-        value = truth[self.sensors]
-        come = ~np.isnan(value)
-        tallies[0].add(((self.bounds[:, 0] <= value) & (value <= self.bounds[:, 1]))[come])
-        self.sensors, self.bounds = self.sensors[~come], self.bounds[~come]
-        waiting, held = [], []
-        for sensors, low, high in self.districts:
-            if np.isnan(truth[sensors]).any():
-                waiting.append((sensors, low, high))
-            else:
-                held.append(low <= scale.total(truth[sensors], np.zeros(1)) <= high)
-        self.districts = waiting
-        tallies[1].add(np.array(held, bool))
+        values = truth[self.sensors]
+        for value, bounds, tally in zip(
+            (values, scale.totals(values, 0, self.district)), self.bounds, tallies, strict=True
+        ):
+            come = ~np.isnan(value + bounds[:, 0])
+            tally.add(((bounds[:, 0] <= value) & (value <= bounds[:, 1]))[come])
+            bounds[come] = np.nan
 
 
 class CoverageAudit:

@@ -7,6 +7,7 @@ its bias, and leaves the same quantity to be read off its neighbours.
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.estimator.columnwise import accumulate, sums_over, zeroed
 from vicinal.estimator.history import Past
 
 ANCHORS = (0.97, 0.8, 0.6, 0.4, 0.15)
@@ -22,7 +23,7 @@ BEFORE, BEFORE_MIN = (0.1, 0.8), (1, 8)
 
 def last_seen(past: Past, columns: Ints) -> Ints:
     """The newest block that holds each column, or the number of blocks if none does."""
-    held = past.count[:, columns] > 0
+    held = past.count.take(columns, axis=1) > 0
     return np.asarray(np.where(held.any(axis=0), held.argmax(axis=0), len(held)))
 
 
@@ -52,43 +53,42 @@ def interval_means(past: Past, cuts: Ints, home: Ints, beside: Ints) -> tuple[Fl
     inside = (np.searchsorted(cuts, np.arange(cuts[-1]), "right") == np.arange(1, len(cuts))[:, None]).astype(
         np.float32
     )
-    count, fullest = inside @ past.count, np.maximum(inside @ past.fullest, 1)[:, None]
-    means = (inside @ past.total).astype(np.float64) / np.maximum(count, 1)
-    gappy = np.flatnonzero((count < fullest).any(axis=0))
+    heard, fullest = inside @ past.count, np.maximum(inside @ past.fullest, 1)[:, None]
+    means = (inside @ past.total).astype(np.float64) / np.maximum(heard, 1)
+    gappy = np.flatnonzero((heard < fullest).any(axis=0))
     if len(gappy):
         homes, place = np.unique(home[gappy], return_inverse=True)
         course = _course(past.first(len(beside)), homes, beside)
         moved = past.count.take(gappy, axis=1) * course.take(place, axis=1)
-        apart = inside @ (past.total.take(gappy, axis=1) - moved)
-        seen = count[:, gappy]
+        seen = heard.take(gappy, axis=1)
+        apart = inside @ (past.total.take(gappy, axis=1) - moved) / np.maximum(seen, 1)
         near = NEARER ** -np.abs(np.arange(len(seen))[:, None] - np.arange(len(seen)))
-        usual = near @ (apart / np.maximum(seen, 1)) / np.where(seen.any(axis=0), near @ (seen > 0), np.nan)
-        means[:, gappy] = np.where(seen > 0, apart / np.maximum(seen, 1), usual)
-        means[:, gappy] += ((inside * past.fullest) @ course / fullest)[:, place]
-    return means.T, (count / fullest).T
+        usual = near @ apart / np.where(seen.any(axis=0), near @ (seen > 0), np.nan)
+        along = ((inside * past.fullest) @ course / fullest).take(place, axis=1)
+        means[:, gappy] = np.where(seen > 0, apart, usual) + along
+    return means.T, (heard / fullest).T
 
 
 def _course(clusters: Past, wanted: Ints, beside: Ints) -> Floats:
     """(blocks, wanted): how each moved, with gaps bridged by its neighbours' steps, or else everyone's."""
-    means = clusters.total / np.where(clusters.count > 0, clusters.count, np.nan)
+    means = clusters.values()
     steps = np.diff(means, axis=0)
     known = ~np.isnan(steps)
-    steps = np.where(known, steps, 0)
-    everyone = steps.sum(axis=1, keepdims=True) / known.sum(axis=1, keepdims=True).clip(1)
+    everyone = zeroed(steps).sum(axis=1, keepdims=True) / known.sum(axis=1, keepdims=True).clip(1)
     if not known.any(axis=1).all():
         everyone = np.where(
             known.any(axis=1, keepdims=True), everyone, np.diff(_block_effects(means))[:, None]
         )
-    around = (steps[:, beside[wanted]].sum(axis=2) + 0.1 * everyone) / (
-        known[:, beside[wanted]].sum(axis=2) + 0.1
-    )
-    course = np.vstack([np.zeros(len(wanted)), around.cumsum(axis=0)])
+    total, present = sums_over(steps, beside[wanted])
+    around = (total + 0.1 * everyone) / (present.astype(np.float64) + 0.1)
+    course = accumulate(np.vstack([np.zeros(len(wanted)), around]))
     # A cluster keeps the distance from that course that it had when last heard, or else when next heard.
-    apart = means[:, wanted] - course
-    heard, blocks = ~np.isnan(apart), np.arange(len(means))[:, None]
+    apart = means.take(wanted, 1) - course
+    gappy = np.flatnonzero(np.isnan(apart).any(axis=0))
+    heard, blocks = ~np.isnan(apart[:, gappy]), np.arange(len(means))[:, None]
     newest_first = np.where(heard, blocks, len(means) - 1 - heard[::-1].argmax(axis=0))
-    nearest = np.minimum.accumulate(newest_first[::-1], axis=0)[::-1]
-    return np.asarray(course + np.nan_to_num(np.take_along_axis(apart, nearest, axis=0)))
+    apart[:, gappy] = zeroed(apart[np.minimum.accumulate(newest_first[::-1], axis=0)[::-1], gappy])
+    return np.asarray(course + apart)
 
 
 def _block_effects(means: Floats) -> Floats:

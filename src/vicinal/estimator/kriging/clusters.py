@@ -36,10 +36,11 @@ def estimate_clusters(
     geometry: Geometry, spans: Spans, means: Floats, dark: Ints, home: Ints, weights: Floats
 ) -> ClusterPosterior:
     """`means` is NaN where unknown. `home` and `weights` are each target's cluster and change."""
-    xy, live = geometry.clusters.xy, np.flatnonzero(~np.isnan(means[:, 0]))
-    depth, (distance, around) = np.zeros(len(xy)), nearest(xy, live, xy[dark], NEAR_EACH)
+    xy, live = geometry.clusters.xy, ~np.isnan(means[:, 0])
+    depth = np.zeros(len(xy))
+    distance, around = nearest(geometry.cluster_tree, live, xy[dark], NEAR_EACH)
     depth[dark] = distance.min(axis=1, initial=geometry.span)
-    patches = cut_patches(geometry, dark, live, around) if len(dark) else []
+    patches = cut_patches(geometry, dark, np.flatnonzero(live), around) if len(dark) else []
     order = np.concatenate([dark[:0]] + [patch.dark for patch in patches])
     place = np.full(len(xy), len(dark))
     place[order] = np.arange(len(dark))

@@ -1,6 +1,7 @@
 """Adds a field's targets up by district, with the covariance of what each gateway adds."""
 
 from dataclasses import dataclass
+from itertools import pairwise
 
 import numpy as np
 
@@ -13,55 +14,63 @@ MUTUAL = 0.95
 
 
 @dataclass(frozen=True)
-class DistrictTotal:
-    """The targets of one district."""
+class DistrictTotals:
+    """But for `of_target`, each has an entry for every district that has targets."""
 
-    which: Ints
-    """Places in the field's arrays."""
-    value: float
-    gateways: Ints
-    covariance: Floats
-    age: float
-    depth: float
-    change: float
+    of_target: Ints
+    first: Ints
+    """One of its targets, as a sensor."""
+    size: Ints
+    value: Floats
+    sd: Floats
+    gateways: list[Ints]
+    covariances: list[Floats]
+    """Between what those gateways add to the error."""
+    age: Floats
+    depth: Floats
+    change: Floats
     """How far `value` lies above what its targets last read."""
-    aligned: float
+    aligned: Floats
     """The deviation that `value` would have if all their errors went the same way."""
 
+    def __len__(self) -> int:
+        return len(self.size)
 
-def totals(members: Members, field: PosteriorField) -> list[DistrictTotal]:
-    found = []
-    scale = members.scale
-    mean, weights = scale.backward(field.mean), scale.weight(field.mean)
-    district = members.district[field.targets]
-    own, sd = _own(field, district, weights), np.sqrt(field.variance - field.falling)
-    common, change = weights * field.common, np.broadcast_to(field.change, len(mean))
-    for which in by_label(district):
-        targets, weight = field.targets[which], weights[which]
-        gateways, gateway = np.unique(members.gateway[targets], return_inverse=True)
-        homes, home = np.unique(field.home[which], return_inverse=True)
-        share = np.bincount(gateway * len(homes) + home, weight, len(gateways) * len(homes)).reshape(
-            -1, len(homes)
-        )
-        covariance = share @ field.covariance[np.ix_(homes, homes)] @ share.T
-        covariance += np.diag(np.bincount(gateway, own[which]).clip(0))
-        shared = np.bincount(gateway, common[which])
-        covariance += np.outer(shared, shared)
-        depth, age = field.depth[which].mean(), float(np.minimum(field.age[which], 1e6).mean())
-        gain = scale.gain(weight)
-        found.append(
-            DistrictTotal(
-                which,
-                scale.total(mean[which], sd[which]),
-                gateways,
-                covariance * gain**2,
-                age,
-                depth,
-                gain * float(weight @ change[which]),
-                gain * float(weight @ sd[which]),
-            )
-        )
-    return found
+
+def totals(members: Members, field: PosteriorField) -> DistrictTotals:
+    scale, targets = members.scale, field.targets
+    _, first, district, size = np.unique(
+        members.district[targets], return_index=True, return_inverse=True, return_counts=True
+    )
+    weights, sd = scale.weights(field.mean, district), np.sqrt(field.variance - field.falling)
+    gateways, covariances = _by_gateway(members.gateway[targets], field, district, weights)
+    return DistrictTotals(
+        district,
+        targets[first],
+        size,
+        scale.totals(scale.backward(field.mean), sd, district),
+        np.sqrt([covariance.sum() for covariance in covariances]),
+        gateways,
+        covariances,
+        np.bincount(district, np.minimum(field.age, 1e6)) / size,
+        np.bincount(district, field.depth) / size,
+        np.bincount(district, weights * field.change).astype(np.float64),
+        np.bincount(district, weights * sd).astype(np.float64),
+    )
+
+
+def _by_gateway(
+    gateway: Ints, field: PosteriorField, district: Ints, weights: Floats
+) -> tuple[list[Ints], list[Floats]]:
+    """With S each gateway's weight on each cluster: S·C·Sᵀ, plus the common error, plus their own."""
+    keys, row = np.unique(district << 32 | gateway, return_inverse=True)
+    homes = len(field.covariance)
+    shares = np.bincount(row * homes + field.home, weights, len(keys) * homes).reshape(-1, homes)
+    common, own = np.bincount(row, weights * field.common), np.bincount(row, _own(field, district, weights))
+    left, right = (np.column_stack([each, common]) for each in (shares @ field.covariance, shares))
+    runs = [slice(*ends) for ends in pairwise(np.r_[0, np.bincount(keys >> 32).cumsum()].tolist())]
+    gateways, own = keys & 0xFFFFFFFF, own.clip(0)
+    return [gateways[run] for run in runs], [left[run] @ right[run].T + np.diag(own[run]) for run in runs]
 
 
 def _own(field: PosteriorField, district: Ints, weights: Floats) -> Floats:
@@ -69,10 +78,5 @@ def _own(field: PosteriorField, district: Ints, weights: Floats) -> Floats:
     own = weights * field.own
     if field.mates is not None and field.mutual is not None:
         together = district[field.mates] == district[:, None]
-        own += MUTUAL * (field.mutual * weights[field.mates] * together).sum(axis=1)
+        own += MUTUAL * np.einsum("tm,tm->t", field.mutual, weights[field.mates] * together)
     return np.asarray(weights * own)
-
-
-def by_label(labels: Ints) -> list[Ints]:
-    order = np.argsort(labels, kind="stable")
-    return np.split(order, np.flatnonzero(np.diff(labels[order])) + 1)

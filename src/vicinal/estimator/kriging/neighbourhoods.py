@@ -5,13 +5,15 @@ from dataclasses import dataclass
 import numpy as np
 from scipy.spatial import KDTree
 
-from vicinal.core.arrays import Floats, Ints
-from vicinal.estimator.covariance.geometry import Geometry, halve
+from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.estimator.covariance.geometry import Geometry, distinct, halve
 
 NEAR_EACH = 5
 CLUSTERS_MAX = 140
 LOOSE_MAX = 36
 """Dark clusters that hardly share neighbours are cheaper in patches of this size."""
+LEAF_SIZE = 48
+"""A tree that is asked only once is best built shallow."""
 
 
 @dataclass(frozen=True)
@@ -34,7 +36,7 @@ def cut_patches(geometry: Geometry, dark: Ints, live: Ints, around: Ints) -> lis
     patches, pending = [], [dark]
     while pending:
         part = pending.pop()
-        near = np.unique(around[np.searchsorted(dark, part)])
+        near = distinct(around[np.searchsorted(dark, part)])
         size = len(part) + len(near)
         if size > (LOOSE_MAX if len(near) > 3 * len(part) else CLUSTERS_MAX):
             pending += halve(xy, part, len(part) - 1)
@@ -43,10 +45,12 @@ def cut_patches(geometry: Geometry, dark: Ints, live: Ints, around: Ints) -> lis
     return patches
 
 
-def nearest(xy: Floats, among: Ints, places: Floats, count: int) -> tuple[Floats, Ints]:
-    """(places, at most count): distances, and members of `among`."""
-    if not len(among):
+def nearest(tree: KDTree, among: Bools, places: Floats, count: int) -> tuple[Floats, Ints]:
+    """(places, at most count): distances to the nearest points of `tree` that are `among`, and those."""
+    chosen = np.flatnonzero(among)
+    if not len(chosen):
         return np.zeros((len(places), 0)), np.zeros((len(places), 0), np.int64)
-    tree = KDTree(xy[among], balanced_tree=False, compact_nodes=False)
-    distance, index = tree.query(places, range(1, min(count, len(among)) + 1))
-    return distance, among[index]
+    if len(chosen) < tree.n:
+        tree = KDTree(tree.data.take(chosen, axis=0), LEAF_SIZE, balanced_tree=False, compact_nodes=False)
+    distance, index = tree.query(places, range(1, min(count, len(chosen)) + 1))
+    return distance, chosen[index]

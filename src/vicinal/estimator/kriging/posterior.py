@@ -5,7 +5,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.estimator.covariance.geometry import Geometry
+from vicinal.estimator.covariance.geometry import Geometry, distinct
 from vicinal.estimator.covariance.kernel import Kernel, Spans
 from vicinal.estimator.history import History, Past
 from vicinal.estimator.kriging.baselines import (
@@ -139,10 +139,10 @@ def _pose(
     present = history.columns(values)
     live, count = ~np.isnan(present), len(geometry.clusters)
     groups = gather(geometry, targets, live) if geometry.clustered else None
-    rim = np.union1d(groups.rim, _peers(live[: geometry.sensors])) if groups else targets[:0]
+    rim = distinct(groups.rim, _peers(live[: geometry.sensors])) if groups else targets[:0]
     columns = np.concatenate([geometry.sensors + np.arange(count), rim, targets])
     own = np.arange(count + len(rim), len(columns))
-    touched = np.unique(geometry.cluster[targets])
+    touched = distinct(geometry.cluster[targets])
     dark = touched[~live[geometry.sensors + touched]]
     past = history.before(window, columns).with_newest(present[columns])
     past.forget(hidden_for, np.concatenate([dark, own]))
@@ -246,7 +246,7 @@ def _to_sensors(geometry: Geometry, problem: _Problem, groups: Groups, zigzag: f
 
     sets = [(np.isin(cluster, patch.dark), patch.near) for patch in coarse.patches]
     if (alone := home == len(kept) - 1).any():
-        around = np.unique(groups.clusters[group[alone]])
+        around = distinct(groups.clusters[group[alone]])
         sets.append((alone, around[coarse.place[around] == len(kept) - 1]))
     return PosteriorField(
         targets,
@@ -258,10 +258,7 @@ def _to_sensors(geometry: Geometry, problem: _Problem, groups: Groups, zigzag: f
         of_shared,
         home,
         covariance,
-        [
-            Neighbours(targets[mine], np.unique(groups.rim[np.unique(group[mine])]), used)
-            for mine, used in sets
-        ],
+        [Neighbours(targets[mine], distinct(groups.rim[distinct(group[mine])]), used) for mine, used in sets],
         mates,
         fine.mutual * stretch[:, None] * stretch[mates],
         falling=2 * passing**2,

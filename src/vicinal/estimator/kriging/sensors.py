@@ -50,15 +50,13 @@ def gather(geometry: Geometry, targets: Ints, live: Bools) -> Groups:
     around = geometry.cluster_tree.query(middle, range(1, min(CLUSTERS, len(geometry.clusters)) + 1))[1]
     others = np.take_along_axis(around, np.argsort(around == home[first, None], axis=1, kind="stable"), 1)
 
-    lit = np.flatnonzero(np.bincount(geometry.cluster, live[: geometry.sensors]))
-    close = np.zeros(len(geometry.clusters), bool)
-    close[nearest(geometry.clusters.xy, lit, middle, CLUSTERS)[1]] = True
+    heard = live[: geometry.sensors]
+    lit, close = np.bincount(geometry.cluster, heard) > 0, np.zeros(len(geometry.clusters), bool)
+    close[around if lit.all() else nearest(geometry.cluster_tree, lit, middle, CLUSTERS)[1]] = True
     size = RIM if len(middle) <= GROUPS_RICH_MAX else RIM_LEAN
-    near = nearest(xy, np.flatnonzero(live[: geometry.sensors] & close[geometry.cluster]), middle, 2 * size)[
-        1
-    ]
+    _, near = nearest(geometry.tree, heard & close[geometry.cluster], middle, 2 * size)
     (east, north), (x, y) = (
-        (xy[sensors] - middle[:, None]).transpose(2, 0, 1).astype(np.float32, order="C")
+        (xy.take(sensors, axis=0) - middle[:, None]).transpose(2, 0, 1).astype(np.float32, order="C")
         for sensors in (near, targets[np.where(members < 0, members[:, :1], members)])
     )
     distance = np.sqrt((x[:, :, None] - east[:, None]) ** 2 + (y[:, :, None] - north[:, None]) ** 2)

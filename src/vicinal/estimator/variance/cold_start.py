@@ -6,6 +6,7 @@ import numpy as np
 from scipy.spatial.distance import cdist
 
 from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.estimator.columnwise import median
 from vicinal.estimator.covariance.geometry import Geometry
 from vicinal.estimator.history import Past
 
@@ -35,13 +36,13 @@ def find(geometry: Geometry, past: Past, cuts: Ints, means: Floats, held: Bools,
     known, windows = held[:, heard].any(axis=1), length[heard].sum()
     if windows > 3 * HEARD_SHORT or known.sum() < CLUSTERS_MIN or not geometry.clustered:
         return Passing(np.zeros_like(means), np.zeros(len(means)))
-    middle = np.array([_median(means[some, i]) if some.any() else 0 for i, some in enumerate(held.T)])
+    middle = np.array([median(means[some, i]) if some.any() else 0 for i, some in enumerate(held.T)])
     then, since = (
         (np.where(held, means - middle, 0) @ weight) / np.maximum(held @ weight, 1)
         for weight in (length * heard, length * ~heard)
     )
-    standing = then - _median(then[geometry.beside[:, 1:]].T) / 2
-    excess = (standing - USUAL * 1.48 * _median(np.abs(standing[known]))).clip(0)
+    standing = then - median(then[geometry.beside[:, 1:]].T) / 2
+    excess = (standing - USUAL * 1.48 * median(np.abs(standing[known]))).clip(0)
     # What has lasted for some time tends to last about as long again.
     age = edges[heard.argmax()]
     excess *= age / (age + windows) / (1 + (windows / HEARD_SHORT) ** 2)
@@ -65,13 +66,7 @@ def _eventfulness(clusters: Past) -> float:
         return 0.0
     total, count = (each[blocks].compress(whole, axis=1) for each in (clusters.total, clusters.count))
     apart = total / count
-    apart -= _median(apart.T)[:, None]
-    strays = (apart - _median(apart)).astype(np.float64)
+    apart -= median(apart.T)[:, None]
+    strays = (apart - median(apart)).astype(np.float64)
     cubes = strays * strays**2  # NumPy is slow at any power but 2.
     return float(np.interp(cubes.sum() / (cubes.clip(0).sum() + 1e-300), LOPSIDED, (0, 1)))
-
-
-def _median(values: Floats) -> Floats:
-    """Along the first axis. At these sizes a sort is eight times as fast as `np.median`."""
-    ranked = np.sort(values, axis=0)
-    return np.asarray((ranked[(len(ranked) - 1) // 2] + ranked[len(ranked) // 2]) / 2)

@@ -7,13 +7,14 @@ from weakref import WeakKeyDictionary
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
+from vicinal.estimator.columnwise import accumulate, nanmean, sums_over
 from vicinal.estimator.covariance.geometry import Geometry
-from vicinal.estimator.covariance.kernel import Kernel
+from vicinal.estimator.covariance.kernel import Kernel, time_correlation
 from vicinal.estimator.history import Past
 
 BESIDE = 3
-STEP = np.array([0, 3, 6])
-"""The two runs of windows whose difference stands for any step between blocks."""
+STEP = time_correlation(np.array([0, 3, 6])) @ (1, -1) @ (1, -1)
+"""For each temporal term, the variance between two runs of three windows, which stands for any step."""
 NOISE_MIN, SPREAD_MIN = 0.5, 0.001
 """Variances of a step's size: by chance, which is 0.57 for a normal step, and between columns."""
 RATIO_MIN = 0.1
@@ -70,9 +71,9 @@ def measure(geometry: Geometry, kernel: Kernel, past: Past, sensors: Ints) -> Lo
     count, home = len(geometry.clusters), geometry.cluster[sensors]
     if count < 2:
         return LocalScale(np.ones(len(sensors)), np.ones(count), np.ones(count), np.ones(len(sensors)))
-    means = past.total / np.where(past.count > 0, past.count, np.nan)
+    means = past.values()
     steps = np.diff(means, axis=0)
-    power = kernel.over(STEP).still @ (1, -1) @ (1, -1)
+    power = kernel.still @ STEP
     if geometry not in _RESPONSES:
         _RESPONSES[geometry] = _responses(geometry)
     of_sensors, of_clusters = (np.sqrt(power @ each).astype(np.float32) for each in _RESPONSES[geometry])
@@ -89,13 +90,10 @@ def measure(geometry: Geometry, kernel: Kernel, past: Past, sensors: Ints) -> Lo
 def _strayed(means: Floats, steps: Floats, around: Ints, home: Ints) -> Floats:
     """The sensors' `means`, less the course of the `steps` `around` each cluster, and less their own mean."""
     apart, (homes, place) = means.copy(), np.unique(home, return_inverse=True)
-    apart[1:] -= _mean_seen(steps.take(around[homes].T, axis=1), 1).cumsum(axis=0).take(place, axis=1)
-    return np.asarray(apart - _mean_seen(apart, 0))
-
-
-def _mean_seen(values: Floats, axis: int) -> Floats:
-    seen = ~np.isnan(values)
-    return np.asarray(np.where(seen, values, 0).sum(axis) / seen.sum(axis, np.float32).clip(1))
+    total, heard = sums_over(steps[:, : len(around)], around[homes])
+    apart[1:] -= accumulate(total / np.maximum(heard, 1)).take(place, axis=1)
+    apart -= nanmean(apart)
+    return apart
 
 
 def _responses(geometry: Geometry) -> tuple[Floats, Floats]:
@@ -120,16 +118,15 @@ def _sizes(steps: Floats) -> tuple[Floats, Floats]:
 
     Both are (3, columns): the newer half, the older half, and the step between, which overlaps both.
     """
-    seen = ~np.isnan(steps)
-    sizes = np.fmax(np.abs(steps), 0)
-    usual = sizes.sum(axis=1, keepdims=True) / seen.sum(axis=1, keepdims=True, dtype=np.float32).clip(1)
-    seen &= usual > 0
-    sizes /= np.where(usual > 0, usual, 1)
-    rank = seen.cumsum(axis=0, dtype=np.int8)
+    seen, sizes = ~np.isnan(steps), np.fmax(np.abs(steps), 0)
+    summed = sizes.sum(axis=1)
+    per_usual = seen.view(np.uint8).sum(axis=1, dtype=np.int32) / np.where(summed > 0, summed, np.inf)
+    seen[summed == 0] = False
+    rank, per_usual = accumulate(seen.view(np.int8)), per_usual.astype(sizes.dtype)
     number = rank[-1] if len(rank) else np.zeros(seen.shape[1], np.int8)
     middle = (number + 1) // 2
-    newer, older = ((sizes * half).sum(axis=0) for half in (rank < middle, rank > middle))
-    total = np.array([newer, older, sizes.sum(axis=0) - newer - older], np.float64)
+    newer, older = (per_usual @ (sizes * half) for half in (rank < middle, rank > middle))
+    total = np.array([newer, older, per_usual @ sizes - newer - older], np.float64)
     return total, np.array([(middle - 1).clip(0), number - middle, number > 0], np.float64)
 
 
