@@ -33,6 +33,7 @@ from vicinal.replay.verdict import Report, falls_short
 
 START_S, SECONDS, DARK_S = 1_750_003_200, 1800, 900
 DARK_GATEWAYS = {"small": 2, "large": 20, "radio": 0}
+SCOPES = ("sensor", "district")
 OWN_KINDS = """
 kinds.co2 = { unit = "ppm", range = [0, 10000] }
 kinds.wind = { unit = "m/s", range = [0, 75] }
@@ -186,18 +187,17 @@ def report(folder: Path) -> None:
         )
         apart = sum(not any(falls_short(score) for each in run for score in _whole(each)) for run in runs)
         scores = [score for each in reports for score in _whole(each)]
-        worst = [
-            ", ".join(
-                f"{min((s.coverage for s in scores if (s.scope, s.confidence) == (scope, level)), default=1):.3f}"
-                for scope in ("sensor", "district")
-            )
-            for level in CONFIDENCES
-        ]
+        worst = [", ".join(_worst(scores, scope, level) for scope in SCOPES) for level in CONFIDENCES]
         broken = {broken.promise for each in reports for broken in each.broken} - {"coverage"}
         unknown = max(score.unknown_share for score in scores)
         rows.append([*names, len(runs), pooled, apart, *worst, f"{unknown:.1%}", ", ".join(broken)])
     heads = ["Kind", "Loss", "Runs", "Hold over all", "Hold apart", *CONFIDENCES, "Unknown", "Also broken"]
     show("The worst run's coverage, for sensors and districts", heads, rows)
+
+
+def _worst(scores: list[Score], scope: str, confidence: float) -> str:
+    held = [each.coverage for each in scores if (each.scope, each.confidence) == (scope, confidence)]
+    return f"{min(held, default=np.nan):.3f}"
 
 
 def _whole(report: Report) -> list[Score]:
