@@ -26,13 +26,20 @@ repeated it at `d58bbf1` and `baa81d7`.
 | One wrong clock changes nothing. A gateway's files nothing under the wrong time | guarantees, gateway | Yes |
 | Damage is found and repaired. A full disk resumes by itself | storage | Yes, by the results |
 | The feed delivers every revision at least once, and resumes on any node | api | Yes, for districts |
-| An alert keeps its id whichever node publishes | alerts | Yes. Delivery to webhooks, Alertmanager and CAP are not checked |
+| An alert keeps its id whichever node publishes | alerts | Yes |
+| Every due alert and warning reaches its receivers within 15 s, or 30 s after a majority returns. No all-clear is out of date | alerts | For a webhook that drops repeated keys. Not Alertmanager or CAP, long averages, or the screened value where a sensor is suspect |
+| With one node slow, at most 0.1% of live sensors are estimated | guarantees | Yes, and over each whole run too |
+| After a stall of every node, each later window meets 15 s | guarantees | Yes. `vicinal bench --fault stall` times the recovery |
+| A storm of connections does not delay publishing or alerts | api | Yes. Not the stormed node's goodput |
+| Wrong clocks delete no history, and publish no future | guarantees | Yes, with a retention of 36 days and leaps of up to a year |
+| An edit works with one node down, and survives a blackout. Each block is read under its own list | changes | For sensors that are retired, brought back and moved. Not mutes, gains, new kinds or rules |
+| The first version of a revised result is kept | results | For districts |
 | A page lists every alert of its time, and `next` leads to the rest | alerts | Yes. Corrections only apart from the judge, at `baa81d7`: none of 9,909 vanished |
 | Only a plan that the CA signed is taken | changes | No: no fault forges one. Left to `tests/central` |
 | A gateway delivers every intact report after a crash | gateway | After a kill. Not after a torn write |
-| Alerts wait 30 windows for a gap, and may then tell an event twice | alerts | Gaps of up to 45 s. Not the case past the limit |
+| An alert that opens over a gap is provisional, and may be told twice | alerts | It must have settled by the end |
 | An hour's backlog drains in 5 minutes, and catch-up holds nobody up | | `benchmarks/recovery/` |
-| Publishing goes on through a change of plan. No window is published under two, and open alerts keep their ids | changes | Yes, by what readers get: for moved sensors by `changing.py`, and for new cuts and nodes by `growing.py` |
+| Publishing goes on through a change of plan. No window is published under two, and open alerts keep their ids | changes | Yes, by what readers get: with `--recuts` |
 | Every node answers for the whole city, whether it was added, retired or holds none of the cell | api, changes | Yes |
 | A change is refused while a replica is down, and is finished or undone if one dies halfway | changes | Yes. A command that dies is left to `tests/central` |
 | A node on an old disk or an old bundle fetches the plan. One that lost its disk can start on an empty one | changes, deploy | Yes, for bundles from before nodes were added. Rotated certificates are left to `tests/central` |
@@ -40,7 +47,7 @@ repeated it at `d58bbf1` and `baa81d7`.
 | A backup of a running node holds all that it had stored. Restoring one node, from a peer's too, is always safe | deploy | Yes. That a backup is complete is checked only of killed nodes, since peers fill in the rest |
 | No answer takes its plan from the node's own clock | guarantees | For results, alerts and the feed. Status only as far as recovery needs it |
 | Late reports for older windows are held, up to 60,000, while two replicas cannot vouch for them | guarantees | Not the limit |
-| Added or retired sensors and gateways, retention, credentials that change under load, exports, the map | deploy, changes | No |
+| Added or retired gateways, deletion by retention, credentials that change under load, exports, the map | deploy, changes | No |
 
 ## Design
 
@@ -229,6 +236,48 @@ The two full rounds before it:
 | `d6349df` | 200, with 5 s windows | 518, 519 | 138 | 1 of 2 | 2.6 s | 2.4 s | 2.5 s | 10.3 s |
 | `63b28d3` | 800 | 531 to 542 | 516 | **3 of 12** | 5.4 s | 5.5 s | 5.4 s | 12.6 s |
 | `63b28d3` | 200, with 5 s windows | 519, 543, 544 | 153 | **1 of 3** | 1.5 s | 2.4 s | 2.4 s | 3.7 s |
+
+## Alerts, edits and overload
+
+The check was extended by someone who wrote none of the node, gateway or alert code. It had to decide three things.
+
+**What is due** comes from the rows, and not from the verdicts that the nodes serve. Each rule averages one window, so one
+row gives a verdict. A row whose bound is within half its own width of the threshold makes nothing due. Asking the nodes
+for their verdicts would have been simpler, but could not catch an alert that was never opened.
+
+**Who reported on time** is noted inside each gateway's process, as it posts. The spool's receipt cannot tell a slow
+gateway from a slow node, and a busy machine would have failed runs for the former.
+
+**Edits retire and bring back a few thermometers**, which shifts every later row. Moving a sensor by a metre, as the
+earlier check did, shifts none, and would have passed the worst fault below.
+
+| Runs | Gateways | Faults | Failed | What they found |
+|---|---|---|---|---|
+| 6, seeds 117 to 122 | 100 | 166 | 6 | After an edit, reads used the first list, and gave another sensor's exact value. History clipped a bound by another kind's range. There were no warnings yet |
+| 6, seeds 217 to 222 | 100 | 150 | 6 | One bad spell kept a gateway's hedge at 1.2 to 3 s for a minute, so a paused node then hid up to 1,400 of 4,300 sensors. `windows/latest` gave 404 when a cell had a gap |
+| 6, seeds 317 to 322 | 100 | 140 | 3 | A warning quoted a proposal that had lost its vote, under an id that had ended |
+| 4, seeds 439 to 442 | 800 | 77 | 2 | The same hedge |
+| 6, seeds 517 to 522 | 100 | 161 | 5 | A backlog that arrived while its gateway's clock was 3 s fast was moved by 3 s, and published as exact |
+| 1, on nine machines | 800 | 10 | 1 | Windows decided out of turn after a stall completed a hold, and the alert never opened. One node took 21 s to reach another cell after a partition |
+| 20, seeds 639 to 642 and 656 to 671 | 800 | 539 | 8 | See below |
+
+Of those eight, two were the checker's own errors, as were some findings of a third. Seed 662 had the moved backlog. In
+642, gateways that were 3 s slow had their reports accepted, probably since a round trip of over 1 s hides that error. In 641
+and 657, a hold's first window could not be filled in, and its alert came after 16.7 and 18.9 s. In 664 and 671, the
+first window after a node's return estimated up to 3,619 live sensors. A later run of seed 521 had no wrong value, but a
+backlog took 132 s, since each refusal put its gateway off for 45 to 55 s.
+
+The checker was wrong, and was changed, in these ways:
+
+- It read the time of an acknowledgement from the spool, which a resend after a restore overwrites.
+- It wanted an alert to name the window in which its hold ended, even if an earlier one was filled in afterwards. Such an
+  alert must now only arrive in time.
+- It called a gateway prompt that had been silent until the close.
+- It let no day's share heard fall, although an added sensor raises what the day awaits.
+- It took all cells to change their list in the same window.
+- It took added nodes to be cut off by proxies that they do not have.
+
+It cannot time windows during a partition between cells, since its readers ask for the whole city. Alerts are timed.
 
 ## Tests that were replaced
 
