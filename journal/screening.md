@@ -57,8 +57,27 @@ near zero. The changes, with figures from seeds 0 to 3:
 - **Only candidates are scored.** A sensor near the network's median, with no raised neighbour, cannot be odd. Patches
   are sought among the rest alone, and neighbours are looked up when first needed. Tightening the candidates for
   patches took 14.4 ms to 9.4 and changed no miss rate by more than a point.
-- **A wide raised patch is believed.** Eight gateways do not fail at once, except by sending one code. This one is a
-  judgement, and was not measured: a missed alert costs more than a false one.
+- **A wide patch is believed.** Many gateways do not fail at once. This is a judgement: a missed alert costs more than a
+  false one. See below.
+
+## Hazards with a sharp edge
+
+Whole districts were lifted over a threshold, flat or noisy, in networks of 6, 16, 54, 200 and 1,360 sensors, and run
+through the default rules. 20 of those 30 runs gave a wrong alert. There were four causes.
+
+| Cause | Effect | Change |
+|---|---|---|
+| A wide patch of one number was taken for a code | A district pinned at 999.9 cleared its alert; a flat 200 raised none | Codes are recognised by value, at the gateway too, as one reading of ten hides in a mean. Any other number is believed |
+| Only a raised patch could be believed | With half the network in smoke, the clean half was suspect, and got the alert | A low one is too, unless it reads what a blocked or dead sensor does |
+| The gateway test overruled a believed patch | A district of five gateways in a row stayed at a warning | Its members are exempt |
+| Six links split a patch at gaps between gateways | The same | Twelve links. Scattered faults then link up too, so a patch must also be solid |
+
+All 30 are now right. On the benchmark, false flags went from 0.033% to 0.026% for PM2.5, and misses from 22% to 23%.
+The price is that four adjacent gateways which all send 999.9 now raise an alert.
+
+Backlogs come a gateway at a time, so the first of a hot district stood alone and was suspect for good, and its spell was
+never corrected. A revision now judges again the patches that it touches. Giving those sensors a new version was tried
+and dropped: nodes serve exact rows without a majority, since they never change. So only the district's screened value follows.
 
 ## Where it runs
 

@@ -60,3 +60,9 @@ def test_a_loud_event_and_a_steady_thermometer_are_ordinary(readings):
     readings[NOISE, 23:26] += 38
     readings[HEAT] = 20.5
     assert not any(flagged(readings))
+
+
+def test_one_sentinel_in_a_window_is_flagged_though_every_sibling_sends_it(readings):
+    dust = list(range(SMOKE, len(readings), 3))
+    readings[dust, 25] = 6553.5
+    assert flagged(readings) == [[], [], dust, [], [], []]

@@ -40,7 +40,7 @@ def test_a_mild_fault_takes_a_minute_is_never_forgiven_and_ends_a_minute_after_i
 
 def test_a_gateways_sensors_do_not_vouch_for_each_other():
     town = Town()
-    block = town.publish(np.where(town.gateway == 14, 6553.5, town.air()))
+    block = town.publish(np.where(town.gateway == 14, 999.9, town.air()))
     assert causes(block) == dict.fromkeys(np.flatnonzero(town.gateway == 14).tolist(), Cause.GATEWAY)
     assert screened(block) == pytest.approx(12, abs=0.3)
 
@@ -50,6 +50,37 @@ def test_a_third_of_the_town_is_suspect_if_it_sends_one_code_but_believed_if_it_
     west = town.gateway < 12
     assert (Town().publish(np.where(west, 6553.5, town.air())).sensors.suspect == west).all()
     assert not causes(town.run(8, lambda: np.where(west, town.air(200, 5), town.air())))
+
+
+@pytest.mark.parametrize(("side", "each"), [(8, 12), (4, 10), (3, 6), (2, 4), (2, 2)])
+@pytest.mark.parametrize(
+    ("kind", "level", "hazard"), [("pm25", 12, 200), ("pm25", 12, 999.9), ("temperature", 22, 41)]
+)
+@pytest.mark.parametrize("nearly_all", [False, True])
+def test_a_flat_hazard_is_believed_on_both_sides_of_its_edge(side, each, kind, level, hazard, nearly_all):
+    town = Town(kind, side, each)
+    inside = (town.gateway < side) != nearly_all
+    assert not causes(town.run(15, lambda: np.where(inside, hazard, town.air(level, 0.2))))
+
+
+def test_a_wide_patch_that_reads_nothing_is_not_believed():
+    for kind, level, dead in (("pm25", 61, 0.6), ("temperature", 36, 0), ("temperature", 36, -40)):
+        town = Town(kind)
+        west = town.gateway < 12
+        assert (town.run(7, lambda: np.where(west, dead, town.air(level))).sensors.suspect == west).all()  # noqa: B023
+
+
+def test_a_ceiling_amid_raised_neighbours_is_believed_even_with_a_cliff():
+    town = Town(side=9)
+    from_fire = town.from_point()
+    fire = np.select([from_fire < 230, from_fire < 520], [999.9, town.air(160, 3)], town.air())
+    assert not causes(town.run(8, lambda: fire))
+
+
+@pytest.mark.parametrize("each", [1, 12])
+def test_a_sentinel_needs_no_witness(each):
+    town = Town(side=1, each=each)
+    assert causes(town.publish(np.full(each, 6553.5))) == dict.fromkeys(range(each), Cause.SENTINEL)
 
 
 def test_blocked_inlets_do_not_hide_smoke():

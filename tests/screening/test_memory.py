@@ -95,6 +95,27 @@ def test_a_backlog_is_screened():
     assert not causes(town.publish(town.air()))
 
 
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("real", [True, False])
+def test_backlogs_in_any_order_end_with_the_verdicts_of_data_that_came_on_time(seed, real):
+    town = Town(seed=seed)
+    dark = town.gateway < 18
+    values = town.air() + 300 * (town.gateway < 12 if real else town.gateway == 7)
+    town.run(30, town.air, learn=True)
+    block = town.publish(np.where(dark, np.nan, values), learn=True)
+    town.run(3, town.air)
+    for gateway in [7, *town.rng.permutation(18)]:
+        before, block = block, town.revise(block, np.where(town.gateway == gateway, values, np.nan))
+        same = block.sensors.count == before.sensors.count
+        for view in (View.READ, View.SCREENED):
+            for column in ("version", "suspect", "mean"):
+                assert (getattr(block.view(view), column) == getattr(before.view(view), column))[same].all()
+    wrong = (town.gateway == 7) & (not real)
+    assert causes(block).keys() == causes(Town(seed=seed).publish(values)).keys() >= {*np.flatnonzero(wrong)}
+    screened = district_values(town.layout, block.summary.view(View.SCREENED), 0.95)
+    assert screened.mean[0] == pytest.approx(values[dark & ~wrong].mean(), rel=0.02)
+
+
 def test_a_mild_fault_is_found_when_every_reading_comes_late():
     town = Town("temperature")
     for _ in range(6):

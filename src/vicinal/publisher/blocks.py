@@ -8,13 +8,13 @@ from dataclasses import replace
 
 import numpy as np
 
-from vicinal.core.arrays import Floats
+from vicinal.core.arrays import Bools, Floats
 from vicinal.core.estimates import Evidence, Hole, Observations, Reason
 from vicinal.publisher.district_errors import shrink_holes
 from vicinal.publisher.districts import district_rows, heard_rows, revised_rows, with_silent_faults
 from vicinal.publisher.indices import Indices
 from vicinal.publisher.observations import Received, subset_sd, sums
-from vicinal.publisher.sensors import with_received, without_idle_guesses, without_spare_curves
+from vicinal.publisher.sensors import silent_rows, with_received, without_idle_guesses, without_spare_curves
 from vicinal.results.block import (
     Block,
     Cause,
@@ -57,7 +57,7 @@ def first_block(
         heard=heard_rows(indices, read, received.simulated),
     )
     block = Block(summary, read, holes, evidence, received.pair_variance, outside)
-    return _with_screened(indices, block, districts, screened, screened_holes, standing)
+    return _with_screened(indices, block, districts, screened, screened_holes, standing, received)
 
 
 def revised_block(before: Block, received: Received, standing: Standing) -> Block:
@@ -97,7 +97,7 @@ def revised_block(before: Block, received: Received, standing: Standing) -> Bloc
         screened, _ = with_received(earlier, received.trusted(), version_step=0)
         plain = [hole for hole in before.holes if not summary.districts.suspect[hole.total]]
         screened_holes = shrink_holes(indices, plain + before.screened_holes, earlier, screened)
-    block = _with_screened(indices, block, fresh, screened, screened_holes, standing)
+    block = _with_screened(indices, block, fresh, screened, screened_holes, standing, received)
     if block.summary.screened is None:
         return block
     districts = revised_rows(summary.view(View.SCREENED), block.summary.screened, changed)
@@ -111,23 +111,29 @@ def _with_screened(
     screened: SensorRows,
     holes: list[Hole],
     standing: Standing,
+    received: Received,
 ) -> Block:
     """`districts` are the rows as read, before any room is left for faults."""
-    read, stand_ins = block.sensors, screened.mean
+    read, stand_ins, layout = block.sensors, screened.mean, indices.layout
+    strikes, cause, since = standing.spread(len(layout.city))
+    sensor = layout.row_sensor
     if len(rows := np.flatnonzero(read.suspect)):
         screened = replace(screened, suspect=read.suspect, version=read.version, curves=read.curves)
         holes = [hole for hole in holes if districts.suspect[hole.total]]
-        variance = _without_suspects(indices, block.imputed_variance, read, screened)
-        stand_ins = screened.mean.copy()
-        districts = revised_rows(
-            districts, district_rows(indices, screened, holes, variance, stand_ins), districts.suspect
-        )
         overlays = block.overlays | {View.SCREENED: Overlay(rows, screened.take(rows))}
         block = replace(block, overlays=overlays, screened_holes=holes)
-    sensor = indices.layout.row_sensor
-    _, cause, since = standing.spread(len(indices.layout.city))
-    cause[sensor[rows]] = np.maximum(cause[sensor[rows]], Cause.UNRECORDED)
+    cause[sensor[rows[(strikes | cause)[sensor[rows]] == 0]]] = Cause.UNRECORDED
     listed = np.flatnonzero(cause[sensor] > 0)
+    doubted = districts.suspect.copy()
+    doubted[layout.row_total[listed[read.count[listed] > 0]]] = True
+    if doubted.any():
+        holes = holes + [h for h in block.holes if doubted[h.total] and not districts.suspect[h.total]]
+        counted, holes = _as_now_judged(received, cause > 0, screened, holes)
+        variance = _without_suspects(indices, block.imputed_variance, read, counted)
+        stand_ins = counted.mean.copy()
+        districts = revised_rows(
+            districts, district_rows(indices, counted, holes, variance, stand_ins), doubted
+        )
     suspects = Suspects(
         listed.astype(np.int32),
         cause[sensor[listed]],
@@ -136,8 +142,31 @@ def _with_screened(
         stand_ins[listed],
     )
     districts = replace(districts, version=block.summary.districts.version)
-    summary = replace(block.summary, suspects=suspects, screened=districts if len(listed) else None)
+    summary = replace(
+        block.summary, suspects=suspects, screened=districts if len(listed) or len(rows) else None
+    )
     return replace(block, standing=standing, summary=summary)
+
+
+def _as_now_judged(
+    received: Received, suspect: Bools, screened: SensorRows, holes: list[Hole]
+) -> tuple[SensorRows, list[Hole]]:
+    """The rows and holes that districts are summed from, once later witnesses have overturned verdicts.
+
+    A sensor that was believed at first has no estimate, so its district's other sensors bound it.
+    """
+    indices, layout = received.indices, received.indices.layout
+    if (received.suspect & ~suspect).any():
+        counted, _ = with_received(screened, replace(received, suspect=suspect).trusted(), version_step=0)
+        screened, holes = counted, shrink_holes(indices, holes, screened, counted)
+    caught = np.flatnonzero(suspect[layout.row_sensor] & ~screened.suspect & (screened.count > 0))
+    if len(caught):
+        blank = replace(
+            silent_rows(indices, Reason.NOT_LIVE).take(caught), suspect=np.ones(len(caught), bool)
+        )
+        screened = Overlay(caught, blank).over(screened)
+        holes = [hole for hole in holes if hole.total not in layout.row_total[caught]]
+    return screened, holes
 
 
 def _without_suspects(

@@ -37,6 +37,8 @@ class Cause(IntEnum):
     """It is one of a patch that reads alike, and ends in a cliff."""
     STUCK = 7
     """It repeats one value while its neighbours move."""
+    SENTINEL = 8
+    """It sends a number that stands for no reading, such as 6553.5."""
 
 
 @dataclass(frozen=True)
@@ -97,7 +99,10 @@ NO_SUSPECTS = Suspects(*(np.zeros(0, kind) for kind in ("i4", "u1", "i8", "f4", 
 
 @dataclass(frozen=True)
 class Standing:
-    """The screen's state: the sensors of the layout, halo included, that are suspect or have been odd."""
+    """The screen's state: the sensors of the layout, halo included, that are suspect or have been odd.
+
+    A revision may overturn a verdict here. The row keeps its `suspect`, as an exact result never changes.
+    """
 
     sensor: Ints
     strikes: Ints

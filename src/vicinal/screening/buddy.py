@@ -7,6 +7,7 @@ witnesses, and no two of them exceed that median by a third of that gap. The tes
     a gateway   witnesses are the sensors of other gateways along its border
     a patch     neighbours that read alike, and unlike the network; witnesses are its border
 
+A patch that is too wide to be a fault is believed, cliff or not, and so is a peak amid raised neighbours.
 Suspects stay witnesses, and nothing is learned. So a fault is found from its first reading and is never
 forgiven, and the first sensors that a fire reaches vouch for the next.
 """
@@ -20,7 +21,7 @@ from scipy.sparse.csgraph import connected_components
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.kinds import KindSpec
 from vicinal.results.block import Cause
-from vicinal.screening.neighbours import SAMPLE, Neighbours
+from vicinal.screening.neighbours import SAMPLE, WITNESSES, Neighbours
 
 RELEASE, GROSS = 0.7, 3.0
 """A score over 1 is odd. A suspect is freed under `RELEASE`. `GROSS` is the score of a kind's `margin`."""
@@ -37,8 +38,16 @@ SKIRT = 0.15, 0.65
 ALIKE = 0.6
 """Neighbours within this many margins belong to one patch."""
 LINKS, QUORUM = 6, 4
-WIDE_GATEWAYS, WIDE_SHARE = 8, 0.15
-"""A raised patch is believed if it has this many gateways, or three and this share of the sensors."""
+WIDE = ((8, 0, 0.0), (3, 13, 0.15), (2, 5, 0.25))
+"""A patch is wide if it has the gateways, the sensors and the share of the network in one of these rows."""
+WIDE_GATEWAYS = 3.5
+"""Or if it has more sensors than one has witnesses, and as many as this many gateways."""
+TIE = 0.45
+"""A patch with this share of the network leaves no majority to judge it by."""
+BLOCKED = 0.5
+"""A concentration under this many knees is what a blocked inlet reads."""
+DEAD = 0.0, -40.0
+"""What dead sensors of other kinds read: nothing, or a thermometer's lowest value."""
 
 
 @dataclass(frozen=True)
@@ -50,6 +59,8 @@ class Scores:
     cause: Ints
     raised: Bools
     """Over the whole network by more than the margin."""
+    reviewed: Bools
+    """Not wanted, but scored, because a wanted sensor is its witness or its patch's."""
 
 
 class BuddyCheck:
@@ -65,12 +76,12 @@ class BuddyCheck:
         self._margin = least * max(self.neighbours.distance_m / DENSE_M, 1) ** SPARSE_POWER
 
     def scores(self, values: Floats, wanted: Bools, suspect: Bools) -> Scores:
-        """`values` is in real units, and NaN where silent. Only the `wanted` scores are sure to be right."""
+        """`values` is in real units, NaN where silent. Only `wanted` and `reviewed` scores are right."""
         x = np.log(np.maximum(values, 0) + np.float32(self._knee)) if self._knee else values
         heard = np.flatnonzero(x == x)
         score, cause = np.zeros(len(x), np.float32), np.full(len(x), Cause.APART, np.uint8)
         if len(heard) < 3:
-            return Scores(score + np.nan, cause, score > 0)
+            return Scores(score + np.nan, cause, score > 0, score > 0)
         usual = float(np.median(x[heard[:: len(heard) // (3 * SAMPLE) + 1]]))
         margin = self._window_margin(x, heard[:: len(heard) // SAMPLE + 1])
         # Only a sensor that is far from the network, or beside one that is raised, can score `RELEASE`.
@@ -78,17 +89,24 @@ class BuddyCheck:
         near_raised = np.abs(excess) > RELEASE
         far = np.flatnonzero((np.abs(excess) > 1) | near_raised & suspect)
         near_raised[self.neighbours.of(np.flatnonzero(excess > RELEASE))] = True
+        patch, believed = self._patches(x, far, len(heard), usual, margin)
+        touched = np.bincount(patch, wanted[far] | wanted[self.neighbours.of(far)].any(axis=1))[patch] > 0
+        reviewed, doubted = np.zeros(len(x), bool), np.flatnonzero(suspect & (x == x))
+        reviewed[far[touched]] = reviewed[doubted[wanted[self.neighbours.of(doubted)].any(axis=1)]] = True
+        reviewed, wanted = reviewed & ~wanted, reviewed | wanted
         singles = np.flatnonzero(near_raised & wanted)
         score[singles] = self._single_scores(x, singles, usual, margin)
-        if len(heard) > QUORUM and wanted[far].any():
+        if len(heard) > QUORUM and touched.any():
+            judged = touched & ~believed & (np.bincount(patch)[patch] > 1)
             for why, (members, label) in (
-                (Cause.PATCH, self._patches(x, far, len(heard), usual, margin)),
-                (Cause.GATEWAY, self._gateways(x, far, wanted)),
+                (Cause.PATCH, (far[judged], patch[judged])),
+                (Cause.GATEWAY, self._gateways(x, far[~believed], wanted)),
             ):
                 found = self._group_scores(x, members, label, usual, margin)
                 cause[members[found > 1]] = why
                 score[members] = np.fmax(score[members], found)
-        return Scores(score, cause, excess > 1)
+            score[far[believed]] = 0
+        return Scores(score, cause, excess > 1, reviewed)
 
     def _window_margin(self, x: Floats, sample: Ints) -> float:
         around = x[self.neighbours.of(sample)]
@@ -136,26 +154,35 @@ class BuddyCheck:
         members = np.flatnonzero(mostly.take(self._gateway) & (x == x)) if mostly.any() else far[:0]
         return members, self._gateway[members]
 
-    def _patches(self, x: Floats, far: Ints, heard: int, usual: float, margin: float) -> tuple[Ints, Ints]:
-        """The sensors of the patches that could be odd, and their patches."""
+    def _patches(self, x: Floats, far: Ints, heard: int, usual: float, margin: float) -> tuple[Ints, Bools]:
+        """The patch of each sensor that is far from the network, and whether that patch is real air."""
+        if not len(far):
+            return far, far > 0
         place = np.full(len(x), -1, np.int32)
         place[far] = np.arange(len(far))
-        links = self.neighbours.of(far)[:, :LINKS]
-        joined = (place[links] >= 0) & (np.abs(x[links] - x[far, None]) < ALIKE * margin)
+        links = self.neighbours.of(far)
+        own, around = x[far], x[links]
+        joined = (place[links] >= 0) & (np.abs(around - own[:, None]) < ALIKE * margin)
         ends = np.nonzero(joined)[0], place[links[joined]]
         graph = coo_array((np.ones(len(ends[0])), ends), (len(far), len(far)))
         patches, label = connected_components(graph, directed=False)
         size = np.bincount(label)
         gateways = np.bincount(np.unique(self._gateway[far].astype(np.int64) * patches + label) % patches)
-        wide = (gateways >= WIDE_GATEWAYS) | (
-            (gateways >= 3) & (size >= WIDE_SHARE * heard) & (size > 2 * LINKS)
-        )
-        # Many gateways do not fail at once, unless by a code for "no value", which all of them then send.
-        one = np.empty(patches, x.dtype)
-        one[label] = x[far]
-        believed = wide & (one > usual) & (np.bincount(label, x[far] != one[label]) > size / 2)
-        judged = ((size > 1) & (2 * size < heard) & ~believed)[label]
-        return far[judged], label[judged]
+
+        def count(marks: Bools) -> Ints:
+            return np.bincount(label, marks.reshape(len(far), -1).sum(axis=1))
+
+        # Many gateways do not fail at once. Scattered faults link up too, but have sound sensors between.
+        wide = (size > WITNESSES) & (size >= WIDE_GATEWAYS * heard / np.count_nonzero(self._gateway_size))
+        for least_gateways, least_size, share in WIDE:
+            wide |= (gateways >= least_gateways) & (size >= max(least_size, share * heard))
+        border = ~joined & (around == around)
+        solid = count(joined[:, :LINKS]) > count(border[:, :LINKS])
+        rising = border & (around > usual + margin) & (around < own[:, None])
+        peak = (gateways >= 2) & (size >= QUORUM) & (2 * count(rising) > count(border))
+        dead = own < np.log((1 + BLOCKED) * self._knee) if self._knee else np.isin(own, DEAD) & (own < usual)
+        believed = (solid & (wide | peak) | (size >= TIE * heard)) & (2 * count(dead) < size)
+        return label, believed[label]
 
     def _group_scores(self, x: Floats, members: Ints, label: Ints, usual: float, margin: float) -> Floats:
         """Nine tenths of a group must stand apart. One that is uneven inside gets up to twice the margin."""

@@ -7,6 +7,7 @@ import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.layout import Layout
+from vicinal.core.sentinels import sentinels
 from vicinal.results.block import Cause, Standing
 from vicinal.screening.buddy import GROSS, RELEASE, BuddyCheck, Scores
 from vicinal.screening.memory import Memory
@@ -21,6 +22,7 @@ LAST_READ_S = 86_400
 """A suspect that has been silent for longer has probably been taken down or replaced."""
 CHRONIC_S = 600
 """A sensor that has been suspect for this long stays so until its value changes, whatever the air does."""
+BY_WITNESSES = Cause.APART, Cause.GATEWAY, Cause.PATCH
 
 
 class Screen:
@@ -53,22 +55,30 @@ class Screen:
     ) -> Standing:
         """Arrays have an entry for each sensor. `values` is NaN where silent. Gateways give `flagged`.
 
-        Only the `fresh` sensors are judged. For a revision, `before` is the block's standing.
+        The `fresh` sensors are judged. For a revision, `before` is the block's standing, and a verdict that
+        they overturn is changed too, so that the order in which gateways deliver does not decide it.
         """
         memory, size = self.memory, len(values)
         judged = fresh & ~muted
-        scores = self._check(window, np.where(muted, np.nan, values), judged)
         if before is None:
             known = (memory.since <= window) & (memory.cause != Cause.MUTED)
             strikes, cause, since = memory.strikes * known, memory.cause * known, memory.since.copy()
         else:
             strikes, cause, since = before.spread(size)
+        scores = self._check(window, np.where(muted, np.nan, values), judged, (cause | memory.cause) > 0)
         at = np.flatnonzero(
             judged & ((scores.score > RELEASE) | flagged | (memory.strikes > 0) | (strikes > 0))
         )
         was = cause[at] > 0
         strikes[at], cause[at] = self._step(window, at, scores, flagged[at], was)
-        at = np.concatenate([at[~was], np.flatnonzero(muted & (cause != Cause.MUTED))])
+        witnessed = scores.reviewed & (values == values)
+        freed = witnessed & (scores.score <= RELEASE) & np.isin(cause, BY_WITNESSES)
+        caught = np.flatnonzero(
+            witnessed & (scores.score > GROSS) & (cause == 0) & (~flagged | (strikes > 0))
+        )
+        strikes[freed], cause[freed] = 1, Cause.NONE
+        strikes[caught], cause[caught] = self.strikes_max, scores.cause[caught]
+        at = np.concatenate([at[~was], caught, np.flatnonzero(muted & (cause != Cause.MUTED))])
         cause[muted], strikes[muted] = Cause.MUTED, 0
         since[at] = np.where(memory.cause[at] > 0, np.minimum(memory.since[at], window), window)
         listed = np.flatnonzero(strikes | cause)
@@ -81,11 +91,11 @@ class Screen:
         last_read = np.where(np.isnan(values[listed]) & (cause[listed] > 0), last_read[listed], np.nan)
         return Standing(listed.astype(np.int32), strikes[listed], cause[listed], since[listed], last_read)
 
-    def _check(self, window: int, values: Floats, judged: Bools) -> Scores:
-        """A stuck sensor's score is gross."""
+    def _check(self, window: int, values: Floats, judged: Bools, suspect: Bools) -> Scores:
+        """The score of a stuck sensor, and of a sentinel, is gross."""
         memory = self.memory
         size = len(values)
-        scores = Scores(np.zeros(size, np.float32), np.zeros(size, np.uint8), np.zeros(size, bool))
+        scores = Scores(*(np.zeros(size, kind) for kind in (np.float32, np.uint8, bool, bool)))
         same = judged & (values == memory.value)
         # A sensor that is slower than the window is a witness until its next reading is due.
         silent = np.flatnonzero(values != values)
@@ -93,11 +103,14 @@ class Screen:
         current = (age > 0) & (age < cadence) & (cadence <= CADENCE_MAX_S // self._layout.timing.window_s)
         current = silent[current & (memory.cause[silent] != Cause.MUTED)]
         values[current] = memory.value[current]
+        coded = sentinels(values)
+        values[coded] = np.nan
         for sensors, check in self._checks:
-            if not (wanted := judged[sensors]).any():
+            own = values[sensors]
+            if not (wanted := judged[sensors] & (own == own)).any():
                 continue
-            own, repeating = values[sensors], np.flatnonzero(same[sensors])
-            found = check.scores(own, wanted, memory.cause[sensors] > 0)
+            repeating = np.flatnonzero(same[sensors] & wanted)
+            found = check.scores(own, wanted, suspect[sensors])
             at = sensors[repeating]
             peers = np.count_nonzero(memory.repeats[sensors] > 0) / np.count_nonzero(own == own)
             stuck = improbable(memory.repeats[at] + 1, memory.habit[at], peers) | (
@@ -106,12 +119,13 @@ class Screen:
             stuck = repeating[stuck & ~found.raised[repeating] & ~(found.score[repeating] > GROSS)]
             stuck = stuck[~saturated(own, stuck, check.neighbours)]
             found.score[stuck], found.cause[stuck] = np.inf, Cause.STUCK
-            odd = np.flatnonzero((found.score != 0) | found.raised)
+            odd = np.flatnonzero((found.score != 0) | found.raised | found.reviewed)
             for name, column in vars(scores).items():
                 column[sensors[odd]] = getattr(found, name)[odd]
         chronic = np.flatnonzero(same & (memory.cause > Cause.MUTED))
         chronic = chronic[(window - memory.since[chronic]) * self._layout.timing.window_s >= CHRONIC_S]
         scores.score[chronic], scores.cause[chronic] = np.inf, memory.cause[chronic]
+        scores.score[coded], scores.cause[coded] = np.inf, Cause.SENTINEL
         return scores
 
     def _step(

@@ -2,13 +2,14 @@
 
 A sensor is suspect if it leaps wildly between two readings, or sits at one value far from its siblings,
 and no sibling shows even a fifth of the same. Anything gradual is left to the central tier, which can
-see the neighbouring gateways too.
+see the neighbouring gateways too. A sentinel is always suspect: once averaged, it cannot be recognised.
 """
 
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.kinds import KindSpec
+from vicinal.core.sentinels import sentinels
 
 _WILD = {"temperature": 8.0, "pm25": 150.0, "noise": 45.0}
 SIBLINGS_MIN = 2
@@ -33,8 +34,10 @@ def inspect(
     now = series[:, before:]
     level = (np.fmax.reduce(now, axis=1) + np.fmin.reduce(now, axis=1)) / 2
     alive, suspect = np.sort(level[level == level]), np.zeros(len(series), bool)
+    coded = sentinels(now.ravel()) // now.shape[1]
     if len(alive) <= SIBLINGS_MIN:
-        return suspect, level
+        suspect[coded] = True
+        return suspect, np.where(suspect, np.nan, level)
     usual, wild = alive[len(alive) // 2], least_leap(kind) * max(period_s / 10, 1) ** 0.25
     offset, swing = level - usual, np.fmax.reduce(series, axis=1) - np.fmin.reduce(series, axis=1)
     far = np.abs(offset) > wild
@@ -48,6 +51,7 @@ def inspect(
             suspect[sensor] = echoes.sum() - echoes[sensor] < 1
         elif (leap := _leap(values, instants, before, usual)) > wild:
             suspect[sensor] = np.count_nonzero(swing > ECHO_SHARE * leap) < 2
+    suspect[coded] = True
     return suspect, np.where(far | suspect, np.nan, level)
 
 

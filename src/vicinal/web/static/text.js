@@ -21,6 +21,7 @@ export const CAUSES = {
   gateway: "Its gateway's sensors all stand far from those around them.",
   patch: "It is one of a patch that stands far from all around it.",
   stuck: "It repeats one value.",
+  sentinel: "It sends a number that stands for no reading.",
 };
 
 export const byId = (id) => document.getElementById(id);
