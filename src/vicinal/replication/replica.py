@@ -51,6 +51,8 @@ WAITING_REPORTS_MAX = 600_000
 """Room for a day of 60 gateways, so that each window is revised once and not for each few of them."""
 PRESSED_WINDOWS, PRESSED_PAUSE_S = 3, 30.0
 """While live windows are short of time, backlog is taken only if so few windows have reports waiting."""
+RUSH_PAUSE_S = 2.0
+"""Short, so that a gateway does not come back at another close."""
 UNSYNCED_REPORTS_MAX = 50_000
 """A disk that is further behind than this gets no more, and catches up from the committed values."""
 
@@ -127,7 +129,7 @@ class Replica:
         if (intake.crowded() or self.turns.behind()) and len(self.ledger.waiting) > PRESSED_WINDOWS:
             return PRESSED_PAUSE_S
         full = self.ledger.waiting_reports >= WAITING_REPORTS_MAX // intake.cells
-        return float(intake.cells) if full or self.turns.rush() else 0.0
+        return float(intake.cells) if full else min(intake.cells, RUSH_PAUSE_S) * self.turns.rush()
 
     def take(self, reports: Sequence[tuple[Filed, str]]) -> asyncio.Task[None]:
         """Takes reports, each with its gateway. Await the `outcome` of the task, which others share.

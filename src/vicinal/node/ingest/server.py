@@ -261,7 +261,8 @@ class GatewayServer:
             self._slice()
 
     def _schedule(self) -> None:
-        self._next_slice = self._next_slice or self._loop.call_soon(self._slice)
+        if self._listening and self._next_slice is None:
+            self._next_slice = self._loop.call_soon(self._slice)
 
     def _slice(self) -> None:
         self._next_slice, began_s = None, monotonic()
