@@ -49,7 +49,7 @@ CHECK_PATIENCE_S = 0.04
 CHECK_TIMEOUT_S = 2.0
 WAITING_REPORTS_MAX = 600_000
 """Room for a day of 60 gateways, so that each window is revised once and not for each few of them."""
-PRESSED_WINDOWS, PRESSED_PAUSE_S = 3, 30.0
+PRESSED_WINDOWS = 3
 """While live windows are short of time, backlog is taken only if so few windows have reports waiting."""
 RUSH_PAUSE_S = 2.0
 """Short, so that a gateway does not come back at another close."""
@@ -126,8 +126,8 @@ class Replica:
     def backlog_pause_s(self) -> float:
         """How long gateways should keep reports for old windows before they offer them again, or zero."""
         intake = self.seat.intake
-        if (intake.crowded() or self.turns.behind()) and len(self.ledger.waiting) > PRESSED_WINDOWS:
-            return PRESSED_PAUSE_S
+        if len(self.ledger.waiting) > PRESSED_WINDOWS and (pause_s := self.turns.pressed_pause_s()):
+            return pause_s
         full = self.ledger.waiting_reports >= WAITING_REPORTS_MAX // intake.cells
         return float(intake.cells) if full else min(intake.cells, RUSH_PAUSE_S) * self.turns.rush()
 

@@ -28,8 +28,6 @@ STARVED_S = 60.0
 SHIFT_S = 0.6
 REST_S = 0.1
 """A pause after each shift, in which readers can confirm an hour that is being revised."""
-PRESSED_REST_S = 30.0
-"""The pause while live windows are short of time."""
 BUSY_S = TURN_S + 2 * SHIFT_S
 LANES = 4
 """Revisions in progress at once, so that one is built while others are voted on."""
@@ -92,8 +90,7 @@ class LateWork:
 
     async def _shift(self) -> bool:
         now_s = self._clock.now_s(monotonic_s())
-        pressed = self._seat.intake.crowded() or self._turns.behind()
-        if now_s is None or (pressed and monotonic_s() - self._progress_s < PRESSED_REST_S):
+        if now_s is None or monotonic_s() - self._progress_s < self._turns.pressed_pause_s():
             return False
         first = max(self._trust.first, self._peers.trusted_from(), self._trust.floor(monotonic_s()))
         end = min(self._seat.timing.window_at(now_s), self._seat.end_window)

@@ -42,6 +42,7 @@ HELD_UP_S = 1.0
 """A process that notices a close this late has been paused."""
 LACKING_SHARE, LACKING_MIN = 0.3, 50
 """With more expected gateways than both missing, estimating them would put the node further behind."""
+PRESSED_S_A_CELL, BEHIND_PAUSE_S_MAX, CROWDED_PAUSE_S_MAX = 2.0, 10.0, 30.0
 POLL_S = 0.05
 RETRY_S = 0.2
 RUSH_BEFORE_S = 0.2
@@ -125,9 +126,13 @@ class Turns:
             return True
         return current - 1 in self.live and into_s < min(RUSH_AFTER_S, timing.window_s / 2)
 
-    def behind(self) -> bool:
-        """Whether a window has lately gone without the reports that were still on their way."""
-        return self.age_s(self._cut_short) < BEHIND_S + LIVE_S
+    def pressed_pause_s(self) -> float:
+        """How long late work should pause while live windows are short of time. Otherwise it is zero."""
+        intake = self._seat.intake
+        if intake.crowded():
+            return min(PRESSED_S_A_CELL * intake.cells, CROWDED_PAUSE_S_MAX)
+        behind = self.age_s(self._cut_short) < BEHIND_S + LIVE_S
+        return min(PRESSED_S_A_CELL * intake.cells, BEHIND_PAUSE_S_MAX) * behind
 
     def age_s(self, window: int) -> float:
         """How long ago the window closed."""
