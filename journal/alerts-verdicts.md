@@ -26,7 +26,7 @@ A study of 314 runs had suggested 0.4 for heat and 0.5 for smoke, and clearing a
 | 0.5 | That, at once | 15 / 50 | 302 / 29 |
 | 0.6 | That, for 60 s | 23 / 49 | 353 / 22 |
 
-A lower level for ending cost a fifth more false minutes and saved almost no flapping: 200 warnings against 201.
+A lower level for ending cost over a third more false minutes and saved almost no flapping: 236 warnings against 237.
 Instead, a warning that comes back within half an hour must stay unfounded for `clear_s`. Of heat's false minutes,
 44 are alerts that cannot clear while their district is dark, which no chance changes.
 
