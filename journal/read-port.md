@@ -4,12 +4,13 @@ Above about 300 new TLS connections a second the port collapsed, since it shed l
 first. A node that had been paused for 25 s kept timing out for 77 s more.
 
 It now accepts by itself. Each turn of the event loop begins two handshakes, newest first, and skips clients that have
-gone. A handshake and its read cost about 1 ms, and a refusal about 40 µs.
+gone. A handshake and its read cost about 1 ms, and a refusal an estimated 40 µs.
 
 One node on two cores of an 8-core virtual machine, with 200 reads a second on kept connections. Readers give up after 2 s.
 
 | Queues: the kernel's, ours | Offered a second | Answered | Kept p99 |
 |---|---|---|---|
+| 0.1.0, for 12 s, with a median of 1.9 s | 1,500 | 870 | 61 ms |
 | 1,024 and 1,024 | 800, 1,500, 6,000 | 796, 987, 1,073 | 47, 65, 43 ms |
 | 2,048 and 4,096, beside the building of hourly sums | 900, 1,500, 10,000 | 790, 603, 484 | 66, 152, 125 ms |
 | **512 and 4,096** | 900, 1,500, 5,000, 10,000 | 762, 742, 688, 543 | 76, 73, 64, 63 ms |

@@ -22,19 +22,23 @@ for commits, repairs, and gives reasons. Each replica checks the fence of a recu
 
 | `vicinal bench --light --reads 500`, alternating | District p50 | p99 | Core-s a window | With no readers |
 |---|---|---|---|---|
-| 0.1.0's read path | 40, 40 ms | 70, 66 ms | 5.0, 5.1 | 1.8 |
+| 0.1.0's read path | 40, 40, 39 ms | 70, 66, 67 ms | 5.0, 5.1, 5.1 | 1.8 |
 | Direct, gathering 14 ms | 10.4 ms | 30 ms | 8.6 | 1.6 |
 | Direct, gathering 13 ms, later code | 8.4, 9.1 ms | 18, 19 ms | 7.0, 7.8 | |
 
 **The processor target is missed: reads cost about 5.8 core-seconds a window, against 3.2.** I expected Python to be
-the cost, but 55 to 65% of samples are in the event loop and the kernel. On these machines a wake-up from idle costs about
+the cost, but 55 to 65% of samples are in the event loop and the kernel. From the profile, a wake-up from idle here costs about
 250 µs and a send 150. A round needs at least three wake-ups and two sends, about 1 ms, and a median of 10 ms needs 70
 rounds a second on each node. That floor alone is 2.1 core-seconds, on top of 1.7 for a server that returns a constant.
 So the two aims cannot both be met here. A small city has cores to spare and gets the quick answer. Gathering grows with
 the square root of a node's cells, up to the old 60 ms at a million sensors, where they are scarce.
 
-Under load a round is shared by many: 10,000 reads a second took 1.65 cores, with p50 11 and p99 19 ms (`load.py`, one
-run, with no gateways).
+Under load a round is shared by many. In three alternating runs of the bench on 32 cores, 10,000 reads a second had
+p50 12 ms and p99 47, 31 and 31 ms, just over the aim of 30. The median wait for a window was 0.56–0.60 s, against
+0.52–0.60 with no readers, but the worst rose from 0.55–0.66 to 0.74–0.78 s.
+
+700 reads a second, with 30% on new connections and 8% for an hour's history, took 1.7, 1.3 and 1.2 of the six cores as
+the caches warmed, with p99 41, 30 and 28 ms. The old path took 3.8 cores, with p99 318 ms (one run).
 
 ## Reads between nodes
 
@@ -72,3 +76,4 @@ backup. Names are by cell: one name for the whole city would change with every c
 
 A cold day of one sensor reads 1.3 GB of blocks, so 0.3 s is out of reach without storing every hour a second time, which
 is what the cache is. A node that lacks its cache now asks a replica that has one. If none has, they share the hours.
+With every cache deleted, a district's week took 0.8–2.4 s and a sensor's day 1.4–2.6 s, against 5–13 s before and an aim of 0.3.
