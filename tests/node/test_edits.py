@@ -168,6 +168,12 @@ def test_a_gain_and_offset_apply_from_their_date_and_can_be_undone(tier):
     asked = {"from": began, "to": began + 11, "stat": "avg", "raw": "true"}
     raw = client.get(f"/v1/sensors/{sensor}/history", **asked)["results"]
     assert [row["mean"] for row in raw] == pytest.approx(read, 1e-4)
+    for only in ([], ["--id", sensor]):  # A few ids come as history, and the rest as blocks.
+        span = ["--from", began, "--to", began + 11, "--stat", "avg", *only]
+        vicinal("export", tier.site.path, "--out", tier.root / "raw.csv", "--raw", *span)
+        with (tier.root / "raw.csv").open() as file:
+            means = [float(row["mean"]) for row in csv.DictReader(file) if row["id"] == sensor]
+        assert means == pytest.approx(read, 1e-4)
 
 
 def test_two_nodes_publish_after_a_blackout_although_only_the_third_has_the_edit(tier):

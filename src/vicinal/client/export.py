@@ -23,6 +23,7 @@ import pyarrow.compute as pc
 
 from vicinal.client.client import Client, Step, path_with
 from vicinal.core.city import City
+from vicinal.core.configuration import CellConfiguration, Correction
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.kinds import Kinds
 from vicinal.core.layout import Layout
@@ -30,7 +31,7 @@ from vicinal.core.timing import FOREVER, SPAN, Timing
 from vicinal.results.codec import PackedDistricts, decode_configuration, decode_sensors
 from vicinal.results.index import Index
 from vicinal.results.selection import Selection
-from vicinal.results.table import district_values, sensor_values
+from vicinal.results.table import district_values, raw_values, sensor_values
 from vicinal.schema.cells import CellInfo, Cells, CellSensors
 from vicinal.schema.csv import csv_head, csv_rows
 from vicinal.schema.limits import BLOCKS_MAX, IDS_MAX, SUMMARIES_MAX
@@ -53,6 +54,8 @@ class Choice:
     step: Step = "window"
     tz: str = "UTC"
     coordinates: bool = False
+    raw: bool = False
+    """Whether to undo gains and offsets. Only for sensors, by window."""
 
 
 @dataclass(frozen=True)
@@ -73,6 +76,7 @@ class Export:
     def __init__(self, client: Client, start_s: float | None, end_s: float | None, choice: Choice) -> None:
         self._client, self._choice = client, choice
         self._index = cache(self._fetch_index)
+        self._corrections = cache(self._fetch_corrections)
         site = self._get("/v1/cells", Cells)
         self.timing = Timing(site.window_s, site.period_s)
         for kind in choice.selection.kinds:
@@ -130,6 +134,9 @@ class Export:
         city = City.from_columns(sensors.id, sensors.gateway, sensors.district, codes, *places)
         return Index(Layout(city, len(city), self.timing, kinds))
 
+    def _fetch_corrections(self, cell: str, configuration: int) -> tuple[Correction, ...]:
+        return tuple(self._get(f"/v1/cells/{cell}?configuration={configuration}", CellSensors).corrections)
+
     def _parts_of(self, cell: CellInfo, first: int, end: int) -> Iterator[_Part]:
         first, end, choice = max(first, cell.first_window), min(end, cell.end_window or FOREVER), self._choice
         if first >= end:
@@ -183,6 +190,7 @@ class Export:
             "tz": choice.tz,
         }
         query |= {"confidence": choice.selection.confidence, "view": choice.selection.view}
+        query |= {"raw": True} if choice.raw else {}
         indexes = [self._index(p.cell.id, number) for p in parts for number in p.cell.sensor_lists][::-1]
         for table, final_before in self._client.history_pages(scope, ids, kind=kinds, stat=stats, **query):
             if final_before:
@@ -212,10 +220,13 @@ class Export:
                 if self._choice.ids
                 else index.rows_in(part.scope, selection)
             )
+            undone = self._corrections(part.cell.id, number) if self._choice.raw else ()
+            configuration = CellConfiguration(index.layout, corrections=undone)
             for window, _, summary, detail in run:
                 how = selection.confidence, rows
                 if part.scope == "sensor":
                     values = sensor_values(index.layout, decode_sensors(detail, None, selection.view), *how)
+                    values = raw_values(values, configuration, [window]) if undone else values
                 else:
                     values = district_values(
                         index.layout, PackedDistricts(summary, selection.view).decode(), *how

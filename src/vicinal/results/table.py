@@ -1,7 +1,7 @@
 """Turns a block's rows into what readers see: status, mean, bound, share observed and version."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from enum import IntEnum
 
 import numpy as np
@@ -9,6 +9,7 @@ import pyarrow as pa
 
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.channels import is_leq, kind_of
+from vicinal.core.configuration import CellConfiguration
 from vicinal.core.estimates import Reason
 from vicinal.core.kinds import CODES
 from vicinal.core.layout import Layout
@@ -110,6 +111,17 @@ def _values(
         high = np.minimum(high, np.maximum(mean, rows.limits[:, 1].take(channel)))
     version, suspect = rows.version[pick], rows.suspect[pick]
     return Values(*about, status, mean, low, high, count / readings, version, suspect, reason)
+
+
+def raw_values(values: Values, configuration: CellConfiguration, windows: list[int]) -> Values:
+    """Undoes sensors' gains and offsets. `values` has the same rows for each of the windows in turn."""
+    owners = values.owner[: len(values.owner) // len(windows)]
+    gain, offset = np.ones((len(windows), len(owners))), np.zeros((len(windows), len(owners)))
+    for at, window in enumerate(windows):
+        if correction := configuration.correction(window):
+            gain[at], offset[at] = (each[owners] for each in correction)
+    mean, lo, hi = ((each - offset.ravel()) / gain.ravel() for each in (values.mean, values.lo, values.hi))
+    return replace(values, mean=mean, lo=lo, hi=hi)
 
 
 class ResultTable:

@@ -2,6 +2,7 @@
 
 import msgspec
 
+from vicinal.core.configuration import Correction
 from vicinal.core.kinds import KindSpec
 
 
@@ -42,3 +43,5 @@ class CellSensors(msgspec.Struct):
     sensors: Sensors
     configuration: int
     kinds: list[KindSpec]
+    corrections: list[Correction] = []
+    """Gains and offsets, each as [sensor, its kind's code, from in Unix seconds, gain, offset]."""

@@ -1,7 +1,6 @@
 """The rows of some sensors or districts, window by window. Runs in a worker."""
 
 import itertools
-from dataclasses import replace
 
 import numpy as np
 
@@ -10,10 +9,9 @@ from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.requests import Series
 from vicinal.api.rows import items, results_of
 from vicinal.core.arrays import Ints
-from vicinal.core.configuration import CellConfiguration
 from vicinal.results.block import SensorRows
 from vicinal.results.index import Index
-from vicinal.results.table import Values, district_values, sensor_values
+from vicinal.results.table import district_values, raw_values, sensor_values
 
 
 def load(catalog: Catalog, cell: str, request: Series, windows: list[int]) -> dict[int, tuple[int, bytes]]:
@@ -28,7 +26,7 @@ def load(catalog: Catalog, cell: str, request: Series, windows: list[int]) -> di
         if isinstance(run.part, SensorRows):
             values = sensor_values(layout, run.part, selection.confidence, rows, taken=True)
             if request.raw:
-                values = _raw(values, catalog.site.of_cell(cell, run.configuration), list(run.serials))
+                values = raw_values(values, catalog.site.of_cell(cell, run.configuration), list(run.serials))
         else:
             values = district_values(layout, run.part, selection.confidence, rows, taken=True)
         periods = [
@@ -40,14 +38,3 @@ def load(catalog: Catalog, cell: str, request: Series, windows: list[int]) -> di
             own = itertools.islice(remaining, each)
             loaded[window] = serial, items([row for row in own if row.status == "exact" or not request.final])
     return loaded
-
-
-def _raw(values: Values, configuration: CellConfiguration, windows: list[int]) -> Values:
-    """`values` has the same rows for each of the windows in turn."""
-    owners = values.owner[: len(values.owner) // len(windows)]
-    gain, offset = np.ones((len(windows), len(owners))), np.zeros((len(windows), len(owners)))
-    for at, window in enumerate(windows):
-        if correction := configuration.correction(window):
-            gain[at], offset[at] = (each[owners] for each in correction)
-    mean, lo, hi = ((each - offset.ravel()) / gain.ravel() for each in (values.mean, values.lo, values.hi))
-    return replace(values, mean=mean, lo=lo, hi=hi)

@@ -50,7 +50,11 @@ async def cell_sensors(node: ReadNode, request: web.Request) -> web.StreamRespon
             city.lat[:owned].tolist(),
             city.lon[:owned].tolist(),
         )
-        return msgspec.json.encode(CellSensors(cell, sensors, configuration.number, list(layout.kinds)))
+        own = set(sensors.id)
+        corrections = [each for each in configuration.corrections if each.sensor in own]
+        return msgspec.json.encode(
+            CellSensors(cell, sensors, configuration.number, list(layout.kinds), corrections)
+        )
 
     body = await node.render((cell, configuration.number), lambda: asyncio.to_thread(make))
     return await send(request, JSON, [body])

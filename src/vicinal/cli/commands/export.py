@@ -23,7 +23,7 @@ def command(
     tz: Annotated[
         str, typer.Option(metavar="ZONE", help="The time zone of days, and of a time that has no offset.")
     ] = "UTC",
-    scope: Annotated[str, typer.Option(help="sensor, district or both.")] = "sensor,district",
+    scope: Annotated[str | None, typer.Option(help="sensor, district or, by default, both.")] = None,
     kind: Annotated[str | None, typer.Option(help="Separated by commas. By default all.")] = None,
     stat: Annotated[str, typer.Option(help="avg, sum or leq, separated by commas.")] = "avg,sum",
     ids: Annotated[
@@ -36,6 +36,9 @@ def command(
         typer.Option(help="read; screened, with suspect sensors estimated; or first, as first published."),
     ] = "read",
     coordinates: Annotated[bool, typer.Option("--coordinates", help="Add the columns lat and lon.")] = False,
+    raw: Annotated[
+        bool, typer.Option("--raw", help="Only sensors, with their gains and offsets undone.")
+    ] = False,
 ) -> None:
     """Write every result in a period, as Parquet or CSV."""
     from rich.console import Console
@@ -62,7 +65,10 @@ def command(
     viewed = View(one_of("--view", view, list(View)))
     selection = Selection(check_confidence(confidence), kinds, some_of("--stat", stat, STATS), viewed)
     stepped = cast(Step, one_of("--step", step, get_args(Step)))
-    choice = Choice(some_of("--scope", scope, SCOPES), selection, ids or (), stepped, tz, coordinates)
+    scopes = some_of("--scope", scope or ("sensor" if raw else "sensor,district"), SCOPES)
+    if raw and ("district" in scopes or stepped != "window"):
+        raise InputError("--raw is for sensors, with --step window")
+    choice = Choice(scopes, selection, ids or (), stepped, tz, coordinates, raw)
     console = Console(stderr=True)
 
     with (
