@@ -258,3 +258,16 @@ def test_rules_that_would_stop_a_node_stop_its_bundle(site, tmp_path):
     (site.path / "alerts.toml").write_text(rule)
     with pytest.raises(InputError, match="no district 'nowhere'"):
         bundle(site, Role.NODE, "n1", tmp_path / "node")
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_damaged_authority_is_named_and_stops_no_running_node(site, tmp_path, seed):
+    access, path = Access(site.path, tmp_path / "data"), site.path / "ca.pem"
+    credentials.revoke(site, Role.GATEWAY, "g0")
+    data = bytearray(path.read_bytes())
+    data[Random(seed).randrange(30, len(data) - 60)] ^= 2
+    path.write_bytes(data)
+    assert access.accepts((site.path / "credentials.json").read_bytes())
+    (tmp_path / "ca.pem").write_bytes(data)
+    with pytest.raises(InputError, match=r"ca\.pem is damaged"):
+        ca.is_signed(tmp_path, b"", b"")

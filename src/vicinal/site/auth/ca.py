@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import cast
 
 from cryptography import x509
-from cryptography.exceptions import InvalidSignature
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
@@ -23,6 +23,8 @@ from vicinal.site.settings import Node, ip_address
 # Firefox and rustls reject any date before 1970.
 VALID_FROM = datetime(1970, 1, 1, tzinfo=UTC)
 VALID_UNTIL = datetime(9999, 12, 31, 23, 59, 59, tzinfo=UTC)
+
+_sound_keys: dict[Path, ec.EllipticCurvePublicKey] = {}
 
 
 @dataclass(frozen=True)
@@ -96,12 +98,23 @@ class Authority:
 
 def is_signed(site_path: Path, message: bytes, signature: bytes) -> bool:
     """Whether this site's authority made the signature. It needs only the certificate."""
-    key = x509.load_pem_x509_certificate((site_path / paths.AUTHORITY).read_bytes()).public_key()
     try:
-        cast(ec.EllipticCurvePublicKey, key).verify(signature, message, ec.ECDSA(hashes.SHA256()))
+        _public_key(site_path / paths.AUTHORITY).verify(signature, message, ec.ECDSA(hashes.SHA256()))
     except InvalidSignature:
         return False
     return True
+
+
+def _public_key(path: Path) -> ec.EllipticCurvePublicKey:
+    """If the certificate is damaged, a process that has read it before goes on with that key."""
+    try:
+        certificate = x509.load_pem_x509_certificate(path.read_bytes())
+        certificate.verify_directly_issued_by(certificate)
+        _sound_keys[path] = cast(ec.EllipticCurvePublicKey, certificate.public_key())
+    except (ValueError, TypeError, InvalidSignature, UnsupportedAlgorithm, x509.InvalidVersion):
+        if path not in _sound_keys:
+            raise InputError(f"{path} is damaged; copy it again with `vicinal bundle`") from None
+    return _sound_keys[path]
 
 
 def names_host(node_key: Path, host: str) -> bool:
