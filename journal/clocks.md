@@ -39,6 +39,14 @@ on disk and merge each other's.
 Following on was first 5 minutes. Three stories of the simulation restart every node after 400 to 800 s with no
 gateway, and expect the gap to be filled. 20 minutes serves those, and is still under any difference of time zone.
 
+## What black-box runs then found
+
+| Run | What went wrong | Cure |
+|---|---|---|
+| Everything leaps 90 s for 50 s | Not taken for a correction, as the site had run for over half the leap since. Ten minutes of unknown results followed. An hour's error that lasts a morning is the same case | A step back as long as the newest gap undoes it, however long ago. Alert after 20 s |
+| The same, two minutes later | Gateways found complete reports for the windows that had been leapt to, and dropped the real readings as repeats. After a leap of a year that would have come a year later | Once a node verifies its clock, a gateway drops what an earlier verified clock filed for windows still to come |
+| Nodes boot a day behind | One unknown window of yesterday: it was begun by the wrong time, and voted on under the right one | A live window that is over a minute old is dropped. Beginning windows only at a witnessed time lost a new site's first one in the simulation |
+
 ## What it costs, and what is left
 
 - History is kept longer than `retention_days` by the time for which the whole site was down.
@@ -46,6 +54,8 @@ gateway, and expect the gap to be filled. 20 minutes serves those, and is still 
 - If nodes and gateways all step back into time that was run through, the nodes keep the old time for ten minutes,
   and then follow. Nothing is retracted, and publishing pauses until the clocks pass the newest window.
 - A step back of under a minute is waited out.
+- A change that is applied during a leap keeps its date, and later changes queue behind it.
+- Clocks that all step back wrongly, by just the length of the site's last shutdown, retract real windows. The files are kept.
 - Retraction is spread by heartbeats, not by consensus, and the Spin models leave it out. Two replicas that were down
   from before a retraction until after its last window could absorb late reports that it then sets aside.
   The files are kept.

@@ -356,14 +356,16 @@ def test_an_order_releases_what_an_earlier_boot_filed_and_a_restore_brings_back_
 
 
 def test_a_crash_in_a_long_window_keeps_the_drafted_readings(tmp_path):
-    def start(now_s):
+    def start(now_s, period_s=300):
         return GatewayCore(
-            make_file(ROSTER, Timing(300, 300)), Spool(tmp_path, Notices("g")), Notices("g"), now_s
+            make_file(ROSTER, Timing(300, period_s)), Spool(tmp_path, Notices("g")), Notices("g"), now_s
         )
 
     core = start(START)
     send(core, START + 7, TRUTH[:, 0])
     (tmp_path / "draft").write_bytes(draft_of(core))
+    restore_draft(mistimed := start(START + 100, 100), tmp_path / "draft", START + 100)
+    assert not mistimed.lists[0].buffer.changed
     core = start(START + 100)
     restore_draft(core, tmp_path / "draft", START + 100)
     assert reports(core, START + 300)[0][2].tolist() == TRUTH[:, 0].tolist()
@@ -448,3 +450,26 @@ def test_a_backlog_from_before_a_jump_is_never_moved(tmp_path, monkeypatch, erro
             np.testing.assert_allclose(means[counts == 10], right[counts == 10], rtol=1e-6)
             exact |= {entry.window} if (counts[1:] == 10).all() else set()
         assert len(exact) == 14
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("leap_s", [30, 90])
+def test_windows_that_a_leap_has_filed_take_their_real_readings(
+    core, tmp_path, monkeypatch, leap_s, restarts
+):
+    """The nodes leapt too, so they verified the wrong clock."""
+    true_time, found = time.time, {}
+    for second in range(200):
+        off_s = leap_s * (20 <= second < 74)
+        monkeypatch.setattr(time, "time", lambda off_s=off_s: true_time() + off_s)
+        if restarts and second == 74:
+            core.flush(START + second + leap_s)
+            core = open_core(tmp_path, START + second)
+        send(core, START + second + 0.3 + off_s, np.full(6, 50.0 if off_s else 20.0))
+        core.judge_clock(core.clock.origin, 0.0)
+        made = fullest(core, START + second + 1 + off_s)
+        found |= made if second > 80 else {}
+    assert sorted(found) == list(range(8, 20))
+    assert all((counts == 10).all() and (means == 20).all() for counts, means, _ in found.values())
+    due = [entry for entry in core.due(99, START + 200, set()) if entry.window >= WINDOW + 8]
+    assert all((unpack(entry.report, ROSTER)[2] == 20).all() for entry in due)

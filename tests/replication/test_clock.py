@@ -128,3 +128,19 @@ def test_a_timeline_that_missed_a_retraction_does_not_bring_the_future_back():
     corrected = ahead.retracting(1100, 110, 910, 3)
     assert corrected.merged(ahead) == ahead.merged(corrected) == Timeline(((0, 1000),), corrected.retractions)
     assert [corrected.void_serials(window) for window in (109, 110, 909, 910)] == [0, 1000, 1000, 0]
+
+
+@pytest.mark.parametrize(("leap_s", "seconds"), [(90, 50), (300, 280), (HOUR_S, 3 * HOUR_S)])
+def test_a_leap_is_undone_at_once_however_long_it_lasted(leap_s, seconds):
+    node = running()
+    assert node.hear(leap_s, leap_s, leap_s, gateways=[leap_s], seconds=seconds) == leap_s
+    assert node.hear(0, 0, 0, gateways=[0], seconds=12) == 0
+    assert node.clock.corrected
+
+
+@pytest.mark.parametrize("step_s", [-300, -HOUR_S, -3 * HOUR_S])
+def test_a_step_back_of_another_length_does_not_undo_a_shutdown(step_s):
+    node = Node((-9 * DAY_S, -DAY_S - 2 * HOUR_S), (-DAY_S, 0))
+    assert node.hear(0, 0, 0, gateways=[0.3]) == 0
+    assert node.hear(step_s, step_s, step_s, gateways=[step_s], seconds=100) == 0
+    assert not node.clock.corrected and not node.clock.may_retract_to(TRUE_S + step_s)

@@ -37,6 +37,7 @@ class GatewayCore:
         self.assignment: Assignment | None = None
         """From a receipt, until the service takes it up."""
         self.clock = Clock()
+        self._swept_under: Clock | None = None
         self.lists: list[OpenWindows] = []
         """One for each list of sensors: the file's own, and the one before it if there is one."""
         self._queue = FairQueue(self._file_piece)
@@ -203,7 +204,7 @@ class GatewayCore:
         """Records the outcomes, and returns the entries that were stored."""
         pairs = [pair for pair in zip(entries, receipt.outcomes, strict=True) if pair[1] is not Outcome.RETRY]
         self.assignment = receipt.assignment or self.assignment
-        if receipt.resend and receipt.resend not in self._resent:
+        if receipt.resend and self.is_new_order(receipt):
             self._resent.add(receipt.resend)
             self.spool.resend(*receipt.resend)
         if receipt.release:
@@ -217,6 +218,10 @@ class GatewayCore:
         if pairs:
             self.notices.withdraw("uplink")
         return [entry for entry, outcome in pairs if outcome is Outcome.STORED]
+
+    def is_new_order(self, receipt: Receipt) -> bool:
+        """A node repeats `resend` in every receipt."""
+        return receipt.resend is not None and receipt.resend not in self._resent
 
     def unreachable(self, error: str) -> None:
         self.counters["failed_requests"] += 1
@@ -234,6 +239,10 @@ class GatewayCore:
             self.clock.error_s = 0.0 if self.clock_verified else ahead_s
             return False
         self.notices.withdraw("clock")
+        if self._swept_under is not self.clock:
+            self._swept_under = self.clock
+            if count := self.spool.drop_premature(self._next, origin):
+                self.notices.tell("premature", f"{count:,} reports were dated in the future, and are dropped")
         if self.clock_verified:
             return False
         self.spool.vouch(origin)

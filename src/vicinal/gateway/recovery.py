@@ -11,6 +11,7 @@ import numpy as np
 
 from vicinal.core.errors import VicinalError
 from vicinal.core.report import decode_report
+from vicinal.core.timing import Timing
 from vicinal.gateway.clock import Stamper, stamper_of
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.spool.spool import Entry
@@ -104,6 +105,7 @@ def _withheld(core: GatewayCore) -> Iterator[tuple[Entry, _Found | None]]:
 class _Draft(msgspec.Struct, array_like=True):
     site: str
     origin: int
+    timing: Timing
     sheets: list[tuple[int, int, bytes]]
     """Each with its roster's digest and its window."""
 
@@ -115,7 +117,8 @@ def draft_of(core: GatewayCore) -> bytes:
         for each in core.lists
         for window in each.buffer.changed
     ]
-    return wrap(_MAGIC, _FORMAT, msgspec.msgpack.encode(_Draft(core.site, core.clock.origin, sheets)))
+    draft = _Draft(core.site, core.clock.origin, core.timing, sheets)
+    return wrap(_MAGIC, _FORMAT, msgspec.msgpack.encode(draft))
 
 
 def restore_draft(core: GatewayCore, path: Path, now_s: float) -> None:
@@ -132,6 +135,6 @@ def restore_draft(core: GatewayCore, path: Path, now_s: float) -> None:
     ):
         for digest, window, data in draft.sheets:
             for each in core.lists:
-                if each.digest == digest:
+                if each.digest == digest and draft.timing == core.timing:
                     shifts_s = dict.fromkeys(range(each.shape[0]), 0.0)
                     each.refile(window, Sheet.from_bytes(data, each.shape), shifts_s, now_s)

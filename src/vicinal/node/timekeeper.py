@@ -28,7 +28,7 @@ SAVE_S = 30.0
 _MAGIC = b"VICITIME"
 
 
-class Restart(Exception):
+class Restart(VicinalError):
     """The node must start again, since all that it has in memory may be of the future."""
 
 
@@ -86,7 +86,7 @@ class Timekeeper:
         if now_s is None or not self.clock.witnessed:
             if gateways_s is not None and abs(error_s := wall_s - at_s - gateways_s) > AGREEMENT_S:
                 return [f"this machine's clock is {error_s:+.0f} s from the gateways'; set the wrong ones"]
-            if (end_s := self.clock.timeline.end_s) and abs(wall_s - end_s) > FOLLOWS_ON_S:
+            if abs(wall_s - self.clock.last_s) > FOLLOWS_ON_S:
                 return ["nothing is published until a gateway confirms the time"]
             return []
         found = []
@@ -114,7 +114,7 @@ class Timekeeper:
             or clock.timeline.retractions != self._saved.applied
         ):
             return
-        if clock.gateways_agree(monotonic_s()) and clock.may_retract_to(now_s):
+        if clock.gateways_agree(monotonic_s()) and (clock.corrected or clock.may_retract_to(now_s)):
             serial = clock.timeline.void_serials(newest)
             for ledger in self._ledgers():
                 with suppress(Unavailable):

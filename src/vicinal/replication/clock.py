@@ -48,6 +48,8 @@ class AgreedClock:
         self.wall_s = wall_s
         self.timeline = timeline or Timeline()
         self.witnessed = False
+        self.corrected = False
+        """Whether it took up the present time as a correction. Running on may since have closed the gap."""
         self._alone = alone
         self._made_s = made_s
         self._silence_s = silence_s
@@ -61,6 +63,11 @@ class AgreedClock:
         self._insisting_s: float | None = None
         self._stretch_s: float | None = None
         self._noted_s = float("-inf")
+
+    @property
+    def last_s(self) -> float:
+        """When the site last ran, or else was made."""
+        return self.timeline.end_s or self._made_s
 
     def now_s(self, monotonic_s: float) -> float | None:
         """None until the nodes agree on a possible time. It need not be `witnessed` yet."""
@@ -106,7 +113,10 @@ class AgreedClock:
 
     def may_retract_to(self, time_s: float) -> bool:
         """Whether what was published after this time is the mistake, and not the time."""
-        return time_s >= self._made_s - STEP_S and self.timeline.was_leapt_over(time_s)
+        timeline, made_s = self.timeline, self._made_s
+        return time_s >= made_s - STEP_S and (
+            timeline.was_leapt_over(time_s) or timeline.undoes_a_leap(time_s, made_s)
+        )
 
     def _follows(self, own: float, monotonic_s: float) -> bool:
         """The common case of a lone node, which has no heartbeat to decide on."""
@@ -125,7 +135,7 @@ class AgreedClock:
             middle = None
         chosen = (self._run_on if self.witnessed else self._start)(middle, voices, kept, monotonic_s)
         if chosen is not None:
-            self._adopt(own if abs(own - chosen) <= OWN_CLOCK_S else chosen)
+            self._adopt(own if abs(own - chosen) <= OWN_CLOCK_S else chosen, monotonic_s)
             if chosen == middle and peers and (self._kept_offset_s is None or chosen > self._kept_offset_s):
                 self._kept_offset_s = chosen
         elif not self.witnessed and middle is not None:
@@ -144,7 +154,7 @@ class AgreedClock:
         for offset in (voices if len(voices) > 1 else []) if middle is None else [middle, *voices]:
             if self._gateways_bear_out(offset, monotonic_s) and self._may_be(offset, monotonic_s):
                 return offset
-        last_s = self.timeline.end_s or self._made_s
+        last_s = self.last_s
         gateways = self.gateways_offset_s(monotonic_s)
         if gateways is not None:
             unset = monotonic_s + max(voices) < max(last_s - STEP_S, EARLIEST_S)
@@ -178,9 +188,10 @@ class AgreedClock:
         self._insisting_s = monotonic_s if self._insisting_s is None else self._insisting_s
         return monotonic_s - self._insisting_s >= INSIST_S
 
-    def _adopt(self, offset_s: float) -> None:
+    def _adopt(self, offset_s: float, monotonic_s: float) -> None:
         if not (self.witnessed and _near(offset_s, self._offset_s)):
             self._stretch_s, self._noted_s = None, float("-inf")
+            self.corrected = self.timeline.undoes_a_leap(monotonic_s + offset_s, self._made_s)
         self._offset_s, self.witnessed = offset_s, True
 
     def _note(self, monotonic_s: float) -> None:

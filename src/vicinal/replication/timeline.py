@@ -2,7 +2,8 @@
 
 A clock can leap, but a site cannot run through time that has not passed. So retention counts only time
 that was run through, and a step back into such time is taken for a clock's mistake. A step back into time
-that was leapt over is a correction: what was published after it is *retracted*.
+that was leapt over, or by as much as the last leap, is a correction: what was published after it is
+*retracted*.
 """
 
 from itertools import pairwise
@@ -79,6 +80,17 @@ class Timeline(msgspec.Struct, array_like=True, frozen=True):
         """Whether the site passed this time by a leap that was longer than all that it has run since."""
         later = [(start, end) for start, end in self.stretches if end > time_s + STEP_S]
         return not later or sum(end - start for start, end in later) < later[0][0] - time_s
+
+    def undoes_a_leap(self, time_s: float, made_s: float) -> bool:
+        """Whether a step back to this time is as long as the newest gap, however long ago that was.
+
+        The gap may be a little longer, since it also holds the time that a restart took.
+        """
+        if not self.stretches:
+            return False
+        (_, before), (start, end) = [(0, made_s), *self.stretches][-2:]
+        step_s = end - time_s
+        return start - before > STEP_S and -STEP_S / 2 <= start - before - step_s <= STEP_S + step_s / 10
 
     def run_back_s(self, now_s: float, duration_s: float) -> float | None:
         """The time since which the site has run for this long, or None if it has not yet."""

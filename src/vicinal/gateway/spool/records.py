@@ -43,7 +43,7 @@ class VerifiedRecord(msgspec.Struct, array_like=True, frozen=True, tag=2):
 
 
 class RefiledRecord(msgspec.Struct, array_like=True, frozen=True, tag=3):
-    """The readings of the withheld report at `offset` are now in other reports, under their right times."""
+    """The report at `offset` was misdated. Its readings are now in other reports, if they could be placed."""
 
     offset: int
 

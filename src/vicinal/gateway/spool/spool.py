@@ -19,6 +19,8 @@ SEGMENTS_LOADED_MAX = 3
 BYTES_MAX = 1 << 30
 KEEP_S = 6 * 3600
 UNSAVED_BYTES_MAX = 4 << 20
+AHEAD_S = 10
+"""An earlier clock whose origin is later than the present one's by more than this was ahead."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -120,9 +122,8 @@ class Spool:
             return None
         segment = self._segment(window // SEGMENT_WINDOWS)
         for item in reversed(segment.items.values()):
-            if item.window == window and (
-                item.origin == origin or (not own_only and self.trusts(item.origin))
-            ):
+            was_right = self.trusts(item.origin) and item.origin <= origin + AHEAD_S
+            if item.window == window and (item.origin == origin or (was_right and not own_only)):
                 return segment.read(item)
         return None
 
@@ -191,6 +192,24 @@ class Spool:
         """Call it once the reports that replace them are synced."""
         for entry in entries:
             self._segment(entry.window // SEGMENT_WINDOWS).mark([RefiledRecord(entry.offset)])
+
+    def drop_premature(self, current: int, origin: int) -> int:
+        """Drops what a clock that was ahead, together with the nodes', filed for windows still to come.
+
+        `current` is the window by the clock of `origin`, which a node has just verified. Returns how many.
+        """
+        dropped = 0
+        for number in [number for number in self._segments if number >= current // SEGMENT_WINDOWS]:
+            segment = self._segment(number)
+            if marks := [
+                RefiledRecord(item.offset)
+                for item in segment.items.values()
+                if self.trusts(item.origin)
+                and item.window >= current + (0 if item.origin > origin + AHEAD_S else 2)
+            ]:
+                segment.mark(marks)
+                dropped += len(marks)
+        return dropped
 
     def trusts(self, origin: int) -> bool:
         """Origins are rounded, so those of one clock can differ by one."""

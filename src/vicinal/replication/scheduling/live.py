@@ -22,6 +22,7 @@ from vicinal.replication.peers import Peers
 from vicinal.replication.proposer import Proposer
 from vicinal.replication.scheduling.watermark import LIVE_S, Arrivals
 from vicinal.replication.store import Filed
+from vicinal.replication.timeline import STEP_S
 
 log = logging.getLogger(__name__)
 TURN_S = 0.9
@@ -199,7 +200,8 @@ class Turns:
         awaited_s, early = monotonic_s(), True
         deadline_s = awaited_s + max(LIVE_S - self.age_s(window), TURN_S)
         while not await self._ledger.serial(window):
-            if monotonic_s() > deadline_s:
+            # It may have been begun by a time that was then found wrong.
+            if monotonic_s() > deadline_s or self.age_s(window) > LIVE_S + STEP_S:
                 return
             ahead = self._peers.ahead(self._able())
             if self._left_to_a_peer(window):
