@@ -24,6 +24,9 @@ A trial site's `cells/` gave one version two values, since replicas compared onl
   replica is trusted, further back while it differs, and every hour in the scrub. A copy that both peers outvote is
   fetched again. Putting contents into the digest of every read was rejected: cursors and the hourly cache store
   that digest.
+- That was not enough. A trial of 0.1.0 with late data had higher serials than the real site, so no contents were compared, its
+  values spread to all three nodes, and an alert opened. A node now writes the site's id into its old files at its first start,
+  and notes that in its stamp. From then on a file with no id is foreign.
 - Two processes of one node could each pair with a different peer, and make two majorities. Heartbeats now say which
   process answers at a node's address, and any other counts no peer as heard.
 
@@ -32,3 +35,8 @@ A trial site's `cells/` gave one version two values, since replicas compared onl
 Backups share unchanged files by hard links, so one bit spoiled them all, and `restore` refused each. It now keeps
 every row that passes its own checksum, and names the rest. The restored node is like one on an old disk, which the
 protocol already handles.
+
+Gateways were asked to resend only after `vicinal restore`. Three nodes that came back on copies of their folders, as after a
+rollback of virtual machines, left 90 s unknown that every gateway still held. Now a replica that finds its cell stopped at its
+boot asks for all that was acknowledged since the newest window on the majority's disks. After a plain blackout that is at most
+one report a gateway.

@@ -28,6 +28,7 @@ class ShiftedTier(Tier):
 
     def __init__(self, root):
         super().__init__(root / "site", gateways=4)
+        self.gateway = next(iter(self.files))
         self.cell, self.dial = self.site.plans[0].cells[0].id, root / "dial"
         self.dial.write_bytes(bytes(8))
         (root / "sitecustomize.py").write_text(CLOCK.format(path=str(self.dial)))
@@ -97,7 +98,7 @@ def test_a_site_that_published_the_future_recovers_with_higher_versions_and_keep
     until(tier.live_row)
     past = until(
         lambda: next(
-            (w for w in range(tier.newest() - 9, tier.newest() - 2) if tier.holds("n1", "g000", w)), 0
+            (w for w in range(tier.newest() - 9, tier.newest() - 2) if tier.holds("n1", tier.gateway, w)), 0
         )
     )
     tier.level, tier.gateways_error_s = 50.0, HOUR_S
@@ -109,4 +110,35 @@ def test_a_site_that_published_the_future_recovers_with_higher_versions_and_keep
     assert until(tier.live_row)["version"] > 1000
     tier.start("n3")
     assert until(lambda: tier.live_row("n3"))["version"] > 1000
-    assert all(tier.holds(node, "g000", past) and tier.newest(node) < time.time() for node in NODES)
+    assert all(tier.holds(node, tier.gateway, past) and tier.newest(node) < time.time() for node in NODES)
+
+
+def test_nodes_that_boot_a_day_behind_publish_nothing_of_that_day(tier):
+    began = int(time.time())
+    tier.set_nodes(-24 * HOUR_S)
+    tier.start()
+    until(tier.live_row)
+    for node in NODES:
+        with closing(Archive(tier.site.data_dir(node), tier.cell)) as archive:
+            assert not archive.serials(0, began - 60)
+
+
+def test_after_a_blackout_gateways_are_asked_for_what_old_disks_would_lack(tier):
+    def receipt():
+        status, answer = tier.post("n1", tier.gateway, [])
+        return answer if status == 200 else None
+
+    tier.start()
+    until(tier.live_row)
+    tier.kill()
+    newest = max(map(tier.newest, NODES))
+    until(lambda: time.time() > newest + 5)
+    stopped_s = time.time()
+    tier.start()
+    until(lambda: min(map(tier.newest, NODES)) > stopped_s + 5)
+    after_s, before_s = until(receipt).resend
+    assert newest < after_s <= newest + 2 and stopped_s < before_s < time.time()
+    tier.kill("n1")
+    tier.start("n1")
+    until(tier.live_row)
+    assert until(receipt).resend is None

@@ -26,12 +26,14 @@ from vicinal.site import locks, paths
 from vicinal.site.auth import credentials
 from vicinal.site.auth.tokens import Access, Role
 from vicinal.site.gateway_file import GatewayFile
+from vicinal.site.plan import Header, write_plan
 from vicinal.site.site import Site, create_site
 from vicinal.storage import checkpoint, database, hot
 from vicinal.storage.archive import Archive
 from vicinal.storage.backup import back_up, restore
-from vicinal.storage.datadir import claim
+from vicinal.storage.datadir import Stamp, claim, write_stamp
 from vicinal.storage.files import CellFiles
+from vicinal.storage.labelling import label_files
 from vicinal.storage.retraction import retract
 from vicinal.storage.store import SqliteStore
 
@@ -371,3 +373,35 @@ def test_an_old_sqlite_is_refused_by_name(tmp_path, monkeypatch):
     monkeypatch.setattr(database.sqlite3, "sqlite_version_info", (3, 31, 1))
     with pytest.raises(InputError, match=r"3\.32"):
         database.connect(tmp_path / "x.db", "rwc")
+
+
+def test_files_that_name_no_site_are_taken_as_a_nodes_own_only_at_its_upgrade(tmp_path):
+    real, trial = tmp_path / "real", tmp_path / "trial"
+    for folder, serial in ((real, 1), (trial, 2)):
+        use(folder, lambda store, serial=serial: store.commit([value_of(BASE, serial)]))
+    write_stamp(real, Stamp("real", "n1"))
+
+    def serials():
+        with claim(real, "real", "n1"):
+            label_files(real)
+            return use(real, lambda store: store.serials(0, FOREVER))
+
+    assert serials() == serials() == {BASE: 1}
+    shutil.rmtree(real / "cells")
+    shutil.copytree(trial / "cells", real / "cells")
+    assert serials() == {}
+
+
+@pytest.mark.parametrize("suffix", ["plan", "city"])
+def test_a_damaged_plan_in_a_backup_is_named_and_stops_no_restore(tmp_path, suffix):
+    site = create_site(tmp_path / "site", grid_city(4))
+    data, backup, first = site.data_dir("n1"), tmp_path / "backup", site.newest
+    with claim(data, site.id, "n1"):
+        use(data, lambda store: store.commit([value_of(BASE)]))
+    write_plan(data / paths.LEARNED, Header(site.id, first.timing, 2, 9, first.cells, edit=True), first.city)
+    back_up(Site.open(site.path, data), "n1", data, backup)
+    path = backup / paths.LEARNED / paths.PLANS / f"000002.{suffix}"
+    path.write_bytes(path.read_bytes()[:-1])
+    assert f"Not restored: {path}" in vicinal("restore", site.path, backup, "--node", "n2")
+    with closing(Archive(site.data_dir("n2"), CELL)) as archive:
+        assert archive.value(BASE) == value_of(BASE)

@@ -152,7 +152,7 @@ class Receipt(msgspec.Struct, frozen=True):
     release: bool = False
     """The operator's order to send the withheld reports."""
     resend: tuple[float, float] | None = None
-    """What was acknowledged between these times may have been lost in a restore. Send it again."""
+    """What was acknowledged between these times may have been lost with the nodes' disks. Send it again."""
 
 
 def content_type(answer: bytes) -> str:

@@ -97,6 +97,9 @@ class HeldCell:
         """Its own, unless it is starting."""
         return [self._boot[1].ledger] if self._boot else []
 
+    def outage(self) -> tuple[float, float] | None:
+        return self._boot[1].outage() if self._boot else None
+
     def awake(self) -> Replica:
         if self.resting:
             self.resting, self._woken_s = False, monotonic_s()

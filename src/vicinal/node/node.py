@@ -44,6 +44,7 @@ from vicinal.site.auth.tokens import Access
 from vicinal.site.plan import Configuration
 from vicinal.site.site import Site
 from vicinal.storage import datadir
+from vicinal.storage.labelling import label_files
 
 log = logging.getLogger(__name__)
 GC_THRESHOLDS = 50_000, 20, 100
@@ -78,9 +79,8 @@ class Node:
         )
         mesh.edit_in_use = lambda: registry.edit_in_use
         self._forwarder = Forwarder(site, name, self._cells, mesh, background)
-        self._ingest = Ingest(
-            site, access, self._clock, self._forwarder, self._routes, registry, GatewayOrders(data_dir)
-        )
+        orders = GatewayOrders(data_dir, lambda: (cell.outage() for cell in self._cells.values()))
+        self._ingest = Ingest(site, access, self._clock, self._forwarder, self._routes, registry, orders)
         self._link = Link(access, self._ingest, registry, self._from_peer)
         self._reads = ReadProcess(
             [str(site.path), name, str(data_dir)],
@@ -243,6 +243,7 @@ def run(site_path: Path, name: str, data_dir: Path | None = None) -> None:
 
     try:
         with datadir.claim(data_dir, site.id, name):
+            label_files(data_dir)
             uvloop.run(serve())
     except Restart:
         log.warning("starting again, to retract windows that were published before their time")

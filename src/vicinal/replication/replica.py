@@ -87,9 +87,27 @@ class Replica:
         self._intake: Batcher[tuple[Filed, str]] = Batcher(background, self._replicate, self._linger_s)
         self._regulars = Regulars()
         self._unsynced = 0
+        self._found: tuple[int, float] | None = None
+        """The newest window on the first majority's disks, and when that majority met."""
+        self._judged = False
+        self._outage: tuple[float, float] | None = None
 
     async def load(self) -> None:
         await self.ledger.load()
+        if not self.seat.peers:
+            self._found = (self.ledger.newest_window, monotonic_s())
+
+    def outage(self) -> tuple[float, float] | None:
+        """If the cell had stopped before this boot: from the newest window that it found until it resumed.
+
+        Whatever was acknowledged in that time is on no disk that it has seen.
+        """
+        if self._found and not self._judged and (now_s := self._clock.witnessed_s(monotonic_s())):
+            seat, (newest, met_s), self._judged = self.seat, self._found, True
+            newest, resumed_s = max(newest, seat.first_window - 1), now_s - (monotonic_s() - met_s)
+            if newest + 2 < min(seat.timing.window_at(resumed_s), seat.end_window):
+                self._outage = (seat.timing.close_s(newest), resumed_s)
+        return self._outage
 
     async def run(self, work: Coroutine[Any, Any, None] | None = None) -> None:
         """Runs until cancelled. Raises `Damaged` if the disk is: the next boot will repair it.
@@ -293,6 +311,7 @@ class Replica:
             with suppress(Unavailable):
                 standing = await self.peers.greet(peer)
                 newest = max([standing.newest_window, self.ledger.newest_window, *self.ledger.votes])
+                self._found = self._found or (newest, monotonic_s())
                 self.turns.arrivals.stir(standing.stirring, elsewhere=True)
                 self._clock.hear_timeline(peer, standing.timeline)
                 self._clock.hear_peer(peer, standing.wall_s, asked_s, monotonic_s(), standing.witnessed_s)

@@ -268,6 +268,20 @@ def keep_plans(chain: list[Configuration], data_dir: Path) -> None:
             _write(data_dir / paths.LEARNED, each.checked_files())
 
 
+def copy_learned_plans(source: Path, data_dir: Path) -> list[Path]:
+    """Copies those that `data_dir` lacks as they are, for the node to mend. Returns the damaged files."""
+    damaged, folder = [], data_dir / paths.LEARNED / paths.PLANS
+    for path in sorted((source / paths.LEARNED / paths.PLANS).glob("[0-9]*")):
+        if not (folder / path.name).exists():
+            make_folder(folder)
+            write_atomic(folder / path.name, data := path.read_bytes(), SECRET)
+            try:
+                unwrap(_PLAN_MAGIC if path.suffix == ".plan" else _PART_MAGIC, FORMAT, data, path)
+            except Damaged:
+                damaged.append(path)
+    return damaged
+
+
 def _path(site_path: Path, number: int) -> Path:
     return site_path / paths.PLANS / f"{number:06d}.plan"
 

@@ -15,7 +15,7 @@ from vicinal.core.errors import Damaged, InputError
 from vicinal.replication.store import SPAN
 from vicinal.site.auth.tokens import Access
 from vicinal.site.files import SECRET, new_folder, unwrap, wrap, write_new
-from vicinal.site.plan import keep_plans
+from vicinal.site.plan import copy_learned_plans, keep_plans, read_plans
 from vicinal.site.site import Site
 from vicinal.storage import checkpoint, damage, history
 from vicinal.storage.archive import Archive
@@ -128,7 +128,9 @@ def restore(site: Site, node: str, backup: Path, data_dir: Path, progress: Progr
                 windows[cell] = sum(span.count for span in disk.spans.values())
                 losses += [_loss(site, source, disk.spans[number], saved.spans[number]) for number in unsound]
             shutil.rmtree(target.folder / damage.FOLDER, ignore_errors=True)  # The backup keeps them.
-        keep_plans(site.configurations, draft)
+        keep_plans(read_plans(site.path), draft)
+        cure = "unless a peer sends it, the node needs a fresh bundle"
+        losses += [f"{path} is damaged: {cure}" for path in copy_learned_plans(backup, draft)]
         _copy_timeline(backup, draft)
         note_restoration(draft, manifest.taken_s)
         if manifest.credentials:

@@ -63,7 +63,8 @@ def remake(
             for statement in file.schema.tidy:
                 connection.execute(statement)
             finish_draft(connection, draft)
-            set_aside(cell_folder, [file.wal, file.path], f"{file.path.name} was damaged: {reason}", into)
+            what = "damaged" if into == FOLDER else "remade"
+            set_aside(cell_folder, [file.wal, file.path], f"{file.path.name} was {what}: {reason}", into)
             _install(draft, file)
 
 

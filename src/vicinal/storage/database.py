@@ -71,6 +71,8 @@ class File:
     schema: Schema
     site: str = ""
     """Empty where the folder does not say, as in a backup."""
+    labelled: bool = False
+    """Whether it must name the site. A file of format 1 does not."""
 
     @property
     def label(self) -> bytes:
@@ -254,6 +256,14 @@ class Database:
             self.connection.execute("PRAGMA busy_timeout = 0")
             return not self.connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()[0][0]
 
+    def names_its_site(self) -> bool:
+        return self.select("label") == [(FORMAT, self.file.label)]
+
+    def relabel(self) -> None:
+        with self.writing() as connection:
+            connection.execute("DELETE FROM label")
+            insert(connection, "label", [(FORMAT, self.file.label)], "ABORT")
+
     def is_replaced(self) -> bool:
         with explained(self.file.path):
             now = self._look()
@@ -267,7 +277,7 @@ class Database:
         site, _, name = labels[0][1].decode().rpartition(" ")
         if name != self.file.label.decode().rpartition(" ")[2]:
             raise ForeignFile(self.file.path, f"it is really {name}")
-        if site and self.file.site and site != self.file.site:
+        if (site or self.file.labelled) and self.file.site and site != self.file.site:
             raise ForeignFile(self.file.path, "it belongs to another site")
         # A flipped bit can rename a column, which `PRAGMA integrity_check` has no way to notice.
         stored = self.connection.execute("SELECT group_concat(sql, ';') FROM sqlite_master").fetchall()

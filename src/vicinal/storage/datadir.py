@@ -11,15 +11,18 @@ from vicinal.site.files import make_folder, unwrap, wrap, write_atomic
 from vicinal.site.locks import lock_folder
 from vicinal.storage.damage import set_aside
 
-FORMAT = 1
+FORMAT = 2
+"""Format 1 lacks `labelled`."""
 STAMP = "stamp"
 TIMELINE = "timeline"
 _MAGIC = b"VICIDATA"
 
 
-class Stamp(msgspec.Struct, frozen=True):
+class Stamp(msgspec.Struct, frozen=True, omit_defaults=True):
     site: str
     node: str
+    labelled: bool = False
+    """Whether all of its own databases name the site."""
 
 
 def claim(data_dir: Path, site_id: str, node: str) -> BinaryIO:
@@ -27,13 +30,14 @@ def claim(data_dir: Path, site_id: str, node: str) -> BinaryIO:
     make_folder(data_dir)
     lock = lock_folder(data_dir)
     try:
+        new = not (data_dir / STAMP).exists()
         try:
             found = read_stamp(data_dir)
         except Damaged as error:
             set_aside(data_dir, [data_dir / STAMP], str(error))
             found = None
         if found is None:
-            write_stamp(data_dir, Stamp(site_id, node))
+            write_stamp(data_dir, Stamp(site_id, node, labelled=new))
         else:
             check_stamp(data_dir, found, Stamp(site_id, node))
     except BaseException:
@@ -59,12 +63,12 @@ def read_stamp(data_dir: Path) -> Stamp | None:
         return None
 
 
-def site_of(data_dir: Path) -> str:
-    """Empty if the folder does not say."""
+def owner_of(data_dir: Path) -> Stamp:
+    """With empty names if the folder does not say."""
     with suppress(Damaged, OSError):
         if stamp := read_stamp(data_dir):
-            return stamp.site
-    return ""
+            return stamp
+    return Stamp("", "")
 
 
 def write_stamp(data_dir: Path, stamp: Stamp) -> None:

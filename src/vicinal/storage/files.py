@@ -5,7 +5,7 @@ from functools import cached_property
 from pathlib import Path
 
 from vicinal.storage.database import File, Schema
-from vicinal.storage.datadir import site_of
+from vicinal.storage.datadir import Stamp, owner_of
 
 CELLS = "cells"
 
@@ -35,8 +35,11 @@ class CellFiles:
     cell: str
 
     @cached_property
-    def site(self) -> str:
-        return site_of(self.data_dir)
+    def _owner(self) -> Stamp:
+        return owner_of(self.data_dir)
+
+    def _file(self, path: Path, schema: Schema) -> File:
+        return File(path, self.cell, schema, self._owner.site, self._owner.labelled)
 
     @property
     def folder(self) -> Path:
@@ -45,12 +48,12 @@ class CellFiles:
     @property
     def hot(self) -> File:
         """Reports and votes, which go once a block has absorbed them."""
-        return File(self.folder / "hot.db", self.cell, _HOT, self.site)
+        return self._file(self.folder / "hot.db", _HOT)
 
     @property
     def index(self) -> File:
         """What each history file holds. It can be rebuilt from them."""
-        return File(self.folder / "index.db", self.cell, _INDEX, self.site)
+        return self._file(self.folder / "index.db", _INDEX)
 
     @property
     def checkpoint(self) -> Path:
@@ -67,7 +70,7 @@ class CellFiles:
 
     def history(self, span: int) -> File:
         """The committed blocks of one span."""
-        return File(self.folder / "history" / f"{span}.db", self.cell, _HISTORY, self.site)
+        return self._file(self.folder / "history" / f"{span}.db", _HISTORY)
 
     def history_spans(self) -> list[int]:
         names = (path.stem for path in (self.folder / "history").glob("*.db"))

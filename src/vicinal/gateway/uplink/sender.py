@@ -180,10 +180,11 @@ class Uplink:
         ahead_s = error_s(batch.sent_s, now_s - started_s, receipt.now_s)
         if core.judge_clock(origin, ahead_s):
             self.wake()
+        ordered = receipt.release or core.is_new_order(receipt)
         for entry in core.settle(entries, receipt):
             if self._on_stored:
                 self._on_stored(entry)
-        if (receipt.resend or receipt.release) and core.spool.backlog():
+        if ordered and core.spool.backlog():
             self.wake()
         if receipt.retry_after_s > 0 and not urgent:
             self._not_before_s = now_s + min(receipt.retry_after_s, RETRY_AFTER_S_MAX) * (

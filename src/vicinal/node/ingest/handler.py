@@ -218,5 +218,5 @@ class Ingest:
             status = HTTPStatus.UNPROCESSABLE_ENTITY
         now_s = self._clock.now_s(monotonic_s()) or 0.0
         plan = self._site.newest.number
-        orders = self._routes.assignment(batch), self.orders.releases(batch), self.orders.resend
+        orders = self._routes.assignment(batch), self.orders.releases(batch), self.orders.resend()
         return status, _encode(Receipt(now_s, outcomes, detail, retry_s, plan, *orders))

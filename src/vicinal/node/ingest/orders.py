@@ -1,5 +1,6 @@
 """What a node tells gateways to do, in its receipts: send withheld reports, or acknowledged ones again."""
 
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -11,6 +12,8 @@ from vicinal.storage.restoration import read_restoration
 ORDER_S = 60.0
 """An order lapses, so that it cannot release what a later wrong clock files."""
 
+Period = tuple[float, float]
+
 
 @dataclass
 class _Order:
@@ -19,9 +22,16 @@ class _Order:
 
 
 class GatewayOrders:
-    def __init__(self, data_dir: Path) -> None:
-        self.resend = read_restoration(data_dir)
+    def __init__(self, data_dir: Path, outages: Callable[[], Iterable[Period | None]]) -> None:
+        self._resend = read_restoration(data_dir)
+        self._outages = outages
         self._orders: dict[str, _Order] = {}
+
+    def resend(self) -> Period | None:
+        """Covers the restore, and each cell's outage: all its replicas may have come back on old disks."""
+        if periods := [each for each in (self._resend, *self._outages()) if each]:
+            self._resend = min(start for start, _ in periods), max(end for _, end in periods)
+        return self._resend
 
     def order_release(self, gateway: str) -> Released:
         """The operator repeats it to learn how it is going."""
