@@ -20,7 +20,7 @@ from vicinal.core.city import City
 from vicinal.core.errors import Unavailable, VicinalError
 from vicinal.replication.store import Value
 from vicinal.results import codec
-from vicinal.schema.upstream import CellStatus, GatewayStatus, NodeStatus
+from vicinal.schema.upstream import CellStatus, GatewayStatus, NodeStatus, ReceiverStatus
 from vicinal.site.auth.tls import client_context
 from vicinal.site.auth.tokens import reader_token
 from vicinal.site.settings import write_settings
@@ -154,7 +154,11 @@ class Protocol:
         peers = {node.name: node.name not in self.rig.cut for node in self.rig.site.settings.nodes}
         del peers[self.node]
         gateways = [GatewayStatus("g0", START_S, 12, ["[bold]its clock is wrong"])]
-        return NodeStatus(self.node, time.time(), 0.0, peers, cells, gateways, [], {"reports_stored": 5})
+        counters = {"reports_stored": 5, "link_connections": 2}
+        receivers = [ReceiverStatus("hook", "webhook", "example.org", START_S, None, 0)]
+        return NodeStatus(
+            self.node, time.time(), 0.0, peers, cells, gateways, [], counters, receivers=receivers
+        )
 
     async def submit(self, authorization, body):
         return 200, msgspec.msgpack.encode({"authorization": authorization, "size": len(body)})

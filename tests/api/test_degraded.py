@@ -1,10 +1,13 @@
 """With one node down and another restarted, only new windows can be confirmed."""
 
+import asyncio
+
 import pytest
 
 from tests.api.rig import DARK, START_S, Rig, Stream, W, until
-from vicinal.api.query import coordinator
-from vicinal.client import IncompleteHistory
+from vicinal.api.query import coordinator, remote
+from vicinal.api.query.requests import Serials
+from vicinal.client import IncompleteHistory, Unavailable
 from vicinal.schema.limits import FINAL_BEFORE
 from vicinal.schema.text import time_text
 
@@ -72,6 +75,18 @@ def test_a_named_window_is_served_only_if_it_is_final(rig):
         for refused in (W + 360, W + 361, W + 363):
             rig.get(f"/v1/sensors/s9?at={at(refused)}", node, expect=503)
             rig.get(f"/v1/windows/{at(refused)}", node, expect=503)
+
+
+def test_a_read_of_old_windows_fails_no_read_of_new_ones_that_shares_its_confirm(rig):
+    degrade(rig)
+
+    async def both():
+        asks = (remote.ask(rig.protocols["n2"], "n1", rig.cell, Serials(w, w + 1)) for w in (W, FRESH))
+        return await asyncio.gather(*asks, return_exceptions=True)
+
+    for _ in range(20):
+        old, new = rig.run(both())
+        assert (type(old), new) == (Unavailable, {FRESH: 1})
 
 
 def test_nothing_old_is_served_unless_a_replica_has_caught_up(rig):

@@ -6,7 +6,7 @@ Every answer is loaded first and claimed afterwards, and is given only if the cl
 import asyncio
 import contextlib
 import itertools
-from collections.abc import AsyncIterator, Awaitable, Callable, Hashable
+from collections.abc import AsyncIterator, Awaitable, Callable, Hashable, Sequence
 from concurrent.futures import Executor
 from functools import cache, partial, reduce
 from operator import xor
@@ -85,7 +85,7 @@ class LocalReplica:
         self._catalog = catalog
         self._upstream = upstream
         self._disk = disk
-        self._claims: Coalescer[Claim, bool] = Coalescer(upstream.confirm)
+        self._claims: Coalescer[Claim, bool | None] = Coalescer(self._confirm_together)
         self._last: Mark = (0, 0)
         self._newest: Mark = (0, 0)
         self._committed = asyncio.Event()
@@ -115,8 +115,24 @@ class LocalReplica:
         with contextlib.suppress(Unavailable):
             await self._upstream.damaged(self.cell, window)
 
-    def confirm(self, first: int, end: int, digest: int) -> "asyncio.Future[bool]":
-        return self._claims.join(Claim(self.cell, first, end, digest))
+    async def confirm(self, first: int, end: int, digest: int) -> bool:
+        if (holds := await self._claims.join(Claim(self.cell, first, end, digest))) is None:
+            raise Unavailable("those windows cannot be confirmed until more replicas have caught up")
+        return holds
+
+    async def _confirm_together(self, claims: list[Claim]) -> Sequence[bool | None]:
+        """A claim about windows that are too old to confirm gets None, so that it fails no other."""
+        try:
+            return await self._upstream.confirm(claims)
+        except Unavailable:
+            trusted_from = (await self._upstream.trusted_from()).get(self.cell) if len(claims) > 1 else None
+            own, *peers = trusted_from or [FOREVER]
+            floor = max(own, min(peers, default=FOREVER))
+            recent = [claim for claim in claims if claim.first >= floor]
+            if len(recent) in (0, len(claims)):
+                raise
+        holds = dict(zip(recent, await self._upstream.confirm(recent), strict=True))
+        return [holds.get(claim) for claim in claims]
 
     async def read(self, job: Callable[[Archive], Item]) -> Item:
         loop = asyncio.get_running_loop()
