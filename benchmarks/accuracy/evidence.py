@@ -1,8 +1,6 @@
-"""Checks that bounds follow the evidence: depth, age, a front's arrival, and when results are unknown.
+"""Checks that bounds follow the evidence: depth, age, and when results are unknown.
 
 python -m benchmarks.accuracy.evidence [--seed 11000] [--runs 3]
-
-A front is measured against the `substation` run of its seed, which has the same weather without it.
 """
 
 import argparse
@@ -21,12 +19,9 @@ from vicinal.replay.scoreboard import SILENT
 from vicinal.synth.city import REMOTE_DISTRICT
 from vicinal.synth.scenarios import build
 
-GATEWAYS = {"substation": 400, "front": 400, "blackout": 200}
+GATEWAYS = {"substation": 400, "blackout": 200}
 DEPTHS_M = (0, 150, 300, 600, 5000)
 AGES_S = (0, 10, 30, 60, 180, 360, 720, 1080)
-FRONT_WINDOWS = (-6, -1, 0, 1, 3, 6, 12)
-ARRIVED = 0.1
-"""A front has reached the dark area once a silent sensor has felt this share of its change."""
 KINDS = [kind.label for kind in Kind]
 
 
@@ -45,12 +40,6 @@ def measure(name: str, seed: int) -> dict[str, np.ndarray]:
         "age_s": (kept["window"] - kept["window"].min()) * TIMING.window_s,
         "remote": np.where(is_sensor, city.district[owner], owner) == city.district_index[REMOTE_DISTRICT],
     }
-    if front := source.world.front:
-        windows = np.array(window_range(source, TIMING))
-        passed = front.passed((source.world.xy_m @ (1, 1j))[:, None], (windows + 0.5) * TIMING.window_s)
-        reached = windows[0] + (passed < ARRIVED).sum(axis=1)
-        kept["since_front"] = kept["window"] - reached[dark].min()
-        kept["leading"] = reached[owner] <= np.quantile(reached[dark], 0.2)
     return kept
 
 
@@ -74,18 +63,6 @@ def show_widths(kept: dict, by: str, edges: tuple[int, ...]) -> None:
     show(f"Median width of sensors' bounds by {by}", [by, *KINDS], rows)
 
 
-def show_front(front: dict, calm: dict) -> None:
-    assert np.array_equal(front["row"], calm["row"])
-    ratio, rows = np.nan_to_num(front["width"], nan=np.inf) / calm["width"], []
-    leading = front["leading"] & (front["scope"] == 0)
-    for kind in Kind:
-        picks = [leading & (front["kind"] == kind) & (front["since_front"] == at) for at in FRONT_WINDOWS]
-        rows.append([kind.label, *(f"{np.nanmedian(ratio[pick]):.2f}" for pick in picks)])
-    show(
-        "Width with a front over width without, at the leading edge", ["Windows since", *FRONT_WINDOWS], rows
-    )
-
-
 def share_unknown(kept: dict, chosen: np.ndarray) -> str:
     return f"{np.isnan(kept['mean'][chosen]).mean():.1%} of {chosen.sum():,}"
 
@@ -98,10 +75,9 @@ def main() -> None:
     arguments = parser.parse_args()
     seeds = range(arguments.seed, arguments.seed + arguments.runs)
     runs = in_parallel(measure, itertools.product(GATEWAYS, seeds), arguments.jobs)
-    calm, front, blackout = (pooled(runs[at : at + len(seeds)]) for at in range(0, len(runs), len(seeds)))
+    calm, blackout = (pooled(runs[at : at + len(seeds)]) for at in range(0, len(runs), len(seeds)))
     show_widths(calm, "depth_m", DEPTHS_M)
     show_widths(calm, "age_s", AGES_S)
-    show_front(front, calm)
     district, silent = calm["scope"] == 1, calm["marks"] & SILENT > 0
     groups = {"sensors": ~district, "districts with live sensors": district & ~silent}
     show(

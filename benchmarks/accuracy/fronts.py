@@ -22,6 +22,8 @@ from vicinal.recording.source import Source, window_range
 
 GATEWAYS, MINUTES = 200, 30
 EDGES_S = (-120, -60, -30, 0, 30, 60, 120, 300)
+PASSING, GREW = slice(1, 5), 1.5
+"""Errors grew if they were this much larger in these bands."""
 
 
 def without_front(generator: str, source: Source) -> tuple[Source, np.ndarray]:
@@ -70,16 +72,20 @@ def run(path: Path, generator: str, seed: int) -> None:
 
 
 def report(folder: Path) -> None:
+    runs = np.array([np.load(path) for path in folder.glob("*.npy")])
+    means = runs / np.where(runs[..., :1] > 0, runs[..., :1], np.nan)
+    ratios = means[:, 0] / means[:, 1]
+    grew = np.nanmean(ratios[:, 0, :, PASSING, 1], axis=-1) > GREW**2
     bands = [f"{low} to {high} s" for low, high in itertools.pairwise(EDGES_S)]
-    for (part, name), generator in itertools.product(enumerate(("All", "Leading")), BUILDERS):
-        sums = np.array([np.load(path)[:, part] for path in folder.glob(generator + "-*.npy")])
-        means = sums / np.where(sums[..., :1] > 0, sums[..., :1], np.nan)
-        ratio, pooled = np.nanmedian(means[:, 0] / means[:, 1], axis=0), sums[:, 0].sum(axis=0)
-        cells = np.stack([ratio[..., 1] ** 0.5, ratio[..., 2], pooled[..., 3] / pooled[..., 0]], axis=-1)
-        rows = [
-            [kind.label, *("{:.2f}, {:.2f}, {:.1%}".format(*cell) for cell in cells[kind])] for kind in Kind
-        ]
-        show(f"{name}, in {len(sums)} runs of {generator}: error, width, held", ["Kind", *bands], rows)
+    for part, name in enumerate(("All", "Leading")):
+        rows = []
+        for kind, growth in itertools.product(Kind, (True, False)):
+            if (chosen := grew[:, kind] == growth).any():
+                _, error, width, _ = np.nanmedian(ratios[chosen, part, kind], axis=0).T
+                count, _, _, held = runs[chosen, 0, part, kind].sum(axis=0).T
+                cells = map("{:.2f}, {:.2f}, {:.1%}".format, error**0.5, width, held / count)
+                rows.append([kind.label, growth, chosen.sum(), *cells])
+        show(f"{name}: error, width, held", ["Kind", "Errors grew", "Runs", *bands], rows)
 
 
 if __name__ == "__main__":
