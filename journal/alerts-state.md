@@ -41,7 +41,7 @@ every other opening to one time. Three things keep it rare, or make it harmless:
   can go back, after a restore, and a receiver would then drop a real alert as a repeat. A builder
   that has missed a whole alert uses its id again, so an opening over a gap also has its window in its webhook key.
 
-A window that is filled in after its successor used to raise nothing. Two fault runs missed an alert that way, by one
+A window that is filled in after its successor used to raise nothing. A fault run on separate machines missed an alert that way, by one
 window. The next block now takes any warning or opening that the last minute's verdicts called for.
 
 An average also went unknown for 225 s after any gap, being over a quarter missing. It now goes on with the windows
