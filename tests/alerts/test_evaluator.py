@@ -157,6 +157,13 @@ def test_a_broken_sensor_raises_no_alert_but_a_notice_that_names_it():
     assert not notices(cell.run(6, suspects=[broken(900, START, Cause.MUTED)]))
 
 
+def test_a_notice_does_not_go_on_denying_a_threshold_that_is_really_passed():
+    cell = Cell([WARY, edit(WARY, name="worse", threshold=60.0)])
+    [first] = notices(cell.run(3, suspects=[broken(900, START)])).values()
+    [later] = notices(cell.run(9, mean=40, suspects=[broken(900, START)])).values()
+    assert (first.terms.threshold, later.terms.threshold) == (35, 60)
+
+
 @pytest.mark.parametrize(
     ("since", "cause", "clears"), [(5, Cause.PATCH, False), (0, Cause.PATCH, True), (5, Cause.MUTED, True)]
 )

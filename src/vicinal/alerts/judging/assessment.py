@@ -192,7 +192,9 @@ class Assessment:
         return lifecycle.advance(track, evidence, series)
 
     def _notice(self, track: Track, lines: list[int], series: str, missed: int) -> Outcome:
-        line = min(lines, key=lambda line: self._runs["trusted"][line])
+        """A notice names one rule, and ends with it. If another is over by suspects, the next names that."""
+        named = [line for line in lines if track.alert and self._judge.keys[line][0] == track.alert.terms]
+        line = min(named or lines, key=lambda line: self._runs["trusted"][line])
         if track.alert is None:
             simulated = bool(self._sight.simulated[self._judge.line_row[line]])
             evidence = Evidence(
