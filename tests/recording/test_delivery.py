@@ -23,7 +23,7 @@ def gateway(start_s, end_s, late):
         ([gateway(110, 200, False)], [(110, [10, 10])]),
         ([gateway(110, 200, True)], [(110, [10, 10])]),
         ([gateway(0, 100, False)], [(110, [10, 10])]),
-        ([gateway(100, 110, False)], []),
+        ([gateway(100, 110, False)], [(110, [0, 0])]),
         ([gateway(109, 200, False)], []),
         ([gateway(0, 104, False)], [(110, [6, 6])]),
         ([gateway(102, 105, False)], [(110, [7, 7])]),

@@ -70,15 +70,19 @@ class Delivery:
         return time_s
 
     def shipments(self, frame: Frame) -> list[Shipment]:
-        """Every report of this window that will ever arrive. A gateway that heard nothing sends none."""
+        """Every report of this window that can arrive. A gateway that is up and heard nothing has NaN."""
         frame = frame if frame.sent is None else frame._replace(truth=frame.sent)
         close_s = self._timing.close_s(frame.window)
         reach_s = self.reach_s(frame)
         heard = self._held(frame.truth, reach_s, close_s)
         gateway_of, members = self._city.gateway, self._city.members
+        up = np.ones(len(members), bool)
+        for gateway, outages in self._silences.items():
+            up[gateway] = not any(each.start_s < close_s < each.end_s for each in outages)
+        up[gateway_of[(reach_s <= close_s).any(axis=1)]] = True
         shipments = [
             Shipment(gateway, frame.window, self.arrival_s(gateway, close_s), heard[members[gateway]])
-            for gateway in np.flatnonzero(np.bincount(gateway_of, (reach_s <= close_s).any(axis=1))).tolist()
+            for gateway in np.flatnonzero(up).tolist()
         ]
         sensors, slots = np.nonzero((close_s < reach_s) & (reach_s < math.inf))
         handovers = zip(gateway_of[sensors].tolist(), reach_s[sensors, slots].tolist(), strict=True)

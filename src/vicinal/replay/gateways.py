@@ -16,6 +16,7 @@ from vicinal.core.kinds import Kinds
 from vicinal.core.roster import Roster
 from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.aggregate import Closer
+from vicinal.gateway.windowing.arrivals import Arrivals
 from vicinal.recording.delivery import Shipment, deliveries
 from vicinal.recording.source import Frame, Source
 
@@ -32,14 +33,26 @@ class Bank:
 
     def __init__(self, rosters: dict[int, Roster], timing: Timing, kind_table: Kinds) -> None:
         self._closers = {gateway: Closer(roster, timing, kind_table) for gateway, roster in rosters.items()}
+        self._arrivals = {gateway: Arrivals(len(each.sensors), timing) for gateway, each in rosters.items()}
+        self._closed = dict.fromkeys(rosters, -1)
         self._window_s = timing.window_s
 
     def close(self, shipments: list[Shipment]) -> list[Sent]:
         return [
             Sent(math.ceil(arrival_s / self._window_s) - 1, gateway, body)
             for gateway, window, arrival_s, readings in shipments
-            if gateway in self._closers and (body := self._closers[gateway].close(window, readings))
+            if gateway in self._closers and (body := self._report(gateway, window, readings))
         ]
+
+    def _report(self, gateway: int, window: int, readings: Floats) -> bytes | None:
+        """As a live gateway does, it sends an empty one while its sensors are only slow."""
+        closer, arrivals = self._closers[gateway], self._arrivals[gateway]
+        if window > self._closed[gateway]:
+            self._closed[gateway], close_s = window, (window + 1) * self._window_s
+            arrivals.note(np.flatnonzero((readings == readings).any(axis=1)), close_s, close_s, close_s)
+            arrivals.close(window, readings, close_s)
+        body = closer.close(window, readings)
+        return closer.silence(window) if body is None and arrivals.any_in_touch(window) else body
 
 
 def sent_reports(
