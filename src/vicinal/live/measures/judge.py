@@ -29,7 +29,6 @@ _JSON = pyarrow.json.ParseOptions(
     explicit_schema=pa.schema({"results": pa.list_(pa.struct(list(_PLAIN)))}),
     unexpected_field_behavior="ignore",
 )
-_BLOCKS = pyarrow.json.ReadOptions(block_size=1 << 26)
 
 
 class Findings(msgspec.Struct, frozen=True):
@@ -81,7 +80,8 @@ def _tables(folder: Path) -> Iterator[pa.Table]:
         bodies = [load_body(folder, read) for read in reads[first : first + JSON_BATCH]]
         yield from (pa.ipc.open_stream(body).read_all() for body in bodies if body[:1] != b"{")
         if lines := b"\n".join(body for body in bodies if body[:1] == b"{"):
-            lists = pyarrow.json.read_json(io.BytesIO(lines), _BLOCKS, _JSON)["results"].combine_chunks()
+            whole = pyarrow.json.ReadOptions(use_threads=False, block_size=len(lines) + 1)
+            lists = pyarrow.json.read_json(io.BytesIO(lines), whole, _JSON)["results"].combine_chunks()
             yield pa.Table.from_struct_array(lists.flatten()).cast(SCHEMA)
 
 
