@@ -32,3 +32,10 @@ core, or lowering the other threads' priority, left it 37 to 45% of a core.
 
 Not tried: a second process for ingest, which would lift the limit of one thread but needs a copy of each report,
 and a port of their own for peers, which every site would have to open.
+
+## Where it stands
+
+With each node held to two cores of a larger machine, so that the tunnel ran elsewhere, a million sensors took 13,000 to
+16,000 handshakes in their first 20 s and settled. Over ten minutes with a node killed, the median wait was 4.3 s and the
+worst 13.4 s, for 34 core-seconds a window. The loop's thread is busy for about 2.5 s after each close, against the 0.7 s
+above, since it also takes the peers' 12,400 reports, and shares the interpreter with the stores' threads. Its profile is flat.
