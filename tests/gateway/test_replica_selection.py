@@ -69,3 +69,10 @@ def test_the_clock_is_judged_with_allowance_for_the_journey():
     assert error_s(100, 2.5, 102.4) == error_s(100, 0.1, 98.5) == 0
     assert error_s(100, 0.1, 97) == 3 and error_s(100, 1, 106) == -5
     assert error_s(100, 9, 108) is None
+
+
+@pytest.mark.parametrize("there_s", [0.01, 0.6, 1.2, 2.4])
+@pytest.mark.parametrize("back_s", [0.01, 0.6, 1.2, 2.4])
+def test_no_journey_hides_three_seconds_or_rejects_a_right_clock(there_s, back_s):
+    verdicts = [error_s(100 + off_s, there_s + back_s, 100 + there_s) for off_s in (-3, 0, 3)]
+    assert [verdict == 0 for verdict in verdicts] == [False, True, False]

@@ -9,7 +9,8 @@ from typing import Literal, NamedTuple
 from vicinal.core.report import SKEW_S_MAX
 
 JUMP_S = 1.5
-ROUND_TRIP_S_MAX = 3.0
+DOUBT_S = 0.5
+"""How far past the allowed skew a clock may be, if the journey to a node hides it."""
 PROMPT_S = (-0.25, 1.25)
 """The lags of a reading that was stamped by the same clock that timed its arrival."""
 PLAUSIBLE_S = (-SKEW_S_MAX, 60.0)
@@ -67,11 +68,12 @@ def _suspended_s() -> float:
 
 def error_s(sent_s: float, round_trip_s: float, central_s: float) -> float | None:
     """How far ahead our clock is: zero if it agrees, and None if the exchange was too slow to tell."""
-    if sent_s - central_s > SKEW_S_MAX:
-        return sent_s - central_s
-    if central_s - (sent_s + round_trip_s) > SKEW_S_MAX:
-        return sent_s + round_trip_s - central_s
-    return 0.0 if round_trip_s <= ROUND_TRIP_S_MAX else None
+    least_s, most_s = sent_s - central_s, sent_s + round_trip_s - central_s
+    if least_s > SKEW_S_MAX:
+        return least_s
+    if most_s < -SKEW_S_MAX:
+        return most_s
+    return 0.0 if max(-least_s, most_s) <= SKEW_S_MAX + DOUBT_S else None
 
 
 def stamper_of(least_s: float, most_s: float, ahead_s: float) -> Stamper | None:

@@ -231,6 +231,8 @@ class GatewayCore:
 
     def judge_clock(self, origin: int, ahead_s: float | None) -> bool:
         """Takes one replica's verdict on the clock. Returns whether it has newly been verified."""
+        if ahead_s is None and not self.clock_verified:
+            self.notices.tell("clock", "reports wait, as the nodes answer too slowly to confirm the clock")
         if ahead_s is None or origin != self.clock.origin or self.clock.jump_s():
             return False
         if ahead_s:
