@@ -167,6 +167,8 @@ class Turns:
                 continue
             closed = timing.window_at(now_s) - 1
             if closed != begun:
+                if begun is not None and abs(closed - begun) * timing.window_s > timing.window_s + STEP_S:
+                    self._resumed_s = monotonic_s()  # The gateways' clocks leapt too, and need confirming.
                 first = closed if begun is None else min(begun + 1, closed)
                 for window in range(max(first, timing.window_at(now_s - LIVE_S)), closed + 1):
                     if window not in self.live and seat.first_window <= window < seat.end_window:
