@@ -30,7 +30,10 @@ _ALSO_NAMED = {
     "district_id": ("district",),
     "lat": ("latitude", "y"),
     "lon": ("longitude", "long", "lng", "x"),
-    "calibrated_from": ("valid_from", "from", "since", "calibration_date"),
+    "calibrated_from": (
+        *("calibration_from", "calibration_date", "calibrated", "calibrated_at", "calibrated_on"),
+        *("valid_from", "effective_from", "from", "since"),
+    ),
 }
 _OPTIONS = dict(zip(COLUMNS, ("--id", "--gateway", "--district", "--kind", "--lat", "--lon"), strict=True))
 _KIND_SPELLINGS = {"pm2.5": "pm25", "pm2_5": "pm25", "o3": "ozone"}
