@@ -11,7 +11,7 @@ fired, against 3 on the average of the live sensors. A dark district was truly o
 
 ## The warning's chance
 
-A study of 314 runs had suggested 0.4 for heat and 0.5 for smoke, and clearing at 99%, which left none of the
+A first trial of 314 runs, whose script is not in the repository, had suggested 0.4 for heat and 0.5 for smoke, and clearing at 99%, which left none of the
 13 minutes of false all-clear that 95% gave in hidden fires. It had no holds. These are 144 runs with them
 (`benchmarks/alerts/levels.py`, seeds 1000-1023), as missed / false minutes:
 

@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit `11cb09f53975acdde485376f023fd9da2262091a`, the first to pass this run:
+The baseline is commit `11cb09f53975acdde485376f023fd9da2262091a`, the first to pass this run:
 
 ```sh
 vicinal bench --minutes 10 --cores 2 --fault kill --json

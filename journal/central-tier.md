@@ -5,11 +5,14 @@
 Three small machines must publish every window within a second or two, through the death of any one, and must
 never lose an acknowledged report or let a version go back. A node may return on an old disk.
 
-The study that came before the code had measured two replicated logs. Both stop writing while they elect (4 to
-7 s for JetStream, over 1 s for etcd), and both lost acknowledged writes when one node came back on an old
-disk. It proposed one CASPaxos register for each cell's window, with no leader. We kept that shape and changed
-five things. These were argued on paper, not raced; the checks of the result are in `protocol-checks.md`, and
-the race against JetStream is in `jetstream.md`.
+A replicated log with an elected leader stops writing while it elects, and trusts a node that comes back on an old
+disk. We later [measured both on JetStream](jetstream.md): its worst window took 4.7 to 12.2 s when the leader was
+killed or paused, and with one node stale, one on an old disk and one paused it lost acknowledged reports in three runs
+of three. Nothing in this repository measures etcd or any other log, so how they would fare is not known.
+
+The starting point was therefore one CASPaxos register for each cell's window, with no leader. We kept that shape and
+changed five things. These were argued on paper, not raced. The checks of the result are in
+[protocol-checks.md](protocol-checks.md).
 
 ## One Paxos instance a serial, not one register a window
 

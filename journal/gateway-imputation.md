@@ -2,7 +2,7 @@
 
 **Problem.** A part-filled sensor's mean needs a bound. Taking seconds as independent covers 82% of sensors and
 83% to 88% of districts at a nominal 95%, because gaps come in bursts and readings are correlated. The gateway must
-do better in about a millisecond, with NumPy alone, from a cold start. Current figures are in `docs/gateway.md`.
+do better in about a millisecond, with NumPy alone, from a cold start. Current figures are in `docs/accuracy.md`.
 
 **Chosen.** Exact Gaussian conditioning in precision form, over one kind's sensors and 13 seconds. The precision is
 a sum of two Kronecker products, for slow and quick changes, so the solve is only as large as the number of missing

@@ -6,7 +6,7 @@ author did not read `replication`, `central`, `publisher`, `api` or `storage`, b
 round was run by a second checker, who wrote neither the system nor the judge, and read code to explain failures.
 A third, who did not write the system either, added several cells, changes of nodes and restores. A fourth, who wrote
 neither, repeated the check at full load after the last fixes. A fifth and a sixth, who did not write the system,
-repeated it at `d58bbf1` and `baa81d7`.
+repeated it at `d58bbf1` and `baa81d7`. All of them, like the system's authors, were language models.
 
 ## What is promised
 

@@ -58,12 +58,12 @@ back within 3 ms. `latest` now takes one confirm in place of two, and rendered h
 
 | *Quiet*, 500 reads a second | Core-s a window, all nodes | A district's p50, p99 |
 |---|---|---|
-| `baseline`, run alternately with the last row | 5.59, 5.60, 5.27 | 3 ms, 12–15 ms |
+| The baseline, 11cb09f, run alternately with the last row | 5.59, 5.60, 5.27 | 3 ms, 12–15 ms |
 | Gathering for 40 ms, in an earlier series | 3.05, 3.13, 2.92 | 22 ms, 43–44 ms |
 | No readers, beside the row above | 1.22 (one run) | |
 | Gathering for 60 ms, with parsed requests cached | 3.86, 3.47, 2.93 | 37 ms, 64–65 ms |
 
-**The target of a third of `baseline` is missed: the gain is 1.4 to 1.8 times.** A third is 1.85 core-s, which
+**The target of a third of the baseline is missed: the gain is 1.4 to 1.8 times.** A third is 1.85 core-s, which
 leaves about 130 µs for a read, and one costs about that even at full load. The last row shared its machine with an
 export on other cores, and its 10,000-read runs cost 17% more than the second row's. So whether 60 ms beats 40 is
 not shown. The profile at this rate is flat, with 64% in the interpreter. Parsing arrivals in batches, while the
@@ -80,7 +80,7 @@ At 3,400 newest reads a second, in cores of the read process:
 | With a busy block's rows worked out at once, plain counters and rarer collection | 0.83, 0.71, 0.88 |
 | With the lane in front of aiohttp, run alternately with the row above | 0.54, 0.60, 0.68 |
 
-I expected aiohttp to cost about 50 µs a request, from a study without TLS. Here it cost 160 µs, and with the mix
+I expected aiohttp to cost about 50 µs a request, from a first measurement without TLS. Here it cost 160 µs, and with the mix
 the first version was saturated: p99 259 ms, and 9.7 s when held to two cores that other jobs also used. Trimming
 our own code could not fix that. Rendering one sensor fell from 54 to 26 µs, which is 2% of the whole.
 
@@ -96,7 +96,7 @@ collection and niceness. With the lane and gathering, a quiet machine shows no s
 
 | *Quiet*, 10,000 reads a second | A district's p99 | Core-s a window |
 |---|---|---|
-| `baseline`, run alternately with the last row | 1,163, 1,365, 1,202 ms | 22.6, 22.9, 22.9 |
+| The baseline, 11cb09f, run alternately with the last row | 1,163, 1,365, 1,202 ms | 22.6, 22.9, 22.9 |
 | Gathering for 40 ms, in an earlier series | 51, 46, 22 ms | 15.7, 16.7, 14.4 |
 | Now, beside an export on other cores | 83, 54, 37 ms | 19.1, 18.1, 18.3 |
 

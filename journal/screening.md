@@ -6,10 +6,11 @@ The screen of 0.1.0 looked for leaps and repeats in each sensor's own past. A fi
 called stuck, and the smoke alert cleared with the district at 140 µg/m³. One sensor of 16 at 900 opened the alert in
 clean air. A fault that was there from the start was never found, and a later one was trusted again after 21 minutes.
 
-## The study that chose the design
+## The sketch that chose the design
 
 A sketch compared each reading with its neighbours in the same window: real air fades at its edges, and a fault has a
-cliff. It was tuned on 10 cities of 10,000 sensors and scored on 20 others. titanlib was tuned for each kind.
+cliff. It was tuned on 10 cities of 10,000 sensors and scored on 20 others. titanlib was tuned for each kind. The
+sketch and its faults are not in the repository, so this table cannot be run again.
 
 | | 0.1.0 | titanlib | The sketch |
 |---|---|---|---|
@@ -25,7 +26,7 @@ silent gave 56.8 for a true 61.0; forgetting the minute before gave 61.0 to 61.2
 
 ## From the sketch to the product
 
-`benchmarks/screening` has other faults than that study, so only these columns compare. Seeds 100 to 107 were not tuned
+`benchmarks/screening` has other faults than the sketch had, so only these columns compare. Seeds 100 to 107 were not tuned
 on. That of 0.1.0 is its central screen alone, without its gateways' flags.
 
 | Missed / false flags, % | 0.1.0 | The sketch | The product |
@@ -49,7 +50,7 @@ near zero. The changes, with figures from seeds 0 to 3:
 - **Three strikes for long windows: rejected.** AQI-36's flags rose from 2 to 46, nearly all real smog at the edge of
   the network.
 - **Only close witnesses echo in a small network.** Three bad sensors of 16 crossed the smoke threshold in 4 of 20
-  layouts in the study, and now in none of 200. Networks of three and four are judged against every witness.
+  layouts of the sketch's trial, and now in none of 200. Networks of three and four are judged against every witness.
 - **Wild witnesses with nothing in between are no skirt.** Found by accident, in a test of the map. With a tenth of the
   sensors wild, up to a third of those had two wild witnesses, and were believed. Now over 90% are found in the first
   window, and ceilings missed fell from 11% to 2%. In 20 fires from three generators, the worst district's screened
