@@ -1,4 +1,4 @@
-"""The history check on separate machines, with faults from outside. docs/chaos.md gives the commands."""
+"""The history check on separate machines, with faults from outside. README.md gives the commands."""
 
 import os
 import time

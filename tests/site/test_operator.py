@@ -1,4 +1,4 @@
-"""The steps of docs/deploy.md, on real nodes that each run from their own bundle."""
+"""The steps of docs/deploy.md and maintenance.md, on real nodes that each run from their own bundle."""
 
 import json
 import shutil

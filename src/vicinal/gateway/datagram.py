@@ -1,4 +1,4 @@
-"""The UDP datagram that carries readings to a gateway. docs/gateway.md describes it for other senders."""
+"""The UDP datagram that carries readings to a gateway. docs/formats.md describes it for other senders."""
 
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass

@@ -1,4 +1,4 @@
-"""Blocks as bytes. `journal/block-format.md` has the reasons and `docs/results.md` the layout.
+"""Blocks as bytes. `journal/block-format.md` has the reasons for the layout.
 
 Each of the two parts is a format byte and a checksummed Zstandard frame of MessagePack. Arrays are stored
 by field name and keep their type and every bit, so a decoded block reads exactly as its source did.
