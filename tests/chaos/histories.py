@@ -110,8 +110,8 @@ class Record:
             result = row("district", CITY.district_ids[0], Kind.NOISE, *span, level, 0.5, 1) | {"stat": "leq"}
             self.find(Ask.WATCH, window)[0].body["results"].append(result)
 
-    def tell(self, event, close_s, after_s=1.0, name="a"):
-        alert = {"id": name, "rule": "loud", "district": CITY.district_ids[0]}
+    def tell(self, event, close_s, after_s=1.0, name="a", provisional=False):
+        alert = {"id": name, "rule": "loud", "district": CITY.district_ids[0], "provisional": provisional}
         message = {"key": f"{name}.{event}", "event": event, "time": stamp(close_s), "alert": alert}
         self.received.append(Received(close_s + after_s, msgspec.json.encode(message).decode()))
 

@@ -421,6 +421,15 @@ def test_a_gateway_that_was_silent_until_the_close_need_not_be_awaited():
     assert broken(record) == set()
 
 
+@pytest.mark.parametrize(("after_s", "promises"), [(4.9, set()), (5.1, {Promise.TOLD})])
+def test_a_provisional_opening_may_name_the_next_window_but_not_come_later(after_s, promises):
+    record = faultless()
+    record.measure_noise([50, 50, 70, 70, 70])
+    record.tell("warned", START_S + 30)
+    record.tell("opened", START_S + 50, after_s, provisional=True)
+    assert broken(record) == promises
+
+
 def test_sensors_may_be_estimated_while_their_gateways_are_stranded():
     record = faultless()
     estimates_a_prompt_gateway(record)

@@ -64,6 +64,7 @@ class _Step:
     time_s: float
     """The close of the window that it is about."""
     got_s: float
+    provisional: bool
 
 
 @dataclass
@@ -74,10 +75,15 @@ class _Episode:
     steps: dict[str, _Step]
     end_s: float = math.inf
 
-    def told_s(self, events: Sequence[str], close_s: float, by_s: float) -> float:
-        """When the webhook first knew of one of these that began by `by_s`, and outlasted the window."""
-        steps = (step for event, step in self.steps.items() if event in events)
-        return min((s.got_s for s in steps if s.time_s <= by_s and close_s < self.end_s), default=math.inf)
+    def told_s(self, events: Sequence[str], close_s: float, has_gap: bool) -> float:
+        """When the webhook first knew that one of these held in the window.
+
+        One that was decided over a gap may name a later window.
+        """
+        steps = (step for event, step in self.steps.items() if event in events and close_s < self.end_s)
+        return min(
+            (s.got_s for s in steps if s.time_s <= close_s or s.provisional or has_gap), default=math.inf
+        )
 
 
 def alerts_reach_the_receiver(
@@ -127,7 +133,7 @@ def _episodes(received: Iterable[Received], findings: Findings) -> dict[tuple[st
         if episode is None:
             episode = by_id[alert.id] = _Episode(alert.id, {})
             by_series[alert.rule, alert.district].append(episode)
-        episode.steps.setdefault(message.event, _Step(time_s, got_s))
+        episode.steps.setdefault(message.event, _Step(time_s, got_s, alert.provisional))
         if message.event in ENDINGS:
             episode.end_s = time_s
     return by_series
@@ -161,8 +167,9 @@ class _Series:
 
     def _check_level(self, level: str, window: int, due_s: float, has_gap: bool, new: bool) -> None:
         close_s, events = self.timing.close_s(window), [OPENED] if level == "alert" else [WARNED, OPENED]
-        by_s = due_s if has_gap else close_s
-        told_s = min((episode.told_s(events, close_s, by_s) for episode in self.episodes), default=math.inf)
+        told_s = min(
+            (episode.told_s(events, close_s, has_gap) for episode in self.episodes), default=math.inf
+        )
         self.findings.evidence[f"due {level}s"] += new
         if told_s > due_s:
             came = "never came" if math.isinf(told_s) else f"came after {told_s - close_s:.1f} s"
