@@ -154,7 +154,7 @@ class Protocol:
         peers = {node.name: node.name not in self.rig.cut for node in self.rig.site.settings.nodes}
         del peers[self.node]
         gateways = [GatewayStatus("g0", START_S, 12, ["[bold]its clock is wrong"])]
-        counters = {"reports_stored": 5, "link_connections": 2}
+        counters = {"reports_stored": 5, "link_connections": 2, "link_handshakes": 2, "link_evictions": 0}
         receivers = [ReceiverStatus("hook", "webhook", "example.org", START_S, None, 0)]
         return NodeStatus(
             self.node, time.time(), 0.0, peers, cells, gateways, [], counters, receivers=receivers
