@@ -29,6 +29,7 @@ _JSON = pyarrow.json.ParseOptions(
     explicit_schema=pa.schema({"results": pa.list_(pa.struct(list(_PLAIN)))}),
     unexpected_field_behavior="ignore",
 )
+_BLOCKS = pyarrow.json.ReadOptions(block_size=1 << 26)
 
 
 class Findings(msgspec.Struct, frozen=True):
@@ -79,10 +80,19 @@ def _tables(folder: Path) -> Iterator[pa.Table]:
     for first in range(0, len(reads), JSON_BATCH):
         bodies = [load_body(folder, read) for read in reads[first : first + JSON_BATCH]]
         yield from (pa.ipc.open_stream(body).read_all() for body in bodies if body[:1] != b"{")
-        if lines := b"\n".join(body for body in bodies if body[:1] == b"{"):
-            whole = pyarrow.json.ReadOptions(use_threads=False, block_size=len(lines) + 1)
-            lists = pyarrow.json.read_json(io.BytesIO(lines), whole, _JSON)["results"].combine_chunks()
+        if lines := b"\n".join(line for body in bodies if body[:1] == b"{" for line in _short_lines(body)):
+            lists = pyarrow.json.read_json(io.BytesIO(lines), _BLOCKS, _JSON)["results"].combine_chunks()
             yield pa.Table.from_struct_array(lists.flatten()).cast(SCHEMA)
+
+
+def _short_lines(body: bytes) -> list[bytes]:
+    """Arrow's parser takes no document over a megabyte."""
+    if len(body) < 1 << 19:
+        return [body]
+    rows = msgspec.json.decode(
+        msgspec.json.decode(body, type=dict[str, msgspec.Raw])["results"], type=list[msgspec.Raw]
+    )
+    return [msgspec.json.encode({"results": rows[at : at + 500]}) for at in range(0, len(rows), 500)]
 
 
 def score_cell(site_path: str, story: Story, folder: str, cell_id: str) -> None:
