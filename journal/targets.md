@@ -1,0 +1,43 @@
+# Targets, and how each release stands against them
+
+The manual gives what was measured. This file sets those figures against the targets that we chose ourselves, so that
+a miss is on record. The methods are in the manual of each release: `git show 08ca50a:docs/performance.md` gives that of
+0.1.0. The baseline is commit 11cb09f ([baseline.md](baseline.md)).
+
+## 0.2.0
+
+| | Result | Target |
+|---|---|---|
+| Runs whose bounds hold over all estimates | 330 of 330, on seeds that were run again after one miss and a fix | Every run |
+| For districts alone | 97.6% | 97% |
+| For each kind and scope, with no fire | 229 of 230 | 99% |
+| The same with a fire | 81 of 100, but only 43 of 60 with the fire in the outage or at its edge | 80% |
+| Interval score over that of 0.1.0 | Districts 0.61, sensors 0.75 | 0.62 and 0.76. The aims of 0.5 and 0.65 are **missed** |
+| Real data: score over inverse distance | 0.08 to 0.67 on values, 0.53 to 1.96 on changes | 0.6: partly **missed** |
+| Mean absolute error on AQI-36 | 11.64 | 11.7 |
+| Missed minutes of alert, over those of the live sensors' average | Heat 0.05, with one false minute more. Smoke 0.604 | 0.6, with no more false ones: narrowly **missed** |
+| Wait for 40,000 sensors with 2% loss: median and worst | 0.39–0.44 and 0.63–0.70 s | 0.3 and 0.55 s: **missed** |
+| Central CPU for them, with no readers | 1.1–1.2 core-seconds a window, against 1.5–1.7 before this release's work on speed | 0.6: **missed** |
+| Worst wait with a node paused | 0.91 s | 1 s |
+| A million sensors on three 2-core nodes, one killed: median, worst, CPU | 4.3 s, 13.4 s, 34 core-seconds, and only with the network's work on other cores | 2 s, 5 s, 15: **missed** |
+| A day's backlog from 60 gateways | 297–379 s | 600 s |
+| Newest reads at 500 a second: median and p99 | 9 and 20 ms, for 7.0–7.8 core-seconds a window against 5.0 | 10 and 30 ms. No more CPU: **missed** |
+| p99 at 10,000 a second | 31–47 ms | 30 ms: **missed** |
+| Hourly history with no cache | 0.8–2.6 s | 0.3 s: **missed** |
+| Runs of [the history check](history-check.md) that failed | 6 of 20 | 0: **missed** |
+
+## 0.1.0
+
+| | Result | Target |
+|---|---|---|
+| Runs whose bounds hold, at four confidences | 209 of 210, hidden fires included. 50 of 50 on a held-out generator, and 89 of 90 on a third | 99%: **missed** by one run on the third |
+| Interval score against the best of last value, inverse distance, PyKrige and GPBoost; lower is better | Districts 1.78 times, sensors 1.29. If the peer must hold in the same runs, 0.63 for both | 0.5 and 0.8: **missed** |
+| Real data: mean absolute error on AQI-36, from past data alone | 11.66, with the test months seen in development | 11.7 |
+| Wait for 40,000 sensors with 60 gateways dead, p99 | 0.83 and 0.97 s, with gateways on four machines. 1.11 s with them all on one | 1 s |
+| Worst wait with half the city dead and a node killed | 1.4 s | 15 s |
+| Worst wait with a node killed or paused | 0.8–1.4 s on separate machines. Up to 5.8 s among other faults on one | 2 s: **missed** on one machine |
+| Wait for 1,000,000 sensors on sixteen nodes, one killed, p99 | 2.4 s, with an earlier, cheaper estimator | 3 s |
+| Runs that failed the last history check, of 654 faults, 574 at full load | 1 of 14: after a blackout during a change of plan, publishing waited for the third node. None showed a lost report or a wrong answer | 0: **missed** |
+| Slowest read after two changes of plan in a row, with five nodes on two shared cores | Up to 133 s | 15 s: **missed** |
+| Newest values at 10,000 reads a second, p99 | 134–140 ms | 100 ms: **missed** |
+| Sensors for each core, against the baseline | 1.4–1.8 times, with an earlier, cheaper estimator | 3 times: **missed** |
