@@ -177,3 +177,27 @@ def test_a_mistake_in_the_alert_rules_does_not_reach_a_node_that_is_running(lone
             await lone.publishes()
 
     asyncio.run(run())
+
+
+def test_the_scrub_reaches_old_damage_though_the_node_restarts_after_every_span(lone, monkeypatch):
+    windows = [int(time.time()) - 60 - spans * SPAN for spans in (3, 2, 1)]
+    scrub, scrubbed = SqliteStore.scrub, []
+
+    async def once_a_boot(store, first, end):
+        scrubbed.append(first // SPAN)
+        await scrub(store, first, end)
+        await asyncio.Event().wait()
+
+    monkeypatch.setattr(upkeep, "SCRUB_PAUSE_S", 0.05)
+    monkeypatch.setattr(SqliteStore, "scrub", once_a_boot)
+
+    async def run():
+        store = await SqliteStore.open(lone.data, lone.cell)
+        await store.commit([Value(window, 1, b"", b"", b"") for window in windows])
+        await store.close()
+        for boots in (1, 2, 3):
+            async with lone.running():
+                await lone.until(lambda boots=boots: len(scrubbed) == boots)
+
+    asyncio.run(run())
+    assert scrubbed == [window // SPAN for window in reversed(windows)]
