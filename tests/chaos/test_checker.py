@@ -430,6 +430,15 @@ def test_a_provisional_opening_may_name_the_next_window_but_not_come_later(after
     assert broken(record) == promises
 
 
+def test_a_partition_between_cells_excuses_whole_windows_but_not_alerts():
+    record = faultless()
+    record.faults.append(Fault("between-cells", START_S + 35, START_S + 59, divides=True))
+    record.silence(START_S + 35, START_S + 59)
+    assert broken(record) == set()
+    alerts_late(record)
+    assert broken(record) == {Promise.TOLD}
+
+
 def test_sensors_may_be_estimated_while_their_gateways_are_stranded():
     record = faultless()
     estimates_a_prompt_gateway(record)

@@ -40,6 +40,8 @@ class Fault(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
     """Without a majority: windows that close this long after its end surely have a deadline."""
     strands: bool = False
     """Whether some gateways could not get their reports to a majority."""
+    divides: bool = False
+    """Whether it parts cells that each keep a majority. No node can then serve a window of the whole city."""
     began_s: float | None = None
     """When its first step was taken, if that was before `start_s`."""
     recovered_s: float | None = None

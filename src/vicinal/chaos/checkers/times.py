@@ -110,6 +110,9 @@ class Times:
         if not self._had_majority(window):
             findings.evidence["windows without a majority"] += 1
             return
+        if any(f.divides and _began_s(f) < close_s + DEADLINE_S and close_s < f.end_s for f in self._faults):
+            findings.evidence["windows timed only by their alerts"] += 1
+            return
         findings.evidence["deadlines"] += 1
         for kind in self.kinds_in_force(window):
             self.kinds[kind].wait_max_s = _worse(self.kinds[kind].wait_max_s, wait_s)
