@@ -8,7 +8,7 @@ import math
 import re
 from collections.abc import Iterator, Mapping
 from enum import IntEnum
-from functools import cached_property
+from functools import cached_property, lru_cache
 from typing import Literal
 
 import msgspec
@@ -164,6 +164,12 @@ class Ranges(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         self.applied_to(DEFAULT_KINDS)
 
     def applied_to(self, kinds: Kinds) -> Kinds:
-        return kinds.changed(
-            {name: KindSettings(range=getattr(self, name)) for name in self.__struct_fields__}
-        )
+        return _with_ranges(kinds, self)
+
+
+@lru_cache(maxsize=16)
+def _with_ranges(kinds: Kinds, ranges: Ranges) -> Kinds:
+    """Each of a site's thousands of gateway files asks for the same table."""
+    return kinds.changed(
+        {name: KindSettings(range=getattr(ranges, name)) for name in ranges.__struct_fields__}
+    )
