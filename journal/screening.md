@@ -76,6 +76,15 @@ through the default rules. 20 of those 30 runs gave a wrong alert. There were fo
 All 30 are now right. On the benchmark, false flags went from 0.033% to 0.026% for PM2.5, and misses from 22% to 23%.
 The price is that four adjacent gateways which all send 999.9 now raise an alert.
 
+Other layouts and faults found four more. None of these changes moved the benchmark by more than a point.
+
+| Case | What failed | Change |
+|---|---|---|
+| A gateway's sensors huddle within 90 m, and all send 999.9 | Their nearest were each other, so there was no verdict, and a false alert | The six nearest gateways witness, two sensors each |
+| They go wild, each to its own level | The doubled margin made them wait a minute, which was enough for a false alert | It decides only whether they are odd |
+| A third of the town freezes, and smoke comes | So many peers repeated that none was stuck, and the low patch was believed | A low patch that has stopped moving is not |
+| A fire pins one gateway of nine | 1 of 60 fires lost three quarters of its district's average | A peak is judged by its nearest sensors on other gateways. None of the 60 loses over 1% |
+
 Backlogs come a gateway at a time, so the first of a hot district stood alone and was suspect for good, and its spell was
 never corrected. A revision now judges again the patches that it touches. Giving those sensors a new version was tried
 and dropped: nodes serve exact rows without a majority, since they never change. So only the district's screened value follows.

@@ -38,8 +38,9 @@ def test_a_mild_fault_takes_a_minute_is_never_forgiven_and_ends_a_minute_after_i
     assert flags == [False] * 5 + [True] * 150 + [False] * 5
 
 
-def test_a_gateways_sensors_do_not_vouch_for_each_other():
-    town = Town()
+@pytest.mark.parametrize("scatter", [1, 0.5, 0.1, 0])
+def test_a_gateways_sensors_do_not_vouch_for_each_other(scatter):
+    town = Town(scatter=scatter)
     block = town.publish(np.where(town.gateway == 14, 999.9, town.air()))
     assert causes(block) == dict.fromkeys(np.flatnonzero(town.gateway == 14).tolist(), Cause.GATEWAY)
     assert screened(block) == pytest.approx(12, abs=0.3)
@@ -61,6 +62,19 @@ def test_a_flat_hazard_is_believed_on_both_sides_of_its_edge(side, each, kind, l
     town = Town(kind, side, each)
     inside = (town.gateway < side) != nearly_all
     assert not causes(town.run(15, lambda: np.where(inside, hazard, town.air(level, 0.2))))
+
+
+@pytest.mark.parametrize("nearly_all", [False, True])
+def test_gateways_whose_sensors_huddle_vouch_for_each_other(nearly_all):
+    town = Town(each=16, scatter=0.1)
+    assert not causes(town.run(8, lambda: town.air() + 200 * ((town.gateway < 6) != nearly_all)))
+
+
+def test_a_third_of_the_town_that_has_frozen_does_not_hide_smoke():
+    town = Town()
+    west, last = town.gateway < 12, town.run(30, town.air).sensors.mean
+    town.run(8, lambda: np.where(west, last, town.air()))
+    assert (town.run(8, lambda: np.where(west, last, town.air(90, 2))).sensors.suspect == west).all()
 
 
 def test_a_wide_patch_that_reads_nothing_is_not_believed():
@@ -146,3 +160,20 @@ def test_faults_that_are_scattered_thickly_do_not_vouch_for_each_other(seed):
     block = town.publish(np.where(bad, town.rng.uniform(400, 1000, len(bad)), town.air()))
     assert block.sensors.suspect[bad].mean() > 0.9
     assert not block.sensors.suspect[~bad].any()
+
+
+def test_a_gateway_whose_sensors_go_wild_unevenly_is_suspect_at_once():
+    town = Town()
+    bad = town.gateway == 14
+    assert (
+        town.publish(town.air() + bad * town.rng.uniform(500, 3000, len(bad))).sensors.suspect == bad
+    ).all()
+
+
+@pytest.mark.parametrize("width_m", [130, 200])
+def test_a_small_network_keeps_a_fire_that_pins_its_core(width_m):
+    for seed in range(30):
+        town = Town(side=3, each=6, seed=seed)
+        fire = 2500 * np.exp(-((town.from_point(*town.rng.uniform(150, 700, 2)) / width_m) ** 2))
+        block = town.run(7, lambda: np.minimum(town.air() + fire, 999.9))  # noqa: B023
+        assert screened(block).max() > 0.95 * block.summary.districts.mean.max(), seed

@@ -18,10 +18,11 @@ START = 1_000_000
 class Town:
     """Gateways on a grid of 290 m, in a western and an eastern district."""
 
-    def __init__(self, kind="pm25", side=6, each=12, seed=0, timing=None, kinds=DEFAULT_KINDS):
+    def __init__(self, kind="pm25", side=6, each=12, seed=0, timing=None, kinds=DEFAULT_KINDS, scatter=1.0):
         self.rng, self.spec = np.random.default_rng(seed), kinds.named(kind)
         self.gateway = gateway = np.repeat(np.arange(side * side), each)
-        self.x, self.y = (np.array(np.divmod(gateway, side)) + self.rng.random((2, len(gateway)))) * 290
+        offsets = scatter * self.rng.random((2, len(gateway)))
+        self.x, self.y = (np.array(np.divmod(gateway, side)) + offsets) * 290
         self.district = (gateway // side >= (side + 1) // 2).astype(int)
         city = City.from_columns(
             [f"s{i:04}" for i in range(len(gateway))],

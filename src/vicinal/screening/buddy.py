@@ -4,7 +4,7 @@ Real air has a skirt and a fault has a cliff. So a reading is *odd* if it stands
 witnesses, and no two of them exceed that median by a third of that gap. The test is put to each of these:
 
     a sensor    witnesses are its 12 nearest
-    a gateway   witnesses are the sensors of other gateways along its border
+    a gateway   witnesses are the sensors of other gateways along its border, or else of the nearest gateways
     a patch     neighbours that read alike, and unlike the network; witnesses are its border
 
 A patch that is too wide to be a fault is believed, cliff or not, and so is a peak amid raised neighbours.
@@ -13,6 +13,7 @@ forgiven, and the first sensors that a fire reaches vouch for the next.
 """
 
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 from scipy.sparse import coo_array
@@ -21,7 +22,7 @@ from scipy.sparse.csgraph import connected_components
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.kinds import KindSpec
 from vicinal.results.block import Cause
-from vicinal.screening.neighbours import SAMPLE, WITNESSES, Neighbours
+from vicinal.screening.neighbours import SAMPLE, WITNESSES, GatewayNeighbours, Neighbours
 
 RELEASE, GROSS = 0.7, 3.0
 """A score over 1 is odd. A suspect is freed under `RELEASE`. `GROSS` is the score of a kind's `margin`."""
@@ -68,6 +69,7 @@ class BuddyCheck:
 
     def __init__(self, xy_m: Floats, gateway: Ints, kind: KindSpec) -> None:
         self.neighbours, self._gateway = Neighbours(xy_m), gateway
+        self._xy_m = xy_m
         self._gateway_size = np.bincount(gateway)
         span = kind.high - kind.low
         self._knee = (kind.margin / KNEES or span / 2000) if kind.transform == "root" else None
@@ -75,8 +77,15 @@ class BuddyCheck:
         least = LOG_MARGIN if self._knee else kind.margin / GROSS or span / 200
         self._margin = least * max(self.neighbours.distance_m / DENSE_M, 1) ** SPARSE_POWER
 
-    def scores(self, values: Floats, wanted: Bools, suspect: Bools) -> Scores:
-        """`values` is in real units, NaN where silent. Only `wanted` and `reviewed` scores are right."""
+    @cached_property
+    def _gateway_neighbours(self) -> GatewayNeighbours:
+        return GatewayNeighbours(self._xy_m, self._gateway)
+
+    def scores(self, values: Floats, wanted: Bools, suspect: Bools, frozen: Bools) -> Scores:
+        """`values` is in real units, NaN where silent. Only `wanted` and `reviewed` scores are right.
+
+        The `frozen` sensors used to move, and have stopped.
+        """
         x = np.log(np.maximum(values, 0) + np.float32(self._knee)) if self._knee else values
         heard = np.flatnonzero(x == x)
         score, cause = np.zeros(len(x), np.float32), np.full(len(x), Cause.APART, np.uint8)
@@ -89,7 +98,9 @@ class BuddyCheck:
         near_raised = np.abs(excess) > RELEASE
         far = np.flatnonzero((np.abs(excess) > 1) | near_raised & suspect)
         near_raised[self.neighbours.of(np.flatnonzero(excess > RELEASE))] = True
-        patch, believed = self._patches(x, far, len(heard), usual, margin)
+        dead = frozen | (x < np.log((1 + BLOCKED) * self._knee) if self._knee else np.isin(x, DEAD))
+        dead &= excess < 0
+        patch, believed = self._patches(x, far, dead[far], len(heard), usual, margin)
         touched = np.bincount(patch, wanted[far] | wanted[self.neighbours.of(far)].any(axis=1))[patch] > 0
         reviewed, doubted = np.zeros(len(x), bool), np.flatnonzero(suspect & (x == x))
         reviewed[far[touched]] = reviewed[doubted[wanted[self.neighbours.of(doubted)].any(axis=1)]] = True
@@ -102,7 +113,10 @@ class BuddyCheck:
                 (Cause.PATCH, (far[judged], patch[judged])),
                 (Cause.GATEWAY, self._gateways(x, far[~believed], wanted)),
             ):
-                found = self._group_scores(x, members, label, usual, margin)
+                border = self._border(x, members, label)
+                if why == Cause.GATEWAY:
+                    border = self._widened(x, border, label[(dead | (excess > 0))[members]])
+                found = _group_scores(x[members], label, border[0], x[border[1]], usual, margin)
                 cause[members[found > 1]] = why
                 score[members] = np.fmax(score[members], found)
             score[far[believed]] = 0
@@ -154,7 +168,9 @@ class BuddyCheck:
         members = np.flatnonzero(mostly.take(self._gateway) & (x == x)) if mostly.any() else far[:0]
         return members, self._gateway[members]
 
-    def _patches(self, x: Floats, far: Ints, heard: int, usual: float, margin: float) -> tuple[Ints, Bools]:
+    def _patches(
+        self, x: Floats, far: Ints, dead: Bools, heard: int, usual: float, margin: float
+    ) -> tuple[Ints, Bools]:
         """The patch of each sensor that is far from the network, and whether that patch is real air."""
         if not len(far):
             return far, far > 0
@@ -178,31 +194,59 @@ class BuddyCheck:
             wide |= (gateways >= least_gateways) & (size >= max(least_size, share * heard))
         border = ~joined & (around == around)
         solid = count(joined[:, :LINKS]) > count(border[:, :LINKS])
-        rising = border & (around > usual + margin) & (around < own[:, None])
-        peak = (gateways >= 2) & (size >= QUORUM) & (2 * count(rising) > count(border))
-        dead = own < np.log((1 + BLOCKED) * self._knee) if self._knee else np.isin(own, DEAD) & (own < usual)
-        believed = (solid & (wide | peak) | (size >= TIE * heard)) & (2 * count(dead) < size)
+        # A peak is vouched for by each member's two nearest outside it, on gateways other than its own.
+        foreign = border & (self._gateway[links] != self._gateway[far, None])
+        foreign &= np.cumsum(foreign, axis=1) <= 2
+        rising = foreign & (around > usual + margin) & (around < own[:, None])
+        peak = (size >= QUORUM) & (2 * count(rising) > count(foreign))
+        believed = (solid & wide | peak | (size >= TIE * heard)) & (2 * count(dead) < size)
         return label, believed[label]
 
-    def _group_scores(self, x: Floats, members: Ints, label: Ints, usual: float, margin: float) -> Floats:
-        """Nine tenths of a group must stand apart. One that is uneven inside gets up to twice the margin."""
-        if not len(members):
-            return np.zeros(0)
-        groups, value = int(label.max()) + 1, x[members]
+    def _border(self, x: Floats, members: Ints, label: Ints) -> tuple[Ints, Ints]:
+        """Pairs of a group and a witness."""
         group_of = np.full(len(x), -1, np.int32)
         group_of[members] = label
         links = self.neighbours.of(members)[:, :LINKS]
         outside = (group_of[links] != label[:, None]) & (x[links] == x[links])
-        group, border = np.divmod(np.unique((label[:, None] * np.int64(len(x)) + links)[outside]), len(x))
-        middle, spread = _testimony(*_ranked_groups(group, x[border], groups))
-        inside, start, count = _ranked_groups(label, value, groups)
-        tenth = (count - 1) // 10
-        low, high = inside[start + tenth], inside[start + count - 1 - tenth]
-        tolerance = np.maximum(np.clip(ECHO * (high - low), margin, 2 * margin), ECHO * spread)
-        tolerance[count < 2] = np.nan
-        above = np.minimum(low[label], value) - np.maximum(middle, usual)[label]
-        below = np.minimum(middle, usual)[label] - np.maximum(high[label], value)
-        return np.asarray(np.maximum(above, below) / tolerance[label])
+        return np.divmod(np.unique((label[:, None] * np.int64(len(x)) + links)[outside]), len(x))
+
+    def _widened(self, x: Floats, border: tuple[Ints, Ints], gateways: Ints) -> tuple[Ints, Ints]:
+        """Those of these gateways that have too few witnesses get the nearest gateways' instead."""
+        lonely = np.unique(
+            gateways[np.bincount(border[0], minlength=len(self._gateway_size))[gateways] < QUORUM]
+        )
+        kept = ~np.isin(border[0], lonely)
+        groups, witnesses = [border[0][kept]], [border[1][kept]]
+        for gateway in lonely.tolist():
+            near = self._gateway_neighbours.of(gateway)
+            witnesses.append(near[x[near] == x[near]])
+            groups.append(np.full(len(witnesses[-1]), gateway))
+        return np.concatenate(groups), np.concatenate(witnesses)
+
+
+def _group_scores(
+    value: Floats, label: Ints, group: Ints, witness: Floats, usual: float, margin: float
+) -> Floats:
+    """Nine tenths of a group must stand apart. One that is uneven inside gets up to twice the margin.
+
+    `value` and `label` have an entry for each member, and `group` and `witness` one for each witness.
+    """
+    if not len(value):
+        return np.zeros(0)
+    groups = int(label.max()) + 1
+    middle, spread = _testimony(*_ranked_groups(group, witness, groups))
+    inside, start, count = _ranked_groups(label, value, groups)
+    tenth = (count - 1) // 10
+    low, high = inside[start + tenth], inside[start + count - 1 - tenth]
+    tolerance = np.maximum(np.clip(ECHO * (high - low), margin, 2 * margin), ECHO * spread)
+    tolerance[count < 2] = np.nan
+    above = np.minimum(low[label], value) - np.maximum(middle, usual)[label]
+    below = np.minimum(middle, usual)[label] - np.maximum(high[label], value)
+    gap = np.maximum(above, below)
+    # Its unevenness decides whether it is odd, but not how soon it is then suspect.
+    return np.asarray(
+        gap / np.where(gap > tolerance[label], np.maximum(margin, ECHO * spread)[label], tolerance[label])
+    )
 
 
 def _testimony(ranked: Floats, start: Ints, count: Ints) -> tuple[Floats, Floats]:

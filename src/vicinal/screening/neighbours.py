@@ -1,4 +1,4 @@
-"""Each sensor's nearest others of its kind."""
+"""Each sensor's nearest others of its kind, and each gateway's."""
 
 import numpy as np
 from scipy.spatial import KDTree
@@ -7,6 +7,9 @@ from vicinal.core.arrays import Floats, Ints
 
 WITNESSES = 12
 SAMPLE = 300
+GATEWAY_WITNESSES = 6
+ISLAND = 4.0
+"""A gateway this many usual spacings away is no witness."""
 
 
 class Neighbours:
@@ -28,3 +31,25 @@ class Neighbours:
             itself[:, -1] |= ~itself.any(axis=1)
             self._nearest[new] = found[~itself].reshape(len(new), self.width)
         return self._nearest.take(sensors, axis=0)
+
+
+class GatewayNeighbours:
+    """Witnesses for a gateway whose sensors stand so close together that their nearest are each other."""
+
+    def __init__(self, xy_m: Floats, gateway: Ints) -> None:
+        order = np.argsort(gateway, kind="stable")
+        self._gateways, starts = np.unique(gateway[order], return_index=True)
+        self._xy_m, self._members = xy_m, np.split(order, starts[1:])
+        self._centres = np.add.reduceat(xy_m[order], starts) / np.diff(starts, append=len(order))[:, None]
+        self._tree = KDTree(self._centres)
+        self._reach_m = ISLAND * float(np.median(self._tree.query(self._centres, 2)[0][:, 1])) + 1
+
+    def of(self, gateway: int) -> Ints:
+        """The two closest sensors of each of the nearest gateways. So any one of those can vouch for it."""
+        place = int(np.searchsorted(self._gateways, gateway))
+        centre = self._centres[place]
+        _, near = self._tree.query(centre, GATEWAY_WITNESSES + 1, distance_upper_bound=self._reach_m)
+        found = [np.zeros(0, np.int64)]
+        for members in (self._members[other] for other in near if other not in (place, len(self._members))):
+            found.append(members[np.argsort(np.hypot(*(self._xy_m[members] - centre).T))[:2]])
+        return np.concatenate(found)

@@ -18,6 +18,11 @@ def improbable(repeats: Ints, habit: Floats, peers: float) -> Bools:
     return (repeats >= REPEATS_MIN) & (np.maximum(habit, min(5 * peers, 1)) ** repeats < CHANCE_MAX)
 
 
+def frozen(repeats: Ints, habit: Floats) -> Bools:
+    """Whether it was seen to move, and has stopped. Its peers may have stopped too."""
+    return (repeats >= REPEATS_MIN) & (habit < HABIT_AT_FIRST / 2)
+
+
 def next_habit(habit: Floats, ended_run: Ints) -> Floats:
     run = np.minimum(ended_run, REPEATS_MIN).astype(np.float32)
     return habit + np.float32(HABIT_RATE) * (run - (run + 1) * habit)

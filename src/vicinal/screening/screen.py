@@ -11,7 +11,7 @@ from vicinal.core.sentinels import sentinels
 from vicinal.results.block import Cause, Standing
 from vicinal.screening.buddy import GROSS, RELEASE, BuddyCheck, Scores
 from vicinal.screening.memory import Memory
-from vicinal.screening.persistence import improbable, saturated
+from vicinal.screening.persistence import frozen, improbable, saturated
 
 PATIENCE_S, STRIKES_MIN = 60, 6
 """A sensor is suspect once it has been odd for this long and in this many windows, or at once if grossly."""
@@ -103,6 +103,7 @@ class Screen:
         current = (age > 0) & (age < cadence) & (cadence <= CADENCE_MAX_S // self._layout.timing.window_s)
         current = silent[current & (memory.cause[silent] != Cause.MUTED)]
         values[current] = memory.value[current]
+        stopped = same & frozen(memory.repeats, memory.habit)
         coded = sentinels(values)
         values[coded] = np.nan
         for sensors, check in self._checks:
@@ -110,7 +111,7 @@ class Screen:
             if not (wanted := judged[sensors] & (own == own)).any():
                 continue
             repeating = np.flatnonzero(same[sensors] & wanted)
-            found = check.scores(own, wanted, suspect[sensors])
+            found = check.scores(own, wanted, suspect[sensors], stopped[sensors])
             at = sensors[repeating]
             peers = np.count_nonzero(memory.repeats[sensors] > 0) / np.count_nonzero(own == own)
             stuck = improbable(memory.repeats[at] + 1, memory.habit[at], peers) | (
