@@ -60,6 +60,13 @@ def test_bounds_hold_where_most_sensors_sit_at_their_floor(kind, floor):
     assert_held(plain)
 
 
+@pytest.mark.parametrize("sign", [1, -1])
+def test_a_town_that_has_sunk_to_its_floor_or_risen_to_its_ceiling_is_not_unknown(sign):
+    layout, windows = town(8, 12), np.arange(70)[:, None]
+    values = 30 + sign * (weather(layout, 70) - 19 - 6 * ((windows - 30) / 15).clip(0, 1)).clip(0)
+    assert_held(verdicts(layout, values, (windows >= 40) & hole(layout, 4), first=40))
+
+
 def test_upper_bounds_follow_a_plume_that_only_the_rim_can_see():
     layout = town(12, kind=Kind.PM25)
     east, north = layout.city.xy_m.T

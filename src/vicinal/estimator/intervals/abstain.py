@@ -26,18 +26,23 @@ FEW = 0.02
 def of_kernel(geometry: Geometry, field: PosteriorField, values: Floats) -> Ints:
     """`values` are the window's. Knowing nothing is knowing only how the live sensors are spread.
 
-    A small network falls back on that instead, in `variance.peers`.
+    A small network falls back on that instead, in `variance.peers`. Where most sit at a floor or a ceiling,
+    as in clean air or fog, they have next to no spread, and it is no yardstick.
     """
     live = ~np.isnan(values)
     lit = np.bincount(geometry.island[geometry.cluster], live) > 0
     cut_off = ~lit[geometry.island[geometry.cluster[field.targets]]] & (field.depth > CUT_OFF_DEPTH)
     spread = np.full(len(field.mean), np.inf)
-    if live.sum() >= LIVE_MIN and geometry.clustered:
-        spread = values[live].var() + (field.mean - values[live].mean()) ** 2 + (10 * RESOLUTION) ** 2
+    if len(heard := values[live]) >= LIVE_MIN and geometry.clustered and not _censored(heard):
+        spread = heard.var() + (field.mean - heard.mean()) ** 2 + (10 * RESOLUTION) ** 2
     lost = cut_off | ~live.any() | (field.variance > USELESS * spread)
     reason = np.where(field.depth > DEPTH_MAX, Reason.UNVOUCHED, Reason.KNOWN)
     reason[lost] = np.where(np.isinf(field.age[lost]), Reason.NEVER_SEEN, Reason.NO_NEIGHBOURS)
     return np.where(field.age > FRESH, reason, Reason.KNOWN)
+
+
+def _censored(values: Floats) -> bool:
+    return any(2 * np.count_nonzero(values == end) > len(values) for end in (values.min(), values.max()))
 
 
 def of_pairs(field: PosteriorField, heard: Floats, usual_variance: Floats) -> Ints:
