@@ -1,4 +1,4 @@
-"""Coverage of 5-minute, hourly and daily averages in long outages, as first published.
+"""Coverage of 5-minute, hourly and daily averages, and of the NowCast, in long outages, as first published.
 
 python -m benchmarks.accuracy.averages FOLDER [--hours 3] [--rounds 4] [--gateways 100] [--shard 1/4]
 
@@ -27,6 +27,7 @@ from vicinal.recording.source import Frame, Source
 from vicinal.replay.run import Replay
 from vicinal.replay.truth import Catalogue
 from vicinal.results.rollup import Rolled, Tally
+from vicinal.results.rollup_aqi import NOWCAST_HOURS, PM25, nowcast
 
 SCENARIOS = {
     "synth": ("long", "front", "inside", "lossy"),
@@ -111,11 +112,21 @@ def spans(run: Run, steps: int, gaps: bool) -> Iterator[tuple[Rolled, np.ndarray
         yield Tally.merge(tallies).roll(steps * STEP_WINDOWS, run.channel, TIMING.readings), truth
 
 
-def counts(run: Run, steps: int, gaps: bool) -> np.ndarray:
+def nowcasts(run: Run) -> Iterator[tuple[Rolled, np.ndarray]]:
+    """At each whole hour. Rows other than PM2.5 have no truth."""
+    hours = list(spans(run, SPANS["hour"], gaps=False))[:: SPANS["hour"]]
+    for end in range(NOWCAST_HOURS, len(hours) + 1):
+        rolled, truths = zip(*reversed(hours[end - NOWCAST_HOURS : end]), strict=True)
+        truth = np.where(run.channel == PM25.code, truths, np.nan)
+        weights = (truth.min(axis=0) / truth.max(axis=0)).clip(0.5, 1) ** np.arange(NOWCAST_HOURS)[:, None]
+        yield nowcast(rolled), (weights * truth).sum(axis=0) / weights.sum(axis=0)
+
+
+def counts(run: Run, results: Iterator[tuple[Rolled, np.ndarray]]) -> np.ndarray:
     """(scopes, channels, 1 + confidences): the estimates, and how many held."""
     found = np.zeros((2, len(CHANNELS), 1 + len(CONFIDENCES)))
     scope = (np.arange(len(run.channel)) >= run.districts).astype(int)
-    for rolled, truth in spans(run, steps, gaps):
+    for rolled, truth in results:
         estimated = ~rolled.exact & np.isfinite(rolled.mean + truth)
         held = [(low <= truth) & (truth <= high) for low, high in map(rolled.bound, CONFIDENCES)]
         np.add.at(found, (scope, run.channel), (estimated & np.array([estimated, *held])).T)
@@ -132,13 +143,17 @@ def report(folder: Path) -> None:
         run = Run(*pickle.loads(path.read_bytes()))
         for (span, steps), gaps in itertools.product(SPANS.items(), (False, True)):
             if len(run.tallies) >= steps >= 4 * gaps:
-                groups[span + ", gaps" * gaps].append(counts(run, steps, gaps))
+                groups[span + ", gaps" * gaps].append(counts(run, spans(run, steps, gaps)))
+        if len(run.tallies) >= NOWCAST_HOURS * SPANS["hour"]:
+            groups["NowCast"].append(counts(run, nowcasts(run)))
     for span, found in groups.items():
         runs, rows = np.array(found), []
         for (scope, name), (channel, label) in itertools.product(
             enumerate(("district", "sensor")), enumerate(CHANNELS)
         ):
             each = runs[:, scope, channel][runs[:, scope, channel, 0] > 0]
+            if not len(each):
+                continue
             pooled, worst = each[:, 1:].sum(0) / each[:, 0].sum(), (each[:, 1:] / each[:, :1]).min(0)
             shares = [f"{a:.1%} / {b:.1%}" for a, b in zip(pooled, worst, strict=True)]
             rows.append([name, label, f"{each[:, 0].sum():.0f}", *shares, f"{holds(each).sum()}/{len(each)}"])
