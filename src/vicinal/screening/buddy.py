@@ -117,7 +117,7 @@ class BuddyCheck:
                 if why == Cause.GATEWAY:
                     border = self._widened(x, border, label[(dead | (excess > 0))[members]])
                 found = _group_scores(x[members], label, border[0], x[border[1]], usual, margin)
-                cause[members[found > 1]] = why
+                cause[members[(found > 1) & ((why == Cause.GATEWAY) | ~(score[members] > 1))]] = why
                 score[members] = np.fmax(score[members], found)
             score[far[believed]] = 0
         return Scores(score, cause, excess > 1, reviewed)
