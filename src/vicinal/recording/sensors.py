@@ -5,6 +5,7 @@ import unicodedata
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from functools import lru_cache
 from pathlib import Path
 from typing import NamedTuple
 
@@ -103,9 +104,8 @@ def parse_kind(label: str, kinds: Kinds) -> KindSpec:
 def parse_sensor(cells: list[str], kinds: Kinds = DEFAULT_KINDS) -> SensorRow:
     """Checks one sensor, given as text in the order of `COLUMNS`."""
     sensor, gateway, district, label, lat_text, lon_text = cells
-    for column, name in zip(COLUMNS, (sensor, gateway, district), strict=False):
-        _check_id(column, name)
-    kind = parse_kind(label, kinds).code
+    _check_id("sensor_id", sensor)
+    gateway, district, kind = _shared_cells(gateway, district, label, kinds)
     lat, lon = parse_number("lat", lat_text), parse_number("lon", lon_text)
     if abs(lat) > 90 or abs(lon) > 180:
         raise InputError(
@@ -113,7 +113,15 @@ def parse_sensor(cells: list[str], kinds: Kinds = DEFAULT_KINDS) -> SensorRow:
         )
     if lat == lon == 0:
         raise InputError("position 0,0 is what a receiver with no fix reports; give the real one")
-    return sensor, gateway, unicodedata.normalize("NFC", district), kind, lat, lon
+    return sensor, gateway, district, kind, lat, lon
+
+
+@lru_cache(maxsize=1 << 16)
+def _shared_cells(gateway: str, district: str, label: str, kinds: Kinds) -> tuple[str, str, int]:
+    """Many rows repeat these, so they are checked and stored once."""
+    _check_id("gateway_id", gateway)
+    _check_id("district_id", district)
+    return gateway, unicodedata.normalize("NFC", district), parse_kind(label, kinds).code
 
 
 def _check_id(column: str, name: str) -> None:
@@ -123,7 +131,7 @@ def _check_id(column: str, name: str) -> None:
         raise InputError(f"{column} is longer than {ID_BYTES_MAX} bytes")
     if "E+" in name and _ROUNDED.fullmatch(name):
         raise InputError(f"{column} {name!r} is an id that a spreadsheet has rounded; store ids as text")
-    if min(name) < " ":
+    if not name.isprintable() and min(name) < " ":
         raise InputError(f"{column} {name!r} holds a line break or another control character")
     if (name[0] == "#" and _FORMULA_ERROR.fullmatch(name)) or (name in _NO_VALUE and column != "sensor_id"):
         raise InputError(f"{column} {name!r} stands for a missing value; fill in the real one")
