@@ -39,6 +39,14 @@ def test_sensors_that_are_slower_than_the_window_do_not_overshoot_a_rise(period)
     assert max(abs(each.error.mean()) for each in found) < 1.5
 
 
+@pytest.mark.parametrize("period", [6, 12])
+def test_a_small_network_whose_sensors_take_turns_holds_its_bounds_through_a_rise(period):
+    layout, windows = town(4, 4), np.arange(140)[:, None]
+    values = weather(layout, 140) + 3 * ((windows - 70) / 60).clip(0, 1)
+    phase = np.random.default_rng(period).permutation(len(layout.city))
+    assert_held(verdicts(layout, values, (windows + phase) % period > 0, first=30))
+
+
 def test_sensors_that_are_silent_because_of_the_frost_do_not_bias_a_district_out_of_its_bound():
     layout = town(8, 17)
     values = 1 + 0.3 * (weather(layout, 90) - 20) - np.linspace(0, 1.2, 90)[:, None]
