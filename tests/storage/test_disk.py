@@ -405,3 +405,11 @@ def test_a_damaged_plan_in_a_backup_is_named_and_stops_no_restore(tmp_path, suff
     assert f"Not restored: {path}" in vicinal("restore", site.path, backup, "--node", "n2")
     with closing(Archive(site.data_dir("n2"), CELL)) as archive:
         assert archive.value(BASE) == value_of(BASE)
+
+
+def test_a_folder_that_lost_its_stamp_before_its_files_named_the_site_keeps_them(tmp_path):
+    use(tmp_path, lambda store: store.commit([value_of(BASE)]))
+    with claim(tmp_path, "site", "n1"):
+        label_files(tmp_path)
+        with closing(Archive(tmp_path, CELL)) as archive:
+            assert archive.value(BASE) == value_of(BASE)

@@ -13,6 +13,7 @@ from vicinal.storage.damage import set_aside
 
 FORMAT = 2
 """Format 1 lacks `labelled`."""
+CELLS = "cells"
 STAMP = "stamp"
 TIMELINE = "timeline"
 _MAGIC = b"VICIDATA"
@@ -30,7 +31,7 @@ def claim(data_dir: Path, site_id: str, node: str) -> BinaryIO:
     make_folder(data_dir)
     lock = lock_folder(data_dir)
     try:
-        new = not (data_dir / STAMP).exists()
+        new = not (data_dir / CELLS).exists()
         try:
             found = read_stamp(data_dir)
         except Damaged as error:

@@ -5,9 +5,7 @@ from functools import cached_property
 from pathlib import Path
 
 from vicinal.storage.database import File, Schema
-from vicinal.storage.datadir import Stamp, owner_of
-
-CELLS = "cells"
+from vicinal.storage.datadir import CELLS, Stamp, owner_of
 
 _HOT = Schema(
     {

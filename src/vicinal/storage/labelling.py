@@ -9,8 +9,8 @@ import msgspec
 from vicinal.core.errors import Unavailable
 from vicinal.storage import damage
 from vicinal.storage.database import Database, File, FileDamaged, ForeignFile
-from vicinal.storage.datadir import read_stamp, write_stamp
-from vicinal.storage.files import CELLS, CellFiles
+from vicinal.storage.datadir import CELLS, read_stamp, write_stamp
+from vicinal.storage.files import CellFiles
 
 log = logging.getLogger(__name__)
 
