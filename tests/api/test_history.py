@@ -72,6 +72,9 @@ def test_a_rolling_hour_ends_with_the_newest_window(hours):
     assert (row["window_start"], row["window_end"]) == ("2023-11-15T01:10:00Z", "2023-11-15T02:10:00Z")
     windows = hours.get(f"{DISTRICT}/history?kind=pm25&stat=avg")["results"]
     assert row["mean"] == pytest.approx(np.mean([each["mean"] for each in windows]))
+    with hours.open(f"{DISTRICT}/rolling?kind=pm25&stat=avg&format=csv") as response:
+        (line,) = csv.DictReader(io.StringIO(response.read().decode("utf-8-sig")))
+    assert (line["window_end"], float(line["mean"])) == (row["window_end"], row["mean"])
     whole = hours.get(f"{DISTRICT}/history?step=hour&from={START_S + 3600}&to={START_S + 7200}")["results"]
     assert hours.get(f"{DISTRICT}/rolling?at={START_S + 7209}", "n2")["results"] == whole
     assert hours.get(f"{DISTRICT}/rolling?at={START_S + 9000}", expect=404)["error"] == "not_published"

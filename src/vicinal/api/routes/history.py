@@ -53,7 +53,7 @@ async def history(scope: str | None, node: ReadNode, request: web.Request) -> we
         more = msgspec.json.encode({"next": rest} | ({"final_before": final_before} if final_before else {}))
         return await send(request, JSON, [b'{"results":[', rows, b"]," + more[1:]], headers)
     headers |= {"Link": f'<{rest}>; rel="next"'} if rest else {}
-    return await send(request, *assemble(form, [await node.workers.run(_converted, rows, form)]), headers)
+    return await send(request, *assemble(form, [await node.workers.run(converted, rows, form)]), headers)
 
 
 async def _query_of(node: ReadNode, request: web.Request, scope: str | None) -> Query:
@@ -87,17 +87,17 @@ async def _stream_csv(
 ) -> web.StreamResponse:
     """A spreadsheet follows no link, so every page goes into one answer. A failure breaks it off."""
     response = web.StreamResponse(headers={"Content-Type": content_type(CSV)})
-    lines = [FORMS["csv"].head, await node.workers.run(_converted, rows, "csv")]
+    lines = [FORMS["csv"].head, await node.workers.run(converted, rows, "csv")]
     while request.method != "HEAD":
         await write(request, response, lines)
         if rest_s is None:
             break
         rows, rest_s = await page(node, replace(query, start_s=rest_s))
-        lines = [await node.workers.run(_converted, rows, "csv")]
+        lines = [await node.workers.run(converted, rows, "csv")]
     return response
 
 
-def _converted(_: Catalog, rows: bytes, form: str) -> bytes:
+def converted(_: Catalog, rows: bytes, form: str) -> bytes:
     return (arrow_fragment if form == "arrow" else csv_rows)(table_of_json(rows))
 
 

@@ -8,13 +8,16 @@ import msgspec
 from aiohttp import web
 
 from vicinal.api.history.pages import period_rows, published_until, subject_of
-from vicinal.api.http.params import SELECTION, VIEWS, confidence_of, selection_of
-from vicinal.api.http.routing import JSON, Param, Route, choice, json_response
+from vicinal.api.http.params import SELECTION, VIEWS, confidence_of, format_of, selection_of
+from vicinal.api.http.routing import ARROW, CSV, JSON, Param, Route, choice, json_response
+from vicinal.api.http.streaming import send
 from vicinal.api.node import ReadNode
 from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.requests import Tallied
 from vicinal.api.rollups import periods
 from vicinal.api.rollups.periods import DAY_S, HOUR_S, Period, Subject
+from vicinal.api.routes.excerpts import assemble, format_param
+from vicinal.api.routes.history import converted
 from vicinal.api.rows import Results
 from vicinal.results.block import View
 from vicinal.results.rollup import Tally
@@ -26,6 +29,7 @@ from vicinal.schema.text import one_of, time_s, time_text
 
 ROLLING = {"hour": HOUR_S, "day": DAY_S}
 NOWCAST_VIEWS = tuple(sorted(VIEWS, key=lambda view: view != View.SCREENED))
+FORMATS = "json", "arrow", "csv"
 AT = Param("at", "Ends the period by this time, in place of the newest window's close")
 
 
@@ -54,9 +58,12 @@ async def rolling(scope: str, node: ReadNode, request: web.Request) -> web.Strea
     subject = await subject_of(
         node, scope, [request.match_info["id"]], selection_of(request, node.catalog.kinds)
     )
+    form = format_of(request, FORMATS)
     length_s = ROLLING[one_of("period", request.query.get("period"), list(ROLLING))]
     end_s = await _end_of(node, request, subject, node.site.settings.timing.window_s)
     rows = await period_rows(node, subject, [(max(end_s - length_s, 0), end_s)], False)
+    if form != "json":
+        return await send(request, *assemble(form, [await node.workers.run(converted, rows, form)]))
     return web.Response(body=b'{"results":[%b]}' % rows, content_type=JSON)
 
 
@@ -110,8 +117,14 @@ ROUTES = [
             f"/v1/{scope}s/{{id}}/rolling",
             partial(rolling, scope),
             f"A {scope}'s results over the last hour or 24 hours",
-            (*SELECTION, Param("period", "How far back it reaches", choice(*ROLLING)), AT),
+            (
+                *SELECTION,
+                Param("period", "How far back it reaches", choice(*ROLLING)),
+                AT,
+                format_param(*FORMATS),
+            ),
             answer=Results,
+            media=(JSON, ARROW, CSV),
         )
         for scope in SCOPES
     ),
