@@ -1,5 +1,6 @@
 """The options that `init` and `apply` share, for the files that describe a city."""
 
+import gc
 from collections.abc import Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
@@ -53,7 +54,11 @@ def read_listing(
     from vicinal.site.plan import Contents
 
     named = {usual: given for usual, given in zip(COLUMNS, columns, strict=True) if given}
-    listed = read_sensor_list(path, kinds, ListFormat(named, encoding or ListFormat.encoding))
+    gc.disable()  # Rows form no cycles, and scanning a million of them takes a third of the time.
+    try:
+        listed = read_sensor_list(path, kinds, ListFormat(named, encoding or ListFormat.encoding))
+    finally:
+        gc.enable()
     if listed.unused:
         print(f"These columns of {path} are not used: {', '.join(listed.unused)}.")
     return Contents(listed.city, corrections=listed.corrections)
