@@ -435,7 +435,7 @@ def test_a_partition_between_cells_excuses_whole_windows_but_not_alerts():
     record.faults.append(Fault("between-cells", START_S + 35, START_S + 59, divides=True))
     record.silence(START_S + 35, START_S + 59)
     assert broken(record) == set()
-    alerts_late(record)
+    record.tell("opened", START_S + 40, 15.1)
     assert broken(record) == {Promise.TOLD}
 
 
