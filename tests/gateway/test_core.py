@@ -172,7 +172,8 @@ def test_a_reading_stamped_just_before_the_clock_was_set_is_not_taken_for_a_late
     assert core.judge_clock(core.clock.origin, 0.0)
     core.step(set_s + 11)
     assert [entry.window for entry in core.due(10, set_s + 11, set())] == [set_s // 10]
-    assert core.withheld() == 1 and "jumped by +86,400 s" in core.notices.current()["jump"]
+    assert [e.window for e, _ in core.spool.withheld()] == [WINDOW] * 2
+    assert "jumped by +86,400 s" in core.notices.current()["jump"]
 
 
 def fullest(core, *times_s):
@@ -327,9 +328,9 @@ def test_one_id_with_several_kinds_and_a_kind_of_the_sites_own(tmp_path):
 @pytest.mark.parametrize("error_s", [3, -3, 61.5, -86_400, 86_400])
 def test_what_a_wrong_clock_filed_is_placed_by_the_monotonic_one(core, monkeypatch, error_s, shared):
     """The sensors stamp by their own right clocks, or share the gateway's."""
-    truth, true_time, seconds = make_readings(ROSTER, 130), time.time, {}
+    truth, true_time, seconds = make_readings(ROSTER, 180), time.time, {}
     core.judge_clock(core.clock.origin, 0.0)
-    for second in range(130):
+    for second in range(180):
         off_s = error_s * (24 <= second < 114)
         monkeypatch.setattr(time, "time", lambda off_s=off_s: true_time() + off_s)
         now_s = START + second + 0.3 + off_s
@@ -337,9 +338,9 @@ def test_what_a_wrong_clock_filed_is_placed_by_the_monotonic_one(core, monkeypat
         reports(core, now_s + 0.71)
     assert core.withheld() >= 9
     core.spool.drop_refiled([entry for entry in place_withheld(core) if entry])
-    for entry in core.due(1000, START + 140, set()):
+    for entry in core.due(1000, START + 190, set()):
         seconds[entry.window - WINDOW] = unpack(entry.report, ROSTER)[1:]
-    assert core.withheld() == 0 and sorted(seconds) == list(range(13))
+    assert core.withheld() == 0 and sorted(seconds) == list(range(18))
     for window, (counts, means) in seconds.items():
         assert (counts == 10).all()
         np.testing.assert_allclose(means, truth[:, 10 * window : 10 * window + 10].mean(axis=1), rtol=1e-6)
@@ -449,7 +450,11 @@ def test_a_backlog_from_before_a_jump_is_never_moved(tmp_path, monkeypatch, erro
             right = truth[:, 10 * (entry.window - WINDOW) :][:, :10].mean(axis=1)
             np.testing.assert_allclose(means[counts == 10], right[counts == 10], rtol=1e-6)
             exact |= {entry.window} if (counts[1:] == 10).all() else set()
-        assert len(exact) == 14
+        # A few seconds of a slightly slow clock look just like a passing delay, so they stay withheld.
+        spoiled = {WINDOW + second // 10 for second in range(jump, jump + lasting_s)}
+        assert set(range(WINDOW, WINDOW + 14)) - exact == (
+            spoiled if error_s < 0 and lasting_s == 5 else set()
+        )
 
 
 @pytest.mark.parametrize("restarts", [False, True])

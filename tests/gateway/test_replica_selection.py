@@ -3,7 +3,6 @@
 import pytest
 
 from vicinal.core.timing import Timing
-from vicinal.gateway.clock import error_s
 from vicinal.gateway.uplink.replica_selection import Router, retry_s, until_quiet_s
 
 
@@ -63,16 +62,3 @@ def test_background_traffic_stays_clear_of_the_close():
     for tenth in range(200):
         wait_s = until_quiet_s(tenth / 10, Timing(), 0.5)
         assert 1.5 <= (tenth / 10 + wait_s) % 10 < 9 and wait_s <= 3
-
-
-def test_the_clock_is_judged_with_allowance_for_the_journey():
-    assert error_s(100, 2.5, 102.4) == error_s(100, 0.1, 98.5) == 0
-    assert error_s(100, 0.1, 97) == 3 and error_s(100, 1, 106) == -5
-    assert error_s(100, 9, 108) is None
-
-
-@pytest.mark.parametrize("there_s", [0.01, 0.6, 1.2, 2.4])
-@pytest.mark.parametrize("back_s", [0.01, 0.6, 1.2, 2.4])
-def test_no_journey_hides_three_seconds_or_rejects_a_right_clock(there_s, back_s):
-    verdicts = [error_s(100 + off_s, there_s + back_s, 100 + there_s) for off_s in (-3, 0, 3)]
-    assert [verdict == 0 for verdict in verdicts] == [False, True, False]

@@ -1,10 +1,11 @@
 """Names each stretch of the wall clock between jumps, and judges it against the central tier's."""
 
+import math
 import secrets
 import time
 from functools import cache
 from pathlib import Path
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 
 from vicinal.core.report import SKEW_S_MAX
 
@@ -13,9 +14,8 @@ DOUBT_S = 0.5
 """How far past the allowed skew a clock may be, if the journey to a node hides it."""
 PROMPT_S = (-0.25, 1.25)
 """The lags of a reading that was stamped by the same clock that timed its arrival."""
-PLAUSIBLE_S = (-SKEW_S_MAX, 60.0)
-
-Stamper = Literal["own", "shared"]
+DELAY_S = 60.0
+"""The longest delay that is common enough to be confused with a clock's error."""
 
 
 class Basis(NamedTuple):
@@ -23,6 +23,8 @@ class Basis(NamedTuple):
 
     boot: str
     origin_s: float
+    since_s: float = -math.inf
+    """The earliest time that this clock can have shown."""
 
 
 class Clock:
@@ -33,16 +35,40 @@ class Clock:
     gateway never adopts the central clock: it stays an independent witness of the time.
     """
 
-    def __init__(self) -> None:
-        self.basis = Basis(f"{_boot_id()} {_suspended_s():.0f}", _origin_s())
+    def __init__(self, basis: Basis | None = None) -> None:
+        self.basis = basis or Basis(f"{_boot_id()} {_suspended_s():.0f}", _origin_s())
         self.origin = round(self.basis.origin_s)
         self.error_s = 0.0
         """How far ahead it seems to be, by a central node or by the verified clock before it."""
+        self._bounds_s = -math.inf, math.inf
+        self._seen_s = time.monotonic()
 
     def jump_s(self) -> float:
         """How far the wall clock has been moved under this origin, or zero if it has not."""
-        moved_s = _origin_s() - self.basis.origin_s
-        return moved_s if abs(moved_s) > JUMP_S else 0.0
+        looked_s, moved_s = time.monotonic(), _origin_s() - self.basis.origin_s
+        if abs(moved_s) > JUMP_S:
+            return moved_s
+        self._seen_s = looked_s
+        return 0.0
+
+    def unseen_s(self) -> float:
+        """How long ago it was last seen not to have jumped."""
+        return time.monotonic() - self._seen_s
+
+    def judge(self, sent_s: float, round_trip_s: float, central_s: float) -> float | None:
+        """How far ahead it is: zero if it agrees, and None while the exchanges are too slow to tell.
+
+        The journey out bounds the error from one side and the journey back from the other, so the
+        quickest of each may come from different exchanges.
+        """
+        least_s, most_s = sent_s - central_s, sent_s + round_trip_s - central_s
+        if least_s > SKEW_S_MAX:
+            return least_s
+        if most_s < -SKEW_S_MAX:
+            return most_s
+        both_s = max(least_s, self._bounds_s[0]), min(most_s, self._bounds_s[1])
+        least_s, most_s = self._bounds_s = both_s if both_s[0] <= both_s[1] else (least_s, most_s)
+        return 0.0 if max(-least_s, most_s) <= SKEW_S_MAX + DOUBT_S else None
 
 
 def _origin_s() -> float:
@@ -66,27 +92,5 @@ def _suspended_s() -> float:
     return abs(time.clock_gettime(since_boot) - time.clock_gettime(time.CLOCK_MONOTONIC))
 
 
-def error_s(sent_s: float, round_trip_s: float, central_s: float) -> float | None:
-    """How far ahead our clock is: zero if it agrees, and None if the exchange was too slow to tell."""
-    least_s, most_s = sent_s - central_s, sent_s + round_trip_s - central_s
-    if least_s > SKEW_S_MAX:
-        return least_s
-    if most_s < -SKEW_S_MAX:
-        return most_s
-    return 0.0 if max(-least_s, most_s) <= SKEW_S_MAX + DOUBT_S else None
-
-
-def stamper_of(least_s: float, most_s: float, ahead_s: float) -> Stamper | None:
-    """Which clock stamped readings that came with these lags, by a gateway clock that was `ahead_s` wrong.
-
-    A sensor either has a right clock of its own, or shares the gateway's. Moving a stamp takes proof, so
-    only readings that were all prompt by the wrong clock are ascribed to it. None means that it is unclear.
-    """
-
-    def fits(lags_s: tuple[float, float], error_s: float) -> bool:
-        return lags_s[0] <= least_s - error_s and most_s - error_s <= lags_s[1]
-
-    if fits(PROMPT_S, 0):
-        return "shared"
-    could_be_shared = least_s <= PLAUSIBLE_S[1] and most_s >= PLAUSIBLE_S[0]
-    return "own" if fits(PROMPT_S, ahead_s) or (fits(PLAUSIBLE_S, ahead_s) and not could_be_shared) else None
+def is_prompt(lag_s: float) -> bool:
+    return PROMPT_S[0] <= lag_s <= PROMPT_S[1]

@@ -10,16 +10,15 @@ from collections.abc import Iterator
 from vicinal.core.errors import InputError
 from vicinal.core.report import Assignment, Outcome, Receipt
 from vicinal.gateway import datagram
-from vicinal.gateway.clock import JUMP_S, Clock
+from vicinal.gateway.clock import DELAY_S, JUMP_S, Clock
 from vicinal.gateway.datagram import Datagram
 from vicinal.gateway.notices import Notices, Tally, listed
 from vicinal.gateway.spool.spool import Entry, Spool
 from vicinal.gateway.windowing.fair_queue import TURN_GAP_S, FairQueue
 from vicinal.gateway.windowing.open_windows import OpenWindows
+from vicinal.gateway.windowing.quarantine import Quarantine
 from vicinal.site.gateway_file import GatewayFile
 
-AFTER_JUMP_S = 60.0
-"""For this long after a jump, a reading from before it may have been stamped by the old clock."""
 NAME_BYTES = 60
 """What a sensor's name takes in memory, beside its letters."""
 PIECE_WORK = 5
@@ -36,7 +35,8 @@ class GatewayCore:
         self.last_error = ""
         self.assignment: Assignment | None = None
         """From a receipt, until the service takes it up."""
-        self.clock = Clock()
+        self._quarantine = Quarantine(spool, self._lists_under, now_s)
+        self.clock = self._quarantine.present
         self._swept_under: Clock | None = None
         self.lists: list[OpenWindows] = []
         """One for each list of sensors: the file's own, and the one before it if there is one."""
@@ -78,6 +78,14 @@ class GatewayCore:
             self.lists[-1].buffer.windows = windows
         for each in old.values():
             each.flush(now_s)
+
+    def _lists_under(self, clock: Clock) -> list[OpenWindows]:
+        lists = [
+            OpenWindows(each.roster, self.file, self.spool, clock, self.tally, []) for each in self.lists
+        ]
+        for each, present in zip(lists, self.lists, strict=True):
+            each.buffer.windows = present.buffer.windows
+        return lists
 
     def hear(self, data: bytes, now_s: float) -> bool:
         """Takes a datagram. Returns whether `step` now has something to do sooner than it last said."""
@@ -121,7 +129,7 @@ class GatewayCore:
         """A clock that seems wrong accepts what is stamped by the right one too, for `recovery` to place."""
         right_s, window_at = now_s - self.clock.error_s, self.timing.window_at
         oldest_s = min(now_s, right_s) - self.file.lateness_days * 86_400
-        if now_s < self._jumped_s + AFTER_JUMP_S:
+        if now_s < self._jumped_s + DELAY_S:
             oldest_s = self._jumped_s
         return range(max(window_at(oldest_s), 0), window_at(max(now_s, right_s)) + 2)
 
@@ -129,7 +137,7 @@ class GatewayCore:
         """Returns the work that it took."""
         if not 0 <= now_s - self._allowed_s < 0.5:
             self._allowed_s, self._allowed = now_s, self._allow(now_s)
-        work = PIECE_WORK + len(piece.sensors) // 8
+        work, piece = PIECE_WORK + len(piece.sensors) // 8, self._quarantine.screen(piece, now_s)
         for each in self.lists:
             buffer = each.buffer
             sheets, filings = len(buffer.sheets), buffer.filings
@@ -140,6 +148,7 @@ class GatewayCore:
     def step(self, now_s: float) -> tuple[list[Entry], float]:
         """Closes what is due. Returns the reports that were spooled, and when to step again."""
         self._follow_clock(now_s)
+        self._quarantine.flush(now_s)
         # After a long suspension, what is left of the older windows is closed as late readings are.
         self._next = max(self._next, self.timing.window_at(now_s) - 1)
         if self._queue and not self._is_crowded():
@@ -169,6 +178,7 @@ class GatewayCore:
             for each in self.lists:
                 each.flush(now_s)
                 each.buffer.forget(self._next - 2, now_s)
+            self._quarantine.flush(now_s)
             if not self._queue:
                 return
 
@@ -259,10 +269,12 @@ class GatewayCore:
         if jump_s:
             self.flush(now_s - jump_s)
             was_right, error_s = self.clock_verified, self.clock.error_s
-            self.clock, self.lists, self._next = Clock(), [], self.timing.window_at(now_s)
+            self.clock, self.lists = self._quarantine.follow_jump(self.lists, now_s, jump_s), []
+            self._next, self._allowed_s = self.timing.window_at(now_s), -math.inf
             if not self.clock_verified and (was_right or error_s) and abs(error_s + jump_s) > JUMP_S:
                 self.clock.error_s = error_s + jump_s
-            self._jumped_s = -math.inf if self.clock.error_s else now_s
+            # If the nodes agreed with both clocks they leapt too, and no quarantine holds the old stamps.
+            self._jumped_s = now_s if was_right and not self.clock.error_s else -math.inf
             self.follow(self.file, now_s)
             self.notices.tell("jump", f"the clock jumped by {jump_s:+,.0f} s")
         return bool(jump_s)

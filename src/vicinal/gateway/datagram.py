@@ -41,10 +41,14 @@ class Datagram:
     span_s: tuple[float, float] | None = None
     """For a piece of a longer message: the first and last stamps of the whole."""
 
+    @property
+    def last_s(self) -> float:
+        return self.time_s + (int(self.values.shape[1]) - 1) * self.step_s
+
     def pieces(self, timing: Timing) -> Iterator["Datagram"]:
         """Cuts it into small parts that each lie in one window, with readings that are a period apart."""
         instants, regular, first = self.values.shape[1], self.step_s == timing.period_s, 0
-        span_s = self.time_s, self.time_s + (instants - 1) * self.step_s
+        span_s = self.time_s, self.last_s
         while first < instants:
             time_s = self.time_s + first * self.step_s
             period = round(1000 * time_s) // (1000 * timing.period_s)

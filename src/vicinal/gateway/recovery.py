@@ -1,18 +1,19 @@
 """Brings back readings that are on disk but in no report that can be sent."""
 
+import math
 import time
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterator
 from pathlib import Path
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import msgspec
 import numpy as np
 
 from vicinal.core.errors import VicinalError
-from vicinal.core.report import decode_report
+from vicinal.core.report import SKEW_S_MAX, decode_report
 from vicinal.core.timing import Timing
-from vicinal.gateway.clock import Stamper, stamper_of
+from vicinal.gateway.clock import DELAY_S, DOUBT_S, PROMPT_S, is_prompt
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.spool.spool import Entry
 from vicinal.gateway.windowing.open_windows import OpenWindows
@@ -21,61 +22,107 @@ from vicinal.site.files import unwrap, wrap
 
 DRAFT = "open-windows"
 _MAGIC, _FORMAT = b"VICIOPEN", 1
+EARLY_S = 1.25
+"""No reading comes this long before the clock that stamped it shows its stamp."""
+OWN_EARLY_S = SKEW_S_MAX + DOUBT_S - PROMPT_S[0]
+"""The same for a right clock, which is known only as well as the verified one is."""
+STEADY_S = 30.0
+"""No passing delay stays equal to a clock's error for this long."""
+
+Stamper = Literal["own", "shared"]
+"""A sensor has a right clock of its own, or shares the gateway's."""
 
 
 def place_withheld(core: GatewayCore) -> Iterator[Entry | None]:
     """Files again, under the verified clock, what a wrong one filed since the machine booted.
 
-    Part of a backlog can look prompt by either clock. So most of a sensor's windows must agree on which
-    stamped it, and a window is moved only if those on both sides of it agree too. It takes one report at
-    each step, and yields it if new reports hold all its readings.
+    It takes one report at each step, and yields it if new reports hold all its readings.
     """
-    verdicts: defaultdict[tuple[int, int, int], _Verdicts] = defaultdict(_Verdicts)
+    sensors: defaultdict[tuple[int, int, int], _Evidence] = defaultdict(_Evidence)
     for entry, found in _withheld(core):
         if found:
-            for row, stamper in found.stampers.items():
-                verdicts[entry.origin, found.windows.digest, row].add(entry.window, stamper)
+            for row, run in found.runs.items():
+                sensors[entry.origin, found.windows.digest, row].add(entry.window, run)
         yield None
     for entry, found in _withheld(core):
         if found is None:
             yield None if any(decode_report(entry.report).counts) else entry
             continue
-        shifts_s = {}
-        for row in found.stampers.keys() - found.sheet.doubtful:
-            if stamper := verdicts[entry.origin, found.windows.digest, row].at(entry.window):
-                shifts_s[row] = 0.0 if stamper == "own" else -found.ahead_s
-        windows, now_s = found.windows, time.time()
+        windows, shifts_s, now_s = found.windows, {}, time.time()
+        for row in found.runs.keys() - found.sheet.doubtful:
+            run, evidence = found.runs[row], sensors[entry.origin, windows.digest, row]
+            prompt_now = is_prompt(windows.buffer.arrivals.latest_lag_s[row])
+            if stamper := run.proven() or (prompt_now and evidence.steady(entry.window, run)):
+                shifts_s[row] = 0.0 if stamper == "own" else -run.ahead_s
         touched = windows.refile(entry.window, found.sheet, shifts_s, now_s)
         for window in sorted(touched & windows.buffer.changed.keys()):
             windows.report(window, now_s)
-        yield entry if len(shifts_s) == len(found.stampers) else None
+        yield entry if len(shifts_s) == len(found.runs) else None
 
 
-class _Verdicts:
-    """Of one sensor's windows under one wrong clock."""
+class _Run(NamedTuple):
+    """One sensor's readings in one window of a clock that was `ahead_s` wrong."""
+
+    first_s: float
+    last_s: float
+    least_s: float
+    most_s: float
+    """The lags, by that clock."""
+    ahead_s: float
+    since_s: float
+
+    def delays_s(self, stamper: Stamper) -> tuple[float, float]:
+        """The least and the most time in transit, if that clock made the stamps."""
+        error_s = self.ahead_s if stamper == "own" else 0.0
+        return self.least_s - error_s, self.most_s - error_s
+
+    def proven(self) -> Stamper | None:
+        """The one clock that can have stamped them, as the other had not shown those times."""
+        own_s, shared_s = self.delays_s("own"), self.delays_s("shared")
+        if shared_s[1] < -EARLY_S or self.last_s < self.since_s - EARLY_S:
+            return "own" if own_s[0] >= -EARLY_S and own_s[1] <= DELAY_S else None
+        shown = shared_s[0] >= -EARLY_S and self.first_s >= self.since_s - EARLY_S
+        return "shared" if shown and own_s[1] < -OWN_EARLY_S else None
+
+    def prompt_by(self) -> Stamper | None:
+        stampers: tuple[Stamper, ...] = "shared", "own"
+        return next((each for each in stampers if all(map(is_prompt, self.delays_s(each)))), None)
+
+
+class _Evidence:
+    """Of one sensor under one wrong clock, for the readings that either clock can have stamped.
+
+    A right stamp looks like a slow clock's if its delay equals the error, and a fast clock's stamp then
+    looks right. A backlog or a stall passes through such a delay, but does not stay at it.
+    """
 
     def __init__(self) -> None:
-        self._votes: Counter[Stamper | None] = Counter()
         self._by_window: dict[int, Stamper | None] = {}
+        self._extents_s: dict[Stamper | None, tuple[float, float]] = {}
+        self._refuted: set[Stamper] = set()
 
-    def add(self, window: int, stamper: Stamper | None) -> None:
-        self._votes[stamper] += 1
+    def add(self, window: int, run: _Run) -> None:
+        stamper = run.prompt_by()
         self._by_window[window] = stamper if self._by_window.get(window, stamper) == stamper else None
+        first_s, last_s = self._extents_s.get(stamper, (math.inf, -math.inf))
+        self._extents_s[stamper] = min(first_s, run.first_s), max(last_s, run.last_s)
+        stampers: tuple[Stamper, ...] = "shared", "own"
+        self._refuted.update(each for each in stampers if run.delays_s(each)[0] < -EARLY_S)
 
-    def at(self, window: int) -> Stamper | None:
-        stamper = self._by_window.get(window)
-        agreed = stamper == "own" or all(
-            self._by_window.get(window + step, stamper) == stamper for step in (-1, 1)
-        )
-        return stamper if agreed and 2 * self._votes[stamper] > self._votes.total() else None
+    def steady(self, window: int, run: _Run) -> Stamper | None:
+        """The clock by which it was prompt for long, and throughout this window and those beside it."""
+        stamper = run.prompt_by()
+        first_s, last_s = self._extents_s.get(stamper, (0.0, 0.0))
+        needed_s = STEADY_S if abs(run.ahead_s) <= DELAY_S else PROMPT_S[1] - PROMPT_S[0]
+        agreed = all(self._by_window.get(window + step, stamper) == stamper for step in (-1, 0, 1))
+        return stamper if agreed and stamper not in self._refuted and last_s - first_s > needed_s else None
 
 
 class _Found(NamedTuple):
     windows: OpenWindows
     sheet: Sheet
-    ahead_s: float
-    stampers: dict[int, Stamper | None]
-    """For each sensor that was heard, by this window alone."""
+    runs: dict[int, _Run]
+    """For each sensor that was heard."""
 
 
 def _withheld(core: GatewayCore) -> Iterator[tuple[Entry, _Found | None]]:
@@ -84,21 +131,16 @@ def _withheld(core: GatewayCore) -> Iterator[tuple[Entry, _Found | None]]:
     for entry, record in core.spool.withheld():
         if core.clock is not clock:
             return
-        digest, found = decode_report(record.report).roster, None
+        digest, found, basis = decode_report(record.report).roster, None, record.basis
         windows = next((each for each in core.lists if each.digest == digest), None)
-        if windows and record.sheet and record.basis and record.basis.boot == clock.basis.boot:
-            sheet, ahead_s = (
-                Sheet.from_bytes(record.sheet, windows.shape),
-                record.basis.origin_s - clock.basis.origin_s,
-            )
+        if windows and record.sheet and basis and basis.boot == clock.basis.boot:
+            sheet, start_s = Sheet.from_bytes(record.sheet, windows.shape), core.timing.start_s(entry.window)
             if (lags_s := sheet.lags_s) is not None:
-                rows = np.flatnonzero(np.isfinite(sheet.values).any(axis=1)).tolist()
-                found = _Found(
-                    windows,
-                    sheet,
-                    ahead_s,
-                    {row: stamper_of(lags_s[row, 0], lags_s[row, 1], ahead_s) for row in rows},
-                )
+                found, ahead_s = _Found(windows, sheet, {}), basis.origin_s - clock.basis.origin_s
+                for row in np.flatnonzero(np.isfinite(sheet.values).any(axis=1)).tolist():
+                    readings, (least_s, most_s) = sheet.readings(row), lags_s[row].tolist()
+                    first_s, last_s = (start_s + readings[end][0] / 1000 for end in (0, -1))
+                    found.runs[row] = _Run(first_s, last_s, least_s, most_s, ahead_s, basis.since_s)
         yield entry, found
 
 

@@ -67,7 +67,8 @@ class Gateway(asyncio.DatagramProtocol):
         self._core: GatewayCore | None = None
         self._syncing: asyncio.Task[None] | None = None
         self._nudge = asyncio.Event()
-        self._placed_under: int | None = None
+        self._placing_s = self._placing_gap_s = 0.0
+        """When to look at the withheld reports next. A slow sensor's wait until it has been heard again."""
         self._stopping = False
         self.ready = asyncio.Event()
         """Set once it hears datagrams."""
@@ -137,7 +138,7 @@ class Gateway(asyncio.DatagramProtocol):
             for entry in entries:
                 self._uplink.send(entry)
             if core.clock.origin != origin:
-                origin, self._placed_under = core.clock.origin, None
+                origin, self._placing_s, self._placing_gap_s = core.clock.origin, 0.0, 0.0
                 self._uplink.wake()
             # Timers count whole milliseconds, and the wall clock may be set meanwhile.
             timer = loop.call_later(min(again_s - time.time() + 0.001, CHORES_S), self._nudge.set)
@@ -184,8 +185,9 @@ class Gateway(asyncio.DatagramProtocol):
             await self._take_assignment(core)
             self._follow_file(core)
             self._uplink.warm()
-            if core.clock_verified and self._placed_under != core.clock.origin:
-                self._placed_under = core.clock.origin
+            if core.clock_verified and time.monotonic() >= self._placing_s:
+                self._placing_gap_s = max(2 * self._placing_gap_s, CHORES_S)
+                self._placing_s = time.monotonic() + self._placing_gap_s
                 await self._place_withheld(core)
             self._tell_troubles(core)
             try:

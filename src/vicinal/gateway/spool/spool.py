@@ -59,7 +59,7 @@ class Spool:
     """A report is offered for sending only once the clock that it was filed under has been verified."""
 
     def __init__(self, data_dir: Path, notices: Notices, bytes_max: int = BYTES_MAX, site: str = "") -> None:
-        self._folder = data_dir / "spool"
+        self.data_dir, self._folder = data_dir, data_dir / "spool"
         self._folder.mkdir(parents=True, exist_ok=True)
         self._notices = notices
         self._bytes_max = bytes_max

@@ -9,7 +9,6 @@ from functools import partial
 from vicinal.aio import Background, first_good
 from vicinal.core.errors import Unavailable
 from vicinal.core.report import BATCH_REPORTS_MAX, FORMAT, Batch, Outcome
-from vicinal.gateway.clock import error_s
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.spool.spool import Entry
 from vicinal.gateway.uplink.http import REQUEST_S_MAX, Link
@@ -155,7 +154,7 @@ class Uplink:
             await link.connect(replica)
             if self._held():
                 return False
-            origin, notices = core.clock.origin, core.notices.current()
+            clock, notices = core.clock, core.notices.current()
             backlog, reports = max(core.spool.backlog() - len(entries), 0), [e.report for e in entries]
             texts = list(notices.values())
             batch = Batch(
@@ -177,8 +176,8 @@ class Uplink:
             return False
         now_s = time.monotonic()
         core.notices.heard(notices)
-        ahead_s = error_s(batch.sent_s, now_s - started_s, receipt.now_s)
-        if core.judge_clock(origin, ahead_s):
+        ahead_s = clock.judge(batch.sent_s, now_s - started_s, receipt.now_s)
+        if core.judge_clock(clock.origin, ahead_s):
             self.wake()
         ordered = receipt.release or core.is_new_order(receipt)
         for entry in core.settle(entries, receipt):

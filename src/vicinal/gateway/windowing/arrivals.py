@@ -6,6 +6,7 @@ import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.timing import Timing
+from vicinal.gateway.clock import PROMPT_S
 
 WAIT_S_MAX = 0.15
 WAIT_MARGIN_S = 0.02
@@ -30,6 +31,8 @@ class Arrivals:
         self._prompt_s, self._off_s, self._since_s = np.full((3, sensors), -np.inf)
         """When it was last on time, when it last was not, and since when it has had `lag_s`."""
         self.lag_s = np.zeros(sensors)
+        self.latest_lag_s = np.full(sensors, np.inf)
+        """That of the newest reading in its last message."""
         self.all_prompt = True
         """Whether every reading so far has been on time."""
         self._overruns_s = deque([WAIT_S_MAX] * 2 + [-np.inf] * (WAIT_WINDOWS - 2), WAIT_WINDOWS)
@@ -42,7 +45,7 @@ class Arrivals:
 
     def note(self, rows: Ints | slice | int, first_s: float, last_s: float, now_s: float) -> None:
         """A message came with readings of these sensors, stamped from `first_s` to `last_s`."""
-        period_s = self._timing.period_s
+        period_s, self.latest_lag_s[rows] = self._timing.period_s, now_s - last_s
         if first_s - SLACK_S <= now_s <= last_s + period_s + SLACK_S:
             self._prompt_s[rows] = now_s
             if (
@@ -83,6 +86,12 @@ class Arrivals:
         allowed = np.where(gaps == 1, 1, OVERDUE_GAPS * gaps)
         allowed[np.isnan(gaps)] = max(CADENCE_S_MAX / self._timing.window_s, 1)
         return bool((window - self._heard <= allowed).any())
+
+    def caught_up(self, now_s: float) -> Bools:
+        """The sensors that can have no earlier reading on its way, as their newest has just come promptly."""
+        lag_s, (least_s, most_s) = self.latest_lag_s, PROMPT_S
+        just_now = now_s - self._prompt_s + lag_s <= self._timing.period_s + most_s
+        return np.asarray(just_now & (lag_s >= least_s) & (lag_s <= most_s))
 
     def offset(self, now_s: float) -> Bools:
         """The sensors whose readings keep coming at one distance from their stamps."""
