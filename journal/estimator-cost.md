@@ -24,3 +24,36 @@ further halving would need native code for many small array operations.
 those make, and names no sensor. A standby only observes, in 6 ms. A kernel is used for up to 10 minutes, or as long as the history that
 it saw, with its variances times 1 + (the share of that life)². The share itself, unsquared, cost about 1% at the ordinary pace.
 A snapshot carries the parameters, and restoring one takes 0.54 s for 40,000 sensors, where it took 0.82 s and then a fit.
+
+## Trimming an estimate, with the same answers
+
+Estimating lies between a window's last report and its block, so it was profiled again line by line, for 40,000 sensors of three kinds.
+Milliseconds a window on a quiet machine, as the range of three alternating runs of 40 windows:
+
+| Silent sensors | Before | After |
+|---|---|---|
+| One of each kind | 28–30 | 27–30 |
+| 0.2%, drawn anew in each window | 49–54 | 35–42 |
+| 2%, drawn anew | 117–124 | 82–96 |
+| 60 adjacent gateways | 112–116 | 97–105 |
+| The first window of that | 134–173 | 117–131 |
+| 60 gateways and the 2% | 220–248 | 182–202 |
+| Observing a window, in any of these | 5.1–6.5 | 4.0–5.1 |
+
+Means moved by about 10⁻⁷ of a bound, widths by under 10⁻⁶, and no reason or neighbour changed. What each change saved by itself, under the
+profiler and on a busy machine, so only roughly:
+
+| Change | Saves, ms |
+|---|---|
+| Districts' totals, bounds and audits as arrays, not a loop | 30 with 2% silent, which reaches every district; 4 in a hole |
+| Sums down the history's columns by rows, with `fmax` and matrix products for masks | 10 with 2% silent; 3 in a hole |
+| Shallow trees for one query, and the standing tree where every cluster is live | 7 with 2% silent |
+| Each leaping sensor's neighbours looked up once, and medians by sorting | 3 |
+| Counting in place of `np.unique`, which hashes | 2 |
+| Sparse matrices for the gateways' shares | **Cost** 1.5 more: making one takes longer than the dense product |
+
+I expected to halve it, and did not. No line is now over 5% of an estimate, which makes some thousands of small array calls for each kind.
+One silent sensor costs 9 ms a kind because its liveliness, its baseline and the common course are judged against all 800 clusters'
+56 blocks, the present among them. Keeping those between windows would change answers. Keeping a stable hole's groups and their covariances
+would save about a tenth, but not in its first window, nor whenever a sensor on its rim comes or goes, so it was not built. Cholesky solves
+of the groups' systems were no faster than `np.linalg.solve` (1.6 ms against 1.3). What is left needs compiled code.
