@@ -8,6 +8,7 @@ from typing import Annotated
 
 import typer
 
+from vicinal import __version__
 from vicinal.cli import commands
 from vicinal.core.errors import VicinalError
 
@@ -36,9 +37,7 @@ def build(names: list[str]) -> typer.Typer:
 
 def _print_version(asked: bool) -> None:
     if asked:
-        from importlib.metadata import version
-
-        print(f"vicinal {version('vicinal')}")
+        print(f"vicinal {__version__}")
         raise typer.Exit
 
 

@@ -2,11 +2,11 @@
 
 import re
 from collections.abc import Sequence
-from importlib.metadata import version
 from typing import Any
 
 import msgspec
 
+from vicinal import __version__
 from vicinal.api.http.params import CONFIDENCE
 from vicinal.api.http.routing import JSON, Route
 from vicinal.schema.errors import REFUSALS
@@ -37,7 +37,7 @@ def describe(routes: Sequence[Route]) -> dict[str, Any]:
         paths.setdefault(route.path, {})[route.method.lower()] = _operation(route, answer, list(refusals))
     return {
         "openapi": "3.1.0",
-        "info": {"title": "Vicinal", "version": version("vicinal")},
+        "info": {"title": "Vicinal", "version": __version__},
         "paths": paths,
         "components": {
             "schemas": schemas,
