@@ -305,6 +305,25 @@ def test_with_a_damaged_plan_it_says_so_and_reports_by_its_own_file(play):
     play(story)
 
 
+def test_a_kept_plan_of_the_last_release_is_dropped_once_a_report_is_refused(play, monkeypatch):
+    """It has no checksum, so it may be the cause."""
+    monkeypatch.setattr(service, "CHORES_S", 0.05)
+
+    async def story(centre):
+        centre.data.mkdir()
+        links = tuple((link.name, link.host, link.port) for link in centre.file.links)
+        kept = Kept(1, centre.file.site, Assignment(2, 0, make_roster(9), links), None)
+        (centre.data / "plan.json").write_bytes(msgspec.json.encode(kept))
+        batches = centre.replicas[0].batches
+        async with gateway_of(centre):
+            await until(centre.windows)
+            assert {batch.plan for _, batch in batches} == {2}
+            centre.replicas[0].outcome = Outcome.REFUSED
+            await until(lambda: batches[-1][1].plan == 1)
+
+    play(story)
+
+
 def test_an_order_for_a_folder_where_no_gateway_has_run_is_refused(tmp_path):
     centre = Centre(tmp_path, Timing())
     for option in ("--hold", "--resume", "--trust-clock"):
