@@ -42,6 +42,7 @@ class City:
             judged(value, now_s)
             self.first.setdefault(value.window, (now_s - TIMING.close_s(value.window), len(value.used_ids())))
 
+        self.held_up = {}
         world.judge.commit = commit
         world.tasks.spawn(self._report())
 
@@ -52,9 +53,12 @@ class City:
             await asyncio.sleep(TIMING.close_s(window) - true_s() + 0.01)
             for at, name in enumerate(GATEWAYS):
                 report = Filed.of(window, f"{name} {window}".encode())
-                self.world.tasks.spawn(
-                    deliver(self.world, (hosts * 2)[at % 3 :][:3], name, report, self.hedge_s)
-                )
+                self.world.tasks.spawn(self._send((hosts * 2)[at % 3 :][:3], name, report))
+
+    async def _send(self, hosts, name, report):
+        if self.held_up.get(report.window) == name:
+            await asyncio.sleep(1.2)
+        await deliver(self.world, hosts, name, report, self.hedge_s)
 
     async def watch(self, seconds):
         """The worst wait of the windows that close in that time, and the fewest gateways in one."""
@@ -129,5 +133,21 @@ def test_the_gateways_of_a_paused_replica_are_waited_for_until_they_come_elsewhe
         city.hedge_s, hosts[seed].frozen_until_s = hedge_s, monotonic_s() + 60
         wait_s, fewest = await city.watch(2)
         assert wait_s < wait_s_max and fewest == len(GATEWAYS)
+
+    after_a_calm_start(story, seed)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_gateway_that_is_held_up_in_moving_back_to_a_replica_is_waited_for(seed):
+    async def story(city, *hosts):
+        away = hosts[1 + seed % 2].name
+        links = [link for host in hosts for link in ((away, host.name), (host.name, away))]
+        city.world.cut.update(links)
+        await asyncio.sleep(10)
+        city.world.cut.subtract(links)
+        while any(len(host.replica.peers.heard()) < 2 for host in hosts):
+            await asyncio.sleep(0.1)
+        city.held_up = {TIMING.window_at(true_s()): GATEWAYS[0]}
+        assert (await city.watch(6))[1] == len(GATEWAYS)
 
     after_a_calm_start(story, seed)

@@ -164,6 +164,9 @@ class HeldCell:
         store, replica, _ = self._booted()
         await replica.ledger.read(store.scrub(window, window + 1))
 
+    def stands_aside(self) -> bool:
+        return self._boot is not None and not self._ended() and self._boot[1].stands_aside()
+
     def calm_s(self) -> float:
         """How long until a close, or a crowd of gateways, needs the cores."""
         if self.seat.intake.crowded():

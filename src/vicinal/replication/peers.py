@@ -126,6 +126,9 @@ class Peers:
             or waited_s < PROMPT_ROUND_TRIPS * self.round_trip_s(peer)
         }
 
+    def able_count(self) -> int:
+        return sum(standing.able for standing in self.heard().values())
+
     def check_reachable(self) -> None:
         if self._seat.peers and not self.heard():
             peers = " or ".join(self._seat.peers)

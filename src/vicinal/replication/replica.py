@@ -141,6 +141,11 @@ class Replica:
     def able(self) -> bool:
         return self.majority() and self._builder.ready and not (self.ledger.write_failure or self.pace.slow)
 
+    def stands_aside(self) -> bool:
+        """Whether it is still loading its models, while all its peers can publish."""
+        covered = self.peers.able_count() == len(self.seat.peers) > 0
+        return covered and self.turns.begun() and not self._builder.ready
+
     def backlog_pause_s(self) -> float:
         """How long gateways should keep reports for old windows before they offer them again, or zero."""
         intake = self.seat.intake

@@ -6,7 +6,7 @@ from collections.abc import Mapping
 from contextlib import suppress
 from functools import partial
 
-from vicinal.aio import Background, Batcher, first_good
+from vicinal.aio import Background, Batcher, first_good, monotonic_s
 from vicinal.core.errors import Unavailable
 from vicinal.node.cell import HeldCell
 from vicinal.node.ingest.halo import HaloTable
@@ -22,6 +22,7 @@ FORWARD_S = 6.0
 HALO_LINGER_S = 0.05
 HALO_S = 2.0
 TABLES_KEPT = 4
+RECHECK_S = 0.2
 
 
 class Forwarder:
@@ -38,6 +39,7 @@ class Forwarder:
         self._tables: dict[tuple[int, bool], HaloTable] = {}
         self._current: tuple[tuple[int, int], list[HaloTable]] = ((-1, -1), [])
         self._ranks = self._table(site.newest).rank
+        self._aside = float("-inf"), False
 
     def rank(self, gateway: str) -> int:
         return self._ranks.get(gateway, 0)
@@ -46,6 +48,12 @@ class Forwarder:
         for cell in self._cells.values():
             with suppress(Unavailable):
                 cell.replica.turns.arrivals.stir([gateway])
+
+    def stands_aside(self) -> bool:
+        """Whether this node is still loading some cell whose other replicas can publish."""
+        if (now_s := monotonic_s()) - self._aside[0] > RECHECK_S:
+            self._aside = now_s, any(cell.stands_aside() for cell in self._cells.values())
+        return self._aside[1]
 
     def backlog_pause_s(self, cell: str) -> float:
         return self._cells[cell].awake().backlog_pause_s() if cell in self._cells else 0.0
@@ -74,8 +82,9 @@ class Forwarder:
     def hear_halo(self, share: Share) -> None:
         """Passes live reports of any cell to those of this node's cells that want them as evidence."""
         wanted: defaultdict[tuple[str, int], dict[str, bytes]] = defaultdict(dict)
+        tables = {window: self._tables_of(window) for window in {report.window for report in share.reports}}
         for report, gateway in zip(share.reports, share.gateways, strict=True):
-            for table in self._tables_of(report.window):
+            for table in tables[report.window]:
                 for cell in table.own_cells.get(gateway, ()):
                     wanted[cell, report.window][gateway] = report.body
         for (cell, window), reports in wanted.items():

@@ -131,6 +131,9 @@ class Ingest:
         if (now_s := self._clock.now_s(at_s)) is None:
             text = b"no majority: no peer has vouched for this node's clock"
             return reply(HTTPStatus.SERVICE_UNAVAILABLE, text)
+        if not batch.reports and self._forwarder.stands_aside():
+            # A gateway moves back to its first choice as soon as that answers an empty batch.
+            return reply(HTTPStatus.SERVICE_UNAVAILABLE, b"this node is warming up; use its peers")
         submission = _Submission(batch, reply, [Outcome.RETRY] * len(batch.reports), {})
         self._store(submission, now_s)
         for write in submission.writes:

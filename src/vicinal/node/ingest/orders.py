@@ -11,6 +11,8 @@ from vicinal.storage.restoration import read_restoration
 
 ORDER_S = 60.0
 """An order lapses, so that it cannot release what a later wrong clock files."""
+FRESH_S = 0.01
+"""A batch of receipts shares one look at the cells."""
 
 Period = tuple[float, float]
 
@@ -25,10 +27,14 @@ class GatewayOrders:
     def __init__(self, data_dir: Path, outages: Callable[[], Iterable[Period | None]]) -> None:
         self._resend = read_restoration(data_dir)
         self._outages = outages
+        self._fresh_until_s = float("-inf")
         self._orders: dict[str, _Order] = {}
 
     def resend(self) -> Period | None:
         """Covers the restore, and each cell's outage: all its replicas may have come back on old disks."""
+        if (now_s := monotonic_s()) < self._fresh_until_s:
+            return self._resend
+        self._fresh_until_s = now_s + FRESH_S
         if periods := [each for each in (self._resend, *self._outages()) if each]:
             self._resend = min(start for start, _ in periods), max(end for _, end in periods)
         return self._resend

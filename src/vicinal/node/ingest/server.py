@@ -26,6 +26,8 @@ BACKLOG, HELLOS_MAX = 512, 1024
 """Callers beyond these wait outside, where they cost nothing. Inside, each would time out and call again."""
 SLICE_S = 0.008
 """A vote takes some thirty turns of the event loop, so each must be short."""
+RESORT_S = 0.15
+"""Reports that come later may belong to a cell that is due sooner, so those that wait are sorted again."""
 ROUND_S = 1.0
 """Reading keeps up if it gets through all the connections that wait within this."""
 HANDSHAKES_A_JOB = 48
@@ -138,7 +140,7 @@ class GatewayServer:
         """Jobs that the thread has: one in progress, and the next."""
         self._readable: list[Stream] = []
         """The next is last."""
-        self._polled_s = self._read_until_s = self._shook_s = float("-inf")
+        self._polled_s = self._sorted_s = self._read_until_s = self._shook_s = float("-inf")
         self._crowded_s = float("-inf")
         self._progress = Signal()
         self._next_slice: asyncio.Handle | None = None
@@ -266,9 +268,8 @@ class GatewayServer:
 
     def _slice(self) -> None:
         self._next_slice, began_s = None, monotonic()
-        if not self._readable:
-            self._polled_s = began_s
-            self._readable = sorted((key.data for key, _ in self._selector.select(0)), key=_RANK)[::-1]
+        if not self._readable or self._sorted_s + RESORT_S < began_s < self._polled_s + ROUND_S:
+            self._poll(began_s)
         readable = self._readable
         while readable and monotonic() < began_s + SLICE_S:
             self._serve(readable.pop())
@@ -276,8 +277,12 @@ class GatewayServer:
         if readable:
             self._schedule()
         else:
-            self._read_until_s = self._polled_s
+            self._read_until_s = self._sorted_s
             self._progress.fire()
+
+    def _poll(self, now_s: float) -> None:
+        self._polled_s, self._sorted_s = self._polled_s if self._readable else now_s, now_s
+        self._readable = sorted([key.data for key, _ in self._selector.select(0)], key=_RANK, reverse=True)
 
     def _serve(self, stream: Stream) -> None:
         try:

@@ -117,6 +117,8 @@ class Worker:
     def __init__(self, arguments: list[str], calm_s: Callable[[], float]) -> None:
         self.queue = JobQueue(calm_s)
         self.seats: list[Seat] = []
+        self.loading: dict[str, int] = {}
+        """The cells whose models it is loading, each with its first window."""
         self._arguments = arguments
         self._channel: Channel | None = None
 

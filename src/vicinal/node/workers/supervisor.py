@@ -73,7 +73,10 @@ class WorkerBuilder:
 
     @property
     def ready(self) -> bool:
-        return self._warm.is_set() and self._worker.queue.running_s < HUNG_S
+        """Not while its worker loads other cells of its plan, as their jobs would hold up its builds."""
+        if not self._warm.is_set() or self._worker.queue.running_s >= HUNG_S:
+            return False
+        return self._replica.seat.first_window not in self._worker.loading.values()
 
     async def build(self, window: int, previous: Value | None, reports: list[bytes]) -> tuple[bytes, bytes]:
         if not self.running:
@@ -143,6 +146,7 @@ class WorkerBuilder:
         with self._pool.place(replica.seat) as self._worker:
             while True:
                 channel = await self._worker.connection()
+                self._worker.loading[replica.seat.cell] = replica.seat.first_window
                 try:
                     await together(self._hold(channel, beside), channel.closed.wait())
                 except Unavailable as error:
@@ -150,6 +154,7 @@ class WorkerBuilder:
                 finally:
                     self._channel = None
                     self._warm.clear()
+                    self._worker.loading.pop(replica.seat.cell, None)
                     with suppress(Unavailable):
                         channel.tell(jobs.ForCell(replica.seat.cell, jobs.Close()))
                 await asyncio.sleep(pool.RESTART_S)
@@ -194,6 +199,7 @@ class WorkerBuilder:
         for window in sorted(await ledger.read(ledger.store.serials(max(end - WARM_WINDOWS, 0), end))):
             async with self._loading_turn(jobs.Absorb):
                 await self._absorb(window)
+        self._worker.loading.pop(self._replica.seat.cell, None)
         self._warm.set()
         self._absorbed.set()
 

@@ -37,6 +37,8 @@ RECONNECT_UNTIL_S = 13.0
 """After a close. The rest of the time is for a build without estimates."""
 SLOW_PEER_S = 1.5
 """After a close. Reports may be on their way through a slow peer until then."""
+SETTLING_WINDOWS = 2.5
+"""After a replica has recovered, its gateways move back to it, and some must try twice."""
 CUT_OFF_S = 1.5
 """Added while a neighbouring cell is cut off, for the gateways on its border to come to this one."""
 HELD_UP_S = 1.0
@@ -79,6 +81,8 @@ class Turns:
         self._via: defaultdict[tuple[int, str], set[str]] = defaultdict(set)
         """By window and replica: the gateways whose reports it took."""
         self._resumed_s = monotonic_s()
+        self._troubled_s = float("-inf")
+        """When a replica of the cell, this one included, was last out of action."""
         self.arrivals = Arrivals(seat.timing)
         self.live: dict[int, bool] = {}
         """Windows that have closed and have no value yet, and whether this replica can see to each."""
@@ -165,6 +169,8 @@ class Turns:
             if now_s is None:
                 await asyncio.sleep(POLL_S)
                 continue
+            if not self._able() or self._peers.able_count() < len(seat.peers):
+                self._troubled_s = monotonic_s()
             closed = timing.window_at(now_s) - 1
             if closed != begun:
                 if begun is not None and abs(closed - begun) * timing.window_s > timing.window_s + STEP_S:
@@ -279,7 +285,9 @@ class Turns:
     def _due_s(self, window: int) -> float:
         due_s = self.arrivals.due_s(window, self._peer_quiet())
         healthy, missing = self._healthy_peers(), self.arrivals.missing(window)
-        if len(healthy) < len(self._peers.heard()):
+        heard, closed_s = len(self._peers.heard()), monotonic_s() - self.age_s(window)
+        settling = closed_s - self._troubled_s < SETTLING_WINDOWS * self._seat.timing.window_s
+        if len(healthy) < heard or (settling and heard == len(self._seat.peers) > 0):
             due_s = max(due_s, SLOW_PEER_S)
         for peer in set(self._seat.peers) - healthy:
             if not missing.isdisjoint(self._via.get((window - 1, peer), ())):

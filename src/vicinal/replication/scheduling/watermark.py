@@ -48,6 +48,7 @@ class Arrivals:
         """Silent gateways that have connected or sent a backlog here since the last close."""
         self._stirring_elsewhere: set[str] = set()
         self._roster: Set[str] = frozenset()
+        self._closed = -1
         self.concluded: set[int] = set()
         """Recent windows whose missing gateways were found to be silent."""
         self.grace_s = min(GRACE_S_FIRST, self._limit_s)
@@ -61,6 +62,8 @@ class Arrivals:
         delays_s = self._delays_s.setdefault(window, {})
         new = {gateway: LIVE_S if fetched else delay_s for gateway in gateways if gateway not in delays_s}
         delays_s |= new
+        if self.stirring and window >= self._closed:
+            self.stirring.difference_update(new)
         if not self.expected.isdisjoint(new):
             self._last_delay_s[window] = delay_s
         if missing := self._missing.get(window):
@@ -70,7 +73,8 @@ class Arrivals:
 
     def stir(self, gateways: Iterable[str], elsewhere: bool = False) -> None:
         """These gateways show signs of life, so the next window waits for them."""
-        back = (gateway for gateway in gateways if gateway not in self.expected and gateway in self._roster)
+        heard = self._delays_s.get(self._closed, {})
+        back = (gateway for gateway in gateways if gateway not in heard and gateway in self._roster)
         (self._stirring_elsewhere if elsewhere else self.stirring).update(back)
 
     def begin(self, window: int, roster: Set[str]) -> None:
@@ -84,6 +88,7 @@ class Arrivals:
         if back := self.stirring | self._stirring_elsewhere:
             self.expected = self.expected | back
         self._roster, self.stirring, self._stirring_elsewhere = roster, set(), set()
+        self._closed = window
         self._missing[window] = set(self.expected).difference(self._delays_s.get(window, ()))
         kept = range(window - int(LIVE_S / self._timing.window_s) - 1, window + 4)
         self.concluded.intersection_update(kept)
