@@ -1,8 +1,9 @@
 """Carries checked reports to the cells that need them, on this node or on others."""
 
 import asyncio
+import math
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Mapping, Set
 from contextlib import suppress
 from functools import partial
 
@@ -23,6 +24,8 @@ HALO_LINGER_S = 0.05
 HALO_S = 2.0
 TABLES_KEPT = 4
 RECHECK_S = 0.2
+OUTAGE_GATEWAYS, FIRST_ONE_IN = 100, 6
+"""A cell with so many silent gateways is read first, but only one cell in so many."""
 
 
 class Forwarder:
@@ -39,10 +42,11 @@ class Forwarder:
         self._tables: dict[tuple[int, bool], HaloTable] = {}
         self._current: tuple[tuple[int, int], list[HaloTable]] = ((-1, -1), [])
         self._ranks = self._table(site.newest).rank
+        self._first: set[str] = set()
         self._aside = float("-inf"), False
 
     def rank(self, gateway: str) -> int:
-        return self._ranks.get(gateway, 0)
+        return 0 if gateway in self._first else self._ranks.get(gateway, 0)
 
     def connected(self, gateway: str) -> None:
         for cell in self._cells.values():
@@ -99,8 +103,22 @@ class Forwarder:
             tables = [self._table(site.due(window))]
             if site.plans[-1].first_window == window + 1:
                 tables.append(self._table(site.plans[-1], begun=False))
+            if window > self._current[0][0]:
+                self._first = self._slow_to_build(window)
             self._current, self._ranks = (key, tables), tables[0].rank
         return self._current[1]
+
+    def _slow_to_build(self, window: int) -> set[str]:
+        """The gateways of the cells with the largest outages, whose builds should begin first."""
+        outages: list[tuple[int, Set[str]]] = []
+        for cell in self._cells.values():
+            if cell.seat.first_window <= window < cell.seat.end_window:
+                with suppress(Unavailable):
+                    own, wanted = cell.seat.intake.gateways(window)
+                    outages.append((len(own - cell.replica.turns.arrivals.expected), wanted))
+        outages.sort(key=lambda outage: -outage[0])
+        largest = outages[: math.ceil(len(outages) / FIRST_ONE_IN)]
+        return set().union(*(wanted for silent, wanted in largest if silent >= OUTAGE_GATEWAYS))
 
     def _table(self, configuration: Configuration, begun: bool = True) -> HaloTable:
         if (key := (configuration.number, begun)) not in self._tables:

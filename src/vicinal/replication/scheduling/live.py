@@ -248,6 +248,14 @@ class Turns:
         arrivals = self.arrivals
         while arrivals.missing(window) and (left_s := arrivals.lull_s(window) - self.age_s(window)) > 0:
             await arrivals.complete.wait(left_s + 0.001)
+        if self._seat.intake.cells > 1 and arrivals.missing(window) and not self._peer_quiet():
+            # Other cells wait for the worker, so no build is spent on reports that are only queued.
+            missing = len(arrivals.missing(window))
+            with suppress(TimeoutError):
+                async with asyncio.timeout(max(self._due_s(window) - self.age_s(window), 0.001)):
+                    await self._search(window)
+            if len(arrivals.missing(window)) < missing:
+                return False
         if (
             not arrivals.missing(window)
             or self._peer_quiet()
