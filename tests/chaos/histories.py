@@ -94,6 +94,7 @@ class Answer:
     took_s: float = 0.01
     path: str = "/path"
     district: str = ""
+    degraded: bool = False
 
 
 @dataclass
@@ -143,6 +144,7 @@ class Record:
                 each.ask is Ask.FINAL,
                 (place, 0),
                 each.district,
+                each.degraded,
             )
             for place, each in enumerate(answers)
         ]

@@ -321,6 +321,10 @@ def uses_an_id_again(record):
     record.tell("warned", CLOSE_S + 10)
 
 
+def claims_to_be_degraded_when_healthy(record):
+    record.add(Ask.HISTORY, "n1", CLOSE_S + 7, [], degraded=True)
+
+
 SPOILERS = {
     Promise.FIRST: [forgets_a_first_version],
     Promise.TOLD: [
@@ -340,7 +344,7 @@ SPOILERS = {
     Promise.STAYS_EXACT: [estimates_what_was_exact, raises_a_version_for_a_repeat],
     Promise.TRUE: [is_exact_but_wrong, has_a_wrong_sum],
     Promise.WELL_FORMED: [drops_a_sensor, fails_inside],
-    Promise.NEWEST: [serves_an_older_newest, denies_a_published_window],
+    Promise.NEWEST: [serves_an_older_newest, denies_a_published_window, claims_to_be_degraded_when_healthy],
     Promise.ONCE: [counts_what_was_never_sent, counts_a_window_twice_in_an_hour],
     Promise.DEADLINE: [misses_a_deadline, misses_it_on_a_healthy_node, is_slow_after_a_stall],
     Promise.REFUSES: [answers_alone, hangs_alone, acknowledges_alone],
@@ -437,6 +441,22 @@ def test_a_partition_between_cells_excuses_whole_windows_but_not_alerts():
     assert broken(record) == set()
     record.tell("opened", START_S + 40, 15.1)
     assert broken(record) == {Promise.TOLD}
+
+
+@pytest.mark.parametrize(
+    ("warned_s", "opened_s", "promises"), [(1, 24, set()), (1, 26, {Promise.TOLD}), (21, 24, {Promise.TOLD})]
+)
+def test_a_hold_waits_for_its_missed_window_but_the_warning_does_not(warned_s, opened_s, promises):
+    record = faultless()
+    record.measure_noise([50, 50, 70, 70, 50])
+    record.faults.append(Fault("stall", START_S + 29.9, START_S + 30.05, NODES, majority=False, resume_s=0))
+    for answer in record.answers:
+        if START_S + 30 < answer.asked_s < START_S + 40:
+            answer.asked_s += 20
+    record.answers = [a for a in record.answers if not (a.ask is Ask.NEWEST and a.asked_s < START_S + 60)]
+    record.tell("warned", START_S + 40, warned_s)
+    record.tell("opened", START_S + 40, opened_s)
+    assert broken(record) == promises
 
 
 def test_sensors_may_be_estimated_while_their_gateways_are_stranded():

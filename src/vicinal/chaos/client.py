@@ -91,7 +91,7 @@ class _Recorder:
         return (await self._get(question, node, timeout_s))[0]
 
     async def _get(self, question: Question, node: str, timeout_s: float) -> tuple[int, bytes]:
-        asked_s, status, body = time.time(), 0, b""
+        asked_s, status, body, gaps_until = time.time(), 0, b"", None
         ask, path, windows, whole, district = question
         with contextlib.suppress(*FAILURES):
             async with (
@@ -102,7 +102,9 @@ class _Recorder:
                 if gaps_until := reply.headers.get("Vicinal-Final-Before"):
                     first = self._story.timing.window_at(datetime.fromisoformat(gaps_until).timestamp())
                     windows = (max(windows[0], first), windows[1])
-        read = Read(ask, node, path, asked_s, time.time(), status, windows, whole, district=district)
+        read = Read(
+            ask, node, path, asked_s, time.time(), status, windows, whole, (0, 0), district, bool(gaps_until)
+        )
         self._writer.submit(self._log.add, read, body)
         return status, body
 

@@ -119,6 +119,7 @@ def check(history: History) -> Verdict:
     nodes = {node: history.joined_s.get(node, -math.inf) for node in history.nodes}
     times = Times(story, nodes, reads, held, len(set(parts.values())), faults)
     times.check(findings)
+    times.check_degraded(reads, findings)
     times.check_deliveries(history.sent, findings)
     live_sensors_are_heard(results.missed, times, findings)
     alerts_reach_the_receiver(history.rules, results.levels, history.received, times, story.timing, findings)

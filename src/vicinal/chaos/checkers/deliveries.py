@@ -150,9 +150,13 @@ class _Series:
     timing: Timing
     findings: Findings
 
+    @property
+    def _hold(self) -> int:
+        return max(1, math.ceil(self.rule.duration_s / self.timing.window_s))
+
     def check_due(self, times: Times) -> None:
         """While a rule holds, the webhook must know of a warning or alert that covers the window."""
-        hold, before = max(1, math.ceil(self.rule.duration_s / self.timing.window_s)), ""
+        hold, before = self._hold, ""
         for window in times.measured:
             bound, level = self.bounds.get(window), ""
             if bound and (due_s := times.alert_due_s(window)):
@@ -162,6 +166,9 @@ class _Series:
                 if level:
                     # A hold may count a window that was filled in later, and then be completed later.
                     has_gap = held and not all(map(times.alert_due_s, spell))
+                    if has_gap:
+                        self._check_level("warning", window, due_s, has_gap, new=False)
+                        due_s = times.alert_due_s(window, hold) or due_s
                     self._check_level(level, window, due_s, has_gap, new=level != before)
             before = level
 
@@ -182,7 +189,8 @@ class _Series:
             for event, step in episode.steps.items():
                 window = self.timing.window_at(step.time_s) - 1
                 what = f"{episode.name} {event} at {step.time_s:.0f}, received at {step.got_s:.3f}"
-                if event in (WARNED, OPENED) and (due_s := times.alert_due_s(window)):
+                hold = self._hold if event == OPENED else 1
+                if event in (WARNED, OPENED) and (due_s := times.alert_due_s(window, hold)):
                     self.findings.alert_delays_s.append(step.got_s - step.time_s)
                     if step.got_s > due_s:
                         self.findings.broke(Promise.TOLD, what)

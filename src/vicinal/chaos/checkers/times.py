@@ -36,10 +36,11 @@ class Times:
         self.kinds: dict[str, KindResult] = defaultdict(KindResult)
         self.measured, self.close_s = story.measured, story.timing.close_s
 
-    def alert_due_s(self, window: int) -> float | None:
+    def alert_due_s(self, window: int, hold: int = 1) -> float | None:
         """When its alerts must have been received. None for a window that had no deadline itself.
 
-        If the majority is lost before then, they are due once it has been back for a while.
+        If the majority is lost before then, they are due once it has been back for a while. A `hold` of
+        several windows is not complete until those of them that were missed have been published.
         """
         if window not in self.measured or not self._had_majority(window):
             return None
@@ -48,7 +49,10 @@ class Times:
         for fault in self._faults:
             if not fault.majority and _began_s(fault) < due_s and close_s < fault.end_s + RESUME_S:
                 due_s = max(due_s, fault.end_s + RESUME_S)
-        return due_s
+        missed = (
+            w for w in range(window - hold + 1, window) if w in self.measured and not self._had_majority(w)
+        )
+        return max([due_s, *(min(self._served_s[w].values()) + DEADLINE_S for w in missed)])
 
     def could_hear_all(self, window: int) -> bool:
         """Whether every gateway could reach a majority while the window was being published."""
@@ -103,6 +107,13 @@ class Times:
                     findings.broke(
                         Promise.DELIVERED, f"{gateway}'s report due at {close_s} took {took_s:.0f} s"
                     )
+
+    def check_degraded(self, reads: Sequence[Read], findings: Findings) -> None:
+        """A history may have gaps only until the nodes have recovered from a fault."""
+        for read in (read for read in reads if read.degraded):
+            findings.evidence["degraded reads"] += 1
+            if not any(_in_force(fault, read.asked_s, read.done_s) for fault in self._faults):
+                findings.broke(Promise.NEWEST, f"{read} said that it may have gaps, with no fault in force")
 
     def _check_window(self, window: int, findings: Findings) -> None:
         close_s, served_s = self._story.timing.close_s(window), self._served_s[window]

@@ -47,6 +47,8 @@ class Read(msgspec.Struct, frozen=True, array_like=True):
     """Its offset and size in the file of bodies."""
     district: str = ""
     """That of the one sensor or district that was asked for."""
+    degraded: bool = False
+    """Whether the answer said that it may leave out older windows."""
 
     def __str__(self) -> str:
         return f"{self.node} {self.path} [{self.asked_s:.3f}, {self.done_s:.3f}]"
