@@ -237,3 +237,17 @@ def test_one_report_from_before_the_site_began_publishes_only_its_own_window():
         assert [window for window in host.platter.values if window < first] == [first - 500]
 
     play(story)
+
+
+def test_two_replicas_that_each_retracted_by_itself_learn_of_the_others_retraction():
+    async def story(world, one, other, down):
+        down.crash()
+        first = TIMING.window_at(true_s()) + 100
+        for late, host in enumerate((one, other)):
+            host.crash()
+            host.clock.timeline = host.clock.timeline.retracting(true_s(), first + late, first + 999, 1)
+            host.boot()
+        await asyncio.sleep(5)
+        assert [len(host.clock.timeline.retractions) for host in (one, other)] == [2, 2]
+
+    play(story)

@@ -105,7 +105,8 @@ class Peers:
         if standing.yours not in ("", self._seat.process):
             self._note_double(self._seat.node)
             raise Unavailable(f"{peer} knows another process as {self._seat.node}")
-        if not set(standing.timeline.retractions) >= set(self._retractions):
+        # One with a retraction of its own must be heard, or neither would ever learn of the other's.
+        if set(standing.timeline.retractions) < set(self._retractions):
             raise Unavailable(f"{peer} has yet to retract windows")
 
     def _note_double(self, node: str) -> None:
