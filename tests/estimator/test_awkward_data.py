@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from tests.estimator.towns import hole, judge, layout_at, seen, town, weather
+from tests.estimator.towns import hole, judge, layout_at, seen, taught, town, weather
 from vicinal.core.kinds import Kind
 from vicinal.estimator.engine import Estimator
 
@@ -73,6 +73,16 @@ def test_a_town_that_has_sunk_to_its_floor_or_risen_to_its_ceiling_is_not_unknow
     layout, windows = town(8, 12), np.arange(70)[:, None]
     values = 30 + sign * (weather(layout, 70) - 19 - 6 * ((windows - 30) / 15).clip(0, 1)).clip(0)
     assert_held(verdicts(layout, values, (windows >= 40) & hole(layout, 4), first=40))
+
+
+def test_estimates_do_not_run_away_after_hours_in_which_every_sensor_sat_at_its_floor():
+    layout, windows = town(5, 16, kind=Kind.NOISE), np.arange(1000)[:, None]
+    values = np.tile(4 * weather(layout, 250) - 25, (4, 1)) - windows / 4
+    values, silent = values.clip(20), (windows >= 40) & hole(layout, 2)
+    estimator = taught(layout, values[:-1], silent, learn_every=25)
+    verdict = judge(layout, estimator.estimate(999, seen(values[-1], silent[-1])), values[-1])
+    assert np.abs(verdict.error).max() < 10
+    assert verdict.held.mean() >= 0.93
 
 
 def test_upper_bounds_follow_a_plume_that_only_the_rim_can_see():

@@ -25,6 +25,8 @@ STEPS = [1.7] * 100 + [0.5] * 10
 """Exponents. The large ones are quick but can swing, and the small ones are sure to settle."""
 RECENT = 30
 """In windows. An older fit is not worth going on from."""
+MOTIONLESS = (10 * RESOLUTION) ** 2
+"""The variance over time of sensors that have sat at a floor for hours."""
 
 
 class Fitter:
@@ -62,9 +64,14 @@ class Fitter:
         clusters, span = past.first(count), int(past.edges[-1])
         last = before.flow if before and 0 <= window - before.window <= RECENT else None
         try:
-            return Kernel(window, span, still, self._flow.fit(clusters, free, window, last), confined)
+            flow = self._flow.fit(clusters, free, window, last)
         except np.linalg.LinAlgError:
-            return Kernel(window, span, still, Flow(free), confined)
+            flow = Flow(free)
+        if still[:, :-1].sum() < MOTIONLESS:
+            # The flow reaches further back than the energies. If it alone had motion, a sensor's least
+            # change would be taken for a vast one of the dark cluster beside it.
+            still = np.maximum(still, flow.still)
+        return Kernel(window, span, still, flow, confined)
 
 
 def _match(energy: Floats, trust: Floats, design: Floats) -> Floats:
