@@ -53,6 +53,14 @@ def test_one_slow_acknowledgement_hardly_raises_the_hedge():
     assert router.hedge_s() <= 0.4
 
 
+def test_the_hedge_is_short_again_two_windows_after_a_bad_spell():
+    router = Router(3)
+    router.answered(0, 0, 0.002, stored=False)
+    for stored_s in [0.03] * 10 + [2.5] * 6 + [0.05] * 2:
+        router.answered(0, 0, stored_s, stored=True)
+    assert router.hedge_s() <= 0.4
+
+
 def test_retries_are_spread_and_capped():
     assert retry_s(1, 0.99) < 0.25
     assert (retry_s(10_000, 0), retry_s(10_000, 1)) == (1.5, 3)

@@ -1,7 +1,9 @@
 """Which replica to ask, and when. Decisions only: every time is an argument."""
 
 import math
+from collections import deque
 from dataclasses import dataclass
+from statistics import median_low
 
 from vicinal.core.timing import Timing
 
@@ -48,6 +50,8 @@ class Router:
     def __init__(self, replicas: int) -> None:
         self._replicas = [_Replica() for _ in range(replicas)]
         self._stored = _Delay()
+        self._lately_s: deque[float] = deque(maxlen=3)
+        """The last acknowledgements' round trips. The smoothed one outlasts a bad spell by a minute."""
         self._link_s = math.inf
 
     def order(self) -> list[int]:
@@ -60,7 +64,8 @@ class Router:
         link, or a centre that is usually slow, raises it far, so that a paused node stays cheap.
         """
         link_s = self._link_s if self._link_s < math.inf else 0.0
-        ceiling_s = min(max(HEDGE_S_QUICK_LINK_MAX, 5 * link_s, 3 * self._stored.mean_s), RETRY_S_MAX)
+        usual_s = min(self._stored.mean_s, median_low(self._lately_s or [0.0]))
+        ceiling_s = min(max(HEDGE_S_QUICK_LINK_MAX, 5 * link_s, 3 * usual_s), RETRY_S_MAX)
         return min(max(HEDGE_S_MIN, self._stored.high_s, 1.5 * link_s), ceiling_s)
 
     def answered(self, replica: int, now_s: float, round_trip_s: float, stored: bool) -> None:
@@ -71,6 +76,7 @@ class Router:
         self._link_s = min(round_trip_s, self._link_s * (1 if stored else 4))
         if stored:
             self._stored.add(min(round_trip_s, RETRY_S_MAX))
+            self._lately_s.append(round_trip_s)
         if round_trip_s < RETRY_S_MAX:
             state.down = False
             state.strikes = 0 if stored else state.strikes

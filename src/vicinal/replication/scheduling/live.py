@@ -187,7 +187,11 @@ class Turns:
 
     def _begin(self, window: int) -> None:
         # A new cell has been passed the reports of the window before its first.
-        if window == self._seat.first_window or self._saw_all_of(window - 1):
+        if window == self._seat.first_window:
+            self.arrivals.concluded.add(window - 1)
+        elif self.taking_s() < self.age_s(window - 1):  # It was away when that window's reports came.
+            self.arrivals.concluded.discard(window - 1)
+        elif self._saw_all_of(window - 1):
             self.arrivals.concluded.add(window - 1)
         self.arrivals.begin(window, self._seat.intake.gateways(window)[1])
         for old in [each for each in self._reports if each < window and each not in self.live]:
