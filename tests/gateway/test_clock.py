@@ -159,17 +159,18 @@ class Pole:
             self.sent += self.readings.get((entry.origin, entry.report), [])
 
     def misplaced(self):
-        """A clock within the tolerance is taken as it is. Otherwise every stamp must be exactly right."""
+        """Every stamp must be exactly right, but for an error within the tolerance or a step below a jump."""
         errors_s = {error_s for *_, error_s in self.plot.errors}
         taken_s = [each for each in errors_s if abs(each) <= TOLERANCE_S]
         taken_s += [each for each in errors_s if any(0 < abs(each - t) <= JUMP_S for t in taken_s)]
-        slack_s = 0.01 + sum(map(abs, set(taken_s)))
+        unseen_s = {abs(a - b) for a in errors_s for b in errors_s if abs(a - b) <= JUMP_S}
+        slack_s = 0.01 + sum(map(abs, set(taken_s))) + max(unseen_s, default=0)
         return [
             (row, stamp_s, true_s) for row, stamp_s, true_s in self.sent if abs(stamp_s - true_s) > slack_s
         ]
 
 
-@pytest.mark.parametrize("seed", range(40))
+@pytest.mark.parametrize("seed", [*range(40), 740, 1419, 1949, 3741])
 def test_no_value_is_reported_under_a_wrong_time(tmp_path, monkeypatch, seed):
     plot = draw(seed)
     wrong = Pole(plot, tmp_path, monkeypatch, seed).misplaced()

@@ -450,10 +450,10 @@ def test_a_backlog_from_before_a_jump_is_never_moved(tmp_path, monkeypatch, erro
             right = truth[:, 10 * (entry.window - WINDOW) :][:, :10].mean(axis=1)
             np.testing.assert_allclose(means[counts == 10], right[counts == 10], rtol=1e-6)
             exact |= {entry.window} if (counts[1:] == 10).all() else set()
-        # A few seconds of a slightly slow clock look just like a passing delay, so they stay withheld.
+        # A few seconds of a small error can look just like a passing delay, so they stay withheld.
         spoiled = {WINDOW + second // 10 for second in range(jump, jump + lasting_s)}
         assert set(range(WINDOW, WINDOW + 14)) - exact == (
-            spoiled if error_s < 0 and lasting_s == 5 else set()
+            spoiled if error_s <= 3 and lasting_s == 5 else set()
         )
 
 

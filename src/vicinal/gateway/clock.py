@@ -14,6 +14,8 @@ DOUBT_S = 0.5
 """How far past the allowed skew a clock may be, if the journey to a node hides it."""
 PROMPT_S = (-0.25, 1.25)
 """The lags of a reading that was stamped by the same clock that timed its arrival."""
+EARLY_S = JUMP_S - PROMPT_S[0]
+"""No stamp is this far outside the times that its clock showed, even after a step too small to notice."""
 DELAY_S = 60.0
 """The longest delay that is common enough to be confused with a clock's error."""
 

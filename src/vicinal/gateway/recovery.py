@@ -13,7 +13,7 @@ import numpy as np
 from vicinal.core.errors import VicinalError
 from vicinal.core.report import SKEW_S_MAX, decode_report
 from vicinal.core.timing import Timing
-from vicinal.gateway.clock import DELAY_S, DOUBT_S, PROMPT_S, is_prompt
+from vicinal.gateway.clock import DELAY_S, DOUBT_S, EARLY_S, PROMPT_S, is_prompt
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.spool.spool import Entry
 from vicinal.gateway.windowing.open_windows import OpenWindows
@@ -22,10 +22,8 @@ from vicinal.site.files import unwrap, wrap
 
 DRAFT = "open-windows"
 _MAGIC, _FORMAT = b"VICIOPEN", 1
-EARLY_S = 1.25
-"""No reading comes this long before the clock that stamped it shows its stamp."""
-OWN_EARLY_S = SKEW_S_MAX + DOUBT_S - PROMPT_S[0]
-"""The same for a right clock, which is known only as well as the verified one is."""
+OWN_EARLY_S = SKEW_S_MAX + DOUBT_S + EARLY_S
+"""For a sensor's own, right clock, which is known only as well as the verified one is."""
 STEADY_S = 30.0
 """No passing delay stays equal to a clock's error for this long."""
 

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field, replace
 import msgspec
 import numpy as np
 
-from vicinal.gateway.clock import DELAY_S, JUMP_S, PROMPT_S, Basis, Clock, is_prompt
+from vicinal.gateway.clock import DELAY_S, EARLY_S, Basis, Clock, is_prompt
 from vicinal.gateway.datagram import Datagram
 from vicinal.gateway.spool.spool import Spool
 from vicinal.gateway.windowing.open_windows import OpenWindows
@@ -29,7 +29,7 @@ class _Ended:
     """The sensors that had no reading on its way when it was set."""
 
     def showed(self, first_s: float, last_s: float) -> bool:
-        return self.clock.basis.since_s + PROMPT_S[0] <= last_s and first_s <= self.until_s - PROMPT_S[0]
+        return self.clock.basis.since_s - EARLY_S <= last_s and first_s <= self.until_s + EARLY_S
 
 
 class Quarantine:
@@ -87,7 +87,7 @@ class Quarantine:
         ]
         if not takers:
             return piece
-        by_present = present.basis.since_s + PROMPT_S[0] <= piece.last_s and piece.time_s <= now_s + JUMP_S
+        by_present = present.basis.since_s - EARLY_S <= piece.last_s and piece.time_s <= now_s + EARLY_S
         contested = len(takers) > 1 or (by_present and not trusts(present.origin))
         stamps_s = (piece.time_s + piece.step_s * np.arange(piece.values.shape[1])).tolist()
         for ended in takers:
@@ -95,7 +95,7 @@ class Quarantine:
                 np.array([ended.showed(s, s) for s in stamps_s]),
                 self._time_by(ended.clock.basis, now_s),
             )
-            if is_prompt(now_s - piece.time_s):
+            if is_prompt(now_s - piece.time_s) and trusts(present.origin):
                 if then_s > ended.until_s + DELAY_S:
                     continue
                 taken = taken & np.array([[sensor not in ended.caught_up] for sensor in piece.sensors])
