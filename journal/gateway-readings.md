@@ -60,11 +60,7 @@ After a 3 s error for 90 s, 28 reports were withheld for good.
 | Release the reports as they are | False wherever the sensors share the gateway's clock |
 
 **Chosen.** Under an unverified clock a window keeps its readings, and each sensor's lag. Once a clock of the same boot is
-verified, the difference of origins is the error. A stamp is kept if it was prompt by the right clock, and moved if it was
-prompt by the wrong one. Deciding window by window was a mistake, since some part of a backlog looks prompt by a slow
-clock, so all of a sensor's windows vote. That was still wrong: under fault injection, a sensor that shared the clock handed
-over readings from before a 3 s jump, and five of its windows were moved and published exact. Now a window is moved only if every
-reading in it, and in the windows on both sides, was prompt by the wrong clock. The rest stays withheld. A fleet whose delay equals the error of a slow clock would be misjudged.
+verified, the difference of origins is the error. gateway-clocks.md says which readings can then be placed.
 
 A sensor's own slow clock cannot be told from a delay in transit. So it is always a notice, and a suspicion only when most
 of its siblings are on time.
