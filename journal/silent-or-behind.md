@@ -39,4 +39,7 @@ With it:
 | The median of the last few syncs is steady | Writes that share a sync share its time, so the mark flapped and `status` never showed it. It now lasts as long again as it has held |
 | 0.35 s is enough for gateways to leave a quiet peer | After a slow spell, a gateway of 0.1.0 hedges only after up to 3 s: 600 to 1,400 of 4,300 sensors were estimated in one window. The wait is now 3.5 s if a missing gateway last came through that peer |
 | Gateways that return can wait a window | Their first report raced the block: 0.9% of a 90 s run's sensors were estimated needlessly |
+| A gateway that connects need only be noted if it is not expected | One that had missed a single window was still expected when it connected, and no longer at the close. It is now noted if it is absent from the newest window |
+| A replica can conclude any window that it sees to | One that had just started heard a few reports of the window before, took the rest for silent, and published without 213 acknowledged gateways. It now concludes nothing about a window that it was away for |
+| A smoothed round trip suits the gateway's hedge | It stayed near 2 s for a minute after a bad spell, so 203 gateways that were cut off from one node came too late to the others. The last three round trips now cap it |
 | A timeout always lets time pass | With 10⁻¹⁵ s left it fired at once, and the search spun for ever on a virtual clock |

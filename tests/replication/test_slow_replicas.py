@@ -151,3 +151,14 @@ def test_a_gateway_that_is_held_up_in_moving_back_to_a_replica_is_waited_for(see
         assert (await city.watch(6))[1] == len(GATEWAYS)
 
     after_a_calm_start(story, seed)
+
+
+def test_a_cold_replica_turns_gateways_away_only_while_both_peers_can_publish():
+    async def story(_, *hosts):
+        for cold, aside in ((0, 0), (1, 1), (2, 0), (3, 0)):
+            for at, host in enumerate(hosts):
+                host.ready = at >= cold
+            await asyncio.sleep(3)
+            assert [host.replica.stands_aside() for host in hosts] == [at < aside for at in range(3)]
+
+    after_a_calm_start(story, 0)
