@@ -1,6 +1,11 @@
+from types import SimpleNamespace
+
 import pytest
 
+from tests.node.tier import Tier
+from vicinal.node.ingest.forwarder import Forwarder
 from vicinal.node.ingest.halo import HaloTable
+from vicinal.replication.store import Filed
 from vicinal.site.cells import cut_cells
 from vicinal.synth import make_city
 
@@ -17,3 +22,26 @@ def test_every_replica_gets_its_halo_and_no_node_that_stores_a_report_is_sent_it
             sent_to = set(tables[min(storing)].nodes.get(gateway, ()))
             assert sent_to.isdisjoint(storing) and sent_to | storing >= set(cell.replicas)
             assert all(cell.id in tables[node].own_cells[gateway] for node in cell.replicas)
+
+
+def test_the_cell_with_the_largest_outage_is_read_first_and_that_is_worked_out_once_a_window(tmp_path):
+    asked = []
+
+    def held(gateways, silent):
+        def of(window):
+            asked.append(window)
+            return gateways, gateways
+
+        seat = SimpleNamespace(first_window=0, end_window=99, intake=SimpleNamespace(gateways=of))
+        arrivals = SimpleNamespace(expected=set(sorted(gateways)[silent:]))
+        return SimpleNamespace(seat=seat, replica=SimpleNamespace(turns=SimpleNamespace(arrivals=arrivals)))
+
+    tier = Tier(tmp_path / "site")
+    calm, struck, *_ = tier.files
+    dead = {f"!{number}" for number in range(150)}
+    cells = {"a": held(dead | {calm}, 120), "b": held(dead | {struck}, 150)}
+    forwarder = Forwarder(tier.site, "n1", cells, None, None)
+    for window in (5, 6, 5, 6):
+        forwarder.send_halo(Filed.of(window, b""), calm)
+    assert forwarder.rank(struck) < forwarder.rank(calm)
+    assert asked == [5, 5, 6, 6]

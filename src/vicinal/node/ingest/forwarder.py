@@ -42,6 +42,7 @@ class Forwarder:
         self._tables: dict[tuple[int, bool], HaloTable] = {}
         self._current: tuple[tuple[int, int], list[HaloTable]] = ((-1, -1), [])
         self._ranks = self._table(site.newest).rank
+        self._ranked = -1
         self._first: set[str] = set()
         self._aside = float("-inf"), False
 
@@ -103,8 +104,8 @@ class Forwarder:
             tables = [self._table(site.due(window))]
             if site.plans[-1].first_window == window + 1:
                 tables.append(self._table(site.plans[-1], begun=False))
-            if window > self._current[0][0]:
-                self._first = self._slow_to_build(window)
+            if window > self._ranked:
+                self._ranked, self._first = window, self._slow_to_build(window)
             self._current, self._ranks = (key, tables), tables[0].rank
         return self._current[1]
 
