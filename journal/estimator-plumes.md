@@ -58,13 +58,50 @@ district's temperature was 30 deviations off before any live sensor moved.
 | First fit | 900000 | 0.649 | 0.734 | 330 | 326 | 225 | 86 |
 | 0.1.0 | 910000 | 1 | 1 | 329 | 328 | 229 | 94 |
 | With cold starts doubted, small cells learning sooner, less slack at 0.95 and more at 0.8 | 910000 | 0.603 | 0.718 | 329 | 322 | 229 | 78 |
-| **With more room for smoke: the product** | 910000 | **0.614** | **0.754** | **330** | 322 | 229 | 81 |
+| With more room for smoke | 910000 | 0.614 | 0.754 | 330 | 322 | 229 | 81 |
+| 0.1.0 | 920000 | 1 | 1 | 329 | 329 | 230 | 95 |
+| **The same constants on fresh seeds: the product** | 920000 | **0.624** | **0.754** | **329** | 320 | 229 | 76 |
 
-The pooled miss was an ordinary fire that stayed unseen for five minutes, in which sensors' PM2.5 held 78% at 0.95. The fit had given them
-little room at that confidence, since the other kinds' surplus covered for them in its runs. The last row raises that room, so its seeds
-are not fresh for that choice. [coverage-runs.md](coverage-runs.md) lists its misses.
-Of the 60 fires in the hole or at its edge it holds 43 for each kind and scope, where 0.1.0 holds 54. At 0.8, 0.9 and 0.99 its district
-scores are 0.63, 0.57 and 0.64, and its sensors' 0.69, 0.65 and 0.79.
+The pooled miss from 910000 was an ordinary fire that stayed unseen for five minutes, in which sensors' PM2.5 held 78% at 0.95. The fit had given them
+little room at that confidence, since the other kinds' surplus covered for them in its runs. The next row raises that room, so its seeds
+are not fresh for that choice.
+
+The last campaign was run once, and nothing was tuned on it. [coverage-runs.md](coverage-runs.md) lists its misses. It falls short of four aims:
+
+| Aim | Result |
+|---|---|
+| Every run over all estimates | 329. A triple fire in a town of 60 gateways held 91.0% at 0.95 and 94.5% at 0.99. 0.1.0 misses the same run, with 92.4% at 0.95 |
+| Districts apart in 97% | 320 of 330, one run short |
+| Each kind and scope in 80% of fires | 76%. Of the 60 in the hole or at its edge it holds 36, where 0.1.0 holds 55 |
+| A district score of 0.62 | 0.624. At 0.8, 0.9 and 0.99 it is 0.64, 0.58 and 0.65, and the sensors' is 0.70, 0.65 and 0.78 |
+
+## Fronts
+
+Bounds for PM2.5 and noise seemed not to widen at a front: the median ratio was 1.02 and 1.00. That was over three fronts of one generator, and
+took no account of the errors. `benchmarks/accuracy/fronts.py` runs 48 fronts of all three, each with and without. Each cell is the ratio of
+errors, then of 95% widths, by the time from when the front's middle passes a sensor.
+
+| Kind | Runs | −120 to −60 s | −60 to −30 s | −30 to 0 s | 0 to 30 s | 60 to 120 s | Least held |
+|---|---|---|---|---|---|---|---|
+| Temperature, where errors grew by half | 37 | 1.34, 1.48 | 1.59, 1.96 | 2.19, 2.50 | 2.76, 3.48 | 2.80, 2.91 | 99.4% |
+| PM2.5, where they did | 15 | 1.11, 1.05 | 1.64, 1.16 | 2.58, 1.21 | 2.48, 1.51 | 2.55, 1.67 | 98.5% |
+| PM2.5, the rest | 33 | 1.01, 1.08 | 1.03, 1.05 | 0.97, 1.06 | 1.06, 1.10 | 1.08, 1.01 | 99.4% |
+| Noise: none grew by half | 48 | 1.00, 1.00 | 1.00, 1.01 | 1.00, 1.01 | 1.00, 1.00 | 1.00, 1.00 | 98.7% |
+
+Noise's error is each street's own, and the front's step is read off the neighbours. A front that clears the air leaves PM2.5's errors alone.
+One that brings smoke raises them, and the modelled deviation follows: in three such runs it rose 4.6 to 7.4 times, and the width 4 to 6 times.
+Otherwise the width grows less than the error, since most of a calm bound is room for a fire, which does not grow. Coverage did not fall,
+so nothing was changed.
+
+## Other kinds
+
+`benchmarks/accuracy/kinds.py` has towns of one kind each, whose physics the bounds never saw: humidity, PM10, NO₂, ozone, three kinds that a site
+defines, and PM2.5 at its floor. All 72 runs held for each scope, in small holes, in large ones and with a fifth of the readings lost.
+Districts at a floor, with readings lost, held 98.8% at 0.8 in the worst run.
+
+But up to 74% of a run's sensors were unknown at a floor, and 10% at humidity's ceiling. Live sensors that all read the same have no spread, so any
+estimate seemed worse than a guess. That test is now skipped where most of them sit at one end. Those runs have no unknowns and still hold. Their
+interval scores rise, by up to 43% in large holes and up to threefold in a small one, because an unknown is charged the city's range, which is then next to nothing.
 
 ## Ablation
 
