@@ -8,6 +8,8 @@ import sys
 import tomllib
 from pathlib import Path
 
+import vicinal
+
 ROOT = Path(__file__).parents[2]
 POLE, WHOLE = (
     tomllib.loads((ROOT / each / "pyproject.toml").read_text()) for each in ("deploy/gateway", ".")
@@ -16,7 +18,7 @@ POLE, WHOLE = (
 
 def test_it_asks_for_the_same_versions():
     assert set(POLE["project"]["dependencies"]) <= set(WHOLE["project"]["dependencies"])
-    assert POLE["project"]["version"] == WHOLE["project"]["version"] + "+gateway"
+    assert POLE["project"]["version"] == vicinal.__version__ + "+gateway"
 
 
 def test_its_files_run_without_the_other_libraries(tmp_path):
