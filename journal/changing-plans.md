@@ -222,8 +222,7 @@ taskset -c 0,1 python benchmarks/recovery/growing.py --gateways 200 --nodes 5 --
     --fault retire-node --seed 540 --reads 10 --window 5 --minutes 2
 ```
 
-With the two cores to itself, even the old code passes. So a busy loop joined it on those cores, in a session of its
-own, from 5 s before the first change: either for 60 ms in every 100, or all the time, which leaves about one core.
+With the two cores to itself, even the old code passes. So a busy loop joined it on those cores, under `setsid`, from 5 s before the first change: either for 60 ms in every 100, or all the time, which leaves about one core.
 No bytecode was cached for Vicinal's own code. Each figure is one run's slowest read of a window on any node, in
 seconds, and bold ones failed.
 
