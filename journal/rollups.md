@@ -69,3 +69,22 @@ order. Integers would overflow on energies, which span 15 orders of magnitude. E
 2^10 and a multiple of 2^-26, and both sums are then exact in float64, short of absurd levels. Results are rounded to
 2^-24 to hide processors' differences in powers and logarithms; that makes a mismatch rare, not impossible.
 Changing a constant in `rollup.py` changes old hours' bounds under their old versions.
+
+## Measured again under the narrower bounds
+
+`benchmarks/accuracy/averages.py` replaced the first script. It runs all three generators with outages that last to the end, some with a fire, a front or a
+tenth of the readings lost. A run holds if it is within 2 points at 0.8, 0.9, 0.95 and 0.99. The arithmetic above was not changed.
+
+In 48 runs of three hours, 5-minute and hourly averages held over all estimates in every run, with or without a hidden stretch. 95% bounds held 99.6% of
+sensors' truths and 99.9% of districts'. Taken apart, one fire missed for PM2.5 (80% of district hours at 0.95), and sensors' hourly Leq missed in
+two runs (88.5% and 92.9%). Release 0.1.0 has the same 88.5% on that run. Four times `BURST_ROOM` only brings it to 94%, for 4 dB more reach,
+and would change old hours under their old versions, so it stays.
+
+24 runs of 25 hours found a wrong answer that no short run could. One generator's trend takes noise to its floor or ceiling and leaves it there.
+After some hours the sensors' kernel had no motion left (10⁻⁶ dB²), while the clusters' flow, which goes on from its last fit, still had 1 dB².
+The second stage then took a rim sensor's change for a hundred times as much in the dark cluster. Means reached 150 dB for a true 20, and one run's
+days held 90% at 0.95 over all estimates. A kernel with no motion now takes the flow's, and the largest error in the last seven hours of those two runs
+fell from 283 dB to 12. Calling such results unknown was the other choice, but they can be estimated well.
+
+Not fixed: where most of a gateway's noise sensors sit at their floor and one leaps by tens of decibels, a sibling's lost readings can be imputed
+30 to 50 dB too high, with a tight bound. It was about a dozen results in some thousands of windows, but one is enough to spoil a district's daily Leq, as it did in one run.

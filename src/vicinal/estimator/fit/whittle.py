@@ -68,7 +68,7 @@ class Fitter:
         except np.linalg.LinAlgError:
             flow = Flow(free)
         if still[:, :-1].sum() < MOTIONLESS:
-            # The flow reaches further back than the energies. If it alone had motion, a sensor's least
+            # The flow goes on from its last fit. If it alone had motion, a sensor's least
             # change would be taken for a vast one of the dark cluster beside it.
             still = np.maximum(still, flow.still)
         return Kernel(window, span, still, flow, confined)
