@@ -40,7 +40,8 @@ class Times:
         """When its alerts must have been received. None for a window that had no deadline itself.
 
         If the majority is lost before then, they are due once it has been back for a while. A `hold` of
-        several windows is not complete until those of them that were missed have been published.
+        several windows is not complete until those of them that were missed have been published, which
+        must be by the time that every node is back.
         """
         if window not in self.measured or not self._had_majority(window):
             return None
@@ -49,10 +50,11 @@ class Times:
         for fault in self._faults:
             if not fault.majority and _began_s(fault) < due_s and close_s < fault.end_s + RESUME_S:
                 due_s = max(due_s, fault.end_s + RESUME_S)
-        missed = (
-            w for w in range(window - hold + 1, window) if w in self.measured and not self._had_majority(w)
-        )
-        return max([due_s, *(min(self._served_s[w].values()) + DEADLINE_S for w in missed)])
+        for earlier in range(window - hold + 1, window):
+            if earlier in self.measured and not self._had_majority(earlier):
+                recovered_s = max(map(_recovered_s, self._during(earlier)), default=close_s)
+                due_s = max(due_s, min(*self._served_s[earlier].values(), recovered_s) + DEADLINE_S)
+        return due_s
 
     def could_hear_all(self, window: int) -> bool:
         """Whether every gateway could reach a majority while the window was being published."""
@@ -161,10 +163,13 @@ def _began_s(fault: Fault) -> float:
     return fault.start_s if fault.began_s is None else fault.began_s
 
 
-def _in_force(fault: Fault, from_s: float, to_s: float) -> bool:
+def _recovered_s(fault: Fault) -> float:
     """A node whose recovery was not watched is given as long as publishing is."""
-    recovered_s = fault.end_s + RESUME_S if fault.recovered_s is None else fault.recovered_s
-    return _began_s(fault) < to_s and from_s < recovered_s
+    return fault.end_s + RESUME_S if fault.recovered_s is None else fault.recovered_s
+
+
+def _in_force(fault: Fault, from_s: float, to_s: float) -> bool:
+    return _began_s(fault) < to_s and from_s < _recovered_s(fault)
 
 
 def _worse(worst_s: float | None, time_s: float) -> float | None:
