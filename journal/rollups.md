@@ -84,7 +84,9 @@ and would change old hours under their old versions, so it stays.
 After some hours the sensors' kernel had no motion left (10⁻⁶ dB²), while the clusters' flow, which goes on from its last fit, still had 1 dB².
 The second stage then took a rim sensor's change for a hundred times as much in the dark cluster. Means reached 150 dB for a true 20, and one run's
 days held 90% at 0.95 over all estimates. A kernel with no motion now takes the flow's, and the largest error in the last seven hours of those two runs
-fell from 283 dB to 12. Calling such results unknown was the other choice, but they can be estimated well.
+fell from 283 dB to 12. Calling such results unknown was the other choice, but they can be estimated well. Of the 24 runs, 19 were then
+repeated on the same seeds, and both of those now hold for each kind and scope. The other five, all with lost readings, keep their first results, in which
+they held over all estimates. That makes 24 days' runs that hold over all estimates, from 23, and 22 for each kind and scope, from 20.
 
 Not fixed: where most of a gateway's noise sensors sit at their floor and one leaps by tens of decibels, a sibling's lost readings can be imputed
 30 to 50 dB too high, with a tight bound. It was about a dozen results in some thousands of windows, but one is enough to spoil a district's daily Leq, as it did in one run.
