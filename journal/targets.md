@@ -12,7 +12,7 @@ a miss is on record. The methods are in the manual of each release: `git show 08
 | For districts alone | 320 of 330, or 96.97% | 97%: **missed** by one run |
 | For each kind and scope, with no fire | 229 of 230 | 99% |
 | The same with a fire | 76 of 100, and only 36 of 60 with the fire in the outage or at its edge | 80%: **missed** |
-| Interval score over that of 0.1.0 | Districts 0.62, sensors 0.75 | 0.62 and 0.76. The aims of 0.5 and 0.65 are **missed** |
+| Interval score over that of 0.1.0 | Districts 0.62, sensors 0.75 | 0.62, **missed** by 0.004, and 0.76. The aims of 0.5 and 0.65 are **missed** |
 | Real data: score over inverse distance | 0.08 to 0.67 on values, 0.53 to 1.96 on changes | 0.6: partly **missed** |
 | Mean absolute error on AQI-36 | 11.64 | 11.7 |
 | Missed minutes of alert, over those of the live sensors' average | Heat 0.05, with one false minute more. Smoke 0.604 | 0.6, with no more false ones: narrowly **missed** |
