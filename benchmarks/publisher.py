@@ -12,7 +12,7 @@ import numpy as np
 
 from vicinal.core.kinds import Kinds
 from vicinal.core.timing import Timing
-from vicinal.gateway.windowing.aggregate import Closer
+from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.publisher.publisher import Publisher
 from vicinal.replay.run import Replay
 from vicinal.results import codec
@@ -64,7 +64,9 @@ def main() -> None:
     def reports(held: np.ndarray) -> list[bytes]:
         """From the middle of the city outwards."""
         order = np.argsort([np.hypot(*city.xy_m[members].mean(axis=0)) for members in city.members])
-        closers = [(Closer(city.roster(g), timing, Kinds()), held[city.members[g]]) for g in order.tolist()]
+        closers = [
+            (Aggregator(city.roster(g), timing, Kinds()), held[city.members[g]]) for g in order.tolist()
+        ]
         return [body for closer, own in closers if (body := closer.close(window, own))]
 
     whole = reports(readings)

@@ -12,7 +12,7 @@ from pathlib import Path
 import uvloop
 
 from vicinal.node.node import SWITCH_INTERVAL_S
-from vicinal.replication.store import FOREVER, SPAN, Filed, Value, Vote, digest_of
+from vicinal.replication.store import FOREVER, SPAN, StoredReport, Value, Vote, digest_of
 from vicinal.storage.archive import Archive
 from vicinal.storage.store import SqliteStore
 
@@ -30,7 +30,7 @@ async def timed(name, call):
 
 
 async def one_window(store, window, load):
-    reports = [Filed.of(window, os.urandom(REPORT_BYTES)) for _ in range(GATEWAYS)]
+    reports = [StoredReport.of(window, os.urandom(REPORT_BYTES)) for _ in range(GATEWAYS)]
     ids = [report.id for report in reports]
     detail = os.urandom(SENSORS * BYTES_PER_SENSOR - SUMMARY_BYTES - 8 * GATEWAYS)
     value = Value(window, 1, b"".join(ids), os.urandom(SUMMARY_BYTES), detail)

@@ -7,7 +7,7 @@ import numpy as np
 from vicinal.core.kinds import Kinds
 from vicinal.core.reportcheck import RosterFacts, check_report
 from vicinal.core.timing import Timing
-from vicinal.gateway.windowing.aggregate import Closer
+from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.synth.scenarios import build
 
 WINDOWS = 180
@@ -22,7 +22,7 @@ def main():
         close_s = check_s = size = 0
         for gateway, rows in enumerate(city.members):
             roster = city.roster(gateway)
-            closer, facts = Closer(roster, timing, kind_table), RosterFacts.of(roster)
+            closer, facts = Aggregator(roster, timing, kind_table), RosterFacts.of(roster)
             windows = [readings[rows, 10 * w : 10 * w + 10] for w in range(WINDOWS)]
             began_s = time.process_time()
             reports = [closer.close(w, values) for w, values in enumerate(windows)]

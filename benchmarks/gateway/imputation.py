@@ -19,7 +19,7 @@ from vicinal.core.kinds import LEQ, Kinds
 from vicinal.core.layout import Layout
 from vicinal.core.spread import normal_half_width, offsets_at
 from vicinal.core.timing import Timing
-from vicinal.gateway.windowing.aggregate import Closer
+from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.publisher.publisher import Publisher
 from vicinal.recording.folder import Recording
 from vicinal.synth.scenarios import build
@@ -73,7 +73,7 @@ def run(job):
     city, size, rng = source.city, timing.readings, np.random.default_rng(seed)
     frames, layout = list(source.windows(timing)), Layout(city, len(city), timing)
     lost = lose(loss, source, rng, len(frames) * size)
-    closers = [Closer(city.roster(g), timing, Kinds()) for g in range(len(city.gateway_ids))]
+    closers = [Aggregator(city.roster(g), timing, Kinds()) for g in range(len(city.gateway_ids))]
     publisher, tally = Publisher(layout, []), np.zeros((2, 2, len(CHANNELS), len(CONFIDENCES), 3))
     for number, frame in enumerate(frames):
         heard = ~lost[:, number * size : (number + 1) * size]

@@ -8,7 +8,7 @@ import numpy as np
 from vicinal.core.kinds import Kind, Kinds
 from vicinal.core.report import decode_report
 from vicinal.core.timing import Timing
-from vicinal.gateway.windowing.aggregate import Closer
+from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.synth.scenarios import build
 from vicinal.synth.world import World
 
@@ -20,7 +20,7 @@ def main():
         city, world = scenario.city, scenario.world
         sound = replace(scenario, world=World(city, 101)) if world.faults else scenario
         stuck = np.isin(np.arange(len(city)), [f.sensor for f in world.faults if f.stuck_at is not None])
-        closers = [Closer(city.roster(g), timing, Kinds()) for g in range(len(city.members))]
+        closers = [Aggregator(city.roster(g), timing, Kinds()) for g in range(len(city.members))]
         for frame, right in zip(scenario.windows(timing), sound.windows(timing), strict=True):
             flagged, wrong = np.zeros(len(city), bool), (frame.truth != right.truth).any(axis=1)
             for closer, rows in zip(closers, city.members, strict=True):

@@ -29,7 +29,7 @@ from vicinal.core.timing import Timing
 from vicinal.gateway.clock import Clock
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool.spool import Spool
-from vicinal.gateway.windowing.aggregate import Closer
+from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.live import warm
 from vicinal.live.harness import BOOT_S
 from vicinal.live.scenario import Scene
@@ -134,7 +134,7 @@ def _spool(field: Field, windows: range) -> None:
     town, origin = field.site.plans[0].city, Clock().origin
     scene, settings = Scene(field.story, town, 0, 0), field.site.settings
     closers = [
-        Closer(town.roster(n), settings.timing, settings.kind_table) for n in range(len(town.gateway_ids))
+        Aggregator(town.roster(n), settings.timing, settings.kind_table) for n in range(len(town.gateway_ids))
     ]
     spools = [Spool(field.gateway_data(gateway), Notices(gateway)) for gateway in town.gateway_ids]
     for window in windows:

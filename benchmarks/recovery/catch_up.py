@@ -27,7 +27,7 @@ from vicinal.chaos.checkers import checker
 from vicinal.chaos.checkers.verdict import Verdict
 from vicinal.chaos.cluster import Field
 from vicinal.core.timing import Timing
-from vicinal.gateway.windowing.aggregate import Closer
+from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.live import warm
 from vicinal.live.harness import BOOT_S
 from vicinal.live.readers.http import node_urls, open_session
@@ -64,7 +64,7 @@ async def _write_past(site: Site, story: Story, data_dir: Path, windows: range) 
     layout = site.layout(cell, None)
     town, window = layout.city, windows.start
     truth = Scene(story.starting(layout.timing.start_s(window)), town, 0, 0).truth(window)
-    closers = [Closer(town.roster(n), layout.timing, layout.kinds) for n in range(len(town.gateway_ids))]
+    closers = [Aggregator(town.roster(n), layout.timing, layout.kinds) for n in range(len(town.gateway_ids))]
     reports = [closer.close(window, truth[rows]) for closer, rows in zip(closers, town.members, strict=True)]
     block = codec.decode(*Publisher(layout, []).build(window, None, reports, []))
 

@@ -22,7 +22,7 @@ from vicinal.core.report import decode_report
 from vicinal.gateway.clock import Clock
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool.spool import Spool
-from vicinal.gateway.windowing.aggregate import Closer
+from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.live import harness
 from vicinal.live.bench import LOSS, share_cores
 from vicinal.live.harness import LiveCity
@@ -44,7 +44,9 @@ def publish_without(live: LiveCity, returning: list[str], owed: range) -> None:
     cell = live.cells[0].id
     layout = live.site.layout(cell, None)
     city, publisher, scene = layout.city, Publisher(layout, []), Scene(live.story, layout.city, 0, 0)
-    closers = [Closer(city.roster(at), layout.timing, layout.kinds) for at in range(len(city.gateway_ids))]
+    closers = [
+        Aggregator(city.roster(at), layout.timing, layout.kinds) for at in range(len(city.gateway_ids))
+    ]
     for window in range(owed.stop - LEARNING_WINDOWS, owed.stop + 1):
         truth = scene.truth(window)
         made = [closer.close(window, truth[at]) for closer, at in zip(closers, city.members, strict=True)]

@@ -11,7 +11,7 @@ from vicinal.chaos.history import Fault, Received, Rule, Sent
 from vicinal.core.kinds import Kind, Kinds
 from vicinal.core.report import Outcome
 from vicinal.core.timing import Timing
-from vicinal.gateway.windowing.aggregate import Closer
+from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.live.readers.log import Ask, Read
 from vicinal.live.scenario import Story
 from vicinal.synth.city import make_city
@@ -159,7 +159,7 @@ class Record:
 
 def faultless():
     record = Record(faults=[Fault("kill", START_S + 25, START_S + 26, ("n1",), recovered_s=START_S + 27)])
-    closers = [Closer(CITY.roster(gateway), TIMING, Kinds()) for gateway in range(len(CITY.gateway_ids))]
+    closers = [Aggregator(CITY.roster(gateway), TIMING, Kinds()) for gateway in range(len(CITY.gateway_ids))]
     for window in range(FIRST, FIRST + WINDOWS):
         close_s = TIMING.close_s(window)
         for gateway, closer in enumerate(closers):

@@ -24,7 +24,7 @@ from vicinal.gateway.spool.spool import Spool
 from vicinal.node.cluster.fence_file import write_notes
 from vicinal.publisher.publisher import Publisher
 from vicinal.replication.reconfiguration.messages import Notes
-from vicinal.replication.store import Filed, Value, Vote
+from vicinal.replication.store import StoredReport, Value, Vote
 from vicinal.site import paths
 from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.site import create_site
@@ -64,7 +64,7 @@ async def write_node(site, cell):
     with datadir.claim(data, site.id, NODE):
         store = await SqliteStore.open(data, cell)
         await store.commit(values)
-        await store.add_reports([Filed.of(WINDOW + WINDOWS, body)])
+        await store.add_reports([StoredReport.of(WINDOW + WINDOWS, body)])
         await store.save_vote(Vote(values[-1].window, 2, (3, "b"), (2, "a"), values[-1]))
         await store.close()
     learner = Publisher(layout, DEFAULT_RULES)

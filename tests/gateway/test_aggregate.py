@@ -10,7 +10,7 @@ from vicinal.core.kinds import Kind, Kinds
 from vicinal.core.report import REPORT_BYTES_MAX, check_gateway_size, lower_triangle
 from vicinal.core.spread import offsets_at
 from vicinal.core.timing import Timing
-from vicinal.gateway.windowing.aggregate import Closer
+from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.results.imputed_tails import DISTRICT_CURVES, SENSOR_CURVES
 
 ROSTER = make_roster()
@@ -18,7 +18,7 @@ KINDS = np.array(ROSTER.kinds)
 
 
 def close_all(readings, roster=ROSTER, timing=TIMING):
-    closer = Closer(roster, timing, Kinds())
+    closer = Aggregator(roster, timing, Kinds())
     windows = np.split(readings, readings.shape[1] // timing.readings, axis=1)
     bodies = [closer.close(1000 + w, values) for w, values in enumerate(windows)]
     return [unpack(body, roster, timing) for body in bodies if body]
@@ -37,7 +37,7 @@ def covariances(report, counts, size=10):
 def test_a_healthy_report_is_exact_and_small():
     readings = make_readings(ROSTER, 10)
     readings[2] = [50] * 9 + [80]
-    closer = Closer(ROSTER, TIMING, Kinds())
+    closer = Aggregator(ROSTER, TIMING, Kinds())
     careful, quick = closer.close(7, readings), closer.close(7, readings)
     report, counts, means = unpack(quick, ROSTER)
     assert careful == quick and len(quick) < 500
@@ -47,7 +47,7 @@ def test_a_healthy_report_is_exact_and_small():
 
 
 def test_silence_is_no_report_or_an_empty_one():
-    closer = Closer(ROSTER, TIMING, Kinds())
+    closer = Aggregator(ROSTER, TIMING, Kinds())
     assert closer.close(7, np.full((50, 10), np.nan, np.float32)) is None
     assert not unpack(closer.silence(7), ROSTER)[1].any()
 
@@ -125,7 +125,7 @@ def test_any_readings_give_a_report_that_the_centre_accepts(seed):
         make_roster(int(rng.choice([1, 2, 7, 50] if size > 10 else [1, 7, 50, 500]))),
         Timing(size),
     )
-    closer, shape = Closer(roster, timing, Kinds()), (len(roster.sensors), size)
+    closer, shape = Aggregator(roster, timing, Kinds()), (len(roster.sensors), size)
     for step in range(8):
         wild = rng.choice([-60, -20, 0, 70, 150, 10_000, np.inf], shape)
         styles = [
@@ -169,7 +169,7 @@ def test_the_largest_report_of_the_largest_gateway_fits_a_batch(kinds, most):
     roster = msgspec.structs.replace(make_roster(most), kinds=kinds * (most // len(kinds)))
     readings = make_readings(roster, 10)
     readings[:, 4] = np.inf
-    body = Closer(roster, TIMING, Kinds(), "0123456789abcdef").close(7, readings)
+    body = Aggregator(roster, TIMING, Kinds(), "0123456789abcdef").close(7, readings)
     assert unpack(body, roster) and 0.98 * REPORT_BYTES_MAX < len(body) <= REPORT_BYTES_MAX
 
 

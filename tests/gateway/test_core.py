@@ -17,7 +17,7 @@ from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.recovery import draft_of, place_withheld, restore_draft
 from vicinal.gateway.spool.spool import Spool
-from vicinal.gateway.windowing.aggregate import Closer
+from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.gateway.windowing.arrivals import WAIT_S_MAX
 
 ROSTER = make_roster(6)
@@ -240,7 +240,7 @@ def test_two_values_under_one_stamp_are_not_called_exact(core):
 
 def test_a_sheet_of_the_last_release_takes_late_readings_once(core):
     old = without(0, 5)
-    report = Closer(ROSTER, core.timing, Kinds()).close(WINDOW - 9, old)
+    report = Aggregator(ROSTER, core.timing, Kinds()).close(WINDOW - 9, old)
     core.spool.add(WINDOW - 9, core.clock.origin, report, old.tobytes() + bytes(60))
     send(core, START - 89.7, TRUTH, START)
     counts, means, _ = fullest(core, START + 2)[-9]
@@ -348,7 +348,7 @@ def test_what_a_wrong_clock_filed_is_placed_by_the_monotonic_one(core, monkeypat
 
 def test_an_order_releases_what_an_earlier_boot_filed_and_a_restore_brings_back_what_was_stored(core):
     core.judge_clock(core.clock.origin, 0.0)
-    core.spool.add(5, 777, Closer(ROSTER, core.timing, Kinds()).close(5, TRUTH), b"")
+    core.spool.add(5, 777, Aggregator(ROSTER, core.timing, Kinds()).close(5, TRUTH), b"")
     for window, time_s in ((6, 100.0), (7, 200.0), (8, 400.0)):
         core.settle([core.spool.add(window, core.clock.origin, b"", b"")], Receipt(time_s, [Outcome.STORED]))
     assert not any(place_withheld(core)) and (core.withheld(), core.due(9, START, set())) == (1, [])

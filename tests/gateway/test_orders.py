@@ -11,7 +11,7 @@ from tests.node.tier import TIMING
 from tests.site.cities import vicinal
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool.spool import Spool
-from vicinal.gateway.windowing.aggregate import Closer
+from vicinal.gateway.windowing.aggregate import Aggregator
 
 pytestmark = pytest.mark.live
 
@@ -33,7 +33,7 @@ def test_the_operator_releases_from_the_centre_what_an_earlier_boot_filed(tier):
     sensors, first = file.roster.sensors, int(time.time())
     spool, closer = (
         Spool(tier.root / "gateways" / name, Notices(name)),
-        Closer(file.roster, TIMING, file.kind_table),
+        Aggregator(file.roster, TIMING, file.kind_table),
     )
     for window in range(first, first + 3):
         spool.add(window, 7, closer.close(window, np.array([[level(s, window)] for s in sensors], "f4")), b"")

@@ -15,7 +15,7 @@ from vicinal.core.kinds import Kinds
 from vicinal.core.layout import Layout
 from vicinal.core.reportcheck import RosterFacts, check_report
 from vicinal.gateway import datagram
-from vicinal.gateway.windowing.aggregate import Closer
+from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.publisher.publisher import Publisher
 from vicinal.results.codec import decode
 
@@ -43,7 +43,7 @@ def mutants(data, seed, count):
 def part_filled():
     readings = make_readings(ROSTER, 10)
     readings[[0, 2, 3], 4:7] = readings[1] = np.nan
-    return Closer(ROSTER, TIMING, Kinds()).close(5, readings)
+    return Aggregator(ROSTER, TIMING, Kinds()).close(5, readings)
 
 
 def test_the_datagram_is_as_documented():
@@ -135,7 +135,7 @@ def test_a_report_of_format_1_is_read_as_it_was():
 
 
 def test_a_report_for_another_site_is_refused():
-    body = Closer(ROSTER, TIMING, Kinds(), "trial").silence(5)
+    body = Aggregator(ROSTER, TIMING, Kinds(), "trial").silence(5)
     with pytest.raises(InputError, match="made for site 'trial'"):
         check_report(body, RosterFacts.of(ROSTER, "real"), TIMING, Kinds())
 

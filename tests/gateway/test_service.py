@@ -24,7 +24,7 @@ from vicinal.gateway.config import Kept, read_kept
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.service import Gateway
 from vicinal.gateway.spool.spool import Spool, read_spool
-from vicinal.gateway.windowing.aggregate import Closer
+from vicinal.gateway.windowing.aggregate import Aggregator
 
 
 @pytest.fixture
@@ -104,7 +104,10 @@ def test_dying_between_spool_and_acknowledgement_loses_nothing(play):
 def test_live_windows_pass_a_backlog_which_waits_as_told_and_drains_oldest_first(play):
     async def story(centre):
         file, old = centre.file, range(int(true_time()) - 1000, int(true_time()) - 500)
-        spool, closer = Spool(centre.data, Notices("g")), Closer(file.roster, file.timing, file.kind_table)
+        spool, closer = (
+            Spool(centre.data, Notices("g")),
+            Aggregator(file.roster, file.timing, file.kind_table),
+        )
         spool.vouch(7)
         for window in old:
             spool.add(window, 7, closer.close(window, make_readings(file.roster, 1)), b"")

@@ -13,7 +13,7 @@ from vicinal.core.report import BATCH_BYTES_MAX, Outcome
 from vicinal.core.timing import Timing
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool.spool import KEEP_S, Spool, read_spool
-from vicinal.gateway.windowing.aggregate import Closer
+from vicinal.gateway.windowing.aggregate import Aggregator
 
 ORIGIN = 1000
 
@@ -200,7 +200,7 @@ def test_a_file_cut_short_while_it_runs_is_told_with_its_losses(tmp_path, then):
 def test_another_sites_reports_are_set_aside(tmp_path):
     spool, _ = open_spool(tmp_path)
     for window, site in ((1, "trial"), (400, "real")):
-        spool.add(window, ORIGIN, Closer(make_roster(3), Timing(), Kinds(), site).silence(window), b"")
+        spool.add(window, ORIGIN, Aggregator(make_roster(3), Timing(), Kinds(), site).silence(window), b"")
     spool, notices = open_spool(tmp_path, site="real")
     assert [entry.window for entry in spool.due(9, 999, ())] == [400]
     assert "another site" in notices.current()["foreign"] and any(tmp_path.glob("spool-of-trial/*.spool"))

@@ -5,7 +5,7 @@ import pytest
 from tests.node.tier import Tier
 from vicinal.node.ingest.forwarder import Forwarder
 from vicinal.node.ingest.halo import HaloTable
-from vicinal.replication.store import Filed
+from vicinal.replication.store import StoredReport
 from vicinal.site.cells import cut_cells
 from vicinal.synth import make_city
 
@@ -42,6 +42,6 @@ def test_the_cell_with_the_largest_outage_is_read_first_and_that_is_worked_out_o
     cells = {"a": held(dead | {calm}, 120), "b": held(dead | {struck}, 150)}
     forwarder = Forwarder(tier.site, "n1", cells, None, None)
     for window in (5, 6, 5, 6):
-        forwarder.send_halo(Filed.of(window, b""), calm)
+        forwarder.send_halo(StoredReport.of(window, b""), calm)
     assert forwarder.rank(struck) < forwarder.rank(calm)
     assert asked == [5, 5, 6, 6]

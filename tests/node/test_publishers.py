@@ -11,7 +11,7 @@ from vicinal.core.errors import Unavailable
 from vicinal.core.estimates import Reason
 from vicinal.core.kinds import Kind
 from vicinal.core.timing import Timing
-from vicinal.gateway.windowing.aggregate import Closer
+from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.node.messages import worker as jobs
 from vicinal.node.workers.main import CellState
 from vicinal.replication.store import Value
@@ -52,7 +52,7 @@ class Node:
         city, kinds = configuration.city, self.site.shared_settings(configuration).kinds
         rosters = [city.roster(at) for at, name in enumerate(city.gateway_ids) if not only or only(name)]
         return [
-            Closer(roster, TIMING, kinds).close(window, np.float32([[value(s)] for s in roster.sensors]))
+            Aggregator(roster, TIMING, kinds).close(window, np.float32([[value(s)] for s in roster.sensors]))
             for roster in rosters
         ]
 

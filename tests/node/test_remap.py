@@ -7,7 +7,7 @@ from vicinal.core.report import lower_triangle
 from vicinal.core.reportcheck import RosterFacts, check_report
 from vicinal.core.roster import Roster
 from vicinal.core.timing import Timing
-from vicinal.gateway.windowing.aggregate import Closer
+from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.node.workers.remap import translated
 
 TIMING, RANGES = Timing(), Kinds()
@@ -51,7 +51,9 @@ def test_sensors_that_stay_keep_every_figure_and_the_rest_are_silent(seed):
     readings = random.normal(40, 1, (len(kinds), TIMING.readings)).astype(np.float32)
     readings[random.random(readings.shape) < random.choice([0, 0.3, 1], (len(kinds), 1))] = np.nan
     readings[0, 0] = 40
-    report = check_report(Closer(old, TIMING, RANGES).close(7, readings), RosterFacts.of(old), TIMING, RANGES)
+    report = check_report(
+        Aggregator(old, TIMING, RANGES).close(7, readings), RosterFacts.of(old), TIMING, RANGES
+    )
     report = msgspec.structs.replace(report, suspects=b"\0\0")
 
     body = translated(report, old, new, TIMING.readings, RANGES)

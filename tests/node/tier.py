@@ -11,7 +11,7 @@ import numpy as np
 
 from vicinal.core.report import Batch, Outcome, Receipt
 from vicinal.core.timing import Timing
-from vicinal.gateway.windowing.aggregate import Closer
+from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.results import codec
 from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.port_allocation import loopback_addresses
@@ -54,7 +54,7 @@ class Tier:
     def report(self, gateway, window, level=20.0):
         roster = self.files[gateway].roster
         readings = np.full((len(roster.sensors), 1), level, np.float32)
-        return Closer(roster, TIMING, self.site.settings.kind_table).close(window, readings)
+        return Aggregator(roster, TIMING, self.site.settings.kind_table).close(window, readings)
 
     def post(self, node, gateway, reports, token=None, skew_s=0.0):
         """The status, and the receipt or the text. Status 0 means that the node did not answer."""

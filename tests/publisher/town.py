@@ -3,12 +3,12 @@
 import numpy as np
 
 from vicinal.core.city import City
-from vicinal.core.estimates import Estimates, Evidence, Hole, Reason
+from vicinal.core.estimates import DistrictError, Estimates, Evidence, Reason
 from vicinal.core.kinds import LEQ
 from vicinal.core.layout import Layout
 from vicinal.core.rules import DEFAULT_RULES
 from vicinal.core.spread import NORMAL_CURVE
-from vicinal.gateway.windowing.aggregate import Closer
+from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.publisher.publisher import Publisher
 from vicinal.results import codec
 from vicinal.results.table import ResultTable
@@ -37,7 +37,7 @@ def make_readings(layout, seed=0):
 
 
 def report(layout, gateway, readings, window=WINDOW):
-    closer = Closer(layout.city.roster(gateway), layout.timing, layout.kinds)
+    closer = Aggregator(layout.city.roster(gateway), layout.timing, layout.kinds)
     return closer.close(window, readings[layout.city.members[gateway]])
 
 
@@ -66,7 +66,9 @@ class KnownErrors:
             covariance = self.correlation * np.outer(sizes, sizes) + (1 - self.correlation) * np.diag(sizes)
             if layout.total_channel[total] == LEQ:
                 covariance = covariance / sizes.sum() ** 2
-            holes.append(Hole(total, gateways, covariance, 0, Reason(reason[inside].max()), LEVELS[2]))
+            holes.append(
+                DistrictError(total, gateways, covariance, 0, Reason(reason[inside].max()), LEVELS[2])
+            )
         live = np.flatnonzero(seen.count)[:4]
         evidence = [Evidence(np.unique(sensors[gateway == g]), live, live[:0]) for g in np.unique(gateway)]
         sd, shape = np.ones(len(rows)), np.zeros(len(rows), int)

@@ -4,8 +4,8 @@ import pytest
 
 from vicinal.core.timing import FOREVER, SPAN, Timing
 from vicinal.replication.clock import AgreedClock
-from vicinal.replication.interfaces import Seat
-from vicinal.replication.recovery.voting_floor import Trust
+from vicinal.replication.interfaces import ReplicaConfig
+from vicinal.replication.recovery.voting_floor import VotingFloor
 from vicinal.replication.timeline import STEP_S, Timeline
 
 TRUE_S = 1_800_000_000.0
@@ -152,6 +152,6 @@ def test_a_step_back_of_another_length_does_not_undo_a_shutdown(step_s):
 @pytest.mark.parametrize("retention_s", [HOUR_S, 5 * HOUR_S + 1234])
 def test_a_replaced_replica_fetches_from_the_start_of_the_oldest_span_that_its_peers_keep(retention_s):
     node = running()
-    seat = Seat("c", "n1", ("n1", "n2", "n3"), Timing(), 10, retention_s // 10, 0, FOREVER)
-    floor = Trust(seat, node.clock, 0.0).floor(node.at_s)
+    seat = ReplicaConfig("c", "n1", ("n1", "n2", "n3"), Timing(), 10, retention_s // 10, 0, FOREVER)
+    floor = VotingFloor(seat, node.clock, 0.0).floor(node.at_s)
     assert floor % SPAN == 0 and 0 <= TRUE_S + node.at_s - retention_s - 10 * floor < HOUR_S + 10

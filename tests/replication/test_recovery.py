@@ -12,7 +12,7 @@ from verification.simulation.loop import VirtualLoop
 from verification.simulation.world import NAMES, TIMING, Host, World, true_s
 from vicinal.aio import monotonic_s
 from vicinal.replication.scheduling.backfill import STARVED_S
-from vicinal.replication.store import FOREVER, Claim, Filed, digest_of
+from vicinal.replication.store import FOREVER, Claim, StoredReport, digest_of
 
 HOUR_S = 3600.0
 
@@ -146,7 +146,7 @@ def test_a_report_that_the_busy_replica_lacks_is_published_by_another():
         await asyncio.sleep(5)
         window = missed.start - 2
         world.deaf = {(busy.name, "Share")}
-        report = Filed.of(window, b"late")
+        report = StoredReport.of(window, b"late")
         await clients.on(second, lambda replica: asyncio.wait([replica.take([(report, "g")])]))
         await asyncio.sleep(STARVED_S + 10)
         assert not busy.platter.values.keys() >= set(missed)
@@ -161,7 +161,7 @@ def test_gaps_are_filled_while_late_reports_take_all_of_the_first_replicas_time(
         _, missed = count_builds(world, 0.3), await miss_windows(world, 40)
         await asyncio.sleep(1)
         for number in range(1200):
-            report = Filed.of(missed.start - 2 - number % 30, b"%d" % number)
+            report = StoredReport.of(missed.start - 2 - number % 30, b"%d" % number)
             hosts[0].replica.take([(report, "g")])
             await asyncio.sleep(0.1)
         assert all(host.platter.values.keys() >= set(missed) for host in hosts)
@@ -231,7 +231,7 @@ def test_one_report_from_before_the_site_began_publishes_only_its_own_window():
     async def story(world, host, *_):
         first = min(host.platter.values)
         await clients.on(
-            host, lambda replica: asyncio.wait([replica.take([(Filed.of(first - 500, b"x"), "g")])])
+            host, lambda replica: asyncio.wait([replica.take([(StoredReport.of(first - 500, b"x"), "g")])])
         )
         await asyncio.sleep(60)
         assert [window for window in host.platter.values if window < first] == [first - 500]

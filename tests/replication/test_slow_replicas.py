@@ -9,7 +9,7 @@ from verification.simulation import clients
 from verification.simulation.world import TIMING, true_s
 from vicinal.aio import monotonic_s, outcome
 from vicinal.core.errors import Unavailable
-from vicinal.replication.store import Filed
+from vicinal.replication.store import StoredReport
 
 GATEWAYS = [f"g{number}" for number in range(12)]
 
@@ -52,7 +52,7 @@ class City:
             window = TIMING.window_at(true_s())
             await asyncio.sleep(TIMING.close_s(window) - true_s() + 0.01)
             for at, name in enumerate(GATEWAYS):
-                report = Filed.of(window, f"{name} {window}".encode())
+                report = StoredReport.of(window, f"{name} {window}".encode())
                 self.world.tasks.spawn(self._send((hosts * 2)[at % 3 :][:3], name, report))
 
     async def _send(self, hosts, name, report):

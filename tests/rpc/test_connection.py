@@ -7,7 +7,7 @@ import pytest
 
 from vicinal.core.errors import Unavailable
 from vicinal.rpc import connection
-from vicinal.rpc.connection import Channel
+from vicinal.rpc.connection import RpcConnection
 
 ANY = msgspec.msgpack.Decoder()
 
@@ -25,7 +25,7 @@ def test_a_frame_over_the_limit_ends_the_connection_and_is_never_handled():
             handled.append(request)
 
         ours, theirs = socket.socketpair()
-        channel = await joined(Channel("a peer", ANY, handle, frame_bytes_max=4), ours)
+        channel = await joined(RpcConnection("a peer", ANY, handle, frame_bytes_max=4), ours)
         payload = msgspec.msgpack.encode("far too long")
         with theirs:
             theirs.sendall(struct.pack("<IQB", len(payload), 1, 0) + payload)
@@ -43,8 +43,8 @@ def test_a_reply_over_the_limit_is_a_refusal_and_the_connection_lives_on(monkeyp
             return bytes(size)
 
         ours, theirs = socket.socketpair()
-        caller = await joined(Channel("the server", ANY), ours)
-        server = await joined(Channel("the caller", ANY, handle), theirs)
+        caller = await joined(RpcConnection("the server", ANY), ours)
+        server = await joined(RpcConnection("the caller", ANY, handle), theirs)
         with pytest.raises(Unavailable, match="too large"):
             await caller.call(1000, 30)
         assert await caller.call(3, 30) == bytes(3)
@@ -67,8 +67,8 @@ def test_a_cancellable_call_stops_its_handler_when_the_caller_leaves(leave):
                 stopped.set()
 
         ours, theirs = socket.socketpair()
-        caller = await joined(Channel("the server", ANY), ours)
-        await joined(Channel("the caller", ANY, handle), theirs)
+        caller = await joined(RpcConnection("the server", ANY), ours)
+        await joined(RpcConnection("the caller", ANY, handle), theirs)
         call = asyncio.create_task(caller.call("work", 0.05 if leave == "time out" else 60, cancellable=True))
         await begun.wait()
         {"cancel": call.cancel, "hang up": caller.close}.get(leave, bool)()

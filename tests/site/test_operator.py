@@ -16,7 +16,7 @@ import pytest
 from tests.site.cities import grid_city, vicinal
 from vicinal.core.report import CONTENT_TYPE, Batch
 from vicinal.core.timing import Timing
-from vicinal.gateway.windowing.aggregate import Closer
+from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.site.auth.tls import client_context
 from vicinal.site.auth.tokens import reader_token
 from vicinal.site.gateway_file import GatewayFile
@@ -74,7 +74,9 @@ class Machines:
             return error.code, error.read()
 
     def report(self, node, file, window, value=20.0):
-        body = Closer(file.roster, TIMING, file.kind_table).close(window, np.full((6, 2), value, np.float32))
+        body = Aggregator(file.roster, TIMING, file.kind_table).close(
+            window, np.full((6, 2), value, np.float32)
+        )
         batch = msgspec.msgpack.encode(Batch("g0", time.time(), [body]))
         return self.ask(self.site.node(node).link_port, "/v1/reports", file.token, batch)[0]
 

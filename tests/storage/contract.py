@@ -7,7 +7,7 @@ from contextlib import asynccontextmanager
 
 import pytest
 
-from vicinal.replication.store import FOREVER, SPAN, Filed, Value, Vote, digest_of
+from vicinal.replication.store import FOREVER, SPAN, StoredReport, Value, Vote, digest_of
 
 BASE = 500_000 * SPAN
 
@@ -19,7 +19,7 @@ def value_of(window, serial=1, size=300):
 
 
 def report_of(window, number, size=80):
-    return Filed.of(window, random.Random(f"{window} {number}").randbytes(size))
+    return StoredReport.of(window, random.Random(f"{window} {number}").randbytes(size))
 
 
 def by_id(reports):

@@ -20,7 +20,7 @@ from tests.site.cities import files_in, grid_city, vicinal
 from tests.storage.contract import BASE, report_of, value_of
 from tests.storage.writer import CELL
 from vicinal.core.errors import Damaged, InputError, Unavailable
-from vicinal.replication.store import FOREVER, SPAN, Filed, Mended, Vote, digest_of
+from vicinal.replication.store import FOREVER, SPAN, Mended, StoredReport, Vote, digest_of
 from vicinal.replication.timeline import Retraction
 from vicinal.site import locks, paths
 from vicinal.site.auth import credentials
@@ -319,7 +319,7 @@ def test_the_files_of_another_site_are_set_aside_whole(tmp_path):
     for name in ("real", "trial"):
         with claim(tmp_path / name, name, "n1"):
             use(tmp_path / name, lambda store: store.commit([value_of(BASE)]))
-            use(tmp_path / name, lambda store: store.add_reports([Filed.of(BASE + 1, b"made up")]))
+            use(tmp_path / name, lambda store: store.add_reports([StoredReport.of(BASE + 1, b"made up")]))
     checkpoint.save(tmp_path / "trial", CELL, b"state")
     shutil.rmtree(tmp_path / "real/cells")
     shutil.copytree(tmp_path / "trial/cells", tmp_path / "real/cells")
@@ -356,7 +356,12 @@ def test_a_retraction_takes_out_only_its_windows_and_keeps_their_files(tmp_path)
     kept = [value_of(BASE), value_of(BASE + 3, 1001), value_of(BASE + 2 * SPAN)]
     void = [value_of(BASE + 1), value_of(BASE + SPAN, 7)]
     use(tmp_path, lambda store: store.commit(kept + void))
-    use(tmp_path, lambda store: store.add_reports([Filed.of(BASE, b"late"), Filed.of(BASE + 2, b"early")]))
+    use(
+        tmp_path,
+        lambda store: store.add_reports(
+            [StoredReport.of(BASE, b"late"), StoredReport.of(BASE + 2, b"early")]
+        ),
+    )
     for _ in range(2):
         retract(tmp_path, CELL, [Retraction(BASE + 1, BASE + SPAN + 1, 1000)])
 

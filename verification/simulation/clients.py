@@ -6,7 +6,7 @@ from contextlib import suppress
 from verification.simulation.world import TIMING, true_s
 from vicinal.aio import monotonic_s, outcome
 from vicinal.core.errors import Damaged, Unavailable
-from vicinal.replication.store import FOREVER, Claim, Filed, digest_of
+from vicinal.replication.store import FOREVER, Claim, StoredReport, digest_of
 
 
 async def on(host, work):
@@ -30,7 +30,7 @@ async def gateway(world, name, until_s):
         window = TIMING.window_at(true_s())
         await asyncio.sleep(TIMING.close_s(window) - true_s() + 0.001)
         late_s = world.random.choice([0, 0, 0, world.random.uniform(0, 8)])
-        world.tasks.spawn(_deliver(world, name, Filed.of(window, f"{name} {window}".encode()), late_s))
+        world.tasks.spawn(_deliver(world, name, StoredReport.of(window, f"{name} {window}".encode()), late_s))
 
 
 async def _deliver(world, name, report, late_s):

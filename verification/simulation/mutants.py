@@ -4,13 +4,13 @@ from unittest.mock import patch
 
 from vicinal.core.errors import Unavailable
 from vicinal.replication import acceptor
-from vicinal.replication.durable_state import Ledger
+from vicinal.replication.durable_state import DurableState
 from vicinal.replication.messages import Decided, Done, Prepare, Promise, Share
 from vicinal.replication.proposer import Proposer
 from vicinal.replication.recovery import anti_entropy, voting_floor
-from vicinal.replication.recovery.anti_entropy import Repair
+from vicinal.replication.recovery.anti_entropy import AntiEntropy
 from vicinal.replication.replica import Replica
-from vicinal.replication.scheduling.backfill import LateWork
+from vicinal.replication.scheduling.backfill import Backfill
 from vicinal.replication.store import NO_BALLOT, Value
 
 MUTANTS = {}
@@ -72,17 +72,17 @@ async def _trust_repeat(original, self, reports):
         await original(self, reports)
 
 
-@mutant("6: stored reports and gaps start no proposal", LateWork, "_due")
+@mutant("6: stored reports and gaps start no proposal", Backfill, "_due")
 def _no_late_work(original, self, first, end):
     return []
 
 
-@mutant("7: a commit blesses whatever was accepted", Ledger, "chosen")
+@mutant("7: a commit blesses whatever was accepted", DurableState, "chosen")
 async def _ignore_ballot(original, self, commit):
     return self._vote(commit.window, commit.serial).value
 
 
-@mutant("7: votes and reports are dropped before the commit is synced", Ledger, "commit")
+@mutant("7: votes and reports are dropped before the commit is synced", DurableState, "commit")
 async def _drop_first(original, self, values):
     for value in values:
         await self.settle(value)
@@ -94,18 +94,18 @@ async def _read_alone(original, self, claims):
     return await self.holds(claims)
 
 
-@mutant("9: a restart does not wait to catch up", Repair, "_catch_up")
+@mutant("9: a restart does not wait to catch up", AntiEntropy, "_catch_up")
 async def _no_catch_up(original, self, peer):
     pass
 
 
-@mutant("9: one peer is enough to catch up from", Repair, "_catch_up")
+@mutant("9: one peer is enough to catch up from", AntiEntropy, "_catch_up")
 async def _one_peer(original, self, peer):
     await original(self, peer)
     self._trust.catch_up()
 
 
-@mutant("9: votes are not caught up on", Ledger, "adopt")
+@mutant("9: votes are not caught up on", DurableState, "adopt")
 async def _no_votes(original, self, vote):
     pass
 
@@ -117,7 +117,7 @@ async def _serve_nothing(original, self, request):
     return await original(self, request)
 
 
-@mutant("11: a window is voted on before it closes", voting_floor.Trust, "check_vote")
+@mutant("11: a window is voted on before it closes", voting_floor.VotingFloor, "check_vote")
 def _vote_early(original, self, window, monotonic_s):
     if window < self.first:
         raise Unavailable("catching up")

@@ -11,7 +11,7 @@ from vicinal.aio import Background, monotonic_s
 from vicinal.core.errors import Damaged, Unavailable
 from vicinal.core.timing import Timing
 from vicinal.replication.clock import AgreedClock
-from vicinal.replication.interfaces import Seat
+from vicinal.replication.interfaces import ReplicaConfig
 from vicinal.replication.replica import Replica
 from vicinal.replication.store import SPAN
 
@@ -53,7 +53,7 @@ class Host:
             made_s=EPOCH_S,
             silence_s=TIMING.window_s + 2,
         )
-        seat = Seat("cell", self.name, NAMES, TIMING, lateness_windows=1000)
+        seat = ReplicaConfig("cell", self.name, NAMES, TIMING, lateness_windows=1000)
         replica = Replica(seat, self.store, self, self, self.clock, Random(world.random.random()))
         self.tasks.spawn(self._run(replica))
 

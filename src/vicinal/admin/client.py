@@ -13,7 +13,7 @@ import msgspec
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.node.messages.cluster import AskNews, Grants, News, Release, SiteReply, SiteRequest
 from vicinal.replication.messages import Done
-from vicinal.rpc.connection import Channel
+from vicinal.rpc.connection import RpcConnection
 from vicinal.site import paths
 from vicinal.site.auth.ca import Authority
 from vicinal.site.auth.credentials import require_authority
@@ -34,7 +34,7 @@ class AdminClient:
         self.authority = Authority.load(site.path)
         self.access = Access(site.path)
         self._context = self.authority.operator_context()
-        self._channels: dict[str, Channel] = {}
+        self._channels: dict[str, RpcConnection] = {}
         self._certificates: dict[str, dict[str, Any]] = {}
 
     def strangers(self) -> list[str]:
@@ -48,7 +48,7 @@ class AdminClient:
             try:
                 async with asyncio.timeout(CONNECT_S):
                     transport, self._channels[name] = await asyncio.get_running_loop().create_connection(
-                        lambda: Channel(name, _REPLIES),
+                        lambda: RpcConnection(name, _REPLIES),
                         node.host,
                         node.link_port,
                         ssl=self._context,

@@ -14,13 +14,12 @@ from vicinal.alerts.merge import LOOK_BACK_WINDOWS, merge_into
 from vicinal.alerts.state import Alert, Event, Key, Known, Link, State, Track, decode
 from vicinal.alerts.tenure import Stay, stays_by_cell
 from vicinal.core.errors import Unavailable, VicinalError
-from vicinal.core.timing import SPAN
+from vicinal.core.timing import DAY_S, SPAN
 from vicinal.results.block import Summary
 from vicinal.site.site import Site
 
 STALE_AFTER_S = 60
 READ_S_MAX = 5.0
-DAY_S = 86_400
 GAP_SPANS_MAX = 3
 """How many stored spans are searched for the blocks before a long gap."""
 

@@ -14,7 +14,7 @@ from vicinal.api.query.catalog import Catalog
 from vicinal.core.errors import VicinalError
 from vicinal.core.logs import start_logging
 from vicinal.rpc.child import join_parent, run_child
-from vicinal.rpc.connection import Channel
+from vicinal.rpc.connection import RpcConnection
 from vicinal.site.site import Site
 
 
@@ -39,7 +39,7 @@ async def main(link: socket.socket, site_path: str, data_dir: str) -> None:
     async def answer(pickled: bytes) -> bytes:
         return await asyncio.get_running_loop().run_in_executor(thread, work, pickled)
 
-    await join_parent(link, Channel("the read process", msgspec.msgpack.Decoder(bytes), answer))
+    await join_parent(link, RpcConnection("the read process", msgspec.msgpack.Decoder(bytes), answer))
 
 
 if __name__ == "__main__":

@@ -17,7 +17,7 @@ from vicinal.aio import Background, outcome
 from vicinal.api.query.catalog import Catalog
 from vicinal.core.errors import Unavailable
 from vicinal.rpc.child import child
-from vicinal.rpc.connection import Channel
+from vicinal.rpc.connection import RpcConnection
 from vicinal.schema.errors import Overloaded
 
 WORKERS = 2
@@ -37,7 +37,7 @@ class Worker:
     def __init__(self, site_path: Path, data_dir: Path, niceness: int = NICENESS) -> None:
         self._arguments = [str(site_path), str(data_dir)]
         self._niceness = niceness
-        self._channel: Channel | None = None
+        self._channel: RpcConnection | None = None
         self._running = AsyncExitStack()
 
     async def run(
@@ -47,7 +47,7 @@ class Worker:
         try:
             if self._channel is None or self._channel.closed.is_set():
                 await self.stop()
-                channel = Channel("a worker of the read process", msgspec.msgpack.Decoder(bytes))
+                channel = RpcConnection("a worker of the read process", msgspec.msgpack.Decoder(bytes))
                 await self._running.enter_async_context(
                     child("vicinal.api.worker_main", self._arguments, channel, self._niceness)
                 )

@@ -45,7 +45,7 @@ class Observations:
 
 
 @dataclass(frozen=True)
-class Hole:
+class DistrictError:
     """The silent sensors of one district row, taken together.
 
     For a plain average, the error is that of the sum of their `Estimates.mean`, its variance is
@@ -87,6 +87,6 @@ class Estimates:
     reason: Ints
     curves: Floats
     """(shapes, 2, KNOTS): indexed by `shape`. See `core.spread`."""
-    holes: list[Hole]
+    holes: list[DistrictError]
     """One for each district row that has silent sensors."""
     evidence: list[Evidence]

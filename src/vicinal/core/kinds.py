@@ -42,9 +42,6 @@ class Kind(IntEnum):
         return DEFAULT_KINDS[self].unit
 
 
-KIND_BY_LABEL = {kind.label: kind for kind in Kind}
-
-
 class KindSpec(msgspec.Struct, frozen=True):
     code: int
     name: str

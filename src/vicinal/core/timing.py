@@ -4,6 +4,7 @@ import msgspec
 
 from vicinal.core.errors import InputError
 
+DAY_S = 86_400
 READINGS_MAX = 3600
 FOREVER = 1 << 48
 """A window later than any other, to end an open range."""

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import numpy as np
 
-from vicinal.gateway.windowing.aggregate import Closer
+from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.live.scenario import Scene, Story
 from vicinal.publisher.publisher import Publisher
 from vicinal.replication.store import Value
@@ -28,7 +28,7 @@ class _Past:
         self._city, self._own = layout.city, set(site.cell(cell_id).gateways)
         self._scene = Scene(story, layout.city, 0, 0)
         rosters = map(layout.city.roster, range(len(layout.city.gateway_ids)))
-        self._closers = [Closer(roster, layout.timing, layout.kinds) for roster in rosters]
+        self._closers = [Aggregator(roster, layout.timing, layout.kinds) for roster in rosters]
 
     def publish(self, window: int) -> Value:
         city, truth = self._city, self._scene.truth(window)

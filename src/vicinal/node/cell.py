@@ -11,6 +11,7 @@ from random import SystemRandom
 
 from vicinal.aio import Signal, monotonic_s, outcome, together, until_tick_s
 from vicinal.core.errors import Damaged, Unavailable
+from vicinal.core.timing import DAY_S
 from vicinal.node.messages.worker import Fit
 from vicinal.node.rpc.peers import AskInheritance, AskModel, CellRequest, Forward, Inheritance, Mesh, Model
 from vicinal.node.upkeep import keep_history
@@ -18,8 +19,8 @@ from vicinal.node.workers.handover import IDLE_WINDOWS, Ask, InheritingBuilder
 from vicinal.node.workers.pool import Pool, Urgency
 from vicinal.node.workers.supervisor import WorkerBuilder
 from vicinal.replication.clock import AgreedClock
-from vicinal.replication.durable_state import Ledger
-from vicinal.replication.interfaces import Seat
+from vicinal.replication.durable_state import DurableState
+from vicinal.replication.interfaces import ReplicaConfig
 from vicinal.replication.messages import Accept, Checked, Done, Prepare, Reply, Share
 from vicinal.replication.replica import Replica
 from vicinal.replication.store import Claim, Value
@@ -31,7 +32,6 @@ from vicinal.storage.archive import Archive
 from vicinal.storage.store import SqliteStore
 
 log = logging.getLogger(__name__)
-DAY_S = 86_400
 REBOOT_S = 0.5
 REST_S = 3600.0
 """An ended cell that nobody needs compares itself with its peers this often."""
@@ -39,12 +39,12 @@ WAKE_S = 1.0
 _PROCESS = secrets.token_hex(8)
 
 
-def seat_of(site: Site, cell: str, node: str) -> Seat:
+def seat_of(site: Site, cell: str, node: str) -> ReplicaConfig:
     settings, timing = site.shared, site.settings.timing
     day = DAY_S / timing.window_s
     retention = None if settings.retention_days is None else int(settings.retention_days * day)
     lateness = int(settings.lateness_days * day)
-    return Seat(
+    return ReplicaConfig(
         cell,
         node,
         site.cell(cell).replicas,
@@ -61,7 +61,7 @@ class HeldCell:
     def __init__(
         self,
         site: Site,
-        seat: Seat,
+        seat: ReplicaConfig,
         data_dir: Path,
         mesh: Mesh,
         pool: Pool,
@@ -93,7 +93,7 @@ class HeldCell:
         return self._booted()[1]
 
     @property
-    def ledgers(self) -> list[Ledger]:
+    def ledgers(self) -> list[DurableState]:
         """Its own, unless it is starting."""
         return [self._boot[1].ledger] if self._boot else []
 
@@ -113,7 +113,7 @@ class HeldCell:
             await asyncio.sleep(0.005)
         return await replica.confirm(claims)
 
-    def take_up(self, seat: Seat) -> None:
+    def take_up(self, seat: ReplicaConfig) -> None:
         """After a change of configuration. With other replicas it boots again, as a restart would."""
         if seat.replicas == self.seat.replicas:
             self.seat.end_window, self.seat.lateness_windows = seat.end_window, seat.lateness_windows

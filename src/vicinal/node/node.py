@@ -36,7 +36,7 @@ from vicinal.node.rpc.listener import Link
 from vicinal.node.rpc.peers import SITE, CellRequest, Halo, Mesh, ToCell
 from vicinal.node.timekeeper import Restart, Timekeeper
 from vicinal.node.workers.pool import Pool
-from vicinal.replication.interfaces import Seat
+from vicinal.replication.interfaces import ReplicaConfig
 from vicinal.replication.messages import Check, Done
 from vicinal.replication.store import Value
 from vicinal.schema.upstream import NodeStatus
@@ -129,7 +129,7 @@ class Node:
         self._routes.prepare(configuration)
         self._hold_cells()
 
-    def _seat(self, cell: str) -> Seat:
+    def _seat(self, cell: str) -> ReplicaConfig:
         seat = seat_of(self._site, cell, self._name)
         seat.admit = self._registry.admit
         seat.intake = CellIntake(self._site, seat, self._server, self._forwarder, self._mesh)

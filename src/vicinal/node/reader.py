@@ -19,7 +19,7 @@ from vicinal.node.rpc.peers import SITE, Mesh
 from vicinal.replication.messages import Done
 from vicinal.replication.store import Claim
 from vicinal.rpc.child import join_parent, run_child
-from vicinal.rpc.connection import Channel
+from vicinal.rpc.connection import RpcConnection
 from vicinal.schema.upstream import NodeStatus
 from vicinal.site.auth.tokens import Access
 from vicinal.site.site import Site
@@ -41,7 +41,9 @@ class ParentUpstream:
     def __init__(self, site: Site, node: str, data_dir: Path) -> None:
         self._site = site
         self._node = node
-        self.channel = Channel(f"node {node}", msgspec.msgpack.Decoder(reader.ToReader), self._from_parent)
+        self.channel = RpcConnection(
+            f"node {node}", msgspec.msgpack.Decoder(reader.ToReader), self._from_parent
+        )
         access, background = Access(site.path, data_dir), Background()
         self._quick, self._bulk = (Mesh(site, node, access, background) for _ in range(2))
         self._listeners: list[asyncio.Queue[tuple[str, int, int]]] = []

@@ -14,7 +14,7 @@ from vicinal.node.messages import reader as asks
 from vicinal.replication.messages import Done
 from vicinal.replication.store import Claim, Value
 from vicinal.rpc.child import child
-from vicinal.rpc.connection import Channel
+from vicinal.rpc.connection import RpcConnection
 from vicinal.schema.upstream import NodeStatus
 
 log = logging.getLogger(__name__)
@@ -40,12 +40,14 @@ class ReadProcess:
         self._status = status
         self._submit = submit
         self._check_plan = check_plan
-        self._channel: Channel | None = None
+        self._channel: RpcConnection | None = None
         self._hints: Batcher[tuple[str, int, int]] = Batcher(background, self._hint, 0.0)
 
     async def run(self) -> None:
         while True:
-            self._channel = Channel("the read process", msgspec.msgpack.Decoder(asks.ToNode), self._answer)
+            self._channel = RpcConnection(
+                "the read process", msgspec.msgpack.Decoder(asks.ToNode), self._answer
+            )
             try:
                 async with child("vicinal.node.reader", self._arguments, self._channel):
                     await self._channel.closed.wait()

@@ -12,7 +12,7 @@ import msgspec
 from vicinal.aio import monotonic_s
 from vicinal.core.errors import Damaged, Unavailable, VicinalError
 from vicinal.replication.clock import AGREEMENT_S, FOLLOWS_ON_S, SILENCE_S, AgreedClock
-from vicinal.replication.durable_state import Ledger
+from vicinal.replication.durable_state import DurableState
 from vicinal.replication.store import FOREVER
 from vicinal.replication.timeline import STEP_S, Retraction, Timeline
 from vicinal.site.files import unwrap, wrap, write_atomic
@@ -41,7 +41,7 @@ class _Saved(msgspec.Struct, frozen=True):
 
 class Timekeeper:
     def __init__(
-        self, site: Site, node: str, data_dir: Path, ledgers: Callable[[], Iterable[Ledger]]
+        self, site: Site, node: str, data_dir: Path, ledgers: Callable[[], Iterable[DurableState]]
     ) -> None:
         """Make it before any cell is opened, since it finishes the retractions that are due."""
         self._site, self._path, self._ledgers = site, data_dir / TIMELINE, ledgers

@@ -9,7 +9,7 @@ from dataclasses import replace
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats
-from vicinal.core.estimates import Evidence, Hole, Observations, Reason
+from vicinal.core.estimates import DistrictError, Evidence, Observations, Reason
 from vicinal.publisher.district_errors import shrink_holes
 from vicinal.publisher.districts import district_rows, heard_rows, revised_rows, with_silent_faults
 from vicinal.publisher.indices import Indices
@@ -33,7 +33,7 @@ def first_block(
     received: Received,
     standing: Standing,
     screened: SensorRows,
-    holes: list[Hole],
+    holes: list[DistrictError],
     evidence: list[Evidence],
     outside: Observations,
 ) -> Block:
@@ -109,7 +109,7 @@ def _with_screened(
     block: Block,
     districts: DistrictRows,
     screened: SensorRows,
-    holes: list[Hole],
+    holes: list[DistrictError],
     standing: Standing,
     received: Received,
 ) -> Block:
@@ -149,8 +149,8 @@ def _with_screened(
 
 
 def _as_now_judged(
-    received: Received, suspect: Bools, screened: SensorRows, holes: list[Hole]
-) -> tuple[SensorRows, list[Hole]]:
+    received: Received, suspect: Bools, screened: SensorRows, holes: list[DistrictError]
+) -> tuple[SensorRows, list[DistrictError]]:
     """The rows and holes that districts are summed from, once later witnesses have overturned verdicts.
 
     A sensor that was believed at first has no estimate, so its district's other sensors bound it.

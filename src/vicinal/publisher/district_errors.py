@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.estimates import Hole, Reason
+from vicinal.core.estimates import DistrictError, Reason
 from vicinal.publisher.indices import Indices
 from vicinal.publisher.observations import subset_sd, sums
 from vicinal.results.block import SensorRows
@@ -21,11 +21,13 @@ def level_db(mean_energy: Floats) -> Floats:
     return np.asarray(10 * np.log10(mean_energy))
 
 
-def unknown_hole(total: int, reason: Reason) -> Hole:
-    return Hole(total, np.zeros(0, np.int32), np.zeros((0, 0), np.float32), 0, reason)
+def unknown_hole(total: int, reason: Reason) -> DistrictError:
+    return DistrictError(total, np.zeros(0, np.int32), np.zeros((0, 0), np.float32), 0, reason)
 
 
-def first_holes(indices: Indices, rows: SensorRows, offered: list[Hole], otherwise: Reason) -> list[Hole]:
+def first_holes(
+    indices: Indices, rows: SensorRows, offered: list[DistrictError], otherwise: Reason
+) -> list[DistrictError]:
     """A hole for each district row that has silent sensors: the offered one, if it can be published."""
     layout, silent = indices.layout, rows.count == 0
     meanless = sums(layout.row_total, np.isnan(rows.mean), indices.totals) > 0
@@ -46,12 +48,14 @@ def first_holes(indices: Indices, rows: SensorRows, offered: list[Hole], otherwi
             and (not indices.total_is_leq[total] or np.isfinite(hole.leq))
         )
         gateways = np.asarray(hole.gateways, np.int32)
-        kept = Hole(total, gateways, covariance, int(hole.shape), Reason.KNOWN, float(hole.leq))
+        kept = DistrictError(total, gateways, covariance, int(hole.shape), Reason.KNOWN, float(hole.leq))
         holes.append(kept if sound else unknown_hole(total, Reason.FAILED))
     return holes
 
 
-def shrink_holes(indices: Indices, holes: list[Hole], before: SensorRows, after: SensorRows) -> list[Hole]:
+def shrink_holes(
+    indices: Indices, holes: list[DistrictError], before: SensorRows, after: SensorRows
+) -> list[DistrictError]:
     """What is left of the holes, now that some of the rows that were silent have readings."""
     was_silent, silent = before.count == 0, after.count == 0
     had, left = (
@@ -76,7 +80,9 @@ def _weights(indices: Indices, total: int, sensors: SensorRows, rows: Ints) -> F
     return np.asarray(energies / energies.sum())
 
 
-def _marginal(indices: Indices, hole: Hole, sensors: SensorRows, was: Ints, left: Bools) -> Hole:
+def _marginal(
+    indices: Indices, hole: DistrictError, sensors: SensorRows, was: Ints, left: Bools
+) -> DistrictError:
     """Drops the gateways that were heard, and rescales the share of any that was heard in part.
 
     The remaining estimates do not move, so their errors are as they were, and the marginal is exact.

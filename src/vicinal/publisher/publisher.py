@@ -14,7 +14,7 @@ from vicinal.alerts.evaluator import Evaluator
 from vicinal.alerts.history import History
 from vicinal.core.arrays import Bools
 from vicinal.core.configuration import CellConfiguration
-from vicinal.core.estimates import Evidence, Hole, Reason
+from vicinal.core.estimates import DistrictError, Evidence, Reason
 from vicinal.core.layout import Layout
 from vicinal.core.rules import Rule
 from vicinal.estimator.engine import Estimator
@@ -220,7 +220,7 @@ class Publisher:
 
     def _estimate(
         self, window: int, received: Received, standing: Standing, overloaded: bool
-    ) -> tuple[SensorRows, list[Hole], list[Evidence]]:
+    ) -> tuple[SensorRows, list[DistrictError], list[Evidence]]:
         """The screened view's rows and holes."""
         indices, trusted = self._indices, received.trusted()
         if not overloaded:

@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.estimates import Estimates, Hole, Reason
+from vicinal.core.estimates import DistrictError, Estimates, Reason
 from vicinal.core.spread import NORMAL_CURVE
 from vicinal.publisher.indices import Indices
 from vicinal.publisher.observations import Received
@@ -77,7 +77,7 @@ def with_received(rows: SensorRows, received: Received, version_step: int) -> tu
     return merged, fuller
 
 
-def without_idle_guesses(indices: Indices, rows: SensorRows, holes: list[Hole]) -> SensorRows:
+def without_idle_guesses(indices: Indices, rows: SensorRows, holes: list[DistrictError]) -> SensorRows:
     """Blanks each unknown row whose district is unknown too, since nothing will ever read its numbers."""
     unknown = np.zeros(indices.totals, bool)
     unknown[[hole.total for hole in holes if hole.reason != Reason.KNOWN]] = True
@@ -87,7 +87,9 @@ def without_idle_guesses(indices: Indices, rows: SensorRows, holes: list[Hole]) 
     return replace(rows, mean=np.where(idle, np.nan, rows.mean), sd=rows.sd * ~idle, shape=rows.shape * ~idle)
 
 
-def without_spare_curves(rows: SensorRows, holes: list[Hole]) -> tuple[SensorRows, list[Hole]]:
+def without_spare_curves(
+    rows: SensorRows, holes: list[DistrictError]
+) -> tuple[SensorRows, list[DistrictError]]:
     """Drops the curves that nothing uses. The first is kept for rows that have no bound."""
     used = np.zeros(len(rows.curves), bool)
     used[rows.shape[rows.shape > 0]] = used[[0, *(hole.shape for hole in holes)]] = True

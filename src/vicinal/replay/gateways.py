@@ -1,4 +1,4 @@
-"""The gateways of a replay: the production `Closer`, here or in worker processes."""
+"""The gateways of a replay: the production `Aggregator`, here or in worker processes."""
 
 import math
 import multiprocessing
@@ -15,7 +15,7 @@ from vicinal.core.errors import VicinalError
 from vicinal.core.kinds import Kinds
 from vicinal.core.roster import Roster
 from vicinal.core.timing import Timing
-from vicinal.gateway.windowing.aggregate import Closer
+from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.gateway.windowing.arrivals import Arrivals
 from vicinal.recording.delivery import Shipment, deliveries
 from vicinal.recording.source import Frame, Source
@@ -32,7 +32,9 @@ class Bank:
     """Some gateways, which keep what they have learned from window to window."""
 
     def __init__(self, rosters: dict[int, Roster], timing: Timing, kind_table: Kinds) -> None:
-        self._closers = {gateway: Closer(roster, timing, kind_table) for gateway, roster in rosters.items()}
+        self._closers = {
+            gateway: Aggregator(roster, timing, kind_table) for gateway, roster in rosters.items()
+        }
         self._arrivals = {gateway: Arrivals(len(each.sensors), timing) for gateway, each in rosters.items()}
         self._closed = dict.fromkeys(rosters, -1)
         self._window_s = timing.window_s

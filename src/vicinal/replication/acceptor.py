@@ -3,20 +3,20 @@
 Each returns the next vote and the reply. The vote must be on disk before the reply leaves.
 """
 
-from vicinal.replication.messages import Done, Outbid, Promise
+from vicinal.replication.messages import Done, Nack, Promise
 from vicinal.replication.store import Ballot, Value, Vote
 
 
-def on_prepare(vote: Vote, ballot: Ballot) -> tuple[Vote, Promise | Outbid]:
+def on_prepare(vote: Vote, ballot: Ballot) -> tuple[Vote, Promise | Nack]:
     if ballot < vote.promised:
-        return vote, Outbid(vote.promised)
+        return vote, Nack(vote.promised)
     promised = Vote(vote.window, vote.serial, ballot, vote.accepted, vote.value)
     return promised, Promise(vote.accepted, vote.value)
 
 
-def on_accept(vote: Vote, ballot: Ballot, value: Value) -> tuple[Vote, Done | Outbid]:
+def on_accept(vote: Vote, ballot: Ballot, value: Value) -> tuple[Vote, Done | Nack]:
     if ballot < vote.promised:
-        return vote, Outbid(vote.promised)
+        return vote, Nack(vote.promised)
     return Vote(vote.window, vote.serial, ballot, ballot, value), Done()
 
 

@@ -13,8 +13,8 @@ from weakref import WeakValueDictionary
 from vicinal.aio import Signal, monotonic_s
 from vicinal.core.errors import Damaged, Unavailable
 from vicinal.replication import acceptor
-from vicinal.replication.messages import Accept, Commit, Decided, Done, Outbid, Prepare, Promise
-from vicinal.replication.store import ID_BYTES, Filed, Mended, Store, Value, Vote
+from vicinal.replication.messages import Accept, Commit, Decided, Done, Nack, Prepare, Promise
+from vicinal.replication.store import ID_BYTES, Mended, Store, StoredReport, Value, Vote
 
 T = TypeVar("T")
 WRITE_FAILURE_MEMORY_S = 15.0
@@ -28,7 +28,7 @@ class Waiting:
     ids: set[bytes] = field(default_factory=set)
 
 
-class Ledger:
+class DurableState:
     def __init__(
         self,
         store: Store,
@@ -86,11 +86,11 @@ class Ledger:
     async def serial(self, window: int) -> int:
         return (await self.read(self.store.serials(window, window + 1))).get(window, 0)
 
-    async def add_reports(self, reports: Sequence[Filed]) -> None:
+    async def add_reports(self, reports: Sequence[StoredReport]) -> None:
         await self._write(self.store.add_reports(reports))
         self._note_waiting(reports)
 
-    async def vote(self, request: Prepare | Accept) -> Promise | Done | Outbid | Decided:
+    async def vote(self, request: Prepare | Accept) -> Promise | Done | Nack | Decided:
         slot = request if isinstance(request, Prepare) else request.value
         async with self._lock(slot.window):
             if await self.serial(slot.window) >= slot.serial:
@@ -103,12 +103,12 @@ class Ledger:
             if slot.serial <= self.void_serials(slot.window):
                 raise Unavailable("the window was published before its time, and has been retracted")
             vote = self._vote(slot.window, slot.serial)
-            reply: Promise | Done | Outbid
+            reply: Promise | Done | Nack
             if isinstance(request, Prepare):
                 vote, reply = acceptor.on_prepare(vote, request.ballot)
             else:
                 vote, reply = acceptor.on_accept(vote, request.ballot, request.value)
-            if not isinstance(reply, Outbid):
+            if not isinstance(reply, Nack):
                 await self._save(vote)
             return reply
 
@@ -153,7 +153,7 @@ class Ledger:
             if len(later) < len(votes):
                 await self._write(self.store.drop_votes(window, value.serial))
 
-    def _note_waiting(self, reports: Iterable[Filed]) -> None:
+    def _note_waiting(self, reports: Iterable[StoredReport]) -> None:
         for report in reports:
             waiting = self.waiting.get(report.window)
             if waiting is None:

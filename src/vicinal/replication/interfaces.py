@@ -36,7 +36,7 @@ class Intake:
 
 
 @dataclass
-class Seat:
+class ReplicaConfig:
     """One node's place in one cell."""
 
     cell: str

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from vicinal.replication.store import Ballot, Claim, Filed, Value, Vote
+from vicinal.replication.store import Ballot, Claim, StoredReport, Value, Vote
 from vicinal.replication.timeline import Timeline
 
 
@@ -15,13 +15,13 @@ class Done(Message, frozen=True, tag="Done"):
 
 
 class Hello(Message, frozen=True, tag="Hello"):
-    """A heartbeat. Answered by `Standing`."""
+    """Asks a peer how it stands. Answered by `Heartbeat`."""
 
     node: str = ""
     process: str = ""
 
 
-class Standing(Message, frozen=True, tag="Standing"):
+class Heartbeat(Message, frozen=True, tag="Standing"):
     wall_s: float
     """This machine's own clock, uncorrected."""
     newest_window: int
@@ -51,13 +51,13 @@ class Standing(Message, frozen=True, tag="Standing"):
 class Share(Message, frozen=True, tag="Share"):
     """Store these reports, each from the gateway beside it. Answered by `Done`."""
 
-    reports: list[Filed]
+    reports: list[StoredReport]
     gateways: list[str]
     via: str = ""
     """The replica that took them."""
 
     @classmethod
-    def of(cls, reports: list[tuple[Filed, str]], via: str = "") -> "Share":
+    def of(cls, reports: list[tuple[StoredReport, str]], via: str = "") -> "Share":
         return cls([report for report, _ in reports], [gateway for _, gateway in reports], via)
 
 
@@ -73,7 +73,7 @@ class Found(Message, frozen=True, tag="Found"):
 
 
 class Prepare(Message, frozen=True, tag="Prepare"):
-    """Answered by `Promise`, `Outbid` or `Decided`."""
+    """Answered by `Promise`, `Nack` or `Decided`."""
 
     window: int
     serial: int
@@ -81,7 +81,7 @@ class Prepare(Message, frozen=True, tag="Prepare"):
 
 
 class Accept(Message, frozen=True, tag="Accept"):
-    """Answered by `Done`, `Outbid` or `Decided`."""
+    """Answered by `Done`, `Nack` or `Decided`."""
 
     ballot: Ballot
     value: Value
@@ -92,7 +92,7 @@ class Promise(Message, frozen=True, tag="Promise"):
     value: Value | None
 
 
-class Outbid(Message, frozen=True, tag="Outbid"):
+class Nack(Message, frozen=True, tag="Outbid"):
     promised: Ballot
 
 
@@ -134,7 +134,7 @@ class AskWindow(Message, frozen=True, tag="AskWindow"):
 
 class OpenWindow(Message, frozen=True, tag="OpenWindow"):
     votes: list[Vote]
-    reports: list[Filed]
+    reports: list[StoredReport]
 
 
 class AskSpans(Message, frozen=True, tag="AskSpans"):
@@ -191,4 +191,4 @@ Request = (
     | AskValues
     | AskChecksums
 )
-Reply = Done | Found | Standing | Promise | Outbid | Decided | Checked | OpenWindow | Spans | Numbers | Values
+Reply = Done | Found | Heartbeat | Promise | Nack | Decided | Checked | OpenWindow | Spans | Numbers | Values

@@ -7,8 +7,8 @@ from typing import TypeVar
 
 from vicinal.aio import Background, first_good, monotonic_s
 from vicinal.core.errors import Unavailable
-from vicinal.replication.interfaces import Network, Seat
-from vicinal.replication.messages import Hello, Reply, Request, Standing
+from vicinal.replication.interfaces import Network, ReplicaConfig
+from vicinal.replication.messages import Heartbeat, Hello, Reply, Request
 from vicinal.replication.store import FOREVER
 from vicinal.replication.timeline import Retraction
 
@@ -25,7 +25,11 @@ REACHABLE_S = 4.0
 
 class Peers:
     def __init__(
-        self, seat: Seat, network: Network, background: Background, retractions: Sequence[Retraction] = ()
+        self,
+        seat: ReplicaConfig,
+        network: Network,
+        background: Background,
+        retractions: Sequence[Retraction] = (),
     ) -> None:
         """`retractions` are those that this replica has applied."""
         self._retractions = retractions
@@ -33,7 +37,7 @@ class Peers:
         self._seat = seat
         self._network = network
         self._background = background
-        self._heard: dict[str, tuple[float, Standing]] = {}
+        self._heard: dict[str, tuple[float, Heartbeat]] = {}
         self._greeted_s: dict[str, float] = {}
         self._round_trips_s = {peer: deque([0.0], maxlen=12) for peer in seat.peers}
         self._answered_s = self._since_s = float("-inf")
@@ -60,11 +64,13 @@ class Peers:
         order = sorted(self._seat.peers, key=lambda peer: not (peer in prompt and prompt[peer].able))
         return await first_good(self._background, [partial(ask, peer) for peer in order], good, stagger_s)
 
-    async def greet(self, peer: str) -> Standing:
+    async def greet(self, peer: str) -> Heartbeat:
         """One heartbeat."""
         self._greeted_s[peer] = asked_s = monotonic_s()
         try:
-            standing = await self.ask(peer, Hello(self._seat.node, self._seat.process), Standing, REACHABLE_S)
+            standing = await self.ask(
+                peer, Hello(self._seat.node, self._seat.process), Heartbeat, REACHABLE_S
+            )
             self._check_fit(peer, standing)
         except Unavailable:
             self._heard.pop(peer, None)
@@ -100,7 +106,7 @@ class Peers:
             if last_s - since_s > REACHABLE_S > now_s - last_s
         ]
 
-    def _check_fit(self, peer: str, standing: Standing) -> None:
+    def _check_fit(self, peer: str, standing: Heartbeat) -> None:
         """A second process of one node would make a false majority, so it counts no peer as heard."""
         if standing.yours not in ("", self._seat.process):
             self._note_double(self._seat.node)
@@ -114,11 +120,11 @@ class Peers:
         since_s, last_s = self._doubles.get(node, (now_s, now_s))
         self._doubles[node] = (since_s if now_s - last_s < REACHABLE_S else now_s, now_s)
 
-    def heard(self) -> dict[str, Standing]:
+    def heard(self) -> dict[str, Heartbeat]:
         since_s = monotonic_s() - REACHABLE_S
         return {peer: standing for peer, (at_s, standing) in self._heard.items() if at_s > since_s}
 
-    def prompt(self) -> dict[str, Standing]:
+    def prompt(self) -> dict[str, Heartbeat]:
         now_s = monotonic_s()
         return {
             peer: said
@@ -141,7 +147,7 @@ class Peers:
             return 0
         return min((standing.trusted_from for standing in self.heard().values()), default=FOREVER)
 
-    def ahead(self, able: bool) -> dict[str, Standing]:
+    def ahead(self, able: bool) -> dict[str, Heartbeat]:
         """The peers whose turn comes before ours: the able ones first, then in the cell's order."""
         place = self._seat.replicas.index
         ours = (not able, place(self._seat.node))

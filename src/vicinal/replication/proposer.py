@@ -7,28 +7,28 @@ from random import Random
 from vicinal.aio import Background, monotonic_s
 from vicinal.core.errors import Unavailable
 from vicinal.replication import acceptor
-from vicinal.replication.durable_state import Ledger
-from vicinal.replication.interfaces import Builder, Seat
-from vicinal.replication.messages import Accept, Commit, Decided, Done, Outbid, Prepare, Promise, Reply
+from vicinal.replication.durable_state import DurableState
+from vicinal.replication.interfaces import Builder, ReplicaConfig
+from vicinal.replication.messages import Accept, Commit, Decided, Done, Nack, Prepare, Promise, Reply
 from vicinal.replication.peers import Peers
-from vicinal.replication.recovery.voting_floor import Trust
-from vicinal.replication.store import Ballot, Filed, Value
+from vicinal.replication.recovery.voting_floor import VotingFloor
+from vicinal.replication.store import Ballot, StoredReport, Value
 
 TRIES = 6
 BACKOFF_S = 0.03
 
 
 def _settles(reply: Reply) -> bool:
-    return not isinstance(reply, Outbid)
+    return not isinstance(reply, Nack)
 
 
 class Proposer:
     def __init__(
         self,
-        seat: Seat,
-        ledger: Ledger,
+        seat: ReplicaConfig,
+        ledger: DurableState,
         peers: Peers,
-        trust: Trust,
+        trust: VotingFloor,
         builder: Builder,
         background: Background,
         random: Random,
@@ -48,7 +48,10 @@ class Proposer:
         self._trust.check_vote(window, monotonic_s())
 
     async def advance(
-        self, window: int, arrived: Sequence[Filed] = (), stands: Callable[[], Awaitable[bool]] | None = None
+        self,
+        window: int,
+        arrived: Sequence[StoredReport] = (),
+        stands: Callable[[], Awaitable[bool]] | None = None,
     ) -> None:
         """Returns once the window has a newer value, ours or a rival's, or turns out to need none.
 
@@ -76,22 +79,22 @@ class Proposer:
         value = Value(window, last + 1, ids, summary, detail)
         for attempt in range(TRIES):
             self._round += 1
-            outbid = await self._try(value, (self._round, self._boot))
-            if outbid is None:
+            nack = await self._try(value, (self._round, self._boot))
+            if nack is None:
                 return
-            self._round = max(self._round, outbid.promised[0])
+            self._round = max(self._round, nack.promised[0])
             await asyncio.sleep(self._random.uniform(0.2, 1) * BACKOFF_S * 2**attempt)
         raise Unavailable("rival proposers kept outbidding")
 
-    async def _try(self, value: Value, ballot: Ballot) -> Outbid | None:
+    async def _try(self, value: Value, ballot: Ballot) -> Nack | None:
         replies = await self._majority(Prepare(value.window, value.serial, ballot))
         if isinstance(replies[-1], Promise):
             promises = [reply for reply in replies if isinstance(reply, Promise)]
             value = acceptor.value_to_propose(promises, value)
             replies = await self._majority(Accept(ballot, value))
         match replies[-1]:
-            case Outbid() as outbid:
-                return outbid
+            case Nack() as nack:
+                return nack
             case Decided(decided):
                 await self._ledger.commit([decided])
             case Done():
@@ -108,6 +111,6 @@ class Proposer:
         therefore finds its own vote again on ours.
         """
         ours = await self._ledger.vote(request)
-        if isinstance(ours, Outbid | Decided) or not self._seat.peers:
+        if isinstance(ours, Nack | Decided) or not self._seat.peers:
             return [ours]
         return [ours, await self._peers.ask_any(request, _settles)]

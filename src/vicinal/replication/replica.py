@@ -10,8 +10,8 @@ from typing import Any
 from vicinal.aio import Background, Batcher, monotonic_s, together, until_tick_s
 from vicinal.core.errors import Unavailable
 from vicinal.replication.clock import AgreedClock
-from vicinal.replication.durable_state import Ledger
-from vicinal.replication.interfaces import Builder, Network, Seat
+from vicinal.replication.durable_state import DurableState
+from vicinal.replication.interfaces import Builder, Network, ReplicaConfig
 from vicinal.replication.messages import (
     Accept,
     AskLate,
@@ -20,23 +20,23 @@ from vicinal.replication.messages import (
     Checked,
     Commit,
     Done,
+    Heartbeat,
     Hello,
     Numbers,
     Prepare,
     Reply,
     Request,
     Share,
-    Standing,
 )
 from vicinal.replication.peers import Peers
 from vicinal.replication.proposer import Proposer
 from vicinal.replication.recovery import anti_entropy
-from vicinal.replication.recovery.voting_floor import Trust
-from vicinal.replication.scheduling.backfill import LateWork
-from vicinal.replication.scheduling.live import Turns
+from vicinal.replication.recovery.voting_floor import VotingFloor
+from vicinal.replication.scheduling.backfill import Backfill
+from vicinal.replication.scheduling.live import LiveScheduler
 from vicinal.replication.scheduling.pace import Pace
 from vicinal.replication.scheduling.watermark import Regulars
-from vicinal.replication.store import FOREVER, Claim, Filed, Store
+from vicinal.replication.store import FOREVER, Claim, Store, StoredReport
 
 HEARTBEAT_S, HEARTBEAT_S_MAX = 0.15, 0.4
 CALM_HEARTBEAT_S = 1.0
@@ -62,7 +62,7 @@ class Replica:
 
     def __init__(
         self,
-        seat: Seat,
+        seat: ReplicaConfig,
         store: Store,
         network: Network,
         builder: Builder,
@@ -75,16 +75,20 @@ class Replica:
         self._clock = clock
         self._builder = builder
         self._background = background = Background()
-        self.ledger = ledger = Ledger(store, builder.committed, lambda w: clock.timeline.void_serials(w))
+        self.ledger = ledger = DurableState(
+            store, builder.committed, lambda w: clock.timeline.void_serials(w)
+        )
         self._retractions = clock.timeline.retractions
         self.peers = peers = Peers(seat, network, background, self._retractions)
         self.pace = Pace(peers)
-        self.trust = trust = Trust(seat, clock, monotonic_s() if booted_s is None else booted_s)
+        self.trust = trust = VotingFloor(seat, clock, monotonic_s() if booted_s is None else booted_s)
         self.proposer = proposer = Proposer(seat, ledger, peers, trust, builder, background, random)
-        self.turns = turns = Turns(seat, clock, ledger, peers, proposer, background, self.able, self._drained)
-        self.repair = anti_entropy.Repair(seat, ledger, peers, trust, turns.give_way)
-        self._late = LateWork(seat, clock, ledger, peers, trust, proposer, turns, self.able)
-        self._intake: Batcher[tuple[Filed, str]] = Batcher(background, self._replicate, self._linger_s)
+        self.turns = turns = LiveScheduler(
+            seat, clock, ledger, peers, proposer, background, self.able, self._drained
+        )
+        self.repair = anti_entropy.AntiEntropy(seat, ledger, peers, trust, turns.give_way)
+        self._late = Backfill(seat, clock, ledger, peers, trust, proposer, turns, self.able)
+        self._intake: Batcher[tuple[StoredReport, str]] = Batcher(background, self._replicate, self._linger_s)
         self._regulars = Regulars()
         self._unsynced = 0
         self._found: tuple[int, float] | None = None
@@ -154,7 +158,7 @@ class Replica:
         full = self.ledger.waiting_reports >= WAITING_REPORTS_MAX // intake.cells
         return float(intake.cells) if full else min(intake.cells, RUSH_PAUSE_S) * self.turns.rush()
 
-    def take(self, reports: Sequence[tuple[Filed, str]]) -> asyncio.Task[None]:
+    def take(self, reports: Sequence[tuple[StoredReport, str]]) -> asyncio.Task[None]:
         """Takes reports, each with its gateway. Await the `outcome` of the task, which others share.
 
         It ends once a majority has them on disk. That holds for a repeated report too.
@@ -221,9 +225,9 @@ class Replica:
         ]
         return [self.ledger.write_failure, self.pace.problem(), *self.peers.problems(), *disputes]
 
-    def _standing(self, hello: Hello) -> Standing:
+    def _standing(self, hello: Hello) -> Heartbeat:
         clock, at_s, pace_s = self._clock, monotonic_s(), self.pace.measure()
-        return Standing(
+        return Heartbeat(
             wall_s=clock.wall_s(),
             newest_window=max([self.ledger.newest_window, *self.ledger.votes]),
             trusted_from=self.trust.first,
@@ -252,7 +256,7 @@ class Replica:
         await self.seat.intake.drained()
         await self._intake.flush()
 
-    async def _replicate(self, reports: list[tuple[Filed, str]]) -> None:
+    async def _replicate(self, reports: list[tuple[StoredReport, str]]) -> None:
         """Our copy first. A peer that confirms, loses its disk and catches up then finds it again here."""
         share = Share.of(reports, self.seat.node)
         await self._store(share)

@@ -17,7 +17,7 @@ Ballot = tuple[int, str]
 NO_BALLOT: Ballot = (0, "")
 
 
-class Filed(msgspec.Struct, array_like=True, frozen=True):
+class StoredReport(msgspec.Struct, array_like=True, frozen=True):
     """A report that waits for a block to absorb it. The protocol never looks inside `body`."""
 
     window: int
@@ -25,7 +25,7 @@ class Filed(msgspec.Struct, array_like=True, frozen=True):
     body: bytes
 
     @classmethod
-    def of(cls, window: int, body: bytes) -> "Filed":
+    def of(cls, window: int, body: bytes) -> "StoredReport":
         return cls(window, hashlib.blake2b(body, digest_size=ID_BYTES).digest(), body)
 
 
@@ -88,10 +88,10 @@ class Store(Protocol):
     lost: dict[int, int]
     """The serial that each window had before damage lowered it. It leaves once it has that serial again."""
 
-    async def add_reports(self, reports: Sequence[Filed]) -> None:
+    async def add_reports(self, reports: Sequence[StoredReport]) -> None:
         """Repeats are ignored."""
 
-    async def reports(self, window: int) -> list[Filed]: ...
+    async def reports(self, window: int) -> list[StoredReport]: ...
 
     async def drop_reports(self, window: int, ids: Iterable[bytes]) -> None:
         """Need not be synced."""

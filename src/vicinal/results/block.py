@@ -6,7 +6,7 @@ from enum import IntEnum, StrEnum
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.estimates import Evidence, Hole, Observations
+from vicinal.core.estimates import DistrictError, Evidence, Observations
 
 
 class View(StrEnum):
@@ -182,14 +182,14 @@ class Overlay:
 class Block:
     summary: Summary
     sensors: SensorRows
-    holes: list[Hole]
+    holes: list[DistrictError]
     evidence: list[Evidence]
     imputed_variance: Floats
     """For each pair of district row and gateway: what its part-filled sensors add to the sum's variance."""
     outside: Observations
     """Those sensors of the cell's own gateways that other cells own. Evidence that outlives the reports."""
     overlays: dict[View, Overlay] = field(default_factory=dict)
-    screened_holes: list[Hole] = field(default_factory=list)
+    screened_holes: list[DistrictError] = field(default_factory=list)
     """The screened view's holes, of the district rows that have a suspect reading."""
     standing: Standing = NO_STANDING
 

@@ -15,7 +15,7 @@ import zstandard
 
 from vicinal.core.arrays import Ints
 from vicinal.core.errors import Damaged, VicinalError
-from vicinal.core.estimates import Evidence, Hole, Observations, Reason
+from vicinal.core.estimates import DistrictError, Evidence, Observations, Reason
 from vicinal.results.block import (
     NO_STANDING,
     NO_SUSPECTS,
@@ -254,7 +254,7 @@ def _unpack_lists(stored: _Lists) -> list[Ints]:
     return [joined[start:end] for start, end in zip([0, *ends], ends, strict=False)]
 
 
-def _unpack_holes(stored: _Detail) -> list[Hole]:
+def _unpack_holes(stored: _Detail) -> list[DistrictError]:
     triangles, at, holes = unpack(stored.covariances), 0, []
     for hole in stored.holes + stored.screened_holes:
         size = len(hole.gateways)
@@ -263,7 +263,7 @@ def _unpack_holes(stored: _Detail) -> list[Hole]:
         lower, covariance = np.tri(size, dtype=bool), np.empty((size, size), triangles.dtype)
         covariance[lower] = covariance.T[lower] = triangle
         gateways = np.array(hole.gateways, np.int32)
-        holes.append(Hole(hole.total, gateways, covariance, hole.shape, hole.reason, hole.leq))
+        holes.append(DistrictError(hole.total, gateways, covariance, hole.shape, hole.reason, hole.leq))
     return holes
 
 

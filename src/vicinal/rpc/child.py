@@ -14,14 +14,14 @@ from typing import Any
 import uvloop
 
 from vicinal.core.errors import VicinalError
-from vicinal.rpc.connection import Channel
+from vicinal.rpc.connection import RpcConnection
 
 log = logging.getLogger(__name__)
 
 
 @asynccontextmanager
 async def child(
-    module: str, arguments: list[str], channel: Channel, niceness: int = 0
+    module: str, arguments: list[str], channel: RpcConnection, niceness: int = 0
 ) -> AsyncIterator[None]:
     """Runs `python -m module arguments`, connected to `channel`, and ends it on the way out."""
     ours, theirs = socket.socketpair()
@@ -50,7 +50,7 @@ def run_child(main: Callable[..., Coroutine[Any, Any, None]]) -> None:
         sys.exit(2)
 
 
-async def join_parent(link: socket.socket, channel: Channel) -> None:
+async def join_parent(link: socket.socket, channel: RpcConnection) -> None:
     """Never returns. A child keeps nothing that needs saving, so it goes as soon as its parent does."""
     await asyncio.get_running_loop().create_unix_connection(lambda: channel, sock=link)
     await channel.closed.wait()

@@ -34,7 +34,7 @@ class _Kind(IntEnum):
     CANCEL = 4
 
 
-class Channel(asyncio.Protocol):
+class RpcConnection(asyncio.Protocol):
     """Either end may call. `incoming` decodes what the other end sends: its calls and its replies."""
 
     def __init__(

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 import msgspec
 
-from vicinal.replication.store import Filed, Vote
+from vicinal.replication.store import StoredReport, Vote
 from vicinal.storage.database import ROWS_PER_STATEMENT, Database, Row, explained, insert
 
 FREE_PAGES_KEPT = 4096
@@ -20,7 +20,7 @@ _VOTE = msgspec.msgpack.Decoder(Vote)
 
 @dataclass(frozen=True)
 class AddReports:
-    reports: Sequence[Filed]
+    reports: Sequence[StoredReport]
 
 
 @dataclass(frozen=True)
@@ -80,14 +80,14 @@ def _drop_reports(connection: sqlite3.Connection, window: int, ids: list[bytes])
     return dropped
 
 
-def reports(hot: Database, window: int) -> list[Filed]:
+def reports(hot: Database, window: int) -> list[StoredReport]:
     """As a single row of text: a thread must win back the GIL for each row, which a busy loop makes slow."""
     query = "SELECT group_concat(printf('%d %s %s', crc, hex(id), hex(body))) FROM reports WHERE window = ?"
     with explained(hot.file.path):
         text = hot.connection.execute(query, (window,)).fetchall()[0][0]
     rows = (row.split(b" ") for row in text.split(b",")) if text else ()
     return [
-        Filed(*hot.checked("reports", (int(crc), window, unhexlify(id_), unhexlify(body))))
+        StoredReport(*hot.checked("reports", (int(crc), window, unhexlify(id_), unhexlify(body))))
         for crc, id_, body in rows
     ]
 

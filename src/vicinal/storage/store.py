@@ -18,7 +18,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from vicinal.core.errors import Damaged, Unavailable, VicinalError
-from vicinal.replication.store import SPAN, Filed, Mended, Value, Vote
+from vicinal.replication.store import SPAN, Mended, StoredReport, Value, Vote
 from vicinal.storage import damage, history, hot, space
 from vicinal.storage.database import Database, FileDamaged
 from vicinal.storage.disk import Disk
@@ -96,10 +96,10 @@ class SqliteStore:
         troubles = (self._refusal, space.warning(self.files.folder))
         return [*damage.problems(self.files.folder), *filter(None, troubles)]
 
-    async def add_reports(self, reports: Sequence[Filed]) -> None:
+    async def add_reports(self, reports: Sequence[StoredReport]) -> None:
         await self._write(hot.AddReports(list(reports)))
 
-    async def reports(self, window: int) -> list[Filed]:
+    async def reports(self, window: int) -> list[StoredReport]:
         return await self._read(self._hot_thread, lambda: hot.reports(self._hot_reader(), window))
 
     async def drop_reports(self, window: int, ids: Iterable[bytes]) -> None:

@@ -10,12 +10,12 @@ import numpy as np
 from vicinal.core.arrays import Floats, Ints
 from vicinal.core.city import City
 from vicinal.core.kinds import Kind, Kinds
+from vicinal.core.timing import DAY_S
 from vicinal.synth.noise import Hashes, key_of, lattice, normal, smooth_step, stir, uniform, wander
 from vicinal.synth.patterns import Air, Eddy, Points, bursts, eddies, puffs
 from vicinal.synth.streets import main_road_distance_m, to_metres
 from vicinal.synth.weather import Fault, Front, Release, Spell
 
-DAY_S = 86_400
 KNOT_S = 5  # the air is evaluated this often, and interpolated between
 BLOCK_READINGS = 100_000
 

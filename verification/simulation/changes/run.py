@@ -21,7 +21,7 @@ from vicinal.admin.changes import Request, work_out
 from vicinal.aio import Background, monotonic_s, outcome
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.node.messages.cluster import Propose
-from vicinal.replication.store import Filed
+from vicinal.replication.store import StoredReport
 from vicinal.site.auth.ca import Authority
 from vicinal.site.plan import Configuration, Contents, pack_plan, write_packed_plan
 from vicinal.site.site import Site, create_site
@@ -162,7 +162,7 @@ async def _gateway(world, name):
         await asyncio.sleep(TIMING.close_s(window) - true_s() + 0.001)
         roster = max(number for number, first in known.rosters.items() if first <= window)
         world.tasks.spawn(
-            _deliver(world, name, known, Filed.of(window, f"{roster} {name} {window}".encode()))
+            _deliver(world, name, known, StoredReport.of(window, f"{roster} {name} {window}".encode()))
         )
 
 

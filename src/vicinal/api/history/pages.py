@@ -11,9 +11,10 @@ from vicinal.api.node import ReadNode
 from vicinal.api.query.coordinator import gather
 from vicinal.api.query.requests import Series, Spans
 from vicinal.api.rollups import periods
-from vicinal.api.rollups.periods import DAY_S, HOUR_S, Period, Subject
+from vicinal.api.rollups.periods import HOUR_S, Period, Subject
 from vicinal.api.rows import joined
 from vicinal.core.errors import Unavailable
+from vicinal.core.timing import DAY_S
 from vicinal.replication.store import SPAN
 from vicinal.results.selection import Selection
 from vicinal.schema.errors import Overloaded

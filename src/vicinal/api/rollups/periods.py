@@ -20,13 +20,12 @@ from vicinal.api.workers import WORKERS
 from vicinal.core.arrays import Ints
 from vicinal.core.errors import Unavailable
 from vicinal.core.kinds import CHANNELS
-from vicinal.core.timing import Timing
+from vicinal.core.timing import DAY_S, Timing
 from vicinal.results.rollup import Rolled, Tally
 from vicinal.results.selection import Selection
 from vicinal.results.table import STATUSES, Values
 
 HOUR_S = 3600
-DAY_S = 86_400
 COLLECTS_MAX = 4
 
 Period = tuple[int, int]

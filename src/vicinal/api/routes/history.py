@@ -13,10 +13,11 @@ from vicinal.api.http.routing import ARROW, CSV, JSON, Param, Route, choice
 from vicinal.api.http.streaming import content_type, send, write
 from vicinal.api.node import ReadNode
 from vicinal.api.query.catalog import Catalog
-from vicinal.api.rollups.periods import DAY_S, HOUR_S
+from vicinal.api.rollups.periods import HOUR_S
 from vicinal.api.routes.excerpts import FORMS, assemble, format_param
 from vicinal.api.rows import Results
 from vicinal.core.errors import InputError, Unavailable
+from vicinal.core.timing import DAY_S
 from vicinal.results.block import View
 from vicinal.schema.arrow import arrow_fragment, table_of_json
 from vicinal.schema.csv import csv_rows

@@ -24,7 +24,7 @@ IDLE_MAX = 2
 REQUEST_S_MAX = 10.0
 CONNECT_S_MAX = 5.0
 HANDSHAKE_S_MAX = 20.0
-TURN_S = 0.1
+QUEUE_WAIT_S = 0.1
 """When another request takes the new connection, wait this long for it before opening one more."""
 ANSWER_BYTES_MAX = 1 << 19
 
@@ -122,7 +122,7 @@ class Link:
             if dial.done() and not dial.cancelled() and dial.result():
                 raise self._unavailable(replica, dial.result())
             if not self._has_idle(replica):
-                await asyncio.sleep(TURN_S)
+                await asyncio.sleep(QUEUE_WAIT_S)
 
     async def post(self, replica: int, batch: Batch) -> Receipt:
         """Raises `Unavailable` unless the replica answers with a receipt for this batch."""

@@ -18,7 +18,7 @@ from vicinal.gateway.imputation.refit import Trainer
 _encode = msgspec.msgpack.Encoder().encode
 
 
-class Closer:
+class Aggregator:
     """Give it a gateway's windows in order. An old one may be given again, with more readings."""
 
     def __init__(self, roster: Roster, timing: Timing, kind_table: Kinds, site: str = "") -> None:

@@ -7,7 +7,7 @@ from vicinal.core.roster import Roster
 from vicinal.gateway.clock import Clock
 from vicinal.gateway.notices import Tally
 from vicinal.gateway.spool.spool import Entry, Spool
-from vicinal.gateway.windowing.aggregate import Closer
+from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.gateway.windowing.buffer import ReadingBuffer
 from vicinal.gateway.windowing.sheet import UNDATED, Sheet, complete_rows
 from vicinal.site.gateway_file import GatewayFile
@@ -29,7 +29,7 @@ class OpenWindows:
         self.roster, self.kind_table, self.digest = roster, file.kind_table, roster.digest()
         self.buffer = ReadingBuffer(roster, file.timing, self.kind_table, self._recall, tally)
         self.shape = len(roster.sensors), file.timing.readings
-        self._closer = Closer(roster, file.timing, self.kind_table, file.site)
+        self._closer = Aggregator(roster, file.timing, self.kind_table, file.site)
         self._timing, self._spool, self._clock, self._tally, self._made = (
             file.timing,
             spool,

@@ -117,7 +117,7 @@ class ConfigState:
         return Done()
 
     def admit(self, window: int) -> None:
-        """`Seat.admit`"""
+        """`ReplicaConfig.admit`"""
         self._check_informed()
         if window >= self._succession.notes.fence:
             raise Unavailable(f"{self._name} waits for a change of plan to be decided")

@@ -13,7 +13,7 @@ from vicinal.node.cell import HeldCell
 from vicinal.node.ingest.halo import HaloTable
 from vicinal.node.rpc.peers import SITE, Forward, Halo, Mesh
 from vicinal.replication.messages import Share
-from vicinal.replication.store import Filed
+from vicinal.replication.store import StoredReport
 from vicinal.site.plan import Configuration
 from vicinal.site.site import Site
 
@@ -37,8 +37,8 @@ class Forwarder:
         self._cells = cells
         self._mesh = mesh
         self._background = background
-        self._forwards: dict[str, Batcher[tuple[Filed, str]]] = {}
-        self._halos: dict[str, Batcher[tuple[Filed, str]]] = {}
+        self._forwards: dict[str, Batcher[tuple[StoredReport, str]]] = {}
+        self._halos: dict[str, Batcher[tuple[StoredReport, str]]] = {}
         self._tables: dict[tuple[int, bool], HaloTable] = {}
         self._current: tuple[tuple[int, int], list[HaloTable]] = ((-1, -1), [])
         self._ranks = self._table(site.newest).rank
@@ -63,7 +63,7 @@ class Forwarder:
     def backlog_pause_s(self, cell: str) -> float:
         return self._cells[cell].awake().backlog_pause_s() if cell in self._cells else 0.0
 
-    def store(self, cell: str, reports: list[tuple[Filed, str]]) -> asyncio.Task[None]:
+    def store(self, cell: str, reports: list[tuple[StoredReport, str]]) -> asyncio.Task[None]:
         """The task, which others share, ends once a majority of the cell's replicas have the reports.
 
         A slow replica leaves that to its peers.
@@ -74,7 +74,7 @@ class Forwarder:
             self._forwards[cell] = Batcher(self._background, partial(self._forward, cell), FORWARD_LINGER_S)
         return self._forwards[cell].add(reports)
 
-    def send_halo(self, report: Filed, gateway: str) -> None:
+    def send_halo(self, report: StoredReport, gateway: str) -> None:
         """For a live report. Best effort: a cell that misses its halo only estimates with less."""
         for table in self._tables_of(report.window):
             for node in table.nodes.get(gateway, ()):
@@ -128,7 +128,7 @@ class Forwarder:
             self._tables[key] = HaloTable(configuration.cells, self.node, begun)
         return self._tables[key]
 
-    async def _forward(self, cell: str, reports: list[tuple[Filed, str]]) -> None:
+    async def _forward(self, cell: str, reports: list[tuple[StoredReport, str]]) -> None:
         """It fails at once for a cell that is cut off, so that the gateway moves on to that cell's nodes."""
         forward = Forward(Share.of(reports))
         nodes = [node for node in self._site.cell(cell).replicas if node != self.node]
@@ -141,7 +141,7 @@ class Forwarder:
             raise Unavailable(f"{self.node} cannot reach any replica of cell {cell}")
         await first_good(self._background, calls, stagger_s=FORWARD_HEDGE_S)
 
-    async def _send_halo(self, node: str, reports: list[tuple[Filed, str]]) -> None:
+    async def _send_halo(self, node: str, reports: list[tuple[StoredReport, str]]) -> None:
         if node == self.node:
             self.hear_halo(Share.of(reports))
         else:

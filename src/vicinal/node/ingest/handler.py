@@ -26,7 +26,7 @@ from vicinal.node.ingest.forwarder import Forwarder
 from vicinal.node.ingest.orders import GatewayOrders
 from vicinal.node.ingest.routing_table import Routes
 from vicinal.replication.clock import AgreedClock
-from vicinal.replication.store import Filed
+from vicinal.replication.store import StoredReport
 from vicinal.schema.upstream import GatewayStatus
 from vicinal.site.auth.tokens import Access
 from vicinal.site.site import Site
@@ -195,7 +195,7 @@ class Ingest:
         if too_old:
             raise InputError(f"late data is accepted for {settings.lateness_days} days, and this is older")
         self._registry.admit(window)
-        report = Filed.of(window, body)
+        report = StoredReport.of(window, body)
         if live:
             forwarder.send_halo(report, gateway)
         return [forwarder.store(cell, [(report, gateway)]) for cell in route.owners]

@@ -5,7 +5,7 @@ from collections.abc import Set
 from vicinal.node.ingest.forwarder import Forwarder
 from vicinal.node.ingest.server import GatewayServer
 from vicinal.node.rpc.peers import Mesh
-from vicinal.replication.interfaces import Intake, Seat
+from vicinal.replication.interfaces import Intake, ReplicaConfig
 from vicinal.replication.messages import Share
 from vicinal.site.plan import Cell
 from vicinal.site.site import Site
@@ -13,7 +13,7 @@ from vicinal.site.site import Site
 
 class CellIntake(Intake):
     def __init__(
-        self, site: Site, seat: Seat, server: GatewayServer, forwarder: Forwarder, mesh: Mesh
+        self, site: Site, seat: ReplicaConfig, server: GatewayServer, forwarder: Forwarder, mesh: Mesh
     ) -> None:
         self._site, self._seat = site, seat
         self._server, self._forwarder, self._mesh = server, forwarder, mesh

@@ -21,7 +21,7 @@ from vicinal.node.ingest.server import GatewayServer
 from vicinal.node.messages.cluster import AskNews, Grants, Propose, Release, SiteRequest, Stranger
 from vicinal.node.rpc.peers import REQUESTS, ToCell
 from vicinal.replication.messages import Done
-from vicinal.rpc.connection import Channel, Handler
+from vicinal.rpc.connection import Handler, RpcConnection
 from vicinal.site.auth import tls
 from vicinal.site.auth.tokens import Access
 from vicinal.site.site import Site
@@ -58,8 +58,8 @@ class Link:
         self._registry = registry
         self._on_peer_request = on_peer_request
         self._shaking: dict[asyncio.Task[None], None] = {}
-        self._peers: dict[str, list[Channel]] = {}
-        self._strangers: dict[str, Channel] = {}
+        self._peers: dict[str, list[RpcConnection]] = {}
+        self._strangers: dict[str, RpcConnection] = {}
         """By serial number, so that a revoked certificate cannot hang up on its successor."""
 
     def listen(self, site: Site, name: str, host: str) -> GatewayServer:
@@ -95,18 +95,21 @@ class Link:
 
     def protocol_for(self, certificate: dict[str, Any]) -> asyncio.Protocol:
         if tls.peer_name(certificate) == tls.OPERATOR:
-            return Channel(tls.OPERATOR, _ORDERS, self._from_operator)
+            return RpcConnection(tls.OPERATOR, _ORDERS, self._from_operator)
         peer = self._access.peer(certificate)
         if peer is None:
             serial, handler = certificate["serialNumber"], partial(self._from_stranger, certificate)
             if serial in self._strangers:
                 self._strangers[serial].close()
-            self._strangers[serial] = Channel("a stranger", REQUESTS, handler, STRANGER_BYTES_MAX)
+            self._strangers[serial] = RpcConnection("a stranger", REQUESTS, handler, STRANGER_BYTES_MAX)
             return self._strangers[serial]
         others = [channel for channel in self._peers.get(peer, ()) if not channel.closed.is_set()]
         if len(others) >= CONNECTIONS_MAX:
             min(others, key=lambda channel: channel.heard_s).close()
-        self._peers[peer] = [*others, Channel(peer, REQUESTS, partial(self._from_peer, peer, certificate))]
+        self._peers[peer] = [
+            *others,
+            RpcConnection(peer, REQUESTS, partial(self._from_peer, peer, certificate)),
+        ]
         return self._peers[peer][-1]
 
     async def _from_peer(self, peer: str, certificate: dict[str, Any] | None, routed: ToCell) -> object:

@@ -14,7 +14,7 @@ from vicinal.node.messages.cluster import SiteReply, SiteRequest
 from vicinal.node.messages.reader import PeerReply, PeerRequest
 from vicinal.node.messages.worker import Fit
 from vicinal.replication.messages import Message, Reply, Request, Share
-from vicinal.rpc.connection import Channel
+from vicinal.rpc.connection import RpcConnection
 from vicinal.site.auth import tls
 from vicinal.site.auth.tokens import Access
 from vicinal.site.settings import Node
@@ -95,9 +95,9 @@ class Mesh:
         self._access = access
         self._background = background
         self._context = tls.peer_context(site, node)
-        self._channels: dict[str, Channel] = {}
+        self._channels: dict[str, RpcConnection] = {}
         self._certificates: dict[str, dict[str, Any]] = {}
-        self._dialling: dict[str, asyncio.Task[Channel]] = {}
+        self._dialling: dict[str, asyncio.Task[RpcConnection]] = {}
         self.callers: dict[str, Node] = {}
         """The addresses that peers have given, for those that the site's files lack."""
         self.edit_in_use: Callable[[], int] = lambda: 0
@@ -151,15 +151,15 @@ class Mesh:
         for channel in self._channels.values():
             channel.close()
 
-    async def _connect(self, peer: str, node: Node) -> tuple[asyncio.Transport, Channel]:
+    async def _connect(self, peer: str, node: Node) -> tuple[asyncio.Transport, RpcConnection]:
         """A node that gateways crowd drops most first packets, and TCP would try again only after seconds."""
-        made: list[tuple[asyncio.Transport, Channel]] = []
+        made: list[tuple[asyncio.Transport, RpcConnection]] = []
 
         async def attempt() -> OSError | None:
             try:
                 made.append(
                     await asyncio.get_running_loop().create_connection(
-                        lambda: Channel(peer, _REPLIES),
+                        lambda: RpcConnection(peer, _REPLIES),
                         node.host,
                         node.link_port,
                         ssl=self._context,
@@ -182,7 +182,7 @@ class Mesh:
             plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(UNACKNOWLEDGED_S * 1000))
         return made[0]
 
-    async def _dial(self, peer: str) -> Channel:
+    async def _dial(self, peer: str) -> RpcConnection:
         listed = any(node.name == peer for node in self._site.settings.nodes)
         node = self.callers[peer] if peer in self.callers and not listed else self._site.node(peer)
         stranger = False

@@ -19,7 +19,7 @@ from vicinal.publisher.publisher import Publisher
 from vicinal.replication.messages import Done
 from vicinal.results import codec
 from vicinal.rpc.child import join_parent, run_child
-from vicinal.rpc.connection import Channel
+from vicinal.rpc.connection import RpcConnection
 from vicinal.site.rosters import Rosters
 from vicinal.site.site import Site
 from vicinal.storage import checkpoint
@@ -164,7 +164,7 @@ async def main(link: socket.socket, site_path: str, node: str, data_dir: str) ->
     start_logging(f"{node} worker")
     cells = Cells(Site.open(site_path, Path(data_dir)), Path(data_dir))
     gc.freeze()
-    await join_parent(link, Channel(node, msgspec.msgpack.Decoder(jobs.ForCell), cells.handle))
+    await join_parent(link, RpcConnection(node, msgspec.msgpack.Decoder(jobs.ForCell), cells.handle))
 
 
 if __name__ == "__main__":

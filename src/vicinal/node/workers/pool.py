@@ -21,9 +21,9 @@ import msgspec
 from vicinal.aio import Background, monotonic_s
 from vicinal.core.errors import Unavailable
 from vicinal.node.messages import worker as jobs
-from vicinal.replication.interfaces import Seat
+from vicinal.replication.interfaces import ReplicaConfig
 from vicinal.rpc.child import child
-from vicinal.rpc.connection import Channel
+from vicinal.rpc.connection import RpcConnection
 
 log = logging.getLogger(__name__)
 WORKER = "vicinal.node.workers.main"
@@ -116,15 +116,15 @@ class Worker:
 
     def __init__(self, arguments: list[str], calm_s: Callable[[], float]) -> None:
         self.queue = JobQueue(calm_s)
-        self.seats: list[Seat] = []
+        self.seats: list[ReplicaConfig] = []
         self.loading: dict[str, int] = {}
         """The cells whose models it is loading, each with its first window."""
         self._arguments = arguments
-        self._channel: Channel | None = None
+        self._channel: RpcConnection | None = None
 
     async def run(self) -> None:
         while True:
-            channel = Channel("the publishing worker", _ANSWERS)
+            channel = RpcConnection("the publishing worker", _ANSWERS)
             try:
                 async with child(WORKER, self._arguments, channel, NICENESS):
                     self._channel = channel
@@ -134,14 +134,14 @@ class Worker:
                 log.error("cannot start a publishing worker: %s", error)
             await asyncio.sleep(RESTART_S)
 
-    async def connection(self) -> Channel:
+    async def connection(self) -> RpcConnection:
         """To the process, once there is one. What a cell has loaded is gone when it closes."""
         while self._channel is None or self._channel.closed.is_set():
             await asyncio.sleep(POLL_S)
         return self._channel
 
 
-async def call(channel: Channel, cell: str, job: jobs.Job) -> Any:
+async def call(channel: RpcConnection, cell: str, job: jobs.Job) -> Any:
     """Call it during a turn. A worker that does not answer in time is ended."""
     sent_s = monotonic_s()
     try:
@@ -172,7 +172,7 @@ class Pool:
         return sorted(seat.cell for worker in self._workers for seat in worker.seats)
 
     @contextmanager
-    def place(self, seat: Seat) -> Iterator[Worker]:
+    def place(self, seat: ReplicaConfig) -> Iterator[Worker]:
         """Spreads first turns evenly over the workers, and those that each peer's death would bring."""
 
         def load(worker: Worker) -> tuple[int, int, int]:
@@ -192,7 +192,7 @@ class Pool:
             worker.seats.remove(seat)
 
 
-def _ahead(seat: Seat) -> tuple[str, ...]:
+def _ahead(seat: ReplicaConfig) -> tuple[str, ...]:
     return seat.replicas[: seat.replicas.index(seat.node)]
 
 

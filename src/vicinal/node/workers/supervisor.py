@@ -15,7 +15,7 @@ from vicinal.node.workers import pool
 from vicinal.node.workers.pool import Pool, Urgency, Worker
 from vicinal.replication.replica import Replica
 from vicinal.replication.store import SPAN, Value
-from vicinal.rpc.connection import Channel
+from vicinal.rpc.connection import RpcConnection
 
 log = logging.getLogger(__name__)
 MODEL_S = 3.0
@@ -53,7 +53,7 @@ class WorkerBuilder:
         self._on_commit = on_commit
         self._replica: Replica
         self._worker: Worker
-        self._channel: Channel | None = None
+        self._channel: RpcConnection | None = None
         self._warm = asyncio.Event()
         self._unseen: set[int] = set()
         self._fresh = Signal()
@@ -165,7 +165,7 @@ class WorkerBuilder:
         async with self._worker.queue.turn(urgency, type(job)):
             return await self._call(job)
 
-    async def _hold(self, channel: Channel, beside: Callable[[], Coroutine[Any, Any, None]]) -> None:
+    async def _hold(self, channel: RpcConnection, beside: Callable[[], Coroutine[Any, Any, None]]) -> None:
         self._unseen.clear()
         async with self._loading_turn(jobs.Open):
             opened: jobs.Opened = await self._call(jobs.Open(), channel)
@@ -251,7 +251,7 @@ class WorkerBuilder:
     def _halo_of(self, window: int) -> list[bytes]:
         return list(self._halo.get(window, {}).values())
 
-    async def _call(self, job: jobs.Job, channel: Channel | None = None) -> Any:
+    async def _call(self, job: jobs.Job, channel: RpcConnection | None = None) -> Any:
         """Call it during a turn. Damage that the worker meets is repaired."""
         if (channel := channel or self._channel) is None:
             raise Unavailable("the publishing worker is starting")

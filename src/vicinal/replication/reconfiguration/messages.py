@@ -47,7 +47,7 @@ class Fenced(Message, frozen=True, tag="Sealed"):
 
 
 class Poll(Message, frozen=True, tag="Poll"):
-    """Paxos's prepare, or with a `choice` its accept. Answered by `Promise`, `Done` or `Outbid`."""
+    """Paxos's prepare, or with a `choice` its accept. Answered by `Promise`, `Done` or `Nack`."""
 
     turn: Turn
     ballot: Ballot

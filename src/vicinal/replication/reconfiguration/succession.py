@@ -23,7 +23,7 @@ from msgspec.structs import replace
 from vicinal.aio import Background, Signal, first_good, monotonic_s, outcome, until_tick_s
 from vicinal.core.errors import Unavailable
 from vicinal.replication import acceptor
-from vicinal.replication.messages import Done, Outbid, Promise
+from vicinal.replication.messages import Done, Nack, Promise
 from vicinal.replication.reconfiguration.messages import (
     NO_VOTE,
     AskNotes,
@@ -48,7 +48,7 @@ RETRY_S = 0.25
 PATIENCE_S = 4.0
 PATIENCE_S_MAX = 30.0
 """A fence is taken to be abandoned halfway to its window, within these limits."""
-TURN_S = 2.0
+FAILOVER_DELAY_S = 2.0
 """Each registrar waits this much longer than the one before."""
 
 
@@ -117,7 +117,7 @@ class Reconfiguration:
         """Whether it has heard every node that shares a cell with it, so that no lost fence is still lost."""
         return all(self._heard.issuperset(cell) for cell in self._host.quorums() if self._name in cell)
 
-    async def handle(self, request: Request) -> Reply | Promise | Outbid | Done:
+    async def handle(self, request: Request) -> Reply | Promise | Nack | Done:
         match request:
             case AskNotes(with_vote):
                 vote = self.notes.vote if with_vote else NO_VOTE
@@ -185,7 +185,7 @@ class Reconfiguration:
             turn, due_s = self._abandoned or ((0, 0), 0.0)
             if turn != self.notes.turn or self._name not in self.registrars or self._proposing.locked():
                 continue
-            if monotonic_s() > due_s + TURN_S * self.registrars.index(self._name):
+            if monotonic_s() > due_s + FAILOVER_DELAY_S * self.registrars.index(self._name):
                 self._abandoned = (turn, monotonic_s() + PATIENCE_S)
                 with suppress(Unavailable):
                     async with self._proposing:
@@ -240,23 +240,23 @@ class Reconfiguration:
         """Our vote is on disk before a peer hears of it, as in a cell's `Proposer`."""
         peers = [peer for peer in self.registrars if peer != self._name]
         replies: list[Any] = [await self._vote(poll)]
-        if peers and not isinstance(replies[0], Outbid):
+        if peers and not isinstance(replies[0], Nack):
             timeout_s = TRANSFER_S if poll.choice else ASK_S
             calls = [partial(self._call, peer, poll, timeout_s) for peer in peers]
-            replies.append(await first_good(self._background, calls, lambda r: not isinstance(r, Outbid)))
-        if isinstance(replies[-1], Outbid):
+            replies.append(await first_good(self._background, calls, lambda r: not isinstance(r, Nack)))
+        if isinstance(replies[-1], Nack):
             self._round = max(self._round, replies[-1].promised[0])
             raise Unavailable("another change is being decided")
         return replies
 
-    async def _vote(self, poll: Poll) -> Promise | Done | Outbid:
+    async def _vote(self, poll: Poll) -> Promise | Done | Nack:
         async with self._writing:
             self._check_turn(poll.turn)
             if self._name not in self.registrars:
                 raise Unavailable(f"{self._name} does not decide changes")
             if unheard := self.unheard():
                 raise Unavailable(f"{self._name} has not heard {' or '.join(unheard)} since it started")
-            reply: Promise | Done | Outbid
+            reply: Promise | Done | Nack
             if poll.choice is None:
                 vote, reply = acceptor.on_prepare(self.notes.vote, poll.ballot)
             else:

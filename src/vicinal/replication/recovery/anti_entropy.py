@@ -7,8 +7,8 @@ from contextlib import suppress
 
 from vicinal.aio import Signal, monotonic_s, until_tick_s
 from vicinal.core.errors import Unavailable
-from vicinal.replication.durable_state import Ledger
-from vicinal.replication.interfaces import Seat
+from vicinal.replication.durable_state import DurableState
+from vicinal.replication.interfaces import ReplicaConfig
 from vicinal.replication.messages import (
     AskChecksums,
     AskOpen,
@@ -22,7 +22,7 @@ from vicinal.replication.messages import (
     Values,
 )
 from vicinal.replication.peers import Peers
-from vicinal.replication.recovery.voting_floor import Trust
+from vicinal.replication.recovery.voting_floor import VotingFloor
 from vicinal.replication.store import FOREVER, SPAN
 
 log = logging.getLogger(__name__)
@@ -34,9 +34,14 @@ SWEEP_S = 5.0
 RETRY_S = 0.25
 
 
-class Repair:
+class AntiEntropy:
     def __init__(
-        self, seat: Seat, ledger: Ledger, peers: Peers, trust: Trust, give_way: Callable[[], Awaitable[None]]
+        self,
+        seat: ReplicaConfig,
+        ledger: DurableState,
+        peers: Peers,
+        trust: VotingFloor,
+        give_way: Callable[[], Awaitable[None]],
     ) -> None:
         self._seat = seat
         self._ledger = ledger
@@ -187,7 +192,7 @@ def _differs(theirs: tuple[int, int] | None, serial: int, checksum: int) -> bool
 
 
 async def answer(
-    ledger: Ledger, request: AskOpen | AskWindow | AskSpans | AskSerials | AskValues | AskChecksums
+    ledger: DurableState, request: AskOpen | AskWindow | AskSpans | AskSerials | AskValues | AskChecksums
 ) -> Numbers | OpenWindow | Spans | Values:
     """A replica answers these even while it catches up itself, or two restarts would wait for each other."""
     store = ledger.store
@@ -209,7 +214,7 @@ async def answer(
             return await _page(ledger, windows)
 
 
-async def _page(ledger: Ledger, windows: list[int]) -> Values:
+async def _page(ledger: DurableState, windows: list[int]) -> Values:
     values, size = [], 0
     for window in windows:
         value = await ledger.read(ledger.store.value(window))

@@ -7,8 +7,8 @@ that it cannot have voted on: those that had not begun when it booted.
 
 from vicinal.core.errors import Unavailable
 from vicinal.replication.clock import AgreedClock
-from vicinal.replication.interfaces import Seat
-from vicinal.replication.messages import Standing
+from vicinal.replication.interfaces import ReplicaConfig
+from vicinal.replication.messages import Heartbeat
 from vicinal.replication.store import FOREVER, SPAN
 
 EARLY_S = 1.0
@@ -19,8 +19,8 @@ GATEWAY_WAIT_S = 4.0
 """Gateways that are retrying get this long to give their clocks."""
 
 
-class Trust:
-    def __init__(self, seat: Seat, clock: AgreedClock, booted_s: float) -> None:
+class VotingFloor:
+    def __init__(self, seat: ReplicaConfig, clock: AgreedClock, booted_s: float) -> None:
         self._seat = seat
         self._clock = clock
         self._booted_s = booted_s
@@ -34,7 +34,7 @@ class Trust:
     def catch_up(self) -> None:
         self.first = 0
 
-    def hear_peer(self, peer: Standing, asked_s: float, newest_window: int, monotonic_s: float) -> None:
+    def hear_peer(self, peer: Heartbeat, asked_s: float, newest_window: int, monotonic_s: float) -> None:
         """`newest_window` is the newest on either disk, and the peer was asked at `asked_s`.
 
         A time that two nodes once agreed on stands in for the two clocks, of which one may now be ahead.

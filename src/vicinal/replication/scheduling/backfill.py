@@ -9,26 +9,26 @@ from contextlib import suppress
 from vicinal.aio import Background, monotonic_s, until_tick_s
 from vicinal.core.errors import Unavailable
 from vicinal.replication.clock import AgreedClock
-from vicinal.replication.durable_state import Ledger
-from vicinal.replication.interfaces import Seat
+from vicinal.replication.durable_state import DurableState
+from vicinal.replication.interfaces import ReplicaConfig
 from vicinal.replication.messages import AskLate, Numbers
 from vicinal.replication.peers import Peers
 from vicinal.replication.proposer import Proposer
-from vicinal.replication.recovery.voting_floor import Trust
-from vicinal.replication.scheduling.live import Turns
+from vicinal.replication.recovery.voting_floor import VotingFloor
+from vicinal.replication.scheduling.live import LiveScheduler
 from vicinal.replication.store import SPAN
 
 log = logging.getLogger(__name__)
 IDLE_S, POLL_S = 1.0, 0.25
 GATHER_S = 0.3
 """Late reports wait this long for company, so that one revision absorbs many."""
-TURN_S = 2.0
+FAILOVER_DELAY_S = 2.0
 STARVED_S = 60.0
 """Past this, a window waits for a busy peer only if that says it is getting to it."""
 SHIFT_S = 0.6
 REST_S = 0.1
 """A pause after each shift, in which readers can confirm an hour that is being revised."""
-BUSY_S = TURN_S + 2 * SHIFT_S
+BUSY_S = FAILOVER_DELAY_S + 2 * SHIFT_S
 LANES = 4
 """Revisions in progress at once, so that one is built while others are voted on."""
 REDELIVERY_S = 6.0
@@ -37,16 +37,16 @@ GAP_SCAN_S = 3.0
 GAPS_MAX = 500
 
 
-class LateWork:
+class Backfill:
     def __init__(
         self,
-        seat: Seat,
+        seat: ReplicaConfig,
         clock: AgreedClock,
-        ledger: Ledger,
+        ledger: DurableState,
         peers: Peers,
-        trust: Trust,
+        trust: VotingFloor,
         proposer: Proposer,
-        turns: Turns,
+        turns: LiveScheduler,
         able: Callable[[], bool],
     ) -> None:
         self._seat = seat
@@ -118,9 +118,11 @@ class LateWork:
         ahead = self._peers.ahead(self._able())
         behind_busy = any(peer.busy for peer in ahead.values())
         gather_s = GATHER_S * math.sqrt(self._seat.intake.cells)
-        patience_s = (STARVED_S if behind_busy else gather_s) + TURN_S * len(ahead)
+        patience_s = (STARVED_S if behind_busy else gather_s) + FAILOVER_DELAY_S * len(ahead)
         now_s = monotonic_s()
-        self._failed = {window: at_s for window, at_s in self._failed.items() if now_s - at_s < TURN_S}
+        self._failed = {
+            window: at_s for window, at_s in self._failed.items() if now_s - at_s < FAILOVER_DELAY_S
+        }
         redelivered = self._turns.taking_s() > REDELIVERY_S
         since = self._gaps | {window: waiting.since_s for window, waiting in self._ledger.waiting.items()}
         due = [

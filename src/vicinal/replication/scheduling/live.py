@@ -15,17 +15,17 @@ from functools import partial
 from vicinal.aio import Background, monotonic_s, until_tick_s
 from vicinal.core.errors import Unavailable
 from vicinal.replication.clock import AgreedClock
-from vicinal.replication.durable_state import Ledger
-from vicinal.replication.interfaces import Seat
+from vicinal.replication.durable_state import DurableState
+from vicinal.replication.interfaces import ReplicaConfig
 from vicinal.replication.messages import AskMissing, Found, Share
 from vicinal.replication.peers import Peers
 from vicinal.replication.proposer import Proposer
 from vicinal.replication.scheduling.watermark import LIVE_S, Arrivals
-from vicinal.replication.store import Filed
+from vicinal.replication.store import StoredReport
 from vicinal.replication.timeline import STEP_S
 
 log = logging.getLogger(__name__)
-TURN_S = 0.9
+FAILOVER_DELAY_S = 0.9
 """How long each prompt peer ahead of us gets, unless it says that it is seeing to the window."""
 TAKE_OVER_S = 12.0
 """After a close. Past this, nobody waits for a peer's turn."""
@@ -52,14 +52,14 @@ RUSH_BEFORE_S = 0.2
 RUSH_AFTER_S = 3.0
 
 
-class Turns:
+class LiveScheduler:
     """Publishes each window as it closes, unless a peer gets there first."""
 
     def __init__(
         self,
-        seat: Seat,
+        seat: ReplicaConfig,
         clock: AgreedClock,
-        ledger: Ledger,
+        ledger: DurableState,
         peers: Peers,
         proposer: Proposer,
         background: Background,
@@ -76,7 +76,7 @@ class Turns:
         self._drained = drained
         self._cut_short = -1
         """The newest window whose reports could not be waited for."""
-        self._reports: defaultdict[int, dict[str, Filed]] = defaultdict(dict)
+        self._reports: defaultdict[int, dict[str, StoredReport]] = defaultdict(dict)
         """Of recent windows, by gateway. They need not be on disk yet."""
         self._via: defaultdict[tuple[int, str], set[str]] = defaultdict(set)
         """By window and replica: the gateways whose reports it took."""
@@ -92,7 +92,7 @@ class Turns:
         if (now_s := self._clock.now_s(monotonic_s())) is None:
             return False
         first = self._seat.timing.window_at(now_s - LIVE_S)
-        recent: defaultdict[int, dict[str, Filed]] = defaultdict(dict)
+        recent: defaultdict[int, dict[str, StoredReport]] = defaultdict(dict)
         for report, gateway in zip(share.reports, share.gateways, strict=True):
             if report.window >= first:
                 recent[report.window][gateway] = report
@@ -210,7 +210,7 @@ class Turns:
 
     async def _see_to(self, window: int) -> None:
         awaited_s, early = monotonic_s(), True
-        deadline_s = awaited_s + max(LIVE_S - self.age_s(window), TURN_S)
+        deadline_s = awaited_s + max(LIVE_S - self.age_s(window), FAILOVER_DELAY_S)
         while not await self._ledger.serial(window):
             # It may have been begun by a time that was then found wrong.
             if monotonic_s() > deadline_s or self.age_s(window) > LIVE_S + STEP_S:
@@ -218,7 +218,7 @@ class Turns:
             ahead = self._peers.ahead(self._able())
             if self._left_to_a_peer(window):
                 awaited_s = monotonic_s()
-            if monotonic_s() < awaited_s + TURN_S * len(ahead):
+            if monotonic_s() < awaited_s + FAILOVER_DELAY_S * len(ahead):
                 await self._ledger.changed.wait(POLL_S)
                 continue
             try:
