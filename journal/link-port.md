@@ -39,3 +39,23 @@ With each node held to two cores of a larger machine, so that the tunnel ran els
 16,000 handshakes in their first 20 s and settled. Over ten minutes with a node killed, the median wait was 4.3 s and the
 worst 13.4 s, for 34 core-seconds a window. The loop's thread is busy for about 2.5 s after each close, against the 0.7 s
 above, since it also takes the peers' 12,400 reports, and shares the interpreter with the stores' threads. Its profile is flat.
+
+Sampling every 0.25 s showed that all reports arrive in the first 0.25 s, and that the workers stood idle until 1.75 s.
+Four changes followed. Waiting connections are sorted again every 0.15 s, cells with large outages are read first, a
+node with several cells drafts a block only once its queues are empty, and a cold node turns gateways' probes away.
+The first builds then began at about 1.0 s, but both cores are full from there to 4 s, so the median did not improve.
+
+| Run, each of ten minutes with a node killed for two | Median, worst | Core-seconds | Promises |
+|---|---|---|---|
+| Before (`runs/pooled-million.json`) | 4.3 s, 13.4 s | 34 | Kept |
+| After, with a bug (`runs/pooled-million-collapsed.json`) | 4.3 s, 18.7 s | 31 | **Broken**: the 15 s, and late data |
+| After, with only that bug fixed (`runs/pooled-million-last.json`) | 4.5 s, 13.2 s | 30 | Kept |
+
+The bug ranked the cells again whenever reports of two windows alternated, which took a quarter of the loop just when it
+was behind. When a backlog came while a node was down, the run never recovered. So overload can still sustain itself here.
+
+Five million sensors ran on fifteen nodes, each held to two cores of a 4-core machine. Three minutes after the gateways
+started, three of the five groups of nodes published in 3 to 8 s. The other two took 7 to 12 s and were still reconnecting:
+one with its tunnel saturated, and one at the machines' limit of 20,000 open files. Nodes reached 6.5 to 8.2 GB. The run
+was not scored. Three million on fifteen plain 2-core machines, before the pauses for a backlog were shortened, broke the
+checks on late data and on readings that came in time, and one read of history had no rows. That was not run again.

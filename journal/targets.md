@@ -19,7 +19,7 @@ a miss is on record. The methods are in the manual of each release: `git show 08
 | Wait for 40,000 sensors with 2% loss: median and worst | 0.39–0.44 and 0.63–0.70 s | 0.3 and 0.55 s: **missed** |
 | Central CPU for them, with no readers | 1.1–1.2 core-seconds a window, against 1.5–1.7 before this release's work on speed | 0.6: **missed** |
 | Worst wait with a node paused | 0.91 s | 1 s |
-| A million sensors on three 2-core nodes, one killed: median, worst, CPU | 4.3 s, 13.4 s, 34 core-seconds, and only with the network's work on other cores | 2 s, 5 s, 15: **missed** |
+| A million sensors on three 2-core nodes, one killed: median, worst, CPU | 4.5 s, 13.2 s, 30 core-seconds, and only with the network's work on other cores | 2 s, 5 s, 15: **missed** |
 | A day's backlog from 60 gateways | 297–379 s | 600 s |
 | Newest reads at 500 a second: median and p99 | 9 and 20 ms, for 7.0–7.8 core-seconds a window against 5.0 | 10 and 30 ms. No more CPU: **missed** |
 | p99 at 10,000 a second | 31–47 ms | 30 ms: **missed** |
