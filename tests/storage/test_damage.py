@@ -1,6 +1,7 @@
 """Whatever happens to the files, no wrong byte is returned, and the store can be opened and refilled."""
 
 import asyncio
+import pickle
 import random
 import shutil
 import sqlite3
@@ -236,3 +237,11 @@ def test_a_newer_format_is_refused_and_left_alone(tmp_path, monkeypatch):
         assert CellFiles(tmp_path, CELL).hot.path.read_bytes() == before
 
     asyncio.run(scenario())
+
+
+def test_damage_keeps_its_meaning_on_the_way_from_a_read_worker(files):
+    files.history(BASE // SPAN).path.write_bytes(b"")
+    with closing(Archive(files.data_dir, CELL)) as archive, pytest.raises(Damaged) as met:
+        archive.value(VALUES[0].window)
+    received = pickle.loads(pickle.dumps(met.value))
+    assert (type(received), str(received)) == (met.type, str(met.value))

@@ -45,6 +45,10 @@ class FileDamaged(Damaged):
         self.path = path
         self.reason = reason
 
+    def __reduce__(self) -> tuple[type, tuple[Path, str]]:
+        """A read worker sends it to its parent."""
+        return type(self), (self.path, self.reason)
+
 
 class ForeignFile(FileDamaged):
     """It is whole, but belongs elsewhere, so none of its rows may be kept."""
