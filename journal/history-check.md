@@ -278,7 +278,7 @@ The last round was at `86dd51c`: 22 runs of 11 minutes at 800 gateways, with 584
 | 834, 9185, 9187 | A provisional alert vanished, or a warning or alert came after 22 to 25 s | Once a gap is filled, an end is dated back to before steps that were told under the same id. In the two late cases that we read, the receiver still had an earlier warning or alert standing |
 | 9183 | A window took 19.1 s when most gateways' clocks went to 1970 | Not found. 700 gateways then work at once, on the nodes' cores. Seeds 642 and 835 passed with waits of 14.1 s |
 | 9191 | 32,775 sensors were estimated, though their reports were acknowledged 0.5 s after the close | The publishing node had restarted on an old disk 4 s before the close. The earlier fix did not cover this |
-| 832 | Eight reads gave 500 | `FileDamaged` could not be unpickled from a read worker |
+| 832 | Eight reads gave 500 | `FileDamaged` could not be unpickled from a read worker. Fixed afterwards, with a unit test only |
 
 The run on nine machines was repeated with the same faults, and passed. Its worst wait was 5.7 s, and its slowest alert
 12.0 s. Waits were about 5 s under every fault, which misses the targets of 1 to 2 s.

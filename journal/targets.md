@@ -24,7 +24,7 @@ a miss is on record. The methods are in the manual of each release: `git show 08
 | Newest reads at 500 a second: median and p99 | 9 and 20 ms, for 7.0–7.8 core-seconds a window against 5.0 | 10 and 30 ms. No more CPU: **missed** |
 | p99 at 10,000 a second | 31–47 ms | 30 ms: **missed** |
 | Hourly history with no cache | 0.8–2.6 s | 0.3 s: **missed** |
-| Runs of [the history check](history-check.md) that failed | 6 of 20 | 0: **missed** |
+| Runs of [the history check](history-check.md) that failed | 6 of 22 | 0: **missed** |
 
 ## 0.1.0
 
