@@ -6,9 +6,11 @@ a kind's plain average has the kind's code, and its energy average (Leq) has `ch
 
 import math
 import re
+import tomllib
 from collections.abc import Iterator, Mapping
 from enum import IntEnum
 from functools import cached_property, lru_cache
+from pathlib import Path
 from typing import Literal
 
 import msgspec
@@ -170,3 +172,17 @@ def _with_ranges(kinds: Kinds, ranges: Ranges) -> Kinds:
     return kinds.changed(
         {name: KindSettings(range=getattr(ranges, name)) for name in ranges.__struct_fields__}
     )
+
+
+class _KindsFile(msgspec.Struct, forbid_unknown_fields=True):
+    kinds: dict[str, KindSettings]
+
+
+def read_kinds(path: Path) -> dict[str, KindSettings]:
+    """A file of `[kinds.NAME]` tables, as `site.toml` has them."""
+    try:
+        kinds = msgspec.convert(tomllib.loads(path.read_text("utf-8-sig")), _KindsFile).kinds
+        DEFAULT_KINDS.changed(kinds)
+    except (ValueError, msgspec.ValidationError, InputError) as error:
+        raise InputError(f"{path}: {error}") from None
+    return kinds

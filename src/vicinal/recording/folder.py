@@ -4,13 +4,12 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
-import msgspec
 import numpy as np
 
 from vicinal.core.channels import limits_of
 from vicinal.core.city import City
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import DEFAULT_KINDS, Kinds, KindSettings
+from vicinal.core.kinds import DEFAULT_KINDS, Kinds, read_kinds
 from vicinal.core.timing import Timing
 from vicinal.recording.periods import Outage, Phase, read_outages, read_phases
 from vicinal.recording.rows import Rows, read_rows, read_span_s
@@ -23,10 +22,6 @@ __all__ = ["Frame", "Outage", "Phase", "Recording"]
 
 WINDOWS_MAX = 10_000_000
 UNSET_CLOCK_S_MAX, MODERN_S_MIN = 3e7, 1e9  # the years 1970 and 2001
-
-
-class _KindsFile(msgspec.Struct, forbid_unknown_fields=True):
-    kinds: dict[str, KindSettings]
 
 
 @dataclass(frozen=True, eq=False)
@@ -49,7 +44,8 @@ class Recording:
         path = Path(path)
         if not path.is_dir():
             raise InputError(f"{path} is not a folder; a recording holds sensors.csv and readings.parquet")
-        kinds = _read_kinds(path / "kinds.toml")
+        own_kinds = read_kinds(path / "kinds.toml") if (path / "kinds.toml").exists() else {}
+        kinds = DEFAULT_KINDS.changed(own_kinds)
         city = read_sensors(path / "sensors.csv", kinds)
         outages = read_outages(path / "outages.csv", city) if (path / "outages.csv").exists() else []
         phases = read_phases(path / "phases.csv") if (path / "phases.csv").exists() else []
@@ -113,16 +109,6 @@ class Recording:
             "and were not used",
         )
         return [text for count, text in zip((later, conflicting), texts, strict=True) if count]
-
-
-def _read_kinds(path: Path) -> Kinds:
-    if not path.exists():
-        return DEFAULT_KINDS
-    try:
-        tables = msgspec.toml.decode(path.read_text("utf-8-sig"), type=_KindsFile)
-        return DEFAULT_KINDS.changed(tables.kinds)
-    except (msgspec.DecodeError, UnicodeDecodeError, InputError) as error:
-        raise InputError(f"{path}: {error}") from None
 
 
 def _large_table(folder: Path, name: str) -> Path | None:

@@ -134,20 +134,6 @@ def read_settings(site_path: Path) -> Settings:
         raise InputError(f"{path}: {error}") from None
 
 
-class _KindsFile(msgspec.Struct, forbid_unknown_fields=True):
-    kinds: dict[str, KindSettings]
-
-
-def read_kinds(path: Path) -> dict[str, KindSettings]:
-    """A file of `[kinds.NAME]` tables, as `site.toml` has them."""
-    try:
-        kinds = msgspec.convert(tomllib.loads(path.read_text("utf-8-sig")), _KindsFile).kinds
-        DEFAULT_KINDS.changed(kinds)
-    except (ValueError, msgspec.ValidationError, InputError) as error:
-        raise InputError(f"{path}: {error}") from None
-    return kinds
-
-
 def write_settings(site_path: Path, settings: Settings) -> None:
     retention = settings.retention_days
     lines = [

@@ -46,11 +46,10 @@ def command(
     """Write a deployment's settings and credentials."""
     from msgspec.structs import replace
 
-    from vicinal.core.kinds import DEFAULT_KINDS
+    from vicinal.core.kinds import DEFAULT_KINDS, read_kinds
     from vicinal.core.timing import Timing
     from vicinal.site import paths
     from vicinal.site.boundaries import read_districts
-    from vicinal.site.settings import read_kinds
     from vicinal.site.site import create_site
 
     own_kinds = read_kinds(kinds) if kinds else {}
