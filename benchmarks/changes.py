@@ -26,10 +26,11 @@ from vicinal.live.bench import share_cores
 from vicinal.live.harness import LiveCity, prepare, usable_cores
 from vicinal.node.ingest.routing_table import routes_of
 from vicinal.recording.sensors import write_sensors
-from vicinal.site import enrolment
 from vicinal.site.auth.ca import Authority
-from vicinal.site.plan import Configuration, Contents, checked_header, pack_plan, write_packed_plan
-from vicinal.site.site import Site, create_site
+from vicinal.site.plan import Configuration, Contents, checked_header, pack_configuration, write_packed
+from vicinal.site.provisioning import enrolment
+from vicinal.site.provisioning.create import create_site
+from vicinal.site.site import Site
 from vicinal.synth import make_city
 
 
@@ -93,10 +94,12 @@ def size(root, gateways):
     site = create_site(root / "site", city, [f"c{at}.invalid:8400" for at in range(16)])
     request = Request(lambda _: Contents(city.take(np.arange(100, len(city)))))
     change = timed("compare", work_out, site, request, site.shared, site.shared)
-    packed = timed("pack", pack_plan, change.header(site, 9), change.contents, Authority.load(site.path).sign)
+    packed = timed(
+        "pack", pack_configuration, change.header(site, 9), change.contents, Authority.load(site.path).sign
+    )
     timed("check", checked_header, packed, site.plans[0], site.path)
     print(f"{len(city):,} sensors in {len(packed) / 1e6:.1f} MB")
-    site.extend([Configuration.read(timed("store", write_packed_plan, site.path, packed), site.newest)])
+    site.extend([Configuration.read(timed("store", write_packed, site.path, packed), site.newest)])
     timed("a node's routes", routes_of, site.newest)
     timed("gateways' files", enrolment.update_gateways, site)
 

@@ -13,7 +13,7 @@ from vicinal.api.query.catalog import Catalog
 from vicinal.api.rollups import cache
 from vicinal.replay.run import Replay
 from vicinal.replication.store import ID_BYTES, SPAN, Value
-from vicinal.site.site import create_site
+from vicinal.site.provisioning.create import create_site
 from vicinal.storage.store import SqliteStore
 from vicinal.synth.scenarios import build
 

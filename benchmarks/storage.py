@@ -24,7 +24,8 @@ times_ms: dict[str, list[float]] = {}
 
 async def timed(name, call):
     start_s = time.perf_counter()
-    result = await call()
+    result = call()
+    result = await result if asyncio.iscoroutine(result) else result
     times_ms.setdefault(name, []).append((time.perf_counter() - start_s) * 1000)
     return result
 

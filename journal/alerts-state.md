@@ -13,7 +13,7 @@ A state that was simply "the previous block's, stepped once" could drop an open 
 | In the block, taken from the newest block alone | Loses alerts on a fork. Not built |
 | **In the block, merged over every block seen** | Built. The track that has got furthest wins, in any order of arrival |
 
-## Forks: three designs
+## Forks: four designs
 
 1. **Merge only.** In a fault run a disk stalled for two and a half minutes, twenty windows were built from one state,
    and six opened the same alerts. `opened` moved back as each older window landed: 1,128 contradictions. From two
@@ -22,27 +22,76 @@ A state that was simply "the previous block's, stepped once" could drop an open 
    or 30 windows had passed. A wait of two windows had given 386 contradictions. The record was then spotless, and
    the city unprotected: any gap stopped alerts for five minutes. In independent checks on separate machines 729 of
    799 and 601 of 635 due alerts came on time.
-3. **Raise at once, and end only on a whole record** (now). The two directions have different costs. A late all-clear
-   is a nuisance, and a late alert is the failure. So a builder that lacks any of the last 30 windows still warns and
-   opens, but ends nothing and announces no correction. One id has one end, as under the chain.
+3. **Raise at once, and end only after 30 whole windows.** Every block was merged for ever, and the track that had got
+   furthest won. All-clears and corrections waited five minutes after any gap. Worse, a block whose vote an outage had
+   cut short was decided minutes later, when the third node returned, and its ending won. An open alert then vanished,
+   and its successor came 22 to 25 s late: 3 of 22 fault runs. A hold also waited for missed windows (35 s at worst).
+4. **Checkpoints** (now). A block whose builder had the last 30 s of windows is a checkpoint. Only checkpoints end
+   alerts or announce corrections, and other blocks only raise. The present is the newest checkpoint plus what later
+   blocks raised, so a block that turns up behind a checkpoint ends and re-dates nothing.
 
-What it gives up: an alert that opens over a gap may be opened by a missing window too, and the earlier opening wins.
-With nothing else changed, 23 of the 40 seeded schedules in `tests/alerts/test_schedules.py` showed `opened` moving.
-No design avoids this without waiting, so such an alert says that it is `provisional`, and the history check holds
-every other opening to one time. Three things keep it rare, or make it harmless:
+### What cannot be had
 
-- **Holds are counted from the stored verdicts**, not carried as a counter. A counter is wrong after any fork: three
-  windows built from one state each counted one.
-- **A builder's own undecided verdicts count toward holds.** I also let it carry an opening from one undecided block
-  into the next, which kept `opened` still through a stall. A fault run with slow disks then told a warning from a
-  block that had lost its vote, against an exact result, so that is gone.
-- **An id is the site, the day and a count of endings**, so both sides of a fork agree on it. It used to hold the first
-  window that the builder knew of, which a new cell or an empty disk gets wrong. The day is there because a count
-  can go back, after a restore, and a receiver would then drop a real alert as a repeat. A builder
-  that has missed a whole alert uses its id again, so an opening over a gap also has its window in its webhook key.
+A builder that lacks window w cannot tell whether w's block has been shown to anyone. So it either waits for w, or
+risks telling a step that w has told, with another time. No rule of merging avoids this, and any cut-off has a race:
+w may be decided between the building of the checkpoint that skips it and that checkpoint's own commit.
 
-A window that is filled in after its successor used to raise nothing. A fault run on separate machines missed an alert that way, by one
-window. The next block now takes any warning or opening that the last minute's verdicts called for.
+| Way out | Why not |
+|---|---|
+| Acceptors refuse w + 1 while they hold a vote for w | Publishing would stop whenever w cannot be decided, as after a restart with a node down |
+| A new id for each telling | A stall of 20 windows would page 20 times, and endings would still collide |
+| Readers hide an opening until its gap has settled | The list would be late after every gap, to hide a rare shift of a few seconds |
+| Wait for as long as the gap can be filled | Under overload, or after an hour's outage, that is minutes again |
+
+So the design makes the race rare, and keeps its harm to a time that is told twice.
+
+### What the simulation found
+
+`python -m tests.alerts.simulation` runs three real replicas with evaluators, dispatchers and readers on a virtual
+clock, under the history check's rules. A seed has five faults, most aimed at the instant of a vote, and takes about
+5 s. The first draft of checkpoints failed 9 of 12 seeds. Each line below is a cause, and what removed it.
+
+| Failure | Now |
+|---|---|
+| After a stall, several windows are live at once, and different replicas built them within milliseconds | A window waits up to 2 s for those before it. This was the commonest cause of a moving `opened` |
+| A block that an outage cut short was decided before the first new checkpoint | Blocks after an outage name those windows `void` |
+| A builder lacked the block that ended an alert, and the district was over again | A block that is no checkpoint stores its *trigger*, from which any reader makes the successor at once |
+| One builder opened an alert in each window of a stall | If it is still surely over, it reuses the opening of its own undecided block. I first did so only if half of the district was heard, and three of four moved times were then on estimates |
+| One block ended a warning while the next made it an alert | The alert stands, and a late `warning_ended` waits for the next checkpoint |
+| I took up what a late block had raised, and an alert then covered 100 s of calm | After about 50 s it is left to a correction |
+| Corrections took the level from each block's tracks, which a skipped block gets wrong | They take it from the record of alerts |
+| A node that had been away told an id that had ended, or fired it again in Alertmanager | It first asks whether its peers have a later checkpoint |
+| After one late window, a surely high estimate was passed over for that window's low reading | Estimates count if they make a hazard 75% likely |
+| A proposal that was never decided dated an opening a minute later | Proposals are forgotten at the next checkpoint |
+| A review that took several windows announced what it had judged before later data came | It stops at the first window that was revised meanwhile |
+
+The history check at full load then found five faults that the simulation had no means to show.
+
+| Failure | Now |
+|---|---|
+| A returning node's worker read its disk only up to the window that it was building, and took that for the newest. I inferred this from the code; it did not recur | It reads to the newest block |
+| Any late report reset one timer for the whole cell, so corrections waited ten minutes | The settled beginning of a run is reviewed by itself |
+| My follow-up review of a spell that goes on was merged with the other runs, which then waited for it | It is kept apart |
+| A node that held only an ended plan's cell fired its alerts again | It stops when the next plan's first window closes |
+| The cached list of alerts ignored a late block of an earlier plan | Its key has every cell that was read |
+
+On the final code, 996 of 1,000 fresh seeds passed, with 5,000 faults and 78,803 due alerts. No due alert was late or
+missing, and none vanished. In three seeds an opening's time moved back by one window: under slow disks, after a stall,
+and after a partition that cut a vote short. In one, under slow disks, an alert that had cleared was listed as open
+again. I tried calling a window void whenever the builder had tried only its successor. That suits a vote that is cut
+short, but a builder that merely lagged then reopened alerts, and I took it out. Waiting up to 15 s for the earlier window
+on slow disks gained nothing: 2 failures against 1, in 40 seeds.
+
+Other choices:
+
+- **Holds are counted from the stored verdicts**, not carried as a counter, which is wrong after any fork. A missed
+  window counts toward an opening, since it may turn out to be over, and the alert would then be late. It neither
+  counts toward an ending nor restarts that count.
+- **An id is the site, the day and a count of endings**, so both sides of a fork agree on it. A builder that has missed
+  a whole alert uses its id again, so every webhook key also has its step's window.
+- **A builder keeps how far each track has ever got.** Otherwise one checkpoint from an empty disk would lose the past
+  for good. It looks as far back for a checkpoint as a reader does: when it looked less far, 22 past alerts vanished
+  behind two hours of blocks that had none.
 
 An average also went unknown for 225 s after any gap, being over a quarter missing. It now goes on with the windows
 that exist. My first version let the gap's bound run far below zero, so smoke of 400 µg/m³ after a gap of four
@@ -84,9 +133,25 @@ before its predecessors, and never again: an officer was told of 90 s of a 400 s
 | Digests of all revisable history in every block | 840 digests a block. Not built |
 | **Judge a settled run again from the disk, and announce the difference from what was told** | Built |
 
-Reviewing is idempotent, so every replica does it, between windows and 180 windows at a time. The runs still owed
+Reviewing is idempotent, so every replica does it, between windows. Reading 240 windows from the disk for each review
+cost 0.86 core-seconds a window at a million sensors. Recent runs now use the averages in memory, which costs 0.1 if every block is revised,
+and older ones are read 180 windows at a time. A hazard in a filled-in window is reviewed as the next block is built. The runs still owed
 ride in the live state, so they outlast a restart. The property test found one fault: two reviews that overlapped
 kept each other's stale findings.
+
+## Cost
+
+`python -m benchmarks.alerts.cost` gives core-seconds a window on three nodes together, at a million sensors, with two
+receivers and every block revised once. It ran once, on a busy machine. The aim was 0.3.
+
+| Districts alerting | Deciding | Noting | Reviewing | Delivering | All |
+|---|---|---|---|---|---|
+| None | 0.07 | 0.14 | 0.10 | 0.07 | 0.38 |
+| A tenth | 0.10 | 0.18 | 0.11 | 0.38 | 0.77 |
+
+Delivering took 1.5 with a tenth alerting, while each of 18 cells' blocks began a round over the whole city. Following
+districts by cell gained almost nothing alone. Gathering a second's blocks into one round gained most of the rest. What
+is left is that every node words every open alert for Alertmanager in every window.
 
 ## The past is a linked list
 

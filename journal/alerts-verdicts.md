@@ -34,6 +34,37 @@ On fresh seeds (2000-2023) heat gave 2 / 50 against 41 / 49, and smoke 247 / 68 
 0.6 of the missed minutes with fewer false ones. That is 0.05 and 0.604, and one false minute too many for heat.
 Fires inside the hole are two thirds of what is missed: until smoke reaches the rim, the data is that of a calm outage.
 
+### Second tuning
+
+On 54 runs (seeds 1000-1008), the live sensors had 12 / 11.5 missed and false minutes for heat, and 258 / 10 for smoke.
+I had blamed heat's false minutes on dark districts. In fact all of them had readings. The clear time only began once
+the 99% bound was under, minutes after the average itself.
+
+| The clear time counts windows that are | Smoke warns at | Heat | Smoke |
+|---|---|---|---|
+| Under at 99% | 0.5 | 0.7 / 18.8 | 142 / 6.3 |
+| Under at 95%, the last minute at 99% | 0.5 | 0.7 / 14.3 | 142 / 5.2 |
+| The same | 0.475 | | 132 / 7.2 |
+| The same | 0.45 | | 117 / 8.7 |
+| The same | 0.425 | | 109 / 19.5 |
+| **Probably under, the last minute at 99%** | 0.5 | 0.7 / 3.0 | 142 / 3.7 |
+
+None had a false all-clear. I chose the last row with 0.47 for smoke, which keeps clear of the cliff at 0.425. Heat at
+0.45 had 12 more false minutes, so I left it at 0.5. Ending a warning after 30 s saved 2 false minutes of smoke, but lets
+a hovering value flap, and I left it.
+
+On fresh seeds (3000-3023) smoke gave 178 / 47 against 367 / 72, a ratio of 0.49 with fewer false minutes. **Heat failed:**
+19 / 16 against 37 / 39, a ratio of 0.51. Two districts had levelled off 0.2 °C over the threshold, with a chance between
+0.43 and 0.48, and the nine tuning seeds had no such case. So I pooled the 33 heat runs, where the live sensors have
+49 / 51, and tuned again:
+
+| Heat warns at | 0.5 | 0.47 | 0.45 | **0.43** | 0.4 |
+|---|---|---|---|---|---|
+| Missed / false | 20 / 18 | 11 / 32 | 9 / 38 | 6 / 45 | 5 / 55 |
+
+A second set of fresh seeds (4000-4023, heat only) then gave 10 / 22 against 98 / 28, a ratio of 0.10. The live sensors'
+missed minutes range from 37 to 98 between sets of 24 seeds, so one set settles little.
+
 ## Fleets that do not report each second
 
 | Fleet | What failed | Now |

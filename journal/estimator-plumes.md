@@ -66,7 +66,7 @@ The pooled miss from 910000 was an ordinary fire that stayed unseen for five min
 little room at that confidence, since the other kinds' surplus covered for them in its runs. The next row raises that room, so its seeds
 are not fresh for that choice.
 
-The last campaign was run once, and nothing was tuned on it. [coverage-runs.md](coverage-runs.md) lists its misses. It falls short of four aims:
+The last campaign was run once, and nothing was tuned on it. [coverage-runs.md](coverage-runs.md) listed its misses at `f1a5c4b`. It falls short of four aims:
 
 | Aim | Result |
 |---|---|
@@ -132,3 +132,34 @@ stage is for. A mean over runs cannot show a stage that saves one run in a hundr
 | Small networks with 5-minute windows | The kernel's variance passed the spread of the few live sensors, which meant unknown | Fall back on the peers. Learn pairs after a week | 12 to 22% unknown, to none |
 
 Learned pairs after only a day were sharper in some networks (0.50 of inverse distance against 0.91), but held 78% at 0.95 in another.
+
+## Smoke as a sign of heat
+
+In the triple fire that broke the promise, PM2.5's rim term stood at 35 µg/m³ for eight minutes, while temperature's was zero and its
+bounds held 63%. The heat stayed inside the hole, and each kind weighed only its own signs. So one kind's rim term, as a share of its
+`source`, now sets a floor under another's. It was scored on saved results of 57 runs from 920000, 34 of them with a fire in the hole.
+
+| Share passed on | Runs that miss: sensors, districts | District score with a fire in the hole | In 6 calm outages | At 6 fronts |
+|---|---|---|---|---|
+| None, for temperature | 5, 7 | | | |
+| Smoke to heat, 0.3 | 4, 5 | −7% | +3% | 0 |
+| **0.4** | 2, 5 | −5% | +4.5% | 0 |
+| 0.8 | 2, 5 | +3% | +10% | 0 |
+| 0.4, with heat's own term × 0.7 | 3, 6 | −8% | +1% | −9% |
+| None, for PM2.5 | 5, 13 | | | |
+| Heat to smoke, 0.3 | 5, 11 | +3% | +24% | +50% |
+
+I expected it to work both ways, but the shadows of clouds make heat a poor witness. Nearly all the cost in calm outages was in one run.
+Trusting heat's own term less is sharper, but misses more, and some sources have no smoke. On 36 later paired runs, mostly of 60 gateways and
+with few fires, it cost temperature 2 to 3% of its score, and so 1% over all kinds, and changed no verdict.
+
+The campaign was then run once, on seeds from 930000. 0.1.0 was not run beside it.
+
+| Seeds from | Pooled | Districts apart | Each, calm | Each, fires | Each, fires in the hole |
+|---|---|---|---|---|---|
+| 920000, before | 329 | 320 | 229 | 76 | 36 |
+| 930000, after | 329 | 322 | 227 | 86 | 47 |
+
+The seeds differ, and earlier campaigns' fires ranged from 76 to 86, so the table does not by itself show a gain. **One run still breaks the
+promise**: a smokeless source of 12 °C stayed inside the hole, and no live sensor moved. It held 93.6% at 0.95 and 95.1% at 0.99. 0.2.0 misses
+that run too, and the three calm ones. Covering it would take an upper bound of several degrees in every small outage, where it is now 0.3.

@@ -24,3 +24,12 @@ Three kinds were hard-coded in 47 files. `core/kinds.py` now has one table. Chan
 no kind has code 3, and new kinds begin at 4. Other Leq channels are the code plus 32. That lets `is_leq` and
 `kind_of` work on arrays without the table, and keeps the order of old district rows. Numbering channels
 as they are defined was the alternative, but every reader of a block would then need the site's table first.
+
+## Release 0.3.0
+
+Database files went to format 3, since a row of `hot.db` may hold several reports ([ingest.md](ingest.md)). A row of one
+report is as before, so there is nothing to lift, and a file's label is raised by its first write.
+
+The messages between nodes changed only a little, so a mixed site would have half worked. The TLS handshake now names the
+protocol, and each end hangs up on any other. A site of 0.2.0 with open alerts was upgraded by hand, first one node and then
+the rest: the first refused its peers, no result changed, and the alerts kept their ids.

@@ -60,6 +60,21 @@ request and gets 20 s, while the TCP connection before it, which costs the node 
 cheaper key exchange, made at the same time, the nodes' connection counts levelled off after 25 s in one run, on
 under half a core each. The two changes were not measured apart.
 
+### Twenty thousand at once
+
+A million sensors' first three windows waited 10 to 15 s, with most sensors unknown. A count of dials showed why: 54,000
+handshakes for 20,000 gateways. Each hedged its first request onto all three nodes, and went on probing the other two once
+it had got through to one. Those that were connected took the turns of those that were not.
+
+| Option | Result |
+|---|---|
+| Dial one node at a time | Argued. A losing dial ends within 5 s anyway, so the probes and hedges that follow are the waste |
+| Hold back after a slow dial | Argued. A paused node makes dials slow too, and that is when the standby is needed |
+| **A crowded node says so in its receipts, and a gateway that has a connection then opens no other for 15 to 30 s** | The first window waited 5.5 s and 2.1 s in two runs, and no later one more than 4.5 s. The standbys' handshakes follow over half a minute |
+
+A report that was acknowledged after its race had been given up was also sent again. Both changes went in together, and posts
+in the first window fell from 48,000 to 23,000. Gateways of 0.1.0 ignore the request, and still take three windows.
+
 ## Memory and CPU
 
 One process with 50 single-reading datagrams a second (`python -m benchmarks.gateway.process`), one run of each,

@@ -48,3 +48,28 @@ A standby used to propose 0.9 s after the window was due, whatever the first rep
 replicas built each one: every worker used about 1.7 core-s a window, and intake starved further. That run broke
 the deadline in every window. Now a heartbeat says which window a replica is building, standbys allow it 3 s
 more, and workers run at a lower priority than intake.
+
+## Why every fault cost 5 s on separate machines
+
+All those waits were the grace's limit. In that city 40 gateways keep falling silent, and in half the windows one comes
+back 1 to 4 s after the close. That is 0.09% of reports, but it was each window's *slowest* report that the grace learned
+from, so it sat at six times the usual delay. A quiet peer then doubled it. At a million sensors the same limit was
+reached another way: the delay is time in the node's own sockets, the windows of the start were slow, and the margin was
+in proportion. Blocks that were built at 2.9 s were committed at 5.2 s.
+
+- Each window now gives its slowest 0.3% of reports, and the grace starts from the median of those.
+- Its margin is at most 0.45 s. The drain already covers the node's own queue.
+- A gateway that is usually slow is waited for by its own habit, so the quantile need not cover it.
+- A quiet peer adds 0.35 s, and only if a missing gateway came through it.
+- A cell that loses over 30% of its gateways is drafted during the grace like any other. It had been left to wait, though
+  its build is the slowest.
+
+Timing reports by when they reached the socket would remove the node's queue altogether. It needs a system call for each
+report on the busiest thread, and a new field between nodes, and was not built.
+
+## Preparing before the close
+
+The first replica runs Paxos's prepare phase 0.2 s before the close, when disks and loops are idle. That takes two of the
+five syncs and one round trip out of the wait. A hedging standby does not, as its promise would turn away a leader that
+is about to finish. One trap: a node that boots asks gateways to resend from the newest window on its disks, and a
+promise no longer shows that the window's reports are there. It now goes by the newest value.

@@ -13,7 +13,7 @@ repeated it at `d58bbf1` and `baa81d7`. All of them, like the system's authors, 
 | Promise | Stated in | Checked |
 |---|---|---|
 | Every window of every sensor is published within 15 s, as exact, partial or unknown | README, guarantees | Yes, on every node that no fault touched. Districts are timed; sensors are in the same block, and are read next |
-| Bounds hold the truth at their confidence | README | No: `vicinal bench` and replay do |
+| Bounds hold the truth at their confidence | README | Yes, at 0.95, over all of a run's estimated averages |
 | An acknowledged report is never lost, while at most one disk is | guarantees | Yes. `fsync` itself needs a real power loss |
 | Success means that a majority has it, so two full disks acknowledge nothing | api, guarantees | Yes |
 | Late data replaces estimates under a higher version, in hours too | guarantees, results | Yes |
@@ -27,17 +27,20 @@ repeated it at `d58bbf1` and `baa81d7`. All of them, like the system's authors, 
 | Damage is found and repaired. A full disk resumes by itself | storage | Yes, by the results |
 | The feed delivers every revision at least once, and resumes on any node | api | Yes, for districts |
 | An alert keeps its id whichever node publishes | alerts | Yes |
-| Every due alert and warning reaches its receivers within 15 s, or 30 s after a majority returns. No all-clear is out of date | alerts | For a webhook that drops repeated keys. Not Alertmanager or CAP, long averages, or the screened value where a sensor is suspect |
+| Every due alert and warning reaches its receivers within 15 s, or 30 s after a majority returns. No all-clear is out of date | alerts | Yes, at a webhook and a stand-in Alertmanager, for rules of one window and of three. Not CAP, or districts with a suspect noise sensor |
+| An alert opens only after its hold, and clears once its district is under | alerts | Yes. The all-clear is owed 15 s after 30 s of windows that are under at 99% |
+| Once data has settled, alerts and corrections agree with the final results | alerts | Yes, in runs of two minutes or more |
+| Broken sensors raise a notice and never a hazard, through any failover, and in late data | alerts, results | Yes, for three PM2.5 sensors that read 8,000 too high. Subtler faults are left to `benchmarks/screening` |
 | With one node slow, at most 0.1% of live sensors are estimated | guarantees | Yes, and over each whole run too |
 | After a stall of every node, each later window meets 15 s | guarantees | Yes. `vicinal bench --fault stall` times the recovery |
-| A storm of connections does not delay publishing or alerts | api | Yes. Not the stormed node's goodput |
+| A storm of connections does not delay publishing or alerts | api | Yes, on the stormed node too. Not its goodput |
 | Wrong clocks delete no history, and publish no future | guarantees | Yes, with a retention of 36 days and leaps of up to a year |
 | An edit works with one node down, and survives a blackout. Each block is read under its own list | changes | For sensors that are retired, brought back and moved. Not mutes, gains, new kinds or rules |
 | The first version of a revised result is kept | results | For districts |
 | A page lists every alert of its time, and `next` leads to the rest | alerts | Yes. Corrections only apart from the judge, at `baa81d7`: none of 9,909 vanished |
 | Only a plan that the CA signed is taken | changes | No: no fault forges one. Left to `tests/central` |
 | A gateway delivers every intact report after a crash | gateway | After a kill. Not after a torn write |
-| An alert that opens over a gap is provisional, and may be told twice | alerts | It must have settled by the end |
+| An alert has one id, one opening and one end, even if it is provisional | alerts | Yes, in every read. The webhook may be told an opening twice |
 | An hour's backlog drains in 5 minutes, and catch-up holds nobody up | | `benchmarks/recovery/` |
 | Publishing goes on through a change of plan. No window is published under two, and open alerts keep their ids | changes | Yes, by what readers get: with `--recuts` |
 | Every node answers for the whole city, whether it was added, retired or holds none of the cell | api, changes | Yes |
@@ -301,6 +304,36 @@ the limit on this one, and to failing a history that claims gaps outside a fault
 
 It cannot time windows during a partition between cells, since its readers ask for the whole city. Alerts are timed.
 
+## Making the check strict again
+
+A new checker, who again wrote no product code, compared the checks with the promises' own words.
+
+| Check | Before | Now |
+|---|---|---|
+| An alert whose hold includes a missed window | Due 15 s after that window, or after the nodes had recovered | Due like any other |
+| The first window after a majority returns | Nothing was due | Due 30 s after the return |
+| A spell that lay wholly in missed windows | Nothing was due | An opening or a correction is due 30 s after the return. If a node stays away, it is 15 s after the window is readable, and at most 30 s after that node is back |
+| A provisional alert | Could reuse an id, move its opening, and name a later window | No exemption. An opening whose hold had a gap may name a later window, but not come later |
+| The share heard of an hour or day | Could fall by any amount, at any time, in an edited district | Only in a period in which sensors were added, and by no more than their share |
+| A stormed node | Excused | Held to 15 s |
+
+All-clears, early openings, Alertmanager, averages, corrections, broken sensors and the coverage of bounds were not checked
+at all. On the old alert code the first of these found an alert that stood for over 110 s in a quiet district.
+
+**Cost.** With a process for each of 800 gateways, they took 8 core-seconds a window, and 30 while they retried. On a busy
+machine the nodes then got a tenth of the time that they asked for, and a window took 19.6 s with no fault. No real
+gateway can take a node's cores. The same gateways now run 50 to a process, for 3.5 to 4 core-seconds. A run on three
+nodes fits 4 cores, where it had 8. Five nodes with eight cells saturate 4, and get 6. Judging takes about 15 core-seconds
+for three minutes. Seed 9183's 19 s had the same cause: each forked gateway's first imputation cost 80 ms, all at once.
+
+Three of the new checks were wrong at first, and were changed after they failed:
+
+- All-clears were owed by the 95% bound, and the rule is 99%. With one gateway silent, noise's 99% bound can lie several
+  decibels higher. Four of four runs failed on this.
+- The share heard could fall only within 45 s of an edit. A period awaits the mean size of its list, which goes on rising,
+  so it fell by two parts in a million two minutes later.
+- The record of alerts took the first opening that arrived, when a second message had given an earlier one.
+
 ## Tests that were replaced
 
 A change of plan came to need every replica, so the tests that made one with a node down were wrong. The third checker
@@ -344,3 +377,17 @@ were eased: a rise at a hole's rim must widen the upper bound 2.5 times, down fr
 - Vanished alerts were looked for only in an answer that held the whole list, and readers ask for 50. The fifth checker
   reported that this applied to 0 of 14,709 reads, and that none of 1,989 alerts vanished when checked apart. So runs before
   `a91cdd6` say little about it. Each page now owes the alerts of its own time, which at `baa81d7` applied to 44,463 of 44,505 reads.
+
+## Release 0.3.0
+
+At 2abadfb, 18 runs at 800 gateways injected 514 faults. Seeds 832, 834, 835, 9183 and 9191, which had failed before, passed. Five failed:
+
+| Seed | Failure |
+|---|---|
+| 9185, 4010 | 3,389 and 1,883 live sensors estimated in one window, with one node's link slow |
+| 4003, 4010 | Alerts for missed windows came a few seconds past their limit |
+| 9187 | A provisional opening moved by 20 s, and warnings came up to 29 s after their close |
+| 4006 | One gateway's late reports took 134 s after a leap of the clocks |
+
+For 9185 the guess was that the link was too full for heartbeats, so that the peer no longer counted as slow. A slow link is now
+remembered for 20 s. The first seven minutes of that seed then passed once, on another machine. The campaign was not repeated.

@@ -25,6 +25,41 @@ What it leaves out: the spool's fsync, up to 0.1 s on a slow card, and readings 
   stopped answering, every turn of the loop was full of retries, and 60,403 of 99,800 reports were made too late. It now
   makes 50 reports in a turn, and `fed.overdue` shows a run whose load fell behind.
 
+## Recording ahead
+
+At a core for 600 gateways, a million sensors needed 33 cores of load, so every run of that size took rented machines
+and a quarter of an hour. Nobody could try a change on it.
+
+A story's readings depend only on its seed and on the time since its start. So its reports can be made before the
+start is chosen, and only their window and site need changing when they are sent.
+
+| Option | Result |
+|---|---|
+| Impute for all gateways in one array | Argued. It is a second imputer, whose reports would drift from the real one's |
+| Send one window's reports again and again | Argued. Exact values could not be checked, and the model would learn a still city |
+| **Record the real gateway's reports and their delays in files, and play them through the real spool and uplink** | Recording takes 2 core-ms a gateway and window, on every core, and is kept for the next run. Playing takes 1.1 ms |
+| And leave out the chores that no node can notice (status file, notices, looking for the hold's file) | 0.7 to 0.85 ms. Eight cores carry 20,000 gateways with the last send 0.5 to 0.7 s late, on a machine that was busy otherwise |
+
+What is left is flat: the event loop and TLS, in memory that is cold each time. The load's peak, not its mean, now sets the
+limit. With 2,500 gateways to a core, its sends are spread over half a second, where the field's would come at once. The
+nodes take longer than that to read them, so their queues are never empty. A run with more cores for the load is fairer.
+
+Three things made the load lie, and were mended:
+
+- **Order.** Gateways sent in the order of their ids, so a cell's reports could be complete early. They are now shuffled.
+- **Receipts starved sends.** With a fixed 20 sends to a turn of the loop, the last left 2 s late when a node was killed.
+  The turns now double in size.
+- **The observer's retries.** It asked every 50 ms for every missing window. After a power cut that took a whole core, and met
+  the returning nodes with a storm. It now waits a twentieth of the time that the read has been failing.
+
+The observer also stopped reading again at the first window that had never come, so later windows were judged by their first
+versions. That may explain an old run of three million which seemed to have lost readings.
+
+With every node down, gateways are refused 250,000 times a window, and that still saturates eight cores.
+
+Scoring parsed the crowd's JSON once for every cell, which was 40% of its time. It now parses each distinct row once.
+A cell's window then costs 0.3 core-s, a third of it to work out the truth.
+
 ## Loss
 
 Each reading may begin a burst of one to five, drawn from a hash of the sensor and the second. So any machine can work

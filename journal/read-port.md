@@ -20,6 +20,19 @@ The kernel's queue is oldest first, so a long one has handshakes made for client
 long, which lets a burst through. At 10,000 on the 8-core machine the clients had too few cores and probably began
 their requests late, so that row is 71% of the best, where 80% was the aim. After a pause of 25 s the last slow read was due 3 s later.
 
+## A second look
+
+The row at 10,000 was partly the clients' doing: each connection that waits 2 s holds a port, and one address has 28,000. The load now
+comes from several addresses. Three things changed in the node, on a 32-core machine:
+
+| Node | Best | Offered 13,000 to 13,500 | Kept p99 |
+|---|---|---|---|
+| It no longer sends and checks the authority's certificate, and accepts one more than it serves in a turn, not eight | 1,203 | 935 | 27–111 ms |
+| **Also, the kernel's queue falls to 96 in a storm, and full collections are put off** | 1,227, 1,242, 1,099 | 1,291, 1,059, 1,163 | 26–57 ms |
+
+That is 85 to 104% of the best. The shorter queue cut the median of those answered from 500 ms to 90, so fewer handshakes are for clients
+about to leave. After a pause of 25 s, the last slow read was due 4.1 s later, and 5.8 s on shared cores (one run each, before that change).
+
 ## One request at a time
 
 aiohttp parsed every pipelined request at once, and its idle timer never saw a reader that took no data. 200 such readers
@@ -28,4 +41,5 @@ answered. Those readers add 170 MB and are gone in 12 s. A stall behind the kern
 so `TCP_USER_TIMEOUT` covers it. The first version never resumed reading if a pipeline ended exactly where it had paused.
 
 A half-close looks just like a reader that has left. One within half a second of the request is answered, and a later
-one cancels the work. With TLS, asyncio ends the connection at either, so a half-close gets no answer there.
+one cancels the work. With TLS, asyncio ends the connection at either, so the port has its own thin layer over OpenSSL's memory
+buffers. With it, 200 stalled readers over TLS add at most 85 MB, and are gone in 11 s.

@@ -4,6 +4,8 @@ A read is served only if a majority holds the same block after it arrived. In 0.
 process to its replica, on to a peer and back, for each cell. It cost so much that reads waited up to 60 ms to share
 one. The aims were a median of 10 ms and a p99 of 30 at 500 reads a second, for no more processor time.
 
+[Wake-ups](reads-wake-ups.md) has the later work, which met them.
+
 Figures are from 8-core virtual machines, with three nodes on two cores each and 40,000 sensors, over TLS.
 
 ## Options

@@ -4,6 +4,23 @@ The manual gives what was measured. This file sets those figures against the tar
 a miss is on record. The methods are in the manual of each release: `git show 08ca50a:docs/performance.md` gives that of
 0.1.0. The baseline is commit 11cb09f ([baseline.md](baseline.md)).
 
+## 0.3.0
+
+Most figures are single runs.
+
+| | Result | Target |
+|---|---|---|
+| A million on 2-core virtual machines, one killed: median, worst, CPU, memory | 2.5 s, 8.8 s, 18.9 core-seconds, 4.5 GB | 2 s, 5 s, 15, 4 GB: **missed** |
+| The same on two cores each of one machine | 1.6 s, 3.2 s, 15.2 core-seconds, 3.8 GB | CPU narrowly **missed** |
+| Five million | Not run | 5 s |
+| 40,000 with no readers: median, worst, CPU | 0.37 s, 0.52 s, 0.76 core-seconds | 0.3 s, 0.55 s, 0.6: median and CPU **missed** |
+| Worst wait with a node failed; slow | 0.9 s; 1.8 s | 1 s; 2 s |
+| Hourly history with no cache; export of one sensor | 1.3–3.2 s; 2.6–3.3 core-seconds | 0.3 s; 0.84: **missed** |
+| Runs whose bounds hold over all estimates | 329 of 330 | Every run: **missed** |
+| For districts; each kind with no fire; with one | 322 of 330; 227 of 230; 86 of 100 | 97%; 99%, **missed**; 80% |
+| Missed minutes of alert, over those of the live sensors' average | Heat 0.10 after retuning on a first set that gave 0.51. Smoke 0.49 | 0.15; 0.6 |
+| Runs of the history check that failed | 5 of 18 | 0: **missed** |
+
 ## 0.2.0
 
 | | Result | Target |

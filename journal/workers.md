@@ -30,3 +30,8 @@ All of a dead node's cells used to fall to one other node. Now they alternate be
 Spreading them over every node would halve that again on a large site, but neighbouring cells would then be on
 different nodes, and their halos would cross the network. So where the nodes divide by three, they form groups of
 three. A node passes the reports that it stores to its own cells, and three nodes send no halo at all.
+
+Within a group, each node at first led a run of neighbouring cells. An outage of 7.5% of a million sensors covers three
+to six neighbouring cells, so one node built them all, and one worker two of them in a row: 1.09 and 0.65 s, while the
+other worker had been idle for 1.4 s. Now the nodes lead cells in rotation. The bench's outage covers cells 10 to 13,
+which were led by nodes 2, 2, 2 and 3, and are now led by 1, 2, 3 and 1. Existing sites get this at their next recut.

@@ -1,6 +1,8 @@
 """Lets the tests run side by side."""
 
+import fcntl
 import os
+from pathlib import Path
 
 import psutil
 import pytest
@@ -23,7 +25,7 @@ def pytest_xdist_auto_num_workers():
 @pytest.fixture(scope="session", autouse=True)
 def own_ports():
     """A stopped node's ports look free, so each worker's sites choose from a share of their own."""
-    from vicinal.site import port_allocation
+    from vicinal.site.provisioning import port_allocation
 
     worker = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
     with pytest.MonkeyPatch.context() as patch:
@@ -38,3 +40,21 @@ def pytest_collection_modifyitems(items):
     for item in items:
         if CORES < WORKERS_MAX and item.get_closest_marker("loaded"):
             item.add_marker(pytest.mark.xdist_group("loaded"))
+
+
+@pytest.hookimpl(wrapper=True, tryfirst=True)
+def pytest_runtest_protocol(item):
+    """With under four cores, no other live test runs beside a loaded one. The wait is outside its timeout."""
+    with Path(__file__).open("rb") as lock:
+        if CORES < 4 and item.get_closest_marker("live"):
+            fcntl.flock(lock, fcntl.LOCK_EX if item.get_closest_marker("loaded") else fcntl.LOCK_SH)
+        return (yield)
+
+
+def pytest_runtest_setup(item):
+    """On a small machine, a worker that has run out of live tests gives way to those that have not.
+
+    A node lowers the priority of its own children, so tests that only compute would starve them.
+    """
+    if CORES < WORKERS_MAX and not any(map(item.get_closest_marker, ("live", "xdist_group"))):
+        os.nice(19)

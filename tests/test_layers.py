@@ -1,5 +1,9 @@
 import ast
+import graphlib
+import pkgutil
 from pathlib import Path
+
+import pytest
 
 import vicinal
 
@@ -52,6 +56,20 @@ def test_imports_go_one_way():
     assert upward == []
 
 
+def test_no_modules_import_each_other_in_a_circle():
+    def name_of(path):
+        return ".".join(path.relative_to(ROOT.parent).with_suffix("").parts).removesuffix(".__init__")
+
+    modules = {name_of(path): path for path in ROOT.rglob("*.py")}
+    graph = {name: set() for name in modules}
+    for name, path in modules.items():
+        for node in ast.walk(ast.parse(path.read_text(encoding="utf-8"))):
+            if isinstance(node, ast.ImportFrom):
+                imported = (f"{node.module}.{alias.name}" for alias in node.names)
+                graph[name] |= {each if each in modules else node.module for each in imported}
+    graphlib.TopologicalSorter(graph).prepare()
+
+
 def test_the_protocol_imports_nothing_that_does_io():
     used = {name.split(".")[0] for _, name in imports_of("replication")}
     assert used.isdisjoint({"os", "pathlib", "socket", "sqlite3", "ssl", "subprocess", "time"})
@@ -60,3 +78,23 @@ def test_the_protocol_imports_nothing_that_does_io():
 def test_the_client_imports_no_server_code():
     used = {name.split(".")[1] for _, name in imports_of("client") if name.startswith("vicinal.")}
     assert used <= {"client", "core", "results", "schema", "site"}
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "client.Client",
+        "core.timing.Timing",
+        "gateway.datagram.encode",
+        "gateway.spool.read_spool",
+        "live.harness.LiveCity",
+        "replay.run.Replay",
+        "replay.scoreboard.Scoreboard",
+        "replay.scorer.Scorer",
+        "replay.trial.BlockScorer",
+        "replay.trial.score_replay",
+        "synth.scenarios.build",
+    ],
+)
+def test_a_name_that_a_released_manual_shows_stays_where_it_was(name):
+    assert callable(pkgutil.resolve_name(f"vicinal.{name}"))

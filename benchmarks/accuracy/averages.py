@@ -25,7 +25,7 @@ from vicinal.core.channels import is_leq
 from vicinal.core.timing import Timing
 from vicinal.recording.source import Frame, Source
 from vicinal.replay.run import Replay
-from vicinal.replay.truth import Catalogue
+from vicinal.replay.scoring.truth import Catalogue
 from vicinal.results.rollup import Rolled, Tally
 from vicinal.results.rollup_aqi import NOWCAST_HOURS, PM25, nowcast
 

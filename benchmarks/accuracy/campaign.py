@@ -15,7 +15,7 @@ from benchmarks.accuracy import cases
 from benchmarks.accuracy.cases import Case
 from benchmarks.accuracy.tape import play
 from vicinal.replay.scoreboard import Score
-from vicinal.replay.verdict import falls_short
+from vicinal.replay.scoring.verdict import falls_short
 
 
 class Run(msgspec.Struct):

@@ -15,7 +15,7 @@ from benchmarks.accuracy.campaign import Run, load
 from benchmarks.accuracy.cases import FIRES
 from benchmarks.accuracy.tables import show
 from benchmarks.accuracy.tape import CONFIDENCES
-from vicinal.replay.verdict import COVERAGE_SLACK, Report, falls_short
+from vicinal.replay.scoring.verdict import COVERAGE_SLACK, ScoreReport, falls_short
 from vicinal.results.table import SCOPES
 
 LEVELS = [f"{confidence:g}" for confidence in CONFIDENCES]
@@ -27,7 +27,7 @@ def held(runs: list[Run], *confidences: float) -> int:
 
 def holds_pooled(run: Run, *scopes: str) -> bool:
     scores = [each for each in run.scores if each.scope in scopes]
-    pooled = Report(0, 0, scores, []).pooled
+    pooled = ScoreReport(0, 0, scores, []).pooled
     return all(each.coverage >= each.confidence - COVERAGE_SLACK for each in pooled)
 
 

@@ -29,7 +29,7 @@ from vicinal.recording.periods import Outage
 from vicinal.recording.source import Frame, window_range
 from vicinal.recording.writer import write_recording
 from vicinal.replay.scoreboard import Score
-from vicinal.replay.verdict import Report, falls_short
+from vicinal.replay.scoring.verdict import ScoreReport, falls_short
 
 START_S, SECONDS, DARK_S = 1_750_003_200, 1800, 900
 DARK_GATEWAYS = {"small": 2, "large": 20, "radio": 0}
@@ -169,7 +169,7 @@ def run(path: Path, kind: str, loss: str, seed: int) -> None:
             scored = subprocess.run(
                 [*vicinal, "score", folder, out, "--json"], capture_output=True, check=False
             )
-            reports.append(msgspec.json.decode(scored.stdout, type=Report))
+            reports.append(msgspec.json.decode(scored.stdout, type=ScoreReport))
     path.write_bytes(msgspec.json.encode(reports))
 
 
@@ -177,7 +177,7 @@ def report(folder: Path) -> None:
     groups = defaultdict(list)
     for path in sorted(folder.glob("*.json")):
         groups[tuple(path.name.split("-")[:2])].append(
-            msgspec.json.decode(path.read_bytes(), type=list[Report])
+            msgspec.json.decode(path.read_bytes(), type=list[ScoreReport])
         )
     rows = []
     for names, runs in groups.items():
@@ -200,7 +200,7 @@ def _worst(scores: list[Score], scope: str, confidence: float) -> str:
     return f"{min(held, default=np.nan):.3f}"
 
 
-def _whole(report: Report) -> list[Score]:
+def _whole(report: ScoreReport) -> list[Score]:
     return [each for each in report.scores if each.phase is None and each.subset == "all" and each.estimates]
 
 

@@ -26,7 +26,7 @@ from vicinal.recording.folder import Recording
 from vicinal.recording.periods import Outage
 from vicinal.recording.source import window_range
 from vicinal.replay.scoreboard import interval_score
-from vicinal.replay.verdict import falls_short
+from vicinal.replay.scoring.verdict import falls_short
 
 TRIALS = [
     ("dublin-noise", Timing(3600, 3600)),

@@ -30,7 +30,7 @@ from benchmarks.accuracy.tape import KEPT_CONFIDENCE
 from benchmarks.accuracy.widening import Bounds
 from vicinal.core.kinds import Kind
 from vicinal.replay.scoreboard import FAR, MOSTLY_DARK, SILENT
-from vicinal.replay.verdict import COVERAGE_SLACK
+from vicinal.replay.scoring.verdict import COVERAGE_SLACK
 
 PEERS = ("last_value", "inverse_distance", "pykrige", "gpboost")
 RULES = ("same coverage", "one factor", "per-run rule", "per-run by side", "best factor")

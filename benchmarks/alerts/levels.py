@@ -21,7 +21,7 @@ from vicinal.alerts.judging.samples import row_keys
 from vicinal.alerts.state import LEVELS, Event, decode
 from vicinal.core.layout import Layout
 from vicinal.replay.run import Replay
-from vicinal.replay.truth import Catalogue
+from vicinal.replay.scoring.truth import Catalogue
 
 SPAN = CLEAR = 30
 GROUPS = {
@@ -46,7 +46,7 @@ def tape(case, path):
     row_of, columns = {key: row for row, key in enumerate(row_keys(layout))}, defaultdict(list)
     for publication in (each for each in Replay(source, TIMING, layouts=[layout]) if each.frame):
         sensors, state = publication.block.sensors, decode(publication.block.summary.alerts)
-        keys = state.lines.keys(state.rules)
+        keys = state.index.keys(state.rules)
         rows, live = [row_of[district, terms.channel] for terms, district in keys], sensors.count > 0
         heard = np.bincount(layout.row_total, live)
         mean = np.bincount(layout.row_total, np.where(live, sensors.mean, 0)) / np.where(heard, heard, np.nan)

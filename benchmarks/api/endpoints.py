@@ -3,12 +3,13 @@
 python benchmarks/api/endpoints.py SITE
 """
 
+import math
 import random
 import sys
 import time
 from urllib.parse import quote
 
-from vicinal.client import Client
+from vicinal.client import Client, InputError, NotPublished
 from vicinal.site.site import Site
 
 READS = [
@@ -47,6 +48,7 @@ READS = [
 def main():
     city, client = Site.open(sys.argv[1]).plans[-1].city, Client.for_site(sys.argv[1])
     now_s = int(time.time()) // 10 * 10
+    windows = min(sum(client.get("/v1/cells/p1-c1/spans").values()), 8000)
     for read in READS:
         times = []
         for _ in range(3):
@@ -55,12 +57,15 @@ def main():
                 confidence=random.uniform(0.5, 0.99),
                 district=quote(city.district_ids[city.district[at]], safe=""),
                 sensor=quote(city.sensor_ids[at], safe=""),
-                past=now_s - 10 * random.randrange(720, 8000),
+                past=now_s - 10 * random.randrange(windows // 11 + 2, windows),
                 month=now_s - 30 * 86_400,
                 box=",".join(f"{city.lon[at] + side},{city.lat[at] + side}" for side in (-0.01, 0.01)),
             )
             began_s = time.perf_counter()
-            size = len(client.transport.get(path).body)
+            try:
+                size = len(client.transport.get(path).body)
+            except (InputError, NotPublished):
+                size = math.nan
             times.append(time.perf_counter() - began_s)
         print(*(f"{each * 1000:8.1f}" for each in times), f"ms {size / 1000:9.1f} kB  {read}", flush=True)
 

@@ -11,6 +11,7 @@ import argparse
 import asyncio
 import contextlib
 import gc
+import itertools
 import os
 import resource
 import time
@@ -22,34 +23,13 @@ import numpy as np
 import psutil
 import uvloop
 
+from vicinal.live.readers.load_generator import arrivals, skewed
+from vicinal.live.readers.raw_http import Wire
 from vicinal.site.auth.tls import client_context
 from vicinal.site.auth.tokens import reader_token
 from vicinal.site.site import Site
 
 PATIENCE_S = 2.0
-
-
-class Reader(asyncio.Protocol):
-    """A connection with one request at a time. A full client would cost more than the server does."""
-
-    def connection_made(self, transport):
-        self.transport, self.answer = transport, None
-
-    def ask(self, request):
-        self.buffer, self.answer = bytearray(), asyncio.get_running_loop().create_future()
-        self.transport.write(request)
-        return self.answer
-
-    def data_received(self, data):
-        self.buffer += data
-        head, found, _ = self.buffer[:1000].partition(b"\r\n\r\n")
-        size = int(head.partition(b"Content-Length: ")[2].partition(b"\r")[0]) if found else 1 << 30
-        if len(self.buffer) >= len(head) + 4 + size and not self.answer.done():
-            self.answer.set_result((int(head[9:12]), self.buffer[len(head) :]))
-
-    def connection_lost(self, _):
-        if self.answer and not self.answer.done():
-            self.answer.set_exception(ConnectionResetError())
 
 
 async def offer(options, rate, new, start_s, seed):
@@ -61,17 +41,23 @@ async def offer(options, rate, new, start_s, seed):
     )
     idle, log, running = defaultdict(list), [], set()
 
-    async def connect(node):
-        return (await loop.create_connection(Reader, node.host, node.port, ssl=context))[1]
+    scopes = ("districts", 0.88, city.district_ids), ("sensors", 0.12, city.sensor_ids)
+    menu = [(scope, ids[rank * 7919 % len(ids)]) for scope, _, ids in scopes for rank in range(len(ids))]
+    shares = np.concatenate([share * skewed(len(ids)) for _, share, ids in scopes])
 
-    async def read(due_s, node):
-        scope, ids = ("sensors", city.sensor_ids) if rng.random() < 0.12 else ("districts", city.district_ids)
-        name, past = ids[int(rng.zipf(1.2)) * 7919 % len(ids)], rng.random() < options.history
+    def connect(node):
+        """Each process has its own address, as one has too few ports for a storm."""
+        return Wire.open(node.host, node.port, context, f"127.0.1.{seed % 250 + 1}")
+
+    async def read(due_s, node, scope, name):
+        past = rng.random() < options.history
         path, reader = f"/v1/{scope}/{quote(name, safe='')}" + "/history" * past, None
         try:
             async with asyncio.timeout(due_s + PATIENCE_S - time.time()):
                 reader = idle[node].pop() if idle[node] else await connect(node)
-                status, body = await reader.ask(f"GET {path} HTTP/1.1\r\n{headers}\r\n".encode())
+                status, body = await reader.exchange(
+                    f"GET {path} HTTP/1.1\r\n{headers}\r\n".encode(), 2 * PATIENCE_S
+                )
             outcome = "refused" if status != 200 else "ok" if f'"id":"{name}"'.encode() in body else "wrong"
         except (OSError, RuntimeError) as error:
             outcome = "timed out" if isinstance(error, TimeoutError) else "reset"
@@ -81,16 +67,14 @@ async def offer(options, rate, new, start_s, seed):
         if outcome in ("ok", "refused") and not new:
             idle[node].append(reader)
         elif reader:
-            reader.transport.abort()
+            reader.close()
 
     for node in () if new else nodes:
         idle[node] = [await connect(node) for _ in range(int(rate / 10 / len(nodes)) + 4)]
     gc.disable()
-    for number, due_s in enumerate(
-        start_s + np.sort(rng.random(int(rate * options.seconds))) * options.seconds
-    ):
-        await asyncio.sleep(due_s - time.time())
-        running.add(task := loop.create_task(read(due_s, nodes[number % len(nodes)])))
+    turns = itertools.cycle(nodes)
+    async for due_s, pick in arrivals(rate, start_s, start_s + options.seconds, shares, rng):
+        running.add(task := loop.create_task(read(due_s, next(turns), *menu[pick])))
         task.add_done_callback(running.discard)
     await asyncio.gather(*running)
     return log

@@ -24,8 +24,9 @@ from vicinal.replay.run import Replay
 from vicinal.replication.store import SPAN, Value
 from vicinal.results import codec
 from vicinal.results.block import SENSOR_COLUMNS
+from vicinal.site.provisioning.create import create_site
 from vicinal.site.settings import write_settings
-from vicinal.site.site import Site, create_site
+from vicinal.site.site import Site
 from vicinal.storage.store import SqliteStore
 from vicinal.synth import scenarios
 

@@ -1,6 +1,6 @@
-"""Runs `vicinal bench`, and says where in a window the slow reads of newest values fall.
+"""Runs `vicinal bench --light`, and says where in a window the slow reads of newest values fall.
 
-python benchmarks/api/tail.py [--reads 10000] [--minutes 1] [--history 60] [--hosted]
+python benchmarks/api/tail.py [--reads 10000] [--minutes 1] [--history 60]
 """
 
 import argparse
@@ -21,12 +21,9 @@ def main():
     parser.add_argument("--reads", type=int, default=10_000)
     parser.add_argument("--minutes", type=float, default=1)
     parser.add_argument("--history", type=int, default=harness.HISTORY)
-    parser.add_argument("--hosted", action="store_true", help="let 100 gateways share a process")
     options = parser.parse_args()
-    if options.hosted:
-        harness.OWN_PROCESS_GATEWAYS_MAX = 0
     with tempfile.TemporaryDirectory() as folder:
-        trial = bench.Trial(minutes=options.minutes, reads=options.reads, history=options.history)
+        trial = bench.Trial(minutes=options.minutes, reads=options.reads, history=options.history, light=True)
         result = bench.run(trial, Path(folder))
         files = Path(folder).rglob(f"*.{load_generator.TALLY}")
         tallies = [msgspec.msgpack.decode(file.read_bytes(), type=load_generator.Tally) for file in files]
@@ -36,7 +33,7 @@ def main():
     print("waits", result.flat()["wait_by_window_s"], "broken", outcome.broken)
     for kind, reads in outcome.reads.items():
         times = reads.latency
-        print(f"{kind} p50 {times.p50_s:.3f} p99 {times.p99_s:.3f} lost {reads.refused}+{reads.failed}")
+        print(f"{kind} p50 {times.p50_s:.4f} p99 {times.p99_s:.4f} lost {reads.refused}+{reads.failed}")
     if tallies:
         due_s = np.concatenate([tally.dues_s["district"] for tally in tallies])
         ms = 1000 * np.concatenate([tally.latencies_s["district"] for tally in tallies])

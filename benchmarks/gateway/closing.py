@@ -5,7 +5,8 @@ import time
 import numpy as np
 
 from vicinal.core.kinds import Kinds
-from vicinal.core.reportcheck import RosterFacts, check_report
+from vicinal.core.report import decode_report
+from vicinal.core.reportcheck import RosterFacts, find_faults
 from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.synth.scenarios import build
@@ -27,7 +28,10 @@ def main():
             began_s = time.process_time()
             reports = [closer.close(w, values) for w, values in enumerate(windows)]
             closed_s = time.process_time()
-            size += sum(len(body) for body in reports if check_report(body, facts, timing, kind_table))
+            assert not find_faults(
+                list(map(decode_report, reports)), [facts] * len(reports), timing, kind_table
+            )
+            size += sum(map(len, reports))
             close_s, check_s = close_s + closed_s - began_s, check_s + time.process_time() - closed_s
         count = WINDOWS * len(city.members)
         close_us, check_us = close_s / count * 1e6, check_s / count * 1e6

@@ -26,7 +26,7 @@ def run(whole_list, loss):
     spent_s, waited_s = np.zeros(2), 0.0
     with tempfile.TemporaryDirectory() as folder:
         core = GatewayCore(make_file(roster), Spool(Path(folder), Notices("g")), Notices("g"), START)
-        core.spool.vouch(core.clock.origin)
+        core.spool.trust(core.clock.origin)
         for first in range(0, 10 * WINDOWS, 10):
             heard = []
             for k in range(first, first + 10):

@@ -133,14 +133,14 @@ async def _publish_unheard(field: Field, windows: range) -> None:
 def _spool(field: Field, windows: range) -> None:
     town, origin = field.site.plans[0].city, Clock().origin
     scene, settings = Scene(field.story, town, 0, 0), field.site.settings
-    closers = [
+    aggregators = [
         Aggregator(town.roster(n), settings.timing, settings.kind_table) for n in range(len(town.gateway_ids))
     ]
     spools = [Spool(field.gateway_data(gateway), Notices(gateway)) for gateway in town.gateway_ids]
     for window in windows:
         truth = scene.truth(window)
-        for spool, closer, members in zip(spools, closers, town.members, strict=True):
-            spool.add(window, origin, closer.close(window, truth[members]), b"")
+        for spool, aggregator, members in zip(spools, aggregators, town.members, strict=True):
+            spool.add(window, origin, aggregator.close(window, truth[members]), b"")
 
 
 def _districts(field: Field, client: Client, windows: range, count: int | None) -> list[str]:

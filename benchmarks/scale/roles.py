@@ -17,15 +17,16 @@ from vicinal.live import harness
 from vicinal.live.bench import LOSS, plan_fault
 from vicinal.live.display import measurements, verdict
 from vicinal.live.fault import Fault
+from vicinal.live.field import tape
 from vicinal.live.harness import LiveCity
 from vicinal.live.measures.costs import Costs
-from vicinal.live.measures.outcome import Records, gather, gather_fed
+from vicinal.live.measures.outcome import Records, gather, gather_fed, gather_stored
 from vicinal.live.scenario import Story
 from vicinal.live.schedule import sleep_until
 from vicinal.site import paths
 from vicinal.site.cells import CELL_SENSORS
 from vicinal.site.gateway_file import GatewayFile
-from vicinal.site.port_allocation import PORTS
+from vicinal.site.provisioning.port_allocation import PORTS
 from vicinal.site.site import Site
 from vicinal.synth.stage import SUBSTATION_SHARE
 
@@ -81,6 +82,13 @@ def prepare(
     print(f"Nodes start {harness.BOOT_S - story.live_s} s before it, and warm up until then.")
 
 
+@app.command("record")
+def record_reports(site: roles.SitePath, share: roles.Share, of: roles.Shares) -> None:
+    """Make the reports that `gateways --light` will send from this machine, and keep them in the site."""
+    gateways = sorted(Site.open(site).plans[0].city.gateway_ids)
+    tape.record(site, gateways[share::of], len(harness.usable_cores()))
+
+
 @app.command()
 def central(
     site: roles.SitePath,
@@ -96,6 +104,7 @@ def central(
         rejoined = time.time() > live.boot_s
         warmed = {} if rejoined else live.warm([node])
         live.start_nodes([node])
+        live.write_listing()
         plan_fault(live, Fault.STALL if live.story.stall else fault, node)
         network = []
         for time_s in (live.story.start_s, live.story.end_s):
@@ -127,9 +136,6 @@ def gateways(
     out: Out,
     per_process: Annotated[int | None, typer.Option(help="By default 1, or 100 past 1,000 gateways.")] = None,
     light: Annotated[bool, typer.Option(help="As `vicinal bench --light`.")] = False,
-    source: Annotated[
-        Path | None, typer.Option(help="With --light: the src folder of another version, whose gateways run.")
-    ] = None,
     linger: roles.Linger = 30,
 ) -> None:
     """Run every `of`th gateway with its sensors, and kill or cut off those that the story names."""
@@ -141,12 +147,13 @@ def gateways(
             live.reserve_ports(own)
         sleep_until(live.boot_s - roles.GATEWAYS_AHEAD_S)
         if light:
-            live.start_light(own, source=source and source.resolve())
+            live.start_light(own)
         else:
             live.start_field(own, per_process)
         with Costs(live, []) as costs:
             live.play()
         record = {"share": share, "fed": gather_fed(live.records), "ended": live.unasked_endings()}
+        record["stored_by_window_s"] = gather_stored(live.records, live.story)
         _write(out, record | msgspec.to_builtins(costs.gateways()))
         sleep_until(live.story.end_s + linger)
 
@@ -202,6 +209,7 @@ def summarise(records: Annotated[list[Path], typer.Argument(help="Every role's J
         "central_core_s_per_window": scale * sum(node["core_s_per_window"] for node in nodes),
         "central_core_s_per_window_max": max((node["core_s_per_window"] for node in nodes), default=None),
         "central_memory_mb": scale * sum(node["memory_mb"] for node in nodes),
+        "central_memory_mb_max": max((node["memory_mb"] for node in nodes), default=None),
         "central_link_bytes_per_window": scale
         * sum(node["bytes_per_window"].get(way, 0) for node in nodes for way in ("link_in", "link_out")),
         "history_windows_min": min(
@@ -211,6 +219,9 @@ def summarise(records: Annotated[list[Path], typer.Argument(help="Every role's J
         "gateway_memory_mb": sum(share["memory_mb"] for share in shares),
         "datagrams_overdue": sum(share["fed"]["overdue"] for share in shares),
         "gateway_lag_s_max": max((share["fed"]["lag_s_max"] for share in shares), default=None),
+        "stored_by_window_s": list(
+            map(max, zip(*(share["stored_by_window_s"] for share in shares), strict=True))
+        ),
         "ended_unasked": [text for part in nodes + shares for text in part["ended"]],
     }
     print(msgspec.json.encode(whole).decode())

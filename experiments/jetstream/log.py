@@ -11,8 +11,8 @@ from contextlib import suppress
 
 import nats
 from nats.aio.msg import Msg
+from vicinal.replication.tasks import Background, Batcher, Signal, first_good, monotonic_s, outcome
 
-from vicinal.aio import Background, Batcher, Signal, first_good, monotonic_s, outcome
 from vicinal.core.errors import Unavailable
 
 REPEAT_S = 0.25

@@ -4,10 +4,11 @@ import argparse
 from functools import partial
 from pathlib import Path
 
+from vicinal.central import cell, node
+from vicinal.replication.tasks import together
+
 from experiments.jetstream import server
 from experiments.jetstream.replica import LogReplica
-from vicinal.aio import together
-from vicinal.node import cell, node
 
 
 class LogNode(node.Node):

@@ -8,15 +8,13 @@ from unittest import mock
 
 import msgspec
 import numpy as np
+from vicinal.chaos.record import Ask, Fault
+from vicinal.chaos.striker import Striker
+from vicinal.live.story import Story
 
 from experiments.jetstream.rig import JetStreamRig, OurRig
-from vicinal.chaos import history, run
-from vicinal.chaos.faults import catalog
-from vicinal.chaos.history import Fault
-from vicinal.chaos.nemesis import Nemesis
+from vicinal.chaos import faults, record, run
 from vicinal.core.report import Outcome
-from vicinal.live.readers.log import Ask, load_reads
-from vicinal.live.scenario import Story
 from vicinal.live.signals import interrupt_on_termination
 
 RIGS = {"ours": OurRig, "jetstream": JetStreamRig}
@@ -26,31 +24,31 @@ DOWN_S = 12.0
 APART_S = 30.0
 
 
-def calm(s: Nemesis) -> Fault:
+def calm(s: Striker) -> Fault:
     """No fault. The first time, it meters the nodes."""
-    if "calm" not in s.cluster.facts:
+    if "calm" not in s.rig.facts:
         s.await_phase(0.5 * s.window_s)
-        s.cluster.meter(CALM_S)
+        s.rig.meter(CALM_S)
     return Fault("", 0.0, 0.0)
 
 
-def at_leader(strike: catalog.Strike) -> catalog.Strike:
+def at_leader(strike: faults.Strike) -> faults.Strike:
     """Just before a window closes, which is the worst moment for both designs."""
 
-    def aimed(s: Nemesis) -> Fault:
-        s.node, s.length_s = s.cluster.leader(), DOWN_S
+    def aimed(s: Striker) -> Fault:
+        s.node, s.length_s = s.rig.leader(), DOWN_S
         s.await_phase(-0.05)
         return strike(s)
 
     return aimed
 
 
-def lose_witness(s: Nemesis, empty: bool) -> Fault:
+def lose_witness(s: Striker, empty: bool) -> Fault:
     """Two nodes acknowledge while the third is down. Then one is paused, and the other forgets.
 
     Only one disk is lost, so the promises hold. There is no safe majority until the paused node is back.
     """
-    rig, began_s = s.cluster, time.time()
+    rig, began_s = s.rig, time.time()
     paused = rig.leader()
     forgetful, stale = rig.others(paused)
     rig.pause_node(forgetful)
@@ -71,12 +69,12 @@ def lose_witness(s: Nemesis, empty: bool) -> Fault:
     return Fault(s.kind, start_s, time.time(), tuple(rig.nodes), note=note, **facts)
 
 
-def two_back(s: Nemesis) -> Fault:
+def two_back(s: Striker) -> Fault:
     """A blackout. Notes whether the two that return first serve a window from before it."""
     s.length_s = 3.0
     old_s = (int(time.time()) // s.window_s - 2) * s.window_s
-    rig = s.cluster
-    rig.supervisor.signal(rig.nodes, 9)
+    rig = s.rig
+    rig.keeper.signal(rig.nodes, 9)
     fault = s.last(rig.nodes, majority=False, note=f"{s.node} returned last")
     for node in rig.others(s.node):
         rig.start_node(node)
@@ -88,8 +86,8 @@ def two_back(s: Nemesis) -> Fault:
 
 STRIKES = {
     "calm": calm,
-    "kill-leader": at_leader(catalog.kill),
-    "pause-leader": at_leader(catalog.pause),
+    "kill-leader": at_leader(faults.kill),
+    "pause-leader": at_leader(faults.pause),
     "witness-old": lambda s: lose_witness(s, empty=False),
     "witness-empty": lambda s: lose_witness(s, empty=True),
     "two-back": two_back,
@@ -100,7 +98,7 @@ def acknowledgements(records: Path) -> dict[int, list[float]]:
     """By each window's close: the median, 99th percentile and longest wait of its steady gateways."""
     story, firsts_s = Story.load(records), {}
     unsteady = {*story.dark, *story.late}
-    for sent in history.load_sent([records]):
+    for sent in record.load_sent([records]):
         if sent.outcome is Outcome.STORED and sent.window in story.measured and sent.gateway not in unsteady:
             close_s = story.timing.close_s(sent.window)
             firsts_s.setdefault(close_s, {}).setdefault(sent.gateway, sent.settled_s - close_s)
@@ -112,7 +110,7 @@ def acknowledgements(records: Path) -> dict[int, list[float]]:
 
 def timings(rig: OurRig) -> None:
     """Adds each window's wait, and what readers got while only two nodes were back."""
-    reads, timing = load_reads(rig.records), rig.story.timing
+    reads, timing = record.load_reads(rig.records), rig.story.timing
     served_s: dict[int, float] = {}
     for read in reads:
         if read.ask is Ask.WATCH and read.status == 200:
@@ -140,15 +138,15 @@ def main() -> None:
         return rigs[0]
 
     interrupt_on_termination()
-    catalog.STRIKES.update(STRIKES)
+    faults.STRIKES.update(STRIKES)
     run.SLOW_KINDS.update(dict.fromkeys(("witness-old", "witness-empty", "two-back"), 55 // given.window))
     trial = run.Trial(
         given.gateways, given.minutes, given.seed, kinds=given.faults, window_s=given.window, history=0
     )
-    with mock.patch.object(run, "Cluster", make_rig):
+    with mock.patch.object(run, "Rig", make_rig):
         verdict = run.run(trial, given.folder.absolute(), lambda line: print(line, file=sys.stderr))
     timings(rigs[0])
-    struck = history.load_faults(rigs[0].records / history.FAULTS)
+    struck = record.load_faults(rigs[0].records / record.FAULTS)
     result = {"design": given.design, "verdict": verdict, "faults": struck, **rigs[0].facts}
     print(msgspec.json.encode(result).decode())
 

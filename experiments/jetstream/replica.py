@@ -13,13 +13,13 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+from vicinal.replication.tasks import monotonic_s, together
 
 from experiments.jetstream.log import Log
-from vicinal.aio import monotonic_s, together
 from vicinal.core.errors import Unavailable
 from vicinal.replication.messages import Share
 from vicinal.replication.replica import Replica
-from vicinal.replication.store import Claim, Store, StoredReport, Value
+from vicinal.replication.store import Claim, Filed, Store, Value
 
 HOLD_S = 12.0
 """Reports are held through an election, so that they need not wait for their gateways to try again."""
@@ -33,16 +33,16 @@ class LooseReports:
 
     def __init__(self, store: Store) -> None:
         self._store = store
-        self._reports: dict[int, dict[bytes, StoredReport]] = {}
+        self._reports: dict[int, dict[bytes, Filed]] = {}
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._store, name)
 
-    async def add_reports(self, reports: Sequence[StoredReport]) -> None:
+    async def add_reports(self, reports: Sequence[Filed]) -> None:
         for report in reports:
             self._reports.setdefault(report.window, {})[report.id] = report
 
-    async def reports(self, window: int) -> list[StoredReport]:
+    async def reports(self, window: int) -> list[Filed]:
         return list(self._reports.get(window, {}).values())
 
     async def drop_reports(self, window: int, ids: Iterable[bytes]) -> None:
@@ -84,7 +84,7 @@ class LogReplica(Replica):
             each.digest == await ledger.read(ledger.store.digest(each.first, each.end)) for each in claims
         ]
 
-    async def _replicate(self, reports: list[tuple[StoredReport, str]]) -> None:
+    async def _replicate(self, reports: list[tuple[Filed, str]]) -> None:
         await self._append(REPORTS, Share.of(reports), HOLD_S)
 
     async def _append(self, kind: bytes, content: Share | Value, patience_s: float) -> int:

@@ -13,26 +13,26 @@ from pathlib import Path
 
 import msgspec
 import psutil
+from vicinal.chaos.record import load_sent
+from vicinal.chaos.rig import MOST, Rig
+from vicinal.replication.tasks import Background
+from vicinal.site.ports import loopback_addresses
 
 from experiments.jetstream.log import Log
 from experiments.jetstream.replica import REPORTS
 from experiments.jetstream.server import WIRING, Wiring
-from vicinal.aio import Background
-from vicinal.chaos.cluster import MOST, Cluster
-from vicinal.chaos.history import load_sent
 from vicinal.core.errors import Unavailable
 from vicinal.core.report import Outcome
 from vicinal.live.deployment import in_groups
 from vicinal.replication.messages import Share
 from vicinal.site import paths
-from vicinal.site.port_allocation import loopback_addresses
 
 OWN_PROCESS_MAX = 100
 GATEWAYS_PER_HOST = 100
 ROLES = {"nats-server": "nats-server", "central.worker": "worker", "central.reader": "reads", "api.": "reads"}
 
 
-class OurRig(Cluster):
+class OurRig(Rig):
     def __init__(self, *arguments: object) -> None:
         super().__init__(*arguments)
         self.facts: dict[str, object] = {}

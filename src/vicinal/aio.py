@@ -150,17 +150,20 @@ async def first_good(
 
 
 class Batcher(Generic[T]):
-    """Gathers items for `linger_s` and handles them together. Batches may overlap in time."""
+    """Gathers items for `linger_s` and handles them together. Batches may overlap in time.
+
+    If `linger_s` is a function, it is told how long the batch has waited, and asked until it says zero.
+    """
 
     def __init__(
         self,
         background: Background,
         handle: Callable[[list[T]], Awaitable[None]],
-        linger_s: float | Callable[[], float],
+        linger_s: float | Callable[[float], float],
     ) -> None:
         self._background = background
         self._handle = handle
-        self._linger_s = linger_s
+        self._linger_s = linger_s if callable(linger_s) else lambda waited_s: 0.0 if waited_s else linger_s
         self._items: list[T] = []
         self._batch: asyncio.Task[None] | None = None
         self._hurried = False
@@ -186,9 +189,10 @@ class Batcher(Generic[T]):
             await asyncio.sleep(0)
 
     async def _flush(self) -> None:
-        linger_s = self._linger_s() if callable(self._linger_s) else self._linger_s
-        if linger_s and not self._hurried:
+        waited_s = 0.0
+        while not self._hurried and (linger_s := self._linger_s(waited_s)):
             await self._wake.wait(linger_s)
+            waited_s += linger_s
         items, self._items, self._batch, self._hurried = self._items, [], None, False
         await self._handle(items)
 

@@ -2,7 +2,7 @@
 
 from vicinal.admin.changes import Request, work_out
 from vicinal.site.auth.ca import Authority
-from vicinal.site.plan import Configuration, Contents, checked_header, pack_plan, write_packed_plan
+from vicinal.site.plan import Configuration, Contents, checked_header, pack_configuration, write_packed
 from vicinal.site.settings import read_settings
 from vicinal.site.shared import wanted_settings
 
@@ -17,7 +17,7 @@ def decide(site, first_window, city=None, folder=None, **options):
     """Adds the change to `site`, and its files to `folder`. Returns the change."""
     change = proposed(site, city, **options)
     header = change.header(site, first_window)
-    packed = pack_plan(header, change.contents, Authority.load(site.path).sign)
+    packed = pack_configuration(header, change.contents, Authority.load(site.path).sign)
     checked_header(packed, site.newest, site.path)
-    site.extend([Configuration.read(write_packed_plan(folder or site.path, packed), site.newest)])
+    site.extend([Configuration.read(write_packed(folder or site.path, packed), site.newest)])
     return change

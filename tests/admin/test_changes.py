@@ -10,9 +10,10 @@ from vicinal.core.configuration import Correction, District
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.kinds import Kind
 from vicinal.recording.sensors import write_sensors
-from vicinal.site import enrolment
 from vicinal.site.gateway_file import GatewayFile
-from vicinal.site.site import Site, create_site
+from vicinal.site.provisioning import enrolment
+from vicinal.site.provisioning.create import create_site
+from vicinal.site.site import Site
 
 
 @pytest.fixture

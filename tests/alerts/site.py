@@ -5,14 +5,15 @@ import time
 from types import SimpleNamespace
 
 from tests.alerts.town import HEAT, Cell, town
-from vicinal.alerts.past import Past
-from vicinal.alerts.standing import Follower
-from vicinal.alerts.tenure import stays_by_cell
+from vicinal.alerts.records import RecordReader
+from vicinal.alerts.status import StatusReader
+from vicinal.alerts.tenure import since_by_district, tenures_by_cell
 from vicinal.core.errors import Unavailable
 from vicinal.core.timing import SPAN
 from vicinal.site.cells import cut_cells
-from vicinal.site.plan import Header, read_plans, write_plan
-from vicinal.site.site import Site, create_site
+from vicinal.site.plan import Header, read_configurations, write_configuration
+from vicinal.site.provisioning.create import create_site
+from vicinal.site.site import Site
 
 
 class Reads:
@@ -51,8 +52,8 @@ def make_site(path, districts=("north", "south"), rules=(HEAT,), windows_ago=100
 def add_plan(site, districts, first_window, **options):
     number, city = len(site.plans) + 1, town(districts).city
     cells = cut_cells(city, ["node"], number, **options)
-    write_plan(site.path, Header(site.id, site.settings.timing, number, first_window, cells), city)
-    return Site(site.path, site.settings, read_plans(site.path))
+    write_configuration(site.path, Header(site.id, site.settings.timing, number, first_window, cells), city)
+    return Site(site.path, site.settings, read_configurations(site.path))
 
 
 def replan(site, cells, districts, *forebears):
@@ -67,7 +68,7 @@ def replan(site, cells, districts, *forebears):
 
 def heir(site, cells, name, forebears=(), **disk):
     """The cell's evaluator, as a node's worker makes it."""
-    since = {stay.district: stay.first for stay in stays_by_cell(site)[name]}
+    since = since_by_district(tenures_by_cell(site)[name])
     return cells[name].replica(forebears=forebears, first_window=site.span(name)[0], since=since, **disk)
 
 
@@ -76,13 +77,16 @@ class Reader:
 
     def __init__(self, site, cells):
         self.reads = Reads(cells)
-        self.follower, self.past = Follower(lambda: site, self.reads), Past(lambda: site, self.reads)
+        self.statuses, self.past = (
+            StatusReader(lambda: site, self.reads),
+            RecordReader(lambda: site, self.reads),
+        )
 
     async def look(self, now_s, end=None, limit=1000):
-        standing = await self.follower.standing(now_s)
-        page = await self.past.page(standing, lambda *key: True, 0, end, limit)
-        alerts = [alert for _, alert in standing.open]
-        return SimpleNamespace(standing=standing, open=alerts, page=page, recent=page.links)
+        status = await self.statuses.status(now_s)
+        page = await self.past.page(status, lambda *key: True, 0, end, limit)
+        alerts = [alert for _, alert in status.open]
+        return SimpleNamespace(status=status, open=alerts, page=page, recent=page.links)
 
     def read(self, now_s, **page):
         return asyncio.run(self.look(now_s, **page))

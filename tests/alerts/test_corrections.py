@@ -111,6 +111,61 @@ def test_a_spell_in_windows_that_were_filled_in_afterwards_is_announced():
     assert (spells(cell), len(corrections(cell))) == ([(10, 19)], 1)
 
 
+def test_a_correction_waits_for_the_record_of_an_alert_but_not_for_ever():
+    cell = Cell()
+    cell.run(3, mean=36)
+    cell.run(3, **VAGUE)
+    cell.run(4)
+    del cell.summaries[cell.records()[0].window]
+    cell.revise(START + 4, mean=20)
+    cell.run(50)
+    assert not corrections(cell)
+    assert not cell.run(20).unreviewed and len(corrections(cell)) == 1
+
+
+def test_a_corrected_spell_that_goes_on_is_told_up_to_its_alert():
+    cell = Cell([edit(HEAT, duration_s=100)])
+    cell.run(5)
+    cell.run(20, **VAGUE)
+    for window in range(START + 5, START + 25):
+        cell.revise(window, mean=36)
+    opened = open_alerts(cell.run(40, mean=36))[NORTH].opening.window - START
+    assert spells(cell)[-1] == (5, opened - 1) and len(spells(cell)) == 2
+
+
+def test_late_data_that_keeps_trickling_in_holds_up_no_earlier_spell():
+    cell = Cell([HEAT, edit(HEAT, name="slow", average_s=300)])
+    cell.run(40)
+    for at in range(40, 52):
+        cell.run(1, **VAGUE)
+        cell.revise(START + at, mean=36 if at < 44 else 20)
+    assert spells(cell) == [(40, 43)]
+
+
+def test_a_correction_is_sent_if_it_supersedes_one_that_was():
+    cell = Cell()
+    cell.run(1, **VAGUE)
+    sure, vague = {"sd": 1, "observed": 0.6}, VAGUE | {"observed": 0.7}
+    for values in ({"mean": 20} | sure, vague, {"mean": 40} | sure, vague, {"mean": 20}):
+        cell.revise(START, **values)
+        cell.run(10)
+    assert [each.is_news for each in corrections(cell)] == [False, False, True, True, True]
+
+
+def test_a_spell_that_is_to_be_looked_at_again_holds_up_no_other_correction():
+    cell = Cell([edit(HEAT, duration_s=600), edit(HEAT, name="worse", threshold=50)])
+    cell.run(5)
+    for at in range(5, 25):
+        cell.run(1, **VAGUE)
+        cell.revise(START + at, mean=36)
+    cell.run(6, mean=36)
+    for at in range(31, 40):
+        cell.run(1, **VAGUE)
+        cell.revise(START + at, mean=60)
+    cell.run(5, mean=36)
+    assert [each.last - START for each in corrections(cell) if each.rule == "worse"][-1] == 39
+
+
 def stormy_run(rng, span, count):
     """Windows come exact, vague, wrong, unknown or not at all, and are mended in any order, amid restarts."""
     cell = Cell([edit(WARY, average_s=10 * span)])
@@ -165,9 +220,10 @@ def test_once_data_has_settled_what_was_told_is_the_rule_run_on_the_final_result
             open_now and not (state.live and first == Verdict.UNDER)
         )
         if at >= 15 and at % 5 == seed % 5:
-            judge = Judge(cell.layout, state.rules, state.lines)
-            stored = Disk(cell).summaries(state.window + 1 - judge.reach, state.window + 1)
-            now = corrected_verdicts(judge, state, stored).get(NORTH, [first])[0]
+            judge = Judge(cell.layout, state.rules, state.index)
+            for summary, layout in Disk(cell).summaries(state.window + 1 - judge.depth, state.window + 1):
+                judge.note(summary.window, judge.sampler.sample(summary, layout))
+            now = corrected_verdicts(judge, state).get(NORTH, [first])[0]
             assert now == (Verdict.OVER if final[at] else Verdict.UNDER)
     for each in corrections(cell):
         told[each.first - START : each.last + 1 - START] = each.now == Verdict.OVER

@@ -8,6 +8,7 @@ import shutil
 import socket
 import subprocess
 import time
+from types import SimpleNamespace
 
 import aiohttp
 import pytest
@@ -15,16 +16,16 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer as Server
 from msgspec.structs import replace as edit
 
-from tests.alerts.site import Reads, just_after, make_site
+from tests.alerts.site import Reads, just_after, make_site, replan
 from tests.alerts.town import HEAT, UNKNOWN, WARY, broken
 from vicinal.alerts.notify import dispatcher
+from vicinal.alerts.notify.context import Intervals
 from vicinal.alerts.notify.dispatcher import Dispatcher, Host
-from vicinal.alerts.notify.drill import send_test
-from vicinal.alerts.notify.outbox import Pace
 from vicinal.alerts.notify.receiver import DeliveryLog
+from vicinal.alerts.notify.test_message import send_test
 from vicinal.site.alerts_file import AlertSettings
 
-PACE = Pace(resend_s=0.3, rank_s=0.5, retry_s=0.02, retry_s_max=0.1, post_s_max=5)
+INTERVALS = Intervals(resend_s=0.3, rank_s=0.5, retry_s=0.02, retry_s_max=0.1, post_s_max=5)
 ALERTMANAGER = shutil.which("prometheus-alertmanager") or shutil.which("alertmanager")
 
 
@@ -72,14 +73,14 @@ class Nodes:
     def start(self, *ranks):
         async def ask(peer, receiver, keys):
             found = self.running.get(self.names.index(peer))
-            return found[0].delivered(receiver, keys) if found else []
+            return found[0].progress(receiver, keys) if found else ([], {})
 
         for rank in ranks:
             (data_dir := self.path / str(rank)).mkdir(exist_ok=True)
             host = Host(
                 self.site, self.names[rank], data_dir, Reads(self.cells), self.now_s, ask, self.newest
             )
-            each = Dispatcher(host, self.settings, PACE)
+            each = Dispatcher(host, self.settings, INTERVALS)
             self.running[rank] = each, asyncio.create_task(each.run())
 
     def now_s(self):
@@ -97,7 +98,7 @@ class Nodes:
     async def all_know(self, hook, count):
         def know():
             keys = [message["key"] for message in hook.accepted]
-            known = (each.delivered(each.receivers[0].id, keys) for each, _ in self.running.values())
+            known = (each.progress(each.receivers[0].id, keys)[0] for each, _ in self.running.values())
             return all(len(found) == count for found in known)
 
         await until(know)
@@ -170,11 +171,11 @@ async def test_a_node_that_is_behind_sends_no_all_clear_and_one_far_behind_sends
     nodes.cell.run(6)
     nodes.late_s = 600
     nodes.start(0)
-    await asyncio.sleep(3 * PACE.resend_s)
+    await asyncio.sleep(3 * INTERVALS.resend_s)
     assert not hook.tries
     nodes.late_s = 30
     await nodes.all_know(hook, 2)
-    await asyncio.sleep(3 * PACE.resend_s)
+    await asyncio.sleep(3 * INTERVALS.resend_s)
     assert hook.events() == ["warned", "opened"]
     nodes.late_s = 0
     await until(lambda: "cleared" in hook.events())
@@ -195,8 +196,8 @@ async def test_an_alert_from_a_node_that_missed_a_whole_earlier_one_is_no_repeat
     cell.evaluator = behind
     nodes.start(0)
     cell.run(3, mean=36)
-    await nodes.all_know(hook, 5)
-    assert hook.events()[3:] == ["warned", "opened"] and len({each["key"] for each in hook.accepted}) == 5
+    await nodes.all_know(hook, 4)
+    assert hook.events()[3:] == ["opened"] and len({each["key"] for each in hook.accepted}) == 4
 
 
 @with_webhook
@@ -244,7 +245,7 @@ async def test_the_webhooks_watchdog_comes_only_while_windows_are_published(hook
     nodes.cell.run(3)
     nodes.late_s = 70
     nodes.start(0)
-    await asyncio.sleep(3 * PACE.resend_s)
+    await asyncio.sleep(3 * INTERVALS.resend_s)
     assert not hook.tries
     nodes.late_s = 0
     await until(lambda: hook.accepted and hook.accepted[-1]["event"] == "watchdog")
@@ -339,6 +340,42 @@ def test_alertmanager_notifies_once_through_darkness_and_failover_and_resolves_o
             again = (await all_firing(urls, "heat", "correction"))["heat"]
             assert again["annotations"]["id"] != first["annotations"]["id"]
             await nodes.stop()
+
+    asyncio.run(story())
+
+
+def test_a_node_that_returns_does_not_fire_again_what_its_peers_have_resolved(tmp_path):
+    async def story():
+        async with alertmanagers(tmp_path, 1) as (urls, _):
+            nodes = Nodes(tmp_path, alertmanagers=tuple(urls))
+            nodes.cell.run(5, mean=36)
+            old = SimpleNamespace(summaries=dict(nodes.cell.summaries))
+            nodes.start(1)
+            await all_firing(urls, "heat")
+            nodes.cell.run(3)
+            await all_firing(urls)
+            nodes.cells = {nodes.name: old}
+            nodes.start(0)
+            await asyncio.sleep(3 * INTERVALS.resend_s)
+            accepted = DeliveryLog(tmp_path / "0").read(0, 2e9)
+            await nodes.stop()
+            assert not list(accepted)
+
+    asyncio.run(story())
+
+
+def test_a_node_that_holds_only_an_ended_plans_blocks_fires_nothing(tmp_path):
+    async def story():
+        async with alertmanagers(tmp_path, 1) as (urls, _):
+            nodes = Nodes(tmp_path, alertmanagers=tuple(urls))
+            nodes.cell.run(5, mean=36)
+            nodes.site, _ = replan(nodes.site, nodes.cells, ("north", "south"))
+            nodes.late_s = 20
+            nodes.start(0)
+            await asyncio.sleep(3 * INTERVALS.resend_s)
+            error = nodes.running[0][0].receivers[0].error
+            await nodes.stop()
+            assert not error and not list(DeliveryLog(tmp_path / "0").read(0, 2e9))
 
     asyncio.run(story())
 

@@ -1,5 +1,6 @@
 import tracemalloc
 from dataclasses import replace
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -13,6 +14,7 @@ from tests.alerts.town import (
     UNKNOWN,
     WARY,
     Cell,
+    Disk,
     broken,
     events,
     open_alerts,
@@ -133,6 +135,14 @@ def test_an_alert_clears_only_at_99_percent():
     assert not open_alerts(cell.run(3, mean=32.3, sd=1, observed=0.5))
 
 
+def test_doubt_on_the_safe_side_counts_toward_the_clear_time_but_not_its_last_minute():
+    cell = Cell([edit(HEAT, clear_s=300)])
+    cell.run(3, mean=36)
+    assert open_alerts(cell.run(40, mean=34.5, sd=1, observed=0.5))
+    assert open_alerts(cell.run(5, mean=30))
+    assert not open_alerts(cell.run(1, mean=30))
+
+
 def test_a_rule_can_fire_below_its_threshold_in_named_districts():
     cell = Cell([edit(WARY, threshold=-10, below=True, districts=("south",))])
     assert cell.judged(cell.run(1, mean=-9, sd=1, observed=0.5, only=None), district="south")[
@@ -188,8 +198,8 @@ def test_an_alert_opens_on_time_after_any_gap(gap):
     cell.run(2)
     cell.window += gap
     cell.evaluator = cell.replica()
-    assert warnings(cell.run(1, mean=400))
-    assert open_alerts(cell.run(10 if gap < 30 else 5, mean=400))
+    assert cell.run(1, mean=400).tracks[0].alert
+    assert open_alerts(cell.run(10 if gap < 30 else 1, mean=400))
 
 
 def test_a_span_that_was_mostly_unseen_is_never_under_and_a_long_one_is_unknown():
@@ -213,6 +223,14 @@ def test_a_fleet_whose_readings_all_come_late_alerts_and_clears(average_s, repor
         ["opened", "cleared"]
     ]
     assert not any(DARK in each for each in seen)
+
+
+def test_an_estimate_of_a_hazard_does_not_wait_for_readings_that_come_late():
+    cell = Cell([WARY])
+    cell.run(5, **UNKNOWN)
+    cell.revise(cell.window - 1, mean=20)
+    assert not warnings(cell.run(1, mean=36, sd=9, observed=0))
+    assert warnings(cell.run(1, mean=45, sd=9, observed=0))
 
 
 @pytest.mark.parametrize("together", [True, False])
@@ -313,6 +331,16 @@ def test_windows_longer_than_a_rule_count_as_one():
 def test_a_district_that_no_rule_watches_can_still_go_dark(rules, kinds):
     cell = Cell(rules, town(kinds=kinds))
     assert set(open_alerts(cell.run(6, **UNKNOWN))) == {("dark", "north")}
+
+
+def test_a_failure_while_reading_the_history_loses_none_of_it():
+    cell = Cell()
+    alert = open_alerts(cell.run(5, mean=36))[NORTH]
+    evaluator = Evaluator(cell.layout, cell.rules, disk := Disk(cell))
+    with mock.patch.object(disk, "summaries", side_effect=OSError), pytest.raises(OSError):
+        evaluator.review()
+    state = decode(cell.build(cell.window, evaluator, mean=36).alerts)
+    assert state.is_checkpoint and open_alerts(state) == {NORTH: alert}
 
 
 def test_deciding_leaves_no_trace():

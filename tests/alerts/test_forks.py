@@ -1,6 +1,7 @@
 """Replicas that build windows before earlier ones are decided raise alerts at once, and tell one story."""
 
 from collections import defaultdict
+from dataclasses import replace
 from itertools import pairwise
 
 import numpy as np
@@ -9,9 +10,10 @@ from msgspec.structs import replace as edit
 
 from tests.alerts.site import Reader, just_after, make_site
 from tests.alerts.town import HEAT, NORTH, UNKNOWN, WARY, Cell, events, open_alerts
-from vicinal.alerts.merge import LOOK_BACK_WINDOWS
-from vicinal.alerts.state import Alert, decode
+from vicinal.alerts.merge import SETTLE_S
+from vicinal.alerts.state import Alert, decode, encode
 
+SETTLE = SETTLE_S // 10
 AT_ONCE = edit(HEAT, duration_s=0, clear_s=10)
 
 
@@ -21,7 +23,7 @@ def served(reader, cell):
     past = [link for link in seen.recent if isinstance(link.record, Alert)]
     found = {link.record.id: (link.record.steps[0].known.window, link.window) for link in past}
     for alert in seen.open:
-        provisional = seen.standing.tips[alert.district].is_provisional(alert)
+        provisional = seen.status.heads[alert.district].is_provisional(alert)
         found[alert.id] = (None if provisional else alert.steps[0].known.window, None)
     return found
 
@@ -58,44 +60,141 @@ def test_windows_built_in_a_stall_count_toward_the_hold():
     assert [bool(open_alerts(decode(each.alerts))) for each in built] == [False, False, True]
 
 
-@pytest.mark.parametrize("hold", [1, 3])
-def test_a_window_that_is_decided_out_of_turn_still_raises_what_it_calls_for(hold):
-    cell = Cell([edit(WARY, duration_s=10 * hold)])
+def test_a_window_that_is_built_just_after_its_successor_still_raises_what_it_calls_for():
+    cell = Cell([edit(WARY, duration_s=10)])
     cell.run(4)
     late = cell.window
     cell.window += 1
-    for mean in [36] * (hold - 1) + [20]:
-        assert not open_alerts(cell.run(1, mean=mean))
-    assert not cell.commit(cell.build(late, mean=36)).live
-    opening = open_alerts(state := cell.run(1))[NORTH].opening
-    assert (opening.known.window, opening.known.mean, opening.window) == (late + hold - 1, 36, state.window)
+    assert not open_alerts(cell.run(1))
+    opening = open_alerts(cell.commit(cell.build(late, mean=36)))[NORTH].opening
+    assert (opening.known.window, opening.known.mean) == (late, 36)
+    assert open_alerts(cell.run(1))[NORTH].opening == opening
     cell.run(20)
-    assert [events(link.record)[-2:] for link in cell.records() if isinstance(link.record, Alert)] == [
-        ["opened", "cleared"]
-    ]
+    assert [events(link.record) for link in cell.records()] == [["opened", "cleared"]]
 
 
-def test_an_opening_that_lost_its_vote_is_never_told():
-    cell = Cell([AT_ONCE])
+def test_a_hold_does_not_wait_for_a_window_that_was_missed():
+    cell = Cell([WARY])
     cell.run(4)
-    lost, later = (cell.build(cell.window + step, mean=36 + step) for step in range(2))
+    cell.window += 1
+    assert not open_alerts(cell.run(1, mean=36))
+    assert open_alerts(cell.run(1, mean=36))
+
+
+@pytest.mark.parametrize(
+    ("lost", "later"), [({"mean": 36, "sd": 1, "observed": 0.4}, 37), ({"mean": 40}, 20)]
+)
+def test_a_block_that_lost_its_vote_gives_no_warning_and_opens_nothing_that_the_next_does_not(lost, later):
+    cell = Cell([edit(AT_ONCE, warn=True)])
+    cell.run(4)
+    lost, later = cell.build(cell.window, **lost), cell.build(cell.window + 1, mean=later)
     cell.commit(cell.build(lost.window, cell.cut_off()))
-    known = open_alerts(cell.commit(later))[NORTH].opening.known
-    assert (known.window, known.mean) == (later.window, 37)
+    steps = [step for track in cell.commit(later).tracks if track.alert for step in track.alert.steps]
+    assert [step.window for step in steps] == [later.window] * int(later.districts.mean[0] > 35)
 
 
-def test_a_gap_holds_back_the_all_clear_but_not_the_alert():
+def test_windows_built_in_a_stall_give_an_opening_one_time_whichever_is_decided_first():
+    cell = Cell([edit(AT_ONCE, average_s=30)])
+    cell.run(4, mean=34)
+    built = [cell.build(cell.window + step, mean=60) for step in range(4)]
+    assert len({open_alerts(decode(each.alerts))[NORTH].opening for each in built}) == 1
+
+
+@pytest.mark.parametrize("decided", [False, True])
+def test_a_proposal_that_can_no_longer_count_dates_no_later_opening(decided):
+    cell = Cell([AT_ONCE])
+    cell.run(4 + decided)
+    cell.build(cell.window - decided, mean=36)
+    cell.window += not decided
+    cell.run(SETTLE + 1 if not decided else 1)
+    assert open_alerts(cell.run(1, mean=36))[NORTH].opening.window == cell.window - 1
+
+
+def test_a_gap_holds_back_the_all_clear_for_half_a_minute_at_most():
     cell = Cell([AT_ONCE])
     cell.run(4)
     missed = cell.window
     cell.window += 1
     assert open_alerts(cell.run(1, mean=36))
-    assert open_alerts(cell.run(5))
+    assert open_alerts(cell.run(1))
     cell.commit(cell.build(missed))
     assert not open_alerts(cell.run(1))
-    cell.window += 1
-    assert open_alerts(cell.run(LOOK_BACK_WINDOWS, mean=36))
+    cell.window += 20
+    assert open_alerts(cell.run(SETTLE, mean=36))
     assert not open_alerts(cell.run(1))
+
+
+@pytest.mark.parametrize("landed", [1, 2, SETTLE + 1, 20])
+@pytest.mark.parametrize(("before", "cut_short"), [(36, 20), (20, 36)])
+def test_a_block_that_an_outage_cut_short_ends_and_dates_back_nothing(tmp_path, landed, before, cut_short):
+    site, cells = make_site(tmp_path, rules=(AT_ONCE,))
+    [cell] = cells.values()
+    cell.run(4, mean=before)
+    orphan = cell.build(cell.window, mean=cut_short)
+    cell.evaluator, cell.window = cell.replica(), cell.window + 3
+    reader = Reader(site, cells)
+    cell.run(landed, mean=36)
+    [alert] = reader.read(just_after(cell)).open
+    cell.commit(orphan)
+    for _ in range(SETTLE + 2):
+        seen = reader.read(just_after(cell))
+        assert seen.open == [alert] and not any(isinstance(link.record, Alert) for link in seen.recent)
+        cell.run(1, mean=36)
+
+
+def test_an_alert_in_a_block_that_was_decided_long_after_is_told_as_a_correction():
+    cell = Cell([AT_ONCE])
+    cell.run(4)
+    orphan = cell.build(cell.window, mean=36)
+    cell.evaluator, cell.window = cell.replica(), cell.window + 3
+    cell.run(20)
+    cell.commit(orphan)
+    [link] = cell.run(1).records
+    assert (link.record.now.label, link.record.first, link.record.last) == (
+        "over",
+        orphan.window,
+        orphan.window,
+    )
+    cell.evaluator = cell.replica()
+    assert not open_alerts(cell.run(1))
+
+
+def test_a_spell_after_an_ending_that_its_builder_lacked_is_a_new_alert_at_once(tmp_path):
+    site, cells = make_site(tmp_path, rules=(AT_ONCE,))
+    [cell] = cells.values()
+    first = open_alerts(cell.run(4, mean=36))[NORTH]
+    behind = cell.cut_off()
+    cell.run(1)
+    cell.commit(cell.build(cell.window, behind, mean=36))
+    seen = Reader(site, cells).read(just_after(cell))
+    assert [link.record.id for link in seen.recent] == [first.id] != [seen.open[0].id]
+    assert seen.open[0].opening.window == cell.window - 1
+    assert [open_alerts(cell.run(1, mean=36))[NORTH]] == seen.open
+
+
+@pytest.mark.parametrize("failed", [True, False])
+def test_a_builder_looks_as_far_back_as_a_reader_past_blocks_that_carry_no_alerts(tmp_path, failed):
+    site, cells = make_site(tmp_path, rules=(AT_ONCE,))
+    [cell] = cells.values()
+    cell.run(4, mean=36)
+    cell.run(2)
+    empty = cell.build(cell.window, cell.replica(hidden=cell.summaries))
+    for window in range(cell.window, cell.window + 720):
+        state = b"" if failed else encode(edit(decode(empty.alerts), window=window))
+        cell.summaries[window], cell.serials[window] = replace(empty, window=window, alerts=state), 1
+    cell.window, cell.evaluator = window + 1, cell.replica()
+    before = served(Reader(site, cells), cell)
+    cell.run(5)
+    assert before and served(Reader(site, cells), cell) == before
+
+
+def test_a_builder_that_has_been_away_fills_in_a_window_and_does_not_take_it_for_the_newest():
+    cell = Cell([AT_ONCE])
+    cell.run(4, mean=36)
+    away, missed = cell.replica(), cell.window
+    cell.window += 1
+    cell.run(SETTLE, mean=36)
+    assert not decode(cell.build(missed, away).alerts).live
 
 
 def test_replicas_that_each_open_an_alert_give_it_one_id():
@@ -125,7 +224,7 @@ def test_a_stale_or_empty_publisher_neither_drops_an_alert_nor_revives_one():
 
 
 @pytest.mark.parametrize("empty", [False, True])
-def test_two_replicas_that_lack_what_only_the_third_holds_alert_but_end_nothing(empty):
+def test_two_replicas_that_lack_what_only_the_third_holds_alert_and_take_up_its_past(empty):
     cell = Cell([AT_ONCE])
     cell.run(4)
     before, stale = set(cell.summaries), cell.cut_off()
@@ -135,9 +234,10 @@ def test_two_replicas_that_lack_what_only_the_third_holds_alert_but_end_nothing(
     hidden = set(cell.summaries) - (set() if empty else before)
     cell.commit(cell.build(cell.window, stale, mean=36))
     cell.evaluator = cell.replica(hidden=hidden)
-    for step in range(LOOK_BACK_WINDOWS - 2):
-        state = cell.run(1, mean=36 if step % 4 < 2 else 20)
+    for step in range(SETTLE - 1):
+        state = cell.run(1, mean=20 if step else 36)
         assert open_alerts(state) and not state.records
+    cell.run(20, mean=36)
     for window in hidden:
         cell.evaluator.note(cell.summaries[window])
     assert open_alerts(cell.run(1, mean=36)) == {NORTH: alert}

@@ -1,6 +1,7 @@
 """Seeded schedules of plans, stalls, restarts and cells that cannot be read, judged by the history check.
 
-Each spell of faults is shorter than `LOOK_BACK_WINDOWS`, so no alert may end twice.
+Blocks are decided and confirmed in any order, with one exception. A block that another leaves behind, by
+being a checkpoint or by calling it void, is not shown to readers before that other one is.
 """
 
 import asyncio
@@ -15,7 +16,7 @@ from msgspec.structs import replace as edit
 
 from tests.alerts.site import Reader, add_plan, heir, make_site
 from tests.alerts.town import HEAT, Cell
-from vicinal.alerts.notify.bulletin import Bulletin
+from vicinal.alerts.notify.snapshot import Snapshot
 from vicinal.alerts.state import Alert, decode
 from vicinal.alerts.views import Views
 from vicinal.chaos.checkers.alerts import alerts_tell_one_story
@@ -45,7 +46,7 @@ class Schedule:
         """Their summaries are those that a majority can confirm."""
         self.decided, self.undecided, self.builders = {}, [], {}
         self.readers = [Reader(site, self.cells) for _ in range(3)]
-        self.answers, self.counts = [], Counter()
+        self.answers, self.counts, self.left = [], Counter(), {}
 
     async def run(self):
         for window in range(self.start, self.end):
@@ -55,11 +56,18 @@ class Schedule:
             while self.undecided and not (faulty and self.rng.random() < 0.3):
                 name, summary = self.undecided.pop(self.rng.randrange(len(self.undecided)))
                 self.decided[name, summary.window] = summary
-            for (name, at), summary in self.decided.items():
-                if not faulty or self.rng.random() < 0.7:
+            for (name, at), summary in sorted(self.decided.items(), key=lambda each: -each[0][1]):
+                if (not faulty or self.rng.random() < 0.7) and not self.is_overtaken(name, at):
                     self.cells[name].summaries[at] = summary
             for number in self.rng.sample(range(3), 3):
                 await self.read(number, window, faulty)
+
+    def is_overtaken(self, name, window):
+        """Whether a block that leaves it behind has been built, and is not yet confirmed."""
+        return any(
+            (name, window) in left and at not in self.cells[cell].summaries
+            for (cell, at), left in self.left.items()
+        )
 
     def build(self, name, window, faulty):
         """By either of two replicas, which may have restarted on an old disk, or be cut off from a cell."""
@@ -75,7 +83,15 @@ class Schedule:
                 noted.add((cell, at))
                 evaluator.note(self.decided[cell, at], None if cell == name else self.cells[cell].layout)
         heat = {"mean": rng.choice([25, 40]), "only": rng.choice([None, None, *DISTRICTS])}
-        self.undecided.append((name, self.cells[name].build(window, evaluator, **heat)))
+        self.undecided.append((name, summary := self.cells[name].build(window, evaluator, **heat)))
+        state = decode(summary.alerts)
+        behind = range(window) if state.is_checkpoint else range(*state.void or (0, 0))
+        built = {*self.decided, *((cell, each.window) for cell, each in self.undecided)} - noted
+        self.left[name, window] = {
+            (cell, at)
+            for cell, at in built
+            if at in behind and districts.intersection(self.site.cell(cell).districts)
+        }
 
     async def read(self, number, window, faulty):
         rng, timing = self.rng, self.site.settings.timing
@@ -93,17 +109,17 @@ class Schedule:
         except Unavailable:
             assert faulty
             return
-        standing, past = seen.standing, [link for link in seen.recent if isinstance(link.record, Alert)]
-        unavailable = sorted(standing.unavailable | standing.doubtful | seen.page.unread)
+        status, past = seen.status, [link for link in seen.recent if isinstance(link.record, Alert)]
+        unavailable = sorted(status.unavailable | status.doubtful | seen.page.unread)
         assert faulty or not unavailable
         self.counts["sure under faults"] += bool(struck) and not unavailable
         answer = {
-            "as_of": standing.as_of and views.time(standing.as_of),
+            "as_of": status.as_of and views.time(status.as_of),
             "unavailable": unavailable,
             "next": None,
         }
-        bulletin = Bulletin(0, standing, [], views, 0)
-        answer |= {"open": list(map(bulletin.view, seen.open)), "past": list(map(views.record, past))}
+        snapshot = Snapshot(0, status, [], views, 0)
+        answer |= {"open": list(map(snapshot.view, seen.open)), "past": list(map(views.record, past))}
         when = len(self.answers)
         self.answers.append((SimpleNamespace(asked_s=when, done_s=when), msgspec.json.encode(answer)))
         self.last = seen.open, past
@@ -113,15 +129,17 @@ class Schedule:
 def test_every_node_tells_one_story_or_refuses(tmp_path, seed):
     schedule, findings = Schedule(tmp_path, seed), Findings()
     asyncio.run(schedule.run())
-    alerts_tell_one_story(schedule.answers, findings)
+    alerts_tell_one_story(schedule.answers, findings, in_turn=False)
     assert not findings.examples
     assert findings.evidence["alerts"] >= 5 and schedule.counts["sure under faults"] >= 5
 
-    states = [decode(summary.alerts) for summary in schedule.decided.values()]
+    void = set().union(*schedule.left.values())
+    states = [decode(summary.alerts) for place, summary in schedule.decided.items() if place not in void]
     closings = Counter(
         link.record.id for state in states for link in state.records if isinstance(link.record, Alert)
     )
     opened = {track.alert.id for state in states for track in state.tracks if track.alert}
     still_open, past = schedule.last
+    listed = [each.id for each in (*still_open, *(link.record for link in past))]
     assert set(closings.values()) == {1}
-    assert sorted(each.id for each in (*still_open, *(link.record for link in past))) == sorted(opened)
+    assert len(set(listed)) == len(listed) and opened <= set(listed)

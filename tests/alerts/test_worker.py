@@ -19,8 +19,8 @@ from vicinal.node.workers.main import CellState
 from vicinal.publisher.publisher import Publisher
 from vicinal.replication.store import SPAN, Value
 from vicinal.results.codec import decode_summary
+from vicinal.site.provisioning.create import create_site
 from vicinal.site.rosters import Rosters
-from vicinal.site.site import create_site
 from vicinal.storage.store import SqliteStore
 
 
@@ -57,7 +57,7 @@ def test_a_worker_that_started_on_an_empty_disk_keeps_the_alerts_of_before_a_lon
 
 def test_a_new_cells_worker_asks_again_for_a_window_that_its_forebear_decides_late(tmp_path):
     site = create_site(tmp_path / "site", town().city, timing=Timing(1, 1))
-    [old], begins, late = site.plans[0].cells, WINDOW + 8, WINDOW + 5
+    [old], begins, late = site.plans[0].cells, WINDOW + 38, WINDOW + 35
     site = add_plan(site, ("north", "south"), begins)
     [new] = site.plans[1].cells
     publisher, summaries = Publisher(site.layout(old.id, None), DEFAULT_RULES), {}
@@ -81,8 +81,8 @@ def test_a_new_cells_worker_asks_again_for_a_window_that_its_forebear_decides_la
 
     async def story():
         replica = SimpleNamespace(
-            seat=SimpleNamespace(cell=new.id, node="node", first_window=begins),
-            ledger=SimpleNamespace(newest_window=-1),
+            config=SimpleNamespace(cell=new.id, node="node", first_window=begins),
+            state=SimpleNamespace(newest_window=-1),
             peers=SimpleNamespace(heard=dict),
         )
         link = SimpleNamespace(do=do, history_windows=SPAN, run=lambda _, beside: beside())

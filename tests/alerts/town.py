@@ -104,7 +104,8 @@ class Disk:
 
     def serials(self, first, end):
         held = {w for cell in self.cells for w in cell.summaries if first <= w < end and w not in self.hidden}
-        return {w: sum(cell.serials.get(w, 0) for cell in self.cells) for w in held}
+        serials = [cell.serials for cell in self.cells]
+        return {w: sum(each.get(w, 0) for each in serials) for w in held}
 
     def digests(self):
         found = {}
@@ -154,7 +155,7 @@ class Cell:
         return self.replica(hidden=range(self.window, self.window + 500))
 
     def judged(self, state, rule="heat", district="north"):
-        keys = [(terms.name, name) for terms, name in state.lines.keys(state.rules)]
+        keys = [(terms.name, name) for terms, name in state.index.keys(state.rules)]
         return state.judged[keys.index((rule, district))]
 
     def records(self):

@@ -1,6 +1,7 @@
 """Read services on real stores and sockets, over a stand-in for the protocol that a test can steer."""
 
 import asyncio
+import gc
 import http.client
 import json
 import socket
@@ -23,8 +24,9 @@ from vicinal.results import codec
 from vicinal.schema.upstream import CellStatus, GatewayStatus, NodeStatus, ReceiverStatus
 from vicinal.site.auth.tls import client_context
 from vicinal.site.auth.tokens import reader_token
+from vicinal.site.provisioning.create import create_site
 from vicinal.site.settings import write_settings
-from vicinal.site.site import Site, create_site
+from vicinal.site.site import Site
 from vicinal.storage.store import SqliteStore
 from vicinal.web import page
 
@@ -99,19 +101,23 @@ class Protocol:
         if self.node in rig.cut or not peers or claim.first < rig.trusted[self.node]:
             raise Unavailable("no majority")
         stores = [rig.stores[name, claim.cell] for name in (self.node, *peers)]
-        own, *others = [await store.digest(claim.first, claim.end) == claim.digest for store in stores]
+        own, *others = [store.digest(claim.first, claim.end) == claim.digest for store in stores]
         return own and any(others)
 
-    async def check(self, node, claims, timeout_s):
+    def check(self, node, claims, then):
         self.checks += 1
+        if node not in self.rig.paused:
+            asyncio.ensure_future(self._check(node, claims)).add_done_callback(
+                lambda task: then(task.result())
+            )
+
+    async def _check(self, node, claims):
         rig = self.rig
-        if node in rig.paused:
-            await asyncio.sleep(timeout_s)
-        if node in rig.paused or (node != self.node and {node, self.node} & rig.cut):
-            raise Unavailable(f"cannot reach {node}")
+        if node != self.node and {node, self.node} & rig.cut:
+            return []
         verdicts = [
             claim.first >= rig.trusted[node]
-            and await rig.stores[node, claim.cell].digest(claim.first, claim.end) == claim.digest
+            and rig.stores[node, claim.cell].digest(claim.first, claim.end) == claim.digest
             for claim in claims
         ]
         if self.before_answer:
@@ -201,6 +207,9 @@ class Rig:
         self.loop.close()
         for port in self._ports:
             port.close()
+        # `serve` froze this process's objects, and earlier rigs' files would stay open with them.
+        gc.unfreeze()
+        gc.collect()
 
     @property
     def cell(self):

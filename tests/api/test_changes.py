@@ -14,7 +14,7 @@ from vicinal.api.feed.subscription import Subscription
 from vicinal.api.http import admission
 from vicinal.replication.store import SPAN
 from vicinal.site.cells import cut_cells
-from vicinal.site.plan import Header, read_plans, write_plan
+from vicinal.site.plan import Header, read_configurations, write_configuration
 
 
 @pytest.fixture(autouse=True)
@@ -173,13 +173,13 @@ def test_subscribers_are_bounded_and_one_that_does_not_read_is_dropped(tmp_path,
 def test_a_plan_that_comes_while_a_reader_subscribes_ends_its_stream(rig, monkeypatch):
     rig.publish(W)
     site, city, begin = rig.site, small_city(8), Subscription.begin
-    write_plan(
+    write_configuration(
         site.path, Header(site.id, site.settings.timing, 2, W + 9, cut_cells(city, rig.names, 2)), city
     )
 
     async def begin_as_the_plan_comes(self, *arguments):
         await begin(self, *arguments)
-        self._reads._catalog.site.extend(read_plans(site.path))
+        self._reads._catalog.site.extend(read_configurations(site.path))
 
     monkeypatch.setattr(Subscription, "begin", begin_as_the_plan_comes)
     with Stream(rig) as stream:

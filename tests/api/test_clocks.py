@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from tests.api.rig import Protocol, Rig, Stream, W, small_city, until
 from vicinal.core.timing import Timing
 from vicinal.site.cells import cut_cells
-from vicinal.site.plan import Header, write_plan
+from vicinal.site.plan import Header, write_configuration
 from vicinal.site.settings import write_settings
 from vicinal.site.site import Site
 
@@ -34,7 +34,7 @@ def clocks(monkeypatch):
 def changed(tmp_path):
     rig = Rig(tmp_path / "site")
     site, city = rig.site, small_city(8)
-    write_plan(
+    write_configuration(
         site.path, Header(site.id, site.settings.timing, 2, SWITCH, cut_cells(city, rig.names, 2)), city
     )
     rig.site = Site.open(site.path)

@@ -14,7 +14,7 @@ from vicinal.core.city import City
 from vicinal.core.configuration import District
 from vicinal.core.kinds import DEFAULT_KINDS, KindSettings
 from vicinal.site.cells import edited_cells
-from vicinal.site.plan import Contents, Header, write_plan
+from vicinal.site.plan import Contents, Header, write_configuration
 from vicinal.site.site import Site
 
 KINDS = DEFAULT_KINDS.changed({"hum": KindSettings("dBA", (0, 150), averaging="energy")})
@@ -43,7 +43,7 @@ def rig(tmp_path_factory):
     )
     header = Header(site.id, site.settings.timing, 2, EDIT, cells, edit=True, settings=settings)
     districts = {"d/0": District("Old Port", [[RING]])}
-    write_plan(site.path, header, Contents(city, {"a/b": "d/0", "s8": "d/0"}, None, districts))
+    write_configuration(site.path, header, Contents(city, {"a/b": "d/0", "s8": "d/0"}, None, districts))
     rig.site = Site.open(site.path)
     with rig:
         rig.publish([*range(W, EDIT + 1), EDIT + 2], under=1)

@@ -1,8 +1,10 @@
 """How the read port treats connections, and that the fast path answers just as aiohttp does."""
 
 import contextlib
+import io
 import random
 import socket
+import ssl
 import threading
 import time
 from http.client import parse_headers
@@ -15,6 +17,8 @@ from vicinal.api.http import admission, fastpath
 from vicinal.api.http import connection as connections
 from vicinal.client import Client, Unauthorized, Unavailable
 from vicinal.rpc import acceptor
+from vicinal.site.auth.tls import client_context
+from vicinal.site.auth.tokens import reader_token
 
 TARGETS = [
     *(f"/v1/sensors/{quote(name, safe='')}" for name in [*ODD_IDS, "s9", "nowhere"]),
@@ -39,8 +43,8 @@ def plain(tmp_path_factory):
 @pytest.fixture
 def taken(monkeypatch):
     """The ids that the fast path has answered for."""
-    names, body = [], fastpath.newest_body
-    monkeypatch.setattr(fastpath, "newest_body", lambda *args: names.append(args[2]) or body(*args))
+    names, guess = [], fastpath.guess
+    monkeypatch.setattr(fastpath, "guess", lambda node, read: names.append(read.name) or guess(node, read))
     return names
 
 
@@ -163,6 +167,52 @@ def test_a_reader_that_half_closes_gets_every_answer(plain, targets):
         connection.shutdown(socket.SHUT_WR)
         assert [answer(file) for _ in targets] == [through_aiohttp(plain, target) for target in targets]
         assert file.read() == b""
+
+
+@pytest.mark.parametrize("target", ["/v1/sensors/s9", "/v1/sensors/s9/history", "/v1/windows/latest"])
+@pytest.mark.parametrize(("in_tls", "in_tcp"), [(True, False), (False, True), (True, True)])
+@pytest.mark.parametrize("version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3])
+def test_a_tls_reader_that_half_closes_gets_every_answer(town, target, in_tls, in_tcp, version):
+    context, incoming, outgoing = client_context(town.site.path), ssl.MemoryBIO(), ssl.MemoryBIO()
+    context.minimum_version = context.maximum_version = version
+    tls, answers = context.wrap_bio(incoming, outgoing, server_hostname="n1"), b""
+    with connect(town) as connection:
+        while True:
+            with contextlib.suppress(ssl.SSLWantReadError):
+                tls.do_handshake()
+                break
+            connection.sendall(outgoing.read())
+            incoming.write(connection.recv(1 << 16))
+        tls.write(request(target, f"Authorization: Bearer {reader_token(town.site.path)}\r\n") * 2)
+        if in_tls:
+            with contextlib.suppress(ssl.SSLWantReadError):
+                tls.unwrap()
+        connection.sendall(outgoing.read())
+        if in_tcp:
+            connection.shutdown(socket.SHUT_WR)
+        while data := connection.recv(1 << 16):
+            incoming.write(data)
+    with contextlib.suppress(ssl.SSLZeroReturnError):
+        while data := tls.read():
+            answers += data
+    file = io.BytesIO(answers)
+    assert [answer(file)[2] for _ in range(2)] == [town.raw(target)[1]] * 2
+
+
+def test_a_large_answer_comes_whole_over_tls(town, monkeypatch):
+    whole = town.raw("/v1/windows/latest")
+    monkeypatch.setattr("vicinal.rpc.tls.SEAL_BYTES", 1000)
+    monkeypatch.setattr("vicinal.api.http.streaming.PIECE_BYTES", 4096)
+    assert town.raw("/v1/windows/latest") == whole and len(whole[1]) > 20_000
+
+
+@pytest.mark.parametrize("start", [b"", b"\x16\x03\x01\x02", request("/healthz")])
+def test_a_handshake_that_fails_or_never_ends_is_dropped(town, monkeypatch, start):
+    monkeypatch.setattr(acceptor, "HANDSHAKE_S", 0.1)
+    with connect(town) as connection, contextlib.suppress(ConnectionError):
+        connection.sendall(start)
+        while data := connection.recv(1 << 16):
+            assert b"HTTP" not in data
 
 
 def test_a_connection_is_read_again_after_a_long_pipeline(plain):

@@ -1,15 +1,18 @@
 """With one node down and another restarted, only new windows can be confirmed."""
 
 import asyncio
+from urllib.parse import quote
 
+import pyarrow as pa
 import pytest
 
-from tests.api.rig import DARK, START_S, Rig, Stream, W, until
+from tests.api.rig import DARK, ODD_IDS, START_S, Rig, Stream, W, until
 from vicinal.api.query import coordinator, remote
 from vicinal.api.query.requests import Serials
+from vicinal.api.routes import history
 from vicinal.client import IncompleteHistory, Unavailable
+from vicinal.core.timing import time_text
 from vicinal.schema.limits import FINAL_BEFORE
-from vicinal.schema.text import time_text
 
 FRESH = W + 400
 """The first window that the restarted node is trusted with."""
@@ -148,3 +151,22 @@ def test_a_resumed_feed_streams_new_windows_and_is_owed_the_rest(rig):
     with Stream(rig, "form=notice", "n2", cursor) as stream:
         while owed:
             owed.discard(stream.results()["window_start"])
+
+
+@pytest.mark.parametrize("degraded", [False, True])
+def test_history_that_is_made_as_arrow_equals_what_is_made_as_json(rig, monkeypatch, degraded):
+    degrade(rig)
+    if not degraded:
+        recover(rig)
+    ids = "&".join(f"id={quote(name, safe='')}" for name in [*ODD_IDS, "s9", "s14", "s20"])
+    queries = [f"scope=sensor&{ids}", "stat=avg,sum,leq", "kind=pm25&stat=leq", "to=20", "view=first"]
+
+    def answers(least_ids):
+        monkeypatch.setattr(history, "ARROW_IDS", least_ids)
+        streams = [rig.raw(f"/v1/history?format=arrow&{query}")[1] for query in queries]
+        rows = [pa.ipc.open_stream(stream).read_all().to_pylist() for stream in streams]
+        return rows, [rig.raw(f"/v1/history?format=csv&{query}") for query in queries]
+
+    rows, sheets = answers(1)
+    assert (rows, sheets) == answers(1000)
+    assert rows[0] and rows[1] and (degraded or {status for status, _ in sheets} == {200})

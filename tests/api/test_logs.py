@@ -1,6 +1,6 @@
 import logging
 
-from vicinal.core.logs import start_logging
+from vicinal.core.process import start_logging
 
 UNCLAIMED = "Future exception was never retrieved\nfuture: <Future finished>"
 

@@ -1,11 +1,14 @@
 """When confirms begin, and when reads are refused."""
 
 import asyncio
+import random
+import socket
+from types import SimpleNamespace
 
 import pytest
 
 from verification.simulation.loop import VirtualLoop
-from vicinal.api.http import admission
+from vicinal.api.http import admission, poller, streaming
 from vicinal.api.query import coalescer
 from vicinal.schema.errors import Overloaded
 
@@ -72,3 +75,50 @@ def test_a_long_queue_is_refused_only_while_the_loop_has_no_time_to_spare():
         node.admit("reader")
     node.waiters.inside = 1
     node.admit("reader")
+
+
+@pytest.mark.parametrize("looping", [False, True])
+def test_the_poller_sleeps_through_scattered_reads_but_not_through_readers_in_a_loop(looping, monkeypatch):
+    """Three readers, each of whom asks again at once, or a little later than the last."""
+    monkeypatch.setattr(poller, "TICKS", 5)
+    monkeypatch.setattr(coalescer, "RETURN_S", NEVER_S if looping else 0)
+    on_ticks = []
+
+    async def call(keys):
+        return keys
+
+    async def scene():
+        rounds = coalescer.Coalescer(call, 0.06)
+        port = poller.Poller(SimpleNamespace(rounds=rounds))
+
+        async def read(number):
+            ours, theirs = socket.socketpair()
+            asked = asyncio.Queue()
+
+            def feed(_):
+                on_ticks.append(port._tick is not None)
+                asked.put_nowait(rounds.join(number))
+
+            with ours, theirs:
+                port.add(ours.fileno(), feed, None)
+                for _ in range(12):
+                    theirs.send(b"x")
+                    assert await (await asked.get()) == number
+                    await asyncio.sleep(0 if looping else 0.002 * number)
+                port.remove(ours.fileno())
+
+        await asyncio.gather(*map(read, range(3)))
+        port.close()
+
+    asyncio.run(scene())
+    assert len(on_ticks) == 36 and any(on_ticks) != looping and not all(on_ticks[6:])
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_an_answer_is_sent_in_full_pieces_however_it_is_made_up(seed, monkeypatch):
+    monkeypatch.setattr(streaming, "PIECE_BYTES", 8)
+    chance = random.Random(seed)
+    parts = [chance.randbytes(chance.choice([0, 1, 7, 8, 9, 30])) for _ in range(12)]
+    pieces = list(streaming._pieces(parts))
+    assert b"".join(pieces) == b"".join(parts)
+    assert {len(piece) for piece in pieces[:-1]} == {8} and len(pieces[-1]) < 8

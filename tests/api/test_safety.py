@@ -15,10 +15,10 @@ from verification.simulation.loop import VirtualLoop
 from vicinal.api.query import local_replica
 from vicinal.api.query.coalescer import Coalescer
 from vicinal.api.query.quorum import Quorum
-from vicinal.core.errors import Damaged, Unavailable
+from vicinal.core.errors import Damaged
 from vicinal.replication.store import Claim
 from vicinal.site.cells import cut_cells
-from vicinal.site.plan import Header, write_plan
+from vicinal.site.plan import Header, write_configuration
 from vicinal.site.site import Site
 from vicinal.storage.archive import Archive
 
@@ -146,11 +146,9 @@ def test_a_quorum_confirms_just_what_a_majority_holds(seed):
         )
     )
 
-    async def check(node, claims, timeout_s):
-        await asyncio.sleep(min(delays_s[node], timeout_s))
-        if delays_s[node] > timeout_s:
-            raise Unavailable("too late")
-        return [(node, claim.cell) in holding for claim in claims]
+    def check(node, claims, then):
+        verdicts = [(node, claim.cell) in holding for claim in claims]
+        asyncio.get_running_loop().call_later(delays_s[node], then, verdicts)
 
     async def confirm_all():
         return await asyncio.gather(*(quorum.confirm(Claim(cell, 0, 1, 0)) for cell in cells))
@@ -260,10 +258,10 @@ def test_damage_is_reported_and_the_answer_borrowed(rig, monkeypatch):
     rig.publish([W, W + 1])
     value, folder = Archive.value, rig.site.data_dir("n1")
 
-    def damaged(archive, window):
+    def damaged(archive, *which):
         if folder in archive._files.index.path.parents:
             raise Damaged("a checksum failed")
-        return value(archive, window)
+        return value(archive, *which)
 
     monkeypatch.setattr(Archive, "value", damaged)
     assert versions(rig.get(f"/v1/windows/{START_S}")) == {("00:00:00", 1)}
@@ -307,7 +305,7 @@ def test_the_latest_window_is_the_newest_that_every_cell_has(tmp_path, gap):
 def test_cells_are_looked_up_by_window_across_a_change_of_plan(tmp_path):
     rig = Rig(tmp_path / "site")
     site, city = rig.site, small_city(8)
-    write_plan(
+    write_configuration(
         site.path, Header(site.id, site.settings.timing, 2, W + 180, cut_cells(city, rig.names, 2, 24)), city
     )
     rig.site = Site.open(site.path)

@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 
 from vicinal.chaos.checkers.checker import History, check
-from vicinal.chaos.history import Fault, Received, Rule, Sent
+from vicinal.chaos.history import Fault, Received, Rule, Sent, Watch
 from vicinal.core.kinds import Kind, Kinds
 from vicinal.core.report import Outcome
 from vicinal.core.timing import Timing
@@ -103,6 +103,7 @@ class Record:
     sent: list[Sent] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
     received: list[Received] = field(default_factory=list)
+    rules: list[Rule] = field(default_factory=lambda: [Rule("loud", 60, 20)])
 
     def measure_noise(self, levels):
         """The first district's level in each window from the first. The rule `loud` is at 60 dB for 20 s."""
@@ -111,10 +112,29 @@ class Record:
             result = row("district", CITY.district_ids[0], Kind.NOISE, *span, level, 0.5, 1) | {"stat": "leq"}
             self.find(Ask.WATCH, window)[0].body["results"].append(result)
 
-    def tell(self, event, close_s, after_s=1.0, name="a", provisional=False):
-        alert = {"id": name, "rule": "loud", "district": CITY.district_ids[0], "provisional": provisional}
+    def revise_noise(self, levels):
+        """The same in the end."""
+        for window, level in enumerate(levels, FIRST):
+            span = TIMING.start_s(window), TIMING.close_s(window)
+            result = row("district", CITY.district_ids[0], Kind.NOISE, *span, level, 0.6, 2) | {"stat": "leq"}
+            self.add(Ask.WINDOW, "n1", FINAL_S + 5, [result], window)
+
+    def tell(self, event, close_s, after_s=1.0, name="a", rule="loud"):
+        alert = {"id": name, "rule": rule, "district": CITY.district_ids[0]}
         message = {"key": f"{name}.{event}", "event": event, "time": stamp(close_s), "alert": alert}
         self.received.append(Received(close_s + after_s, msgspec.json.encode(message).decode()))
+
+    def correct(self, now, start_s, end_s, got_s):
+        period = {"start": stamp(start_s), "end": stamp(end_s), "now": now}
+        correction = {"rule": "loud", "district": CITY.district_ids[0], **period}
+        message = {"key": str(got_s), "event": "correction", "time": stamp(got_s), "correction": correction}
+        self.received.append(Received(got_s, msgspec.json.encode(message).decode()))
+
+    def post(self, severity, start_s, got_s, end_s=START_S + 86_400):
+        """To Alertmanager."""
+        labels = {"alertname": "loud", "district": CITY.district_ids[0], "severity": severity}
+        post = {"labels": labels, "startsAt": stamp(start_s), "endsAt": stamp(end_s)}
+        self.received.append(Received(got_s, msgspec.json.encode([post]).decode(), alertmanager=True))
 
     def add(self, ask, node, asked_s, results, window=None, **more):
         self.answers.append(Answer(ask, node, asked_s, {"results": results}, window, **more))
@@ -153,7 +173,8 @@ class Record:
             return msgspec.json.encode(answers[read.body[0]].body)
 
         story = Story(0, TIMING, WINDOWS, history=0, lead_in=0, start_s=START_S)
-        facts |= {"rules": [Rule("loud", 60, 20)], "received": self.received}
+        facts = {"rules": self.rules, "watch": Watch(0, 0, FINAL_S + 60), **facts}
+        facts["received"] = self.received
         return check(History(CITY, story, NODES, truth, self.sent, reads, body, self.faults, **facts))
 
 

@@ -1,5 +1,6 @@
 """Each way of breaking a promise must be caught under its own name, and nothing else with it."""
 
+import dataclasses
 import random
 
 import pytest
@@ -20,7 +21,7 @@ from tests.chaos.histories import (
     stamp,
 )
 from vicinal.chaos.checkers.verdict import Promise
-from vicinal.chaos.history import Fault, load_faults
+from vicinal.chaos.history import Fault, Rule, Watch, load_faults
 from vicinal.core.errors import InputError
 from vicinal.core.report import Outcome
 from vicinal.live.readers.log import Ask
@@ -325,23 +326,98 @@ def claims_to_be_degraded_when_healthy(record):
     record.add(Ask.HISTORY, "n1", CLOSE_S + 7, [], degraded=True)
 
 
+def leaves_alertmanager_with_a_warning(record):
+    loud_spell(record)
+    record.post("warning", START_S + 30, START_S + 31)
+
+
+def resolves_a_true_alert_in_alertmanager(record):
+    loud_spell(record)
+    record.post("warning", START_S + 30, START_S + 31, START_S + 40)
+    record.post("moderate", START_S + 40, START_S + 41)
+    record.post("moderate", START_S + 40, START_S + 52, START_S + 30)
+
+
+def spell_in_an_outage(record):
+    """The nodes are back 48 s after the first of its two windows closed, and serve them at once."""
+    record.measure_noise([50] * 5 + [70, 70, 50, 50, 50])
+    firsts = [record.find(Ask.WATCH, window)[0] for window in (WINDOW, WINDOW + 1)]
+    outage(record, CLOSE_S + 48)
+    record.answers += [dataclasses.replace(answer, ask=Ask.FIRST, asked_s=CLOSE_S + 48) for answer in firsts]
+
+
+def never_corrects_a_spell(record):
+    record.measure_noise([50] * 8)
+    record.revise_noise([50, 50, 70, 70, 70, 50])
+
+
+def corrects_part_of_a_spell(record):
+    never_corrects_a_spell(record)
+    record.correct("over", START_S + 20, START_S + 40, FINAL_S)
+
+
+def merges_a_calm_into_a_correction(record):
+    never_corrects_a_spell(record)
+    record.correct("over", START_S + 20, START_S + 60, FINAL_S)
+
+
+def gives_bounds_that_miss(record):
+    for window in (WINDOW, WINDOW + 1):
+        for answer in record.find(Ask.WATCH, window) + record.find(Ask.FEED, window)[:1]:
+            for result in (result for result in answer.body["results"] if result["status"] == "partial"):
+                shift(result, 2)
+
+
+def hears_less_of_an_hour(record):
+    record.add(Ask.SPAN, "n1", CLOSE_S + 1, hour(5, 5))
+    record.add(Ask.SPAN, "n2", CLOSE_S + 2, hour(4, 6))
+
+
+def opens_before_its_hold(record):
+    record.measure_noise([50, 50, 70, 50])
+    record.tell("opened", START_S + 30)
+
+
+def never_clears(record):
+    record.measure_noise([70, 70] + [50] * 10)
+    record.tell("warned", START_S + 10)
+    record.tell("opened", START_S + 20)
+
+
+def keeps_broken_sensors_from_the_operator(record):
+    record.rules.append(Rule("lie", 100, 0))
+
+
+def believes_broken_sensors(record):
+    keeps_broken_sensors_from_the_operator(record)
+    record.tell("notice", START_S + 10, name="notice", rule="suspect")
+    assert broken(record) == set()
+    record.tell("warned", CLOSE_S, rule="lie")
+
+
 SPOILERS = {
+    Promise.SCREENED: [keeps_broken_sensors_from_the_operator, believes_broken_sensors],
+    Promise.TOLD_AFTER: [spell_in_an_outage],
+    Promise.CORRECTED: [never_corrects_a_spell, corrects_part_of_a_spell, merges_a_calm_into_a_correction],
+    Promise.BOUNDS: [gives_bounds_that_miss],
     Promise.FIRST: [forgets_a_first_version],
     Promise.TOLD: [
+        leaves_alertmanager_with_a_warning,
+        resolves_a_true_alert_in_alertmanager,
         never_warns,
         never_alerts,
         alerts_late,
         is_late_with_an_alert_too_near_to_call,
         leaves_a_second_spell_untold,
     ],
-    Promise.TOLD_TRULY: [alerts_in_quiet, sends_an_old_all_clear],
+    Promise.TOLD_TRULY: [alerts_in_quiet, opens_before_its_hold, never_clears, sends_an_old_all_clear],
     Promise.HEARD: [estimates_a_prompt_gateway],
     Promise.CLOSED: [publishes_the_future],
     Promise.KEPT: [loses_an_acknowledged_report, leaves_a_window_out_of_an_hour],
     Promise.DELIVERED: [never_takes_a_report, keeps_a_gateway_waiting, refuses_a_good_report],
     Promise.VERSION: [serves_an_old_version, serves_an_old_hour],
     Promise.ONE_VALUE: [gives_a_version_two_estimates, gives_a_version_two_bounds],
-    Promise.STAYS_EXACT: [estimates_what_was_exact, raises_a_version_for_a_repeat],
+    Promise.STAYS_EXACT: [estimates_what_was_exact, raises_a_version_for_a_repeat, hears_less_of_an_hour],
     Promise.TRUE: [is_exact_but_wrong, has_a_wrong_sum],
     Promise.WELL_FORMED: [drops_a_sensor, fails_inside],
     Promise.NEWEST: [serves_an_older_newest, denies_a_published_window, claims_to_be_degraded_when_healthy],
@@ -394,9 +470,65 @@ def test_alerts_that_come_in_time_pass_even_twice():
     record = faultless()
     loud_spell(record, opened=14.9)
     record.tell("opened", START_S + 40, 25)
+    record.post("warning", START_S + 30, START_S + 31)
+    record.post("moderate", START_S + 40, START_S + 54.9)
+    record.post("moderate", START_S + 40, START_S + 71, START_S + 70)
     verdict = record.verdict()
-    assert (verdict.verdict, verdict.alert_delay_max_s) == ("pass", 14.9)
-    assert (verdict.evidence["due warnings"], verdict.evidence["due alerts"]) == (1, 1)
+    assert (verdict.verdict, verdict.alert_delay_max_s, verdict.coverage) == ("pass", 14.9, 1)
+    assert [count for name, count in verdict.evidence.items() if " due at " in name] == [1] * 4
+
+
+@pytest.mark.parametrize(
+    ("away_s", "after_s", "promises"),
+    [(0, 29.9, set()), (0, 30.1, {Promise.TOLD_AFTER}), (40, 30.1, {Promise.TOLD_AFTER})],
+)
+def test_a_spell_in_an_outage_may_be_told_by_a_correction_in_time(away_s, after_s, promises):
+    record = faultless()
+    spell_in_an_outage(record)
+    record.faults[-1] = replace(record.faults[-1], undone_s=CLOSE_S + 48 + away_s)
+    record.correct("over", CLOSE_S - 10, CLOSE_S + 10, CLOSE_S + 48 + after_s)
+    assert broken(record) == promises
+
+
+def test_an_alertmanager_that_hears_nothing_fails_the_run():
+    assert faultless().verdict(alertmanagers=["http://receiver/"]).verdict == "fail"
+
+
+def test_the_last_correction_stands_and_is_awaited():
+    record = faultless()
+    never_corrects_a_spell(record)
+    assert record.verdict(watch=Watch(0, 0, FINAL_S)).verdict == "pass"
+    record.correct("over", START_S + 20, START_S + 60, FINAL_S)
+    record.correct("under", START_S + 50, START_S + 60, FINAL_S + 10)
+    assert broken(record) == set()
+
+
+@pytest.mark.parametrize(
+    ("levels", "verdict"), [([50, 50, 70, 50, 50], "fail"), ([50, 50, 62, 50, 50], "pass")]
+)
+def test_an_average_is_due_by_the_energy_of_all_its_windows(levels, verdict):
+    record = faultless()
+    record.measure_noise(levels)
+    assert record.verdict(rules=[Rule("loud", 60, 20, average_s=30)]).verdict == verdict
+
+
+def test_an_average_is_not_due_if_a_revision_may_have_brought_it_under():
+    record = faultless()
+    record.measure_noise([50, 50, 70, 50, 50])
+    record.revise_noise([50] * 5)
+    record.tell("warned", START_S + 30)
+    assert record.verdict(rules=[Rule("loud", 60, 20, average_s=30)]).verdict == "pass"
+
+
+@pytest.mark.parametrize(
+    ("added_s", "kept", "verdict"),
+    [(CLOSE_S, 0.999, "pass"), (CLOSE_S + 10, 0.999, "fail"), (CLOSE_S, 0.5, "fail")],
+)
+def test_the_share_heard_of_an_hour_may_fall_only_by_sensors_that_were_added(added_s, kept, verdict):
+    record, district = faultless(), {"scope": "district", "id": CITY.district_ids[CITY.district[0]]}
+    record.add(Ask.SPAN, "n1", CLOSE_S + 1, [hour(5, 5)[0] | district])
+    record.add(Ask.SPAN, "n2", CLOSE_S + 2, [hour(5 * kept, 6)[0] | district])
+    assert record.verdict(spares=CITY.sensor_ids[:1], additions_s=[added_s]).verdict == verdict
 
 
 @pytest.mark.parametrize(("after_s", "promises"), [(37.9, set()), (38.1, {Promise.TOLD})])
@@ -413,7 +545,7 @@ def test_an_alert_may_open_a_window_later_only_if_its_hold_had_a_gap(gap, promis
     record.measure_noise([50, 50, 70, 70, 70])
     record.tell("warned", START_S + 30)
     record.tell("opened", START_S + 50)
-    record.faults += [Fault("split", START_S + 29.5, START_S + 29.9, NODES, majority=False)] * gap
+    record.faults += [Fault("split", START_S + 29.9, START_S + 30.2, NODES, majority=False)] * gap
     assert broken(record) == promises
 
 
@@ -425,15 +557,6 @@ def test_a_gateway_that_was_silent_until_the_close_need_not_be_awaited():
     assert broken(record) == set()
 
 
-@pytest.mark.parametrize(("after_s", "promises"), [(4.9, set()), (5.1, {Promise.TOLD})])
-def test_a_provisional_opening_may_name_the_next_window_but_not_come_later(after_s, promises):
-    record = faultless()
-    record.measure_noise([50, 50, 70, 70, 70])
-    record.tell("warned", START_S + 30)
-    record.tell("opened", START_S + 50, after_s, provisional=True)
-    assert broken(record) == promises
-
-
 def test_a_partition_between_cells_excuses_whole_windows_but_not_alerts():
     record = faultless()
     record.faults.append(Fault("between-cells", START_S + 35, START_S + 59, divides=True))
@@ -443,18 +566,17 @@ def test_a_partition_between_cells_excuses_whole_windows_but_not_alerts():
     assert broken(record) == {Promise.TOLD}
 
 
-@pytest.mark.parametrize(
-    ("warned_s", "opened_s", "promises"), [(1, 24, set()), (1, 26, {Promise.TOLD}), (21, 24, {Promise.TOLD})]
-)
-def test_a_hold_waits_for_its_missed_window_but_the_warning_does_not(warned_s, opened_s, promises):
+@pytest.mark.parametrize(("opened_s", "promises"), [(20, set()), (21, {Promise.TOLD})])
+def test_a_hold_does_not_wait_for_its_missed_window(opened_s, promises):
     record = faultless()
     record.measure_noise([50, 50, 70, 70, 50])
     record.faults.append(Fault("stall", START_S + 29.9, START_S + 30.05, NODES, majority=False, resume_s=0))
+    record.faults[-1] = replace(record.faults[-1], undone_s=START_S + 60)
     for answer in record.answers:
         if START_S + 30 < answer.asked_s < START_S + 40:
             answer.asked_s += 20
     record.answers = [a for a in record.answers if not (a.ask is Ask.NEWEST and a.asked_s < START_S + 60)]
-    record.tell("warned", START_S + 40, warned_s)
+    record.tell("warned", START_S + 40)
     record.tell("opened", START_S + 40, opened_s)
     assert broken(record) == promises
 

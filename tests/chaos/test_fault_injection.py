@@ -10,7 +10,7 @@ import pytest
 
 from vicinal.chaos import fault_shim
 from vicinal.chaos.network import Condition, Network
-from vicinal.site.port_allocation import LOOPBACK
+from vicinal.site.provisioning.port_allocation import LOOPBACK
 
 
 @pytest.fixture

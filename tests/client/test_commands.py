@@ -161,3 +161,15 @@ def test_status_shows_nodes_silent_gateways_backlog_and_coverage(tmp_path):
         rig.cut |= {"n1", "n2"}
         assert "no majority" in vicinal("status", rig.site.path, code=1)
     assert vicinal("status", rig.site.path, code=1).count("down:") == 3
+
+
+def test_an_export_of_a_few_sensors_fetches_no_list_of_all(tmp_path):
+    with Rig(tmp_path / "site", city=small_city(10), sensors_max=12) as rig:
+        rig.publish(W)
+        client, bodies = rig.client(), []
+        get = client.transport.get
+        client.transport.get = lambda path: bodies.append(get(path)) or bodies[-1]
+        export = Export(client, None, None, Choice(SCOPES, Selection(), ["a/b", "s40"], coordinates=True))
+        rows = [row for table in export.tables() for row in table.to_pylist()]
+        assert {(row["id"], row["lat"]) for row in rows} == {("a/b", 50.0), ("s40", 50.04)}
+        assert not any(b"s41" in answer.body for answer in bodies)

@@ -44,7 +44,18 @@ def test_a_small_network_whose_sensors_take_turns_holds_its_bounds_through_a_ris
     layout, windows = town(4, 4), np.arange(140)[:, None]
     values = weather(layout, 140) + 3 * ((windows - 70) / 60).clip(0, 1)
     phase = np.random.default_rng(period).permutation(len(layout.city))
-    assert_held(verdicts(layout, values, (windows + phase) % period > 0, first=30))
+    found = verdicts(layout, values, (windows + phase) % period > 0, first=30)
+    assert_held(found)
+    assert np.mean([each.width.mean() for each in found]) < 3
+
+
+def test_a_small_network_whose_sensors_take_turns_follows_smoke_closely():
+    layout, windows = town(5, 4, seed=6, kind=Kind.PM25), np.arange(120)[:, None]
+    values = 12 * np.exp(0.15 * (weather(layout, 120) - 20)) + 60 * ((windows - 60) / 20).clip(0, 1)
+    phase = np.random.default_rng(6).integers(12, size=len(layout.city))
+    found = verdicts(layout, values, (windows + phase) % 12 > 0, first=40)
+    assert_held(found)
+    assert np.abs([each.error.mean() for each in found]).mean() < 1
 
 
 def test_sensors_that_are_silent_because_of_the_frost_do_not_bias_a_district_out_of_its_bound():
@@ -97,6 +108,23 @@ def test_upper_bounds_follow_a_plume_that_only_the_rim_can_see():
     assert np.mean([each.width for each in smoky]) > 5 * np.mean([each.width for each in without])
 
 
+def test_smoke_at_the_rim_leaves_room_for_heat_that_stays_inside_the_hole():
+    layout = town(12, 16, kind=np.where(np.arange(12 * 12 * 16) % 2, Kind.PM25, Kind.TEMPERATURE))
+    (east, north), warm = layout.city.xy_m.T, layout.city.kind == Kind.TEMPERATURE
+    sd_m = 150 + 0.15 * east.clip(0)
+    smoke = 400 * 150 / sd_m * np.exp(-0.5 * ((north / sd_m) ** 2 + (east.clip(max=0) / 150) ** 2))
+    heat = 2 * np.exp(-0.5 * (((east - 150) / 130) ** 2 + (north / 130) ** 2))
+    grown = ((10 * (np.arange(80)[:, None] - 55) - east.clip(0) / 4) / 90).clip(0, 1)
+    calm = 20 + np.where(warm, 0.1, 1) * (weather(layout, 80, wind_m=40 + 0j) - 20)
+    silent = (np.arange(80)[:, None] >= 50) & hole(layout, 6)
+    unseen, smoky = (
+        verdicts(layout, calm + np.where(warm, heat, share * smoke) * grown, silent, first=79)[0]
+        for share in (0, 1)
+    )
+    assert unseen.held[warm[silent[-1]]].mean() < 0.8
+    assert smoky.held[warm[silent[-1]]].mean() >= 0.93
+
+
 def test_noise_bounds_widen_when_the_whole_town_grows_louder():
     layout = town(kind=Kind.NOISE)
     values, silent = 40 + weather(layout, 60), (np.arange(60)[:, None] >= 45) & hole(layout, 9)
@@ -116,3 +144,12 @@ def test_a_small_network_with_five_minute_windows_is_not_unknown():
     silent = (np.arange(400)[:, None] // 40 - np.arange(8)) % 8 == 0
     silent[:40] = False
     assert_held(verdicts(layout, values, silent))
+
+
+@pytest.mark.filterwarnings("error")
+def test_a_small_network_is_still_estimated_after_all_its_recent_readings_are_forgotten():
+    layout = town(3, 4)
+    values, dark = weather(layout, 21), hole(layout, 2)
+    estimator = taught(layout, values[:20])
+    estimator.forget(np.arange(len(layout.city)), 10)
+    assert np.isfinite(estimator.estimate(20, seen(values[20], dark)).mean).all()

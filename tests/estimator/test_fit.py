@@ -15,6 +15,7 @@ from vicinal.estimator.fit.whittle import Fitter
 from vicinal.estimator.history import History
 from vicinal.estimator.kriging import solver
 from vicinal.estimator.kriging.posterior import solve
+from vicinal.estimator.stepwise import finished
 
 
 def fitted(layout, values, last=1):
@@ -23,7 +24,7 @@ def fitted(layout, values, last=1):
     history, fitter, kernels = History(geometry), Fitter(geometry), [None]
     for window, row in enumerate(values):
         if window >= len(values) - last:
-            kernels.append(fitter.fit(history, window, history.columns(row), kernels[-1]))
+            kernels.append(finished(fitter.fit(history, window, history.columns(row), kernels[-1])))
         if window < len(values) - 1:
             history.add(window, row)
     return geometry, history, kernels[1:]
@@ -48,7 +49,7 @@ def test_the_slope_equals_differences_of_the_likelihood_under_the_solvers_covari
         root = np.linalg.cholesky(lower)
         return -np.log(root.diagonal()).sum() - (np.linalg.solve(root, values[known]) ** 2).sum() / 2
 
-    slope, _, _ = Likelihood(edges, still, drifts, 0.0).of([Tile(values, in_space, sites.apart())])
+    slope, _, _ = finished(Likelihood(edges, still, drifts, 0.0).of([Tile(values, in_space, sites.apart())]))
     packed = advection._packed(still, drifts)
     which = np.r_[random.choice(still.size - 1, 10), still.size : len(packed)]
     steps = 0.01 * np.eye(len(packed))[which]

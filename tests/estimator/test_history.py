@@ -46,6 +46,15 @@ def test_a_window_given_again_replaces_itself():
     assert (past.count == 1).all()
 
 
+def test_a_revision_without_the_halo_leaves_the_halos_readings():
+    history, sensors = fresh()
+    halo = np.arange(sensors) >= sensors // 2
+    history.add(7, np.ones(sensors), halo)
+    history.add(7, np.where(halo | (np.arange(sensors) == 0), np.nan, 2.0), halo)
+    (values,) = history.before(8, np.arange(sensors)).values()
+    np.testing.assert_array_equal(values, np.r_[np.nan, np.where(halo, 1.0, 2.0)[1:]])
+
+
 def test_what_is_too_old_is_forgotten():
     history, sensors = fresh()
     for window in 0, 1, 3 * SPAN_MAX, 2:

@@ -9,8 +9,10 @@ from tests.estimator.towns import dark_from, hole, judge, seen, taught, town, we
 from vicinal.core.errors import Damaged
 from vicinal.core.kinds import Kind
 from vicinal.core.layout import Layout
+from vicinal.estimator import engine
 from vicinal.estimator.engine import Estimator
 from vicinal.estimator.fit.whittle import Fitter
+from vicinal.estimator.kriging.solver import Solver
 
 
 @pytest.fixture
@@ -31,9 +33,36 @@ def test_a_step_fits_at_most_one_kind_and_the_steps_end(fits):
     while more:
         before, more, steps = len(fits), estimator.learn_step(), steps + 1
         assert len(fits) - before <= 1
-    assert (steps, len(fits)) == (6, 3)
+    assert steps >= 6
+    assert len(fits) == 3
     assert not estimator.learn_step()
     assert len(fits) == 3
+
+
+def test_learning_gives_the_same_however_often_it_is_put_down(monkeypatch):
+    layout = town()
+    values, learned = weather(layout, 21, wind_m=40 + 0j), []
+    for step_s in 0, np.inf:
+        monkeypatch.setattr(engine, "STEP_S", step_s)
+        estimator, steps = taught(layout, values[:20], learn_every=0), 1
+        while estimator.learn_step():
+            steps += 1
+        learned.append((steps, estimator.parameters()))
+    assert learned[0][0] > 10 * learned[1][0]
+    assert learned[0][1] == learned[1][1]
+
+
+def test_a_lasting_outage_is_factored_between_windows_and_never_while_estimating(monkeypatch):
+    layout = town()
+    values, dark = weather(layout, 60, wind_m=40 + 0j), hole(layout, 12)
+    estimator, built, build = taught(layout, values[:30]), [], Solver.__init__
+    monkeypatch.setattr(Solver, "__init__", lambda *given: built.append(1) or build(*given))
+    for window in range(30, 60):
+        built.clear()
+        estimator.estimate(window, seen(values[window], dark))
+        assert len(built) == (window == 30)
+        estimator.observe(window, seen(values[window], dark))
+        estimator.learn()
 
 
 def test_a_settled_model_refits_at_its_pace_and_never_while_it_estimates(fits):

@@ -12,6 +12,7 @@ from vicinal.estimator.history import History
 from vicinal.estimator.kriging.districts import totals
 from vicinal.estimator.kriging.posterior import solve
 from vicinal.estimator.members import Members
+from vicinal.estimator.stepwise import finished
 
 
 def outage(layout, values, dark, heard: int, by_street=False):
@@ -21,7 +22,7 @@ def outage(layout, values, dark, heard: int, by_street=False):
     seen[heard:, dark] = np.nan
     for window in range(last):
         history.add(window, seen[window])
-    kernel = Fitter(geometry).fit(history, last, history.columns(seen[last]))
+    kernel = finished(Fitter(geometry).fit(history, last, history.columns(seen[last])))
     return geometry, history, kernel, last, seen[last], np.flatnonzero(dark)
 
 

@@ -26,7 +26,7 @@ from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.site import Site
 from vicinal.storage import checkpoint, datadir
 from vicinal.storage.archive import Archive
-from vicinal.storage.backup import restore
+from vicinal.storage.maintenance.backup import restore
 from vicinal.storage.store import SqliteStore
 
 SAMPLES = Path(__file__).parent
@@ -81,7 +81,7 @@ def node_files(path):
             await store.close()
 
     notes = read_notes(data)
-    stored = ["Notes", notes.turn, notes.fence, notes.vote]
+    stored = ["Notes", notes.attempt, notes.fence, notes.vote]
     return plain([datadir.read_stamp(data), stored, digest(checkpoint.load(data, cell)), asyncio.run(read())])
 
 

@@ -27,9 +27,9 @@ from vicinal.replication.reconfiguration.messages import Notes
 from vicinal.replication.store import StoredReport, Value, Vote
 from vicinal.site import paths
 from vicinal.site.gateway_file import GatewayFile
-from vicinal.site.site import create_site
+from vicinal.site.provisioning.create import create_site
 from vicinal.storage import checkpoint, datadir
-from vicinal.storage.backup import back_up
+from vicinal.storage.maintenance.backup import back_up
 from vicinal.storage.store import SqliteStore
 
 WINDOWS = 60
@@ -81,7 +81,7 @@ def write_gateway(site, layout):
     spool = Spool(data, Notices(GATEWAY))
     bodies = [reports(layout, readings_at(layout, 20 + n), window=WINDOW + n)[0] for n in range(3)]
     entries = [spool.add(WINDOW + n, ORIGIN, body, b"") for n, body in enumerate(bodies)]
-    spool.vouch(ORIGIN)
+    spool.trust(ORIGIN)
     spool.settle([(entries[0], Outcome.STORED)], 77.0)
     Kept.of(Assignment(2, WINDOW, file.roster, (("n9", "127.0.0.1", 9),)), file, WINDOW).save(data)
 

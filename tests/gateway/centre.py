@@ -15,7 +15,7 @@ from vicinal.core.report import Batch, Outcome, Receipt, decode_report
 from vicinal.gateway import datagram
 from vicinal.site.auth.tls import link_server_context
 from vicinal.site.gateway_file import GatewayFile
-from vicinal.site.site import create_site
+from vicinal.site.provisioning.create import create_site
 
 true_time = time.time
 
@@ -26,6 +26,7 @@ class Replica:
         self.awake = asyncio.Event()
         self.awake.set()
         self.outcome, self.busy_for_backlog, self.skew_s, self.delay = Outcome.STORED, False, 0.0, lambda: 0.0
+        self.crowded_s = 0.0
         self.batches = []
         """Each with the time that it came."""
         self.stored = []
@@ -52,7 +53,9 @@ class Replica:
         if outcome is Outcome.STORED:
             self.stored += [(true_time(), decode_report(body)) for body in batch.reports]
         outcomes = [outcome] * len(batch.reports)
-        receipt = Receipt(true_time() + self.skew_s, outcomes, "as told", float(outcome is Outcome.RETRY))
+        receipt = Receipt(
+            true_time() + self.skew_s, outcomes, "as told", float(outcome is Outcome.RETRY) or self.crowded_s
+        )
         return web.Response(body=msgspec.msgpack.encode(receipt))
 
 

@@ -2,8 +2,10 @@
 
 import numpy as np
 
+from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kind, Kinds, Ranges
-from vicinal.core.reportcheck import RosterFacts, check_report
+from vicinal.core.report import decode_report
+from vicinal.core.reportcheck import RosterFacts, find_faults
 from vicinal.core.roster import Roster
 from vicinal.core.timing import Timing
 from vicinal.site.gateway_file import GatewayFile
@@ -49,6 +51,13 @@ def make_readings(roster, count, seed=0, memory=0.9, shared=0.5):
     for k in range(1, count):
         steps[:, k] = memory * steps[:, k - 1] + np.sqrt(1 - memory**2) * steps[:, k]
     return (LEVELS[kinds, None] + rng.normal(size=(len(kinds), 1)) + steps).astype(np.float32)
+
+
+def check_report(body, facts, timing, kind_table):
+    report = decode_report(body)
+    if faults := find_faults([report], [facts], timing, kind_table):
+        raise InputError(faults[0])
+    return report
 
 
 def unpack(body, roster, timing=TIMING):

@@ -22,6 +22,7 @@ def is_exact(tier, cell, window):
 
 
 @pytest.mark.live
+@pytest.mark.loaded
 def test_its_reports_reach_both_sides_of_a_partition_between_cells(tmp_path):
     tier = ChangingTier(tmp_path, nodes=6, gateways=8, sensors_max=250)
     one, two = tier.site.plans[0].cells

@@ -6,10 +6,10 @@ import msgspec
 import numpy as np
 import pytest
 
-from tests.gateway.street import make_file, make_readings, make_roster, unpack
+from tests.gateway.street import check_report, make_file, make_readings, make_roster, unpack
 from vicinal.core.kinds import Kinds, KindSettings
 from vicinal.core.report import Outcome, Receipt
-from vicinal.core.reportcheck import RosterFacts, check_report
+from vicinal.core.reportcheck import RosterFacts
 from vicinal.core.roster import Roster
 from vicinal.core.timing import Timing
 from vicinal.gateway import datagram
@@ -120,7 +120,7 @@ def test_a_long_backlog_of_readings_is_reported_whole_in_bounded_memory(core):
 
 def test_a_restart_within_a_window_keeps_its_readings(tmp_path, core):
     send(core, START, TRUTH[:, :4])
-    core.spool.vouch(core.clock.origin)
+    core.spool.trust(core.clock.origin)
     core.flush(START + 4)
     core = open_core(tmp_path, START + 4)
     assert not core.due(10, START + 4, set())
@@ -374,7 +374,7 @@ def test_a_crash_in_a_long_window_keeps_the_drafted_readings(tmp_path):
 
 def test_a_window_that_was_spooled_at_a_stop_is_live_at_its_close(tmp_path, core):
     send(core, START, TRUTH[:, :4])
-    core.spool.vouch(core.clock.origin)
+    core.spool.trust(core.clock.origin)
     core.flush(START + 4)
     assert reports(open_core(tmp_path, START + 5), START + 10.2)[0][1].tolist() == [4] * 6
 

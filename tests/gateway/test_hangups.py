@@ -8,7 +8,7 @@ from vicinal.core.errors import Unavailable
 from vicinal.core.report import Batch
 from vicinal.gateway.uplink.http import Link
 from vicinal.site.gateway_file import GatewayFile
-from vicinal.site.site import create_site
+from vicinal.site.provisioning.create import create_site
 from vicinal.synth import make_city
 
 

@@ -7,13 +7,14 @@ import msgspec
 import numpy as np
 import pytest
 
-from tests.gateway.street import TIMING, make_file, make_readings, make_roster, unpack
+from tests.gateway.street import TIMING, check_report, make_file, make_readings, make_roster, unpack
 from tests.gateway.test_core import START, open_core
 from vicinal.core.city import City
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
 from vicinal.core.layout import Layout
-from vicinal.core.reportcheck import RosterFacts, check_report
+from vicinal.core.report import decode_report
+from vicinal.core.reportcheck import RosterFacts, find_faults
 from vicinal.gateway import datagram
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.publisher.publisher import Publisher
@@ -83,6 +84,17 @@ def test_every_mutant_report_that_passes_can_be_published():
         known = block.summary.districts.reason == 0
         assert known.any() and np.isfinite(block.summary.districts.offsets[known]).all()
         assert np.isfinite(block.sensors.mean[block.sensors.count > 0]).all()
+
+
+def test_a_report_is_judged_the_same_among_others_as_alone():
+    reports, facts = [], RosterFacts.of(ROSTER)
+    for body in mutants(part_filled(), 3, 3000):
+        with contextlib.suppress(InputError):
+            reports.append(decode_report(body))
+    alone = [find_faults([report], [facts], TIMING, Kinds()).get(0) for report in reports]
+    together = find_faults(reports, [facts] * len(reports), TIMING, Kinds())
+    assert alone == [together.get(place) for place in range(len(reports))]
+    assert None in alone and len(set(alone)) > 8
 
 
 def floats(*values):

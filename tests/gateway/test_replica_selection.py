@@ -17,6 +17,19 @@ def test_a_failed_replica_goes_last_is_probed_and_is_preferred_again_when_it_ans
     assert router.order() == [0, 1, 2]
 
 
+@pytest.mark.parametrize("standby_is_back", [True, False])
+def test_after_an_outage_of_all_the_third_replica_is_called_only_if_the_second_stays_away(standby_is_back):
+    router = Router(3)
+    for replica in range(3):
+        router.failed(replica, 0)
+    assert router.to_probe(5) and router.to_probe(10) == [0, 1, 2]
+    router.answered(0, 11, 0.01, stored=True)
+    assert router.to_probe(15) == [0, 1]
+    if standby_is_back:
+        router.answered(1, 15, 0.01, stored=False)
+    assert (2 in router.to_probe(20)) != standby_is_back
+
+
 def test_a_replica_that_answers_probes_but_stores_nothing_is_tried_ever_less_often():
     router = Router(3)
     for _ in range(5):
@@ -43,6 +56,14 @@ def test_a_centre_that_is_always_slow_is_not_taken_for_a_slow_link():
     for _ in range(1000):
         router.answered(0, 0, 0.35, stored=True)
     assert router.hedge_s() <= 0.4
+
+
+@pytest.mark.parametrize(("asked_s", "hedge_s"), [(0.08, 0.25), (2.0, 2.0), (1e9, 3.0), (float("nan"), 0.25)])
+def test_a_quickly_served_gateway_is_as_patient_as_a_large_node_asks(asked_s, hedge_s):
+    router = Router(3)
+    router.answered(0, 0, 0.03, stored=True)
+    router.patience_s = asked_s
+    assert router.hedge_s() == hedge_s
 
 
 def test_one_slow_acknowledgement_hardly_raises_the_hedge():

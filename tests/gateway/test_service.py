@@ -24,6 +24,7 @@ from vicinal.gateway.config import Kept, read_kept
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.service import Gateway
 from vicinal.gateway.spool.spool import Spool, read_spool
+from vicinal.gateway.uplink import sender
 from vicinal.gateway.windowing.aggregate import Aggregator
 
 
@@ -70,6 +71,61 @@ def test_it_leaves_a_paused_and_a_dead_replica_and_drifts_back(play):
     play(story)
 
 
+def test_it_opens_no_second_connection_to_a_crowded_centre_unless_it_loses_its_first(play):
+    async def story(centre):
+        first, second, third = centre.replicas
+        await second.stop()
+        await third.stop()
+        first.crowded_s = 60.0
+        async with gateway_of(centre):
+            await until(lambda: first.stored)
+            await second.start()
+            await third.start()
+            first.delay = lambda: 0.6
+            await until(lambda: len(first.stored) >= 6)
+            assert second.batches == third.batches == []
+            await first.stop()
+            await until(lambda: second.stored or third.stored)
+
+    play(story)
+
+
+@pytest.mark.parametrize("trouble", ["refuses", "hangs"])
+def test_it_leaves_a_crowded_node_that_stores_nothing_while_its_report_is_still_live(play, trouble):
+    async def story(centre):
+        first, second, third = centre.replicas
+        await second.stop()
+        await third.stop()
+        first.crowded_s = 60.0
+        async with gateway_of(centre):
+            await until(lambda: first.stored)
+            await second.start()
+            await third.start()
+            if trouble == "refuses":
+                first.outcome = Outcome.RETRY
+            else:
+                first.awake.clear()
+            await until(lambda: second.stored or third.stored, timeout_s=8)
+
+    play(story)
+
+
+def test_a_report_that_is_acknowledged_after_its_race_was_given_up_is_not_sent_again(play, monkeypatch):
+    async def story(centre):
+        first, second, third = centre.replicas
+        second.outcome = third.outcome = Outcome.RETRY
+        monkeypatch.setattr(sender, "retry_s", lambda *_: 3.0)
+        async with gateway_of(centre):
+            await until(lambda: first.stored)
+            delays_s = iter([2.5])
+            first.delay = lambda: next(delays_s, 0.0)
+            await until(lambda: len(first.stored) >= 9)
+        windows = [report.window for _, report in first.stored]
+        assert len(windows) == len(set(windows))
+
+    play(story)
+
+
 def test_a_held_uplink_spools_and_delivers_on_resuming(play):
     async def story(centre):
         control.hold(centre.data)
@@ -108,7 +164,7 @@ def test_live_windows_pass_a_backlog_which_waits_as_told_and_drains_oldest_first
             Spool(centre.data, Notices("g")),
             Aggregator(file.roster, file.timing, file.kind_table),
         )
-        spool.vouch(7)
+        spool.trust(7)
         for window in old:
             spool.add(window, 7, closer.close(window, make_readings(file.roster, 1)), b"")
         for replica in centre.replicas:

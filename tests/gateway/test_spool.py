@@ -21,7 +21,7 @@ ORIGIN = 1000
 def open_spool(path, **options):
     notices = Notices("g")
     spool = Spool(path, notices, **options)
-    spool.vouch(ORIGIN)
+    spool.trust(ORIGIN)
     return spool, notices
 
 
@@ -85,7 +85,7 @@ def test_reports_of_an_unconfirmed_clock_wait_until_that_clock_is_vouched_for(tm
     fill(spool, [1], origin=5000)
     fill(spool, [2], origin=6000)
     assert due(spool) == [] and spool.backlog() == 0
-    spool.vouch(6001)
+    spool.trust(6001)
     assert due(spool) == due(Spool(tmp_path, notices)) == [2]
 
 

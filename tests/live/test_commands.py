@@ -16,7 +16,7 @@ from vicinal.live.display import describe
 from vicinal.live.fault import Fault
 from vicinal.recording.folder import Recording
 from vicinal.replay.scorer import Scorer
-from vicinal.site.site import create_site
+from vicinal.site.provisioning.create import create_site
 from vicinal.synth import make_city
 
 pytestmark = pytest.mark.live
@@ -39,12 +39,14 @@ def test_an_outage_and_a_killed_node_break_no_promise(tmp_path):
         assert result.flat()[name] > 0
 
 
+@pytest.mark.loaded
 def test_light_gateways_with_radio_loss_break_no_promise_through_a_stall(tmp_path):
     trial = bench.Trial(40, 0.8, reads=20, fault=Fault.STALL, window_s=3, history=40, light=True)
     result = bench.run(trial, tmp_path)
     assert result.outcome.broken == [], describe(result)
     assert result.outcome.wait_max_s > 20 > result.flat()["recovered_s"]
     assert (result.gateway.processes, result.outcome.revised > 0) == (1, True)
+    assert len(result.stored_by_window_s) == 16 and min(result.stored_by_window_s) < 3
 
 
 def test_the_demo_shows_estimates_a_warning_an_alert_and_the_replacements(tmp_path):

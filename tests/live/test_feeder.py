@@ -9,11 +9,11 @@ import pytest
 from vicinal.core.errors import InputError
 from vicinal.core.timing import Timing
 from vicinal.gateway import control, datagram
-from vicinal.live.feeder import Feeder, from_now
+from vicinal.live.field.feeder import Feeder, from_now
 from vicinal.recording.delivery import Delivery
 from vicinal.recording.periods import Outage
 from vicinal.site.gateway_file import GatewayFile
-from vicinal.site.site import create_site
+from vicinal.site.provisioning.create import create_site
 from vicinal.synth import make_city, scenarios
 
 TIMING = Timing()

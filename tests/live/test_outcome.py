@@ -61,6 +61,20 @@ def test_a_faultless_run_passes(played, tmp_path):
     assert (outcome.wait_max_s, outcome.unheard_share) == (0.5, 0)
 
 
+@pytest.mark.parametrize("error", [0.0, 0.5])
+def test_a_wrong_row_in_one_of_a_crowds_answers_is_found(played, tmp_path, error):
+    published = played[2]
+    rows = next(table for _, table, scope in published if scope == "sensor").to_pylist()
+    exact = next(row for row in rows if row["status"] == "exact")
+    changed = exact | {name: exact[name] + error for name in ("mean", "lo", "hi")}
+    log = ReadLog(tmp_path / "crowd0")
+    for results in (rows, [changed], rows):
+        log.add(Read(Ask.NEWEST, "", "/", 0, 0, 200), msgspec.json.encode({"results": results}))
+    log.close()
+    judge.tabulate(str(tmp_path / "crowd0"))
+    assert bool(judged(played, tmp_path)[1]) == bool(error)
+
+
 def first_versions(published):
     return list(
         {(window, scope): (window, table, scope) for window, table, scope in published[::-1]}.values()

@@ -16,7 +16,7 @@ from vicinal.chaos.cluster import VICINAL, Field
 from vicinal.chaos.history import FAULTS, Fault, add_fault, sent_by
 from vicinal.live.readers.log import Ask
 from vicinal.live.schedule import sleep_until
-from vicinal.site.port_allocation import loopback_addresses
+from vicinal.site.provisioning.port_allocation import loopback_addresses
 
 pytestmark = [pytest.mark.live, pytest.mark.loaded]
 RELEASE = "08ca50a"

@@ -21,8 +21,8 @@ from vicinal.gateway import datagram
 from vicinal.gateway.service import Gateway
 from vicinal.recording.sensors import write_sensors
 from vicinal.site.auth.tokens import Role
-from vicinal.site.bundle import bundle
 from vicinal.site.gateway_file import GatewayFile
+from vicinal.site.provisioning.bundle import bundle
 from vicinal.site.site import Site
 from vicinal.storage.archive import Archive
 
@@ -128,6 +128,12 @@ class ChangingTier(Tier):
         for name in self.processes:
             until(lambda name=name: caught_up(name))
 
+    def problems(self, name):
+        """Those that a node reports, or none while it is still starting."""
+        with suppress(VicinalError), self.client(name) as client:
+            return client.status()["problems"]
+        return []
+
     def apply(self, rows=None, *arguments, code=0):
         """What it printed."""
         if rows:
@@ -207,12 +213,14 @@ class ChangingTier(Tier):
         self._loop.close()
 
     async def _broadcast(self):
-        while not self._stopped.is_set():
-            await asyncio.sleep(1.3 - time.time() % 1)
-            now_s = time.time()
+        """Every sensor reads once in every window. If this thread is held up, its readings come late."""
+        for window in itertools.count(now() + 1):
+            await asyncio.sleep(window + 0.3 - time.time())
+            if self._stopped.is_set():
+                break
             for name, gateway in list(self.gateways.items()):
                 if sensors := self.radio.get(name):
-                    gateway.hear(datagram.encode(sensors, now_s, [level(s, int(now_s)) for s in sensors]))
+                    gateway.hear(datagram.encode(sensors, window + 0.3, [level(s, window) for s in sensors]))
         others = asyncio.all_tasks() - {asyncio.current_task()}
         for task in others:
             task.cancel()

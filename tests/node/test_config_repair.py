@@ -9,8 +9,9 @@ from vicinal.core.errors import Unavailable
 from vicinal.node.cluster import config_repair
 from vicinal.replication.reconfiguration.messages import Packed
 from vicinal.site.auth.ca import Authority
-from vicinal.site.plan import Header, pack_plan, write_packed_plan
-from vicinal.site.site import Site, create_site
+from vicinal.site.plan import Header, pack_configuration, write_packed
+from vicinal.site.provisioning.create import create_site
+from vicinal.site.site import Site
 from vicinal.synth import make_city
 
 
@@ -46,9 +47,9 @@ def test_a_running_node_names_the_damage_until_a_peer_answers(tmp_path, monkeypa
     monkeypatch.setattr(config_repair, "RETRY_S", 0.01)
     first = create_site(tmp_path / "site", make_city(4, 1)).plans[0]
     sign = Authority.load(tmp_path / "site").sign
-    packed = pack_plan(Header(first.site, first.timing, 2, 100, first.cells), first.city, sign)
-    unsigned = pack_plan(Header(first.site, first.timing, 2, 90, first.cells), first.city, None)
-    path = write_packed_plan(tmp_path / "data" / "site", packed).with_suffix(suffix)
+    packed = pack_configuration(Header(first.site, first.timing, 2, 100, first.cells), first.city, sign)
+    unsigned = pack_configuration(Header(first.site, first.timing, 2, 90, first.cells), first.city, None)
+    path = write_packed(tmp_path / "data" / "site", packed).with_suffix(suffix)
     site, whole, running = Site.open(tmp_path / "site", tmp_path / "data"), path.read_bytes(), set()
 
     class Mesh:

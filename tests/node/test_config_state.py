@@ -10,10 +10,10 @@ from vicinal.core.errors import Unavailable
 from vicinal.node.cluster.config_state import ConfigState
 from vicinal.node.cluster.fence_file import write_notes
 from vicinal.replication.clock import AgreedClock
-from vicinal.replication.reconfiguration.messages import AskNotes, Notes
+from vicinal.replication.reconfiguration.messages import AskNotes, Fence, Notes
 from vicinal.site.auth.tokens import Access
-from vicinal.site.port_allocation import loopback_addresses
-from vicinal.site.site import create_site
+from vicinal.site.provisioning.create import create_site
+from vicinal.site.provisioning.port_allocation import loopback_addresses
 from vicinal.synth import make_city
 
 FENCE = 180_000_000
@@ -58,3 +58,22 @@ def test_a_recut_that_cannot_be_decided_says_when_publishing_stops_and_whom_to_s
         [problem] = runner.run(story())
     assert "nothing is published from 2027-01-15T08:00:00Z" in problem
     assert "start n3, on an empty disk if need be" in problem
+
+
+def test_a_fence_ends_lasting_answers_before_it_is_acknowledged(tmp_path):
+    site = create_site(tmp_path / "site", make_city(4, 1), loopback_addresses(3))
+    replica = SimpleNamespace(
+        voting=SimpleNamespace(first=0), state=SimpleNamespace(newest_window=0, votes={}, waiting={})
+    )
+    cells, steady_at_votes = {cell.id: SimpleNamespace(replica=replica) for cell in site.newest.cells}, []
+
+    async def story():
+        state = ConfigState(
+            site, "n1", tmp_path, None, None, AgreedClock(time.time), Background(), cells, None
+        )
+        state.on_vote = lambda: steady_at_votes.append(state.is_steady(1))
+        assert state.is_steady(1) and not state.is_steady(0)
+        await state.handle(Fence((1, 0), FENCE))
+        assert steady_at_votes == [False]
+
+    asyncio.run(story())

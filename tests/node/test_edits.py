@@ -13,7 +13,7 @@ from tests.node.tier import until
 from tests.site.cities import vicinal
 from vicinal.gateway import control
 from vicinal.recording.sensors import write_sensors
-from vicinal.site.port_allocation import loopback_addresses
+from vicinal.site.provisioning.port_allocation import loopback_addresses
 from vicinal.site.site import Site
 
 pytestmark = pytest.mark.live
@@ -34,6 +34,7 @@ def open_rules(client):
     return {alert["rule"] for alert in client.alerts()["open"]}
 
 
+@pytest.mark.loaded
 def test_sensors_are_added_moved_and_retired_with_a_node_down(tier):
     client, began = tier.client(), now() + 1
     first, second, offline, leaving = list(tier.files)[:4]

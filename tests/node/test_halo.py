@@ -32,9 +32,11 @@ def test_the_cell_with_the_largest_outage_is_read_first_and_that_is_worked_out_o
             asked.append(window)
             return gateways, gateways
 
-        seat = SimpleNamespace(first_window=0, end_window=99, intake=SimpleNamespace(gateways=of))
+        config = SimpleNamespace(first_window=0, end_window=99, intake=SimpleNamespace(gateways=of))
         arrivals = SimpleNamespace(expected=set(sorted(gateways)[silent:]))
-        return SimpleNamespace(seat=seat, replica=SimpleNamespace(turns=SimpleNamespace(arrivals=arrivals)))
+        return SimpleNamespace(
+            config=config, replica=SimpleNamespace(gatherer=SimpleNamespace(arrivals=arrivals))
+        )
 
     tier = Tier(tmp_path / "site")
     calm, struck, *_ = tier.files
@@ -42,6 +44,6 @@ def test_the_cell_with_the_largest_outage_is_read_first_and_that_is_worked_out_o
     cells = {"a": held(dead | {calm}, 120), "b": held(dead | {struck}, 150)}
     forwarder = Forwarder(tier.site, "n1", cells, None, None)
     for window in (5, 6, 5, 6):
-        forwarder.send_halo(StoredReport.of(window, b""), calm)
+        forwarder.send_halo([(StoredReport.of(window, b""), calm)], 0)
     assert forwarder.rank(struck) < forwarder.rank(calm)
     assert asked == [5, 5, 6, 6]

@@ -4,6 +4,7 @@ from types import SimpleNamespace
 import pytest
 
 from vicinal.node.ingest.http import Inlet
+from vicinal.site.auth.tokens import bearer_proof
 
 POST = b"POST /v1/reports HTTP/1.1\r\nHost: n1\r\nAuthorization: Bearer x\r\n"
 
@@ -24,7 +25,7 @@ class Wire:
         pass
 
 
-def exchange(*chunks):
+def exchange(*chunks, revoked_after=99):
     """What the server sent, whether it hung up, and the requests that it passed on."""
     requests, replies, wire = [], [], Wire()
 
@@ -32,8 +33,8 @@ def exchange(*chunks):
         requests.append((gateway, body))
         replies.append(reply)
 
-    def identify(authorization, new_connection):
-        return ("g1", 0) if authorization == "Bearer x" else None
+    def identify(proof, new_connection):
+        return ("g1", 0) if proof == bearer_proof("Bearer x") and len(requests) < revoked_after else None
 
     inlet = Inlet(SimpleNamespace(identify=identify, take=take), wire)
     for chunk in chunks:
@@ -72,6 +73,19 @@ def test_requests_split_anywhere_share_a_connection(request_bytes):
 def test_anything_else_is_refused_at_once(chunks, status):
     sent, closed, requests = exchange(*chunks)
     assert (sent.split()[1], closed, requests) == (status, True, [])
+
+
+def test_a_repeated_head_takes_any_length_and_its_token_is_checked_each_time():
+    bodies = [b"abc", b"", b"\r\n\r\n" * 99, b"x"]
+    posts = [POST + b"Content-Length: %d\r\n\r\n%b" % (len(body), body) for body in bodies]
+    sent, closed, requests = exchange(*posts, posts[2][:-1], posts[2][-1:], posts[0], revoked_after=5)
+    assert [body for _, body in requests] == [*bodies, bodies[2]]
+    assert closed and sent.count(b"HTTP/1.1 200") == 5 and sent.count(b"HTTP/1.1 401") == 1
+
+
+def test_a_client_that_pipelines_is_disconnected():
+    whole = POST + b"Content-Length: 3\r\n\r\nabc"
+    assert exchange(whole, whole * 2)[1]
 
 
 def test_damaged_requests_get_one_answer_at_most():

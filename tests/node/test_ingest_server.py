@@ -82,6 +82,23 @@ def test_drained_means_that_all_that_was_sent_has_been_read_lowest_rank_first(po
     asyncio.run(story())
 
 
+def test_a_pause_holds_back_gateways_that_are_queueing_and_loses_nothing(port):
+    async def story():
+        async with port() as opened:
+            writer, loop = (await opened.connect(b"2"))[1], asyncio.get_running_loop()
+            await opened.server.drained()
+            opened.server.pause(3600)  # Nobody is queueing, so it does nothing.
+            writer.write(b"3")
+            draining = asyncio.create_task(opened.server.drained())
+            await asyncio.sleep(0)
+            paused_s = loop.time()
+            opened.server.pause(0.3)
+            await draining
+            assert opened.heard == [b"2", b"3"] and loop.time() - paused_s >= 0.29
+
+    asyncio.run(story())
+
+
 def test_an_answer_larger_than_the_sockets_buffers_arrives_whole(port):
     async def story():
         async with port() as opened:

@@ -11,7 +11,7 @@ from tests.node.test_rejoin import check_it_counts_again, grow, lose_disk, probl
 from tests.node.tier import until
 from vicinal.chaos import fault_shim
 from vicinal.gateway import control
-from vicinal.site.port_allocation import loopback_addresses
+from vicinal.site.provisioning.port_allocation import loopback_addresses
 
 pytestmark = pytest.mark.live
 

@@ -1,10 +1,14 @@
 import shutil
 import time
+from contextlib import suppress
 
 import pytest
 
 from tests.node.tier import Tier, until
+from vicinal.client import Client
+from vicinal.core.errors import VicinalError
 from vicinal.core.report import Outcome
+from vicinal.core.timing import Timing
 
 pytestmark = pytest.mark.live
 
@@ -36,6 +40,24 @@ def test_an_acknowledged_report_survives_its_node_and_reaches_an_empty_disk(make
     tier.start("n2")
     for node in ("n1", "n2", "n3"):
         until(lambda node=node: tier.holds(node, gateway, window))
+
+
+def test_the_age_of_a_block_that_a_new_disk_fetches_is_not_shown_as_a_delay(make_tier):
+    def cell_on(node):
+        with suppress(VicinalError), Client(f"http://127.0.0.1:{tier.site.node(node).port}") as client:
+            [cell] = client.status()["cells"]
+            return cell["caught_up"] and cell["newest_window"] and cell
+
+    tier = make_tier(timing=Timing(3600, 3600))
+    gateway, window = next(iter(tier.files)), int(time.time() // 3600) - 1
+    tier.deliver("n1", gateway, tier.report(gateway, window))
+    assert until(lambda: cell_on("n1"))["delay_s"] > 0
+    until(lambda: cell_on("n2"))
+    tier.kill("n3")
+    shutil.rmtree(tier.site.data_dir("n3"))
+    tier.start("n3")
+    fetched = until(lambda: cell_on("n3"))
+    assert fetched["delay_s"] is None or fetched["newest_window"] > window
 
 
 def test_a_lone_node_acknowledges_nothing_and_missed_windows_are_filled_in(make_tier):

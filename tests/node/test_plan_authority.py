@@ -20,9 +20,10 @@ from vicinal.replication.clock import AgreedClock
 from vicinal.replication.reconfiguration.messages import Poll
 from vicinal.site.auth.ca import Authority
 from vicinal.site.cells import cut_cells
-from vicinal.site.plan import Header, checked_header, pack_plan, write_plan
-from vicinal.site.port_allocation import loopback_addresses
-from vicinal.site.site import Site, create_site
+from vicinal.site.plan import Header, checked_header, pack_configuration, write_configuration
+from vicinal.site.provisioning.create import create_site
+from vicinal.site.provisioning.port_allocation import loopback_addresses
+from vicinal.site.site import Site
 
 
 def second_header(site):
@@ -32,7 +33,7 @@ def second_header(site):
 
 def second_plan(site, signer=None, city=None):
     sign = Authority.load((signer or site).path).sign
-    return pack_plan(second_header(site), city or site.plans[0].city, sign)
+    return pack_configuration(second_header(site), city or site.plans[0].city, sign)
 
 
 def lone_registry(site):
@@ -53,10 +54,10 @@ def test_a_plan_must_be_whole_and_signed_by_its_own_site(site, tmp_path):
     header = checked_header(genuine, first, site.path)
     other_sensors = msgspec.msgpack.decode(second_plan(site, city=grid_city(4, seed=1)))[1]
     forgeries = [
-        pack_plan(second_header(site), first.city, None),
+        pack_configuration(second_header(site), first.city, None),
         second_plan(site, signer=create_site(tmp_path / "other", grid_city(4))),
-        pack_plan(msgspec.structs.replace(header, first_window=5), first.city, None),
-        pack_plan(msgspec.structs.replace(header, proof=header.proof[:-1]), first.city, None),
+        pack_configuration(msgspec.structs.replace(header, first_window=5), first.city, None),
+        pack_configuration(msgspec.structs.replace(header, proof=header.proof[:-1]), first.city, None),
         msgspec.msgpack.encode([msgspec.msgpack.decode(genuine)[0], other_sensors]),
     ]
     for packed in forgeries:
@@ -79,7 +80,7 @@ def test_a_node_may_not_propose_even_the_operators_plan(site):
 
 def test_no_vote_is_cast_for_an_unsigned_plan(tmp_path):
     site = create_site(tmp_path / "site", grid_city(4), loopback_addresses(1))
-    forged = pack_plan(second_header(site), site.plans[0].city, None)
+    forged = pack_configuration(second_header(site), site.plans[0].city, None)
 
     async def story():
         for request in (Propose((1, 0), forged), Poll((1, 0), (1, "n2"), forged)):
@@ -115,7 +116,7 @@ def test_nobody_takes_a_plan_that_a_node_made_up(make_tier, revoked):
     if revoked:
         vicinal("credentials", "revoke", tier.site.path, "--node", "n3")
     tier.kill("n3")
-    write_plan(tier.data("n3") / "site", second_header(tier.site), tier.site.plans[0].city)
+    write_configuration(tier.data("n3") / "site", second_header(tier.site), tier.site.plans[0].city)
     tier.start("n3")
     until(lambda: problems(tier, "n3") != "no answer")
     time.sleep(3)

@@ -18,8 +18,9 @@ from vicinal.replication.store import Value
 from vicinal.results import codec
 from vicinal.results.table import sensor_values
 from vicinal.site import paths
+from vicinal.site.provisioning.create import create_site
 from vicinal.site.rosters import Rosters
-from vicinal.site.site import Site, create_site
+from vicinal.site.site import Site
 from vicinal.storage.store import SqliteStore
 from vicinal.synth import make_city
 
@@ -154,3 +155,13 @@ def test_the_model_outlasts_an_edit_but_a_moved_sensor_starts_afresh(node):
         assert row["lo"] < air(window) + 3 < row["hi"] < row["lo"] + 2
         row = node.row(window, moved)
         assert row["reason"] != Reason.KNOWN or row["lo"] < air(window) < row["hi"]
+
+
+def test_a_restored_model_names_the_blocks_that_it_holds_but_for_the_newest(node):
+    first = node.site.newest.city.gateway_ids[0]
+    for window in range(START, START + 6):
+        node.publish(window, node.reports(window, only=lambda name: name != first))
+    node.publish(START + 1, node.reports(START + 1))
+    snapshot = node.worker.handle(jobs.Snapshot()).snapshot
+    assert node.worker.handle(jobs.Restore(snapshot)).absorbed == {START: 1, START + 1: 2, START + 2: 1}
+    assert node.worker.handle(jobs.Restore(snapshot[:-100])).absorbed == {}

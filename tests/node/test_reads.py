@@ -1,13 +1,22 @@
 """Reads on real nodes, while others fail."""
 
+import asyncio
 import signal
 from contextlib import suppress
+from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
 from tests.node.tier import Tier, until
+from vicinal.aio import Background
 from vicinal.client import Client, IncompleteHistory
 from vicinal.core.errors import VicinalError
+from vicinal.node.messages.reader import Confirm
+from vicinal.node.reader import LastingAnswers
+from vicinal.node.reads import ReadProcess, _pipe
+from vicinal.replication.store import FOREVER, Claim, StoredReport, Value, digest_of
+from vicinal.storage.store import SqliteStore
 
 pytestmark = pytest.mark.live
 
@@ -47,3 +56,44 @@ def test_with_one_node_down_and_another_restarted_the_feed_and_final_rows_are_se
             )
     finally:
         tier.kill()
+
+
+def test_a_lasting_answer_ends_before_the_store_can_vouch_for_anything_newer(tmp_path):
+    old, new = (Claim("c", 7, FOREVER, digest_of([(7, serial)])) for serial in (1, 2))
+
+    async def scene():
+        store = await SqliteStore.open(tmp_path, "c")
+        await store.commit([Value(7, 1, b"", b"", b"")])
+        replica = SimpleNamespace(state=SimpleNamespace(store=store))
+        replica.holds = lambda claim: store.digest(claim.first, claim.end) == claim.digest
+        cells = {"c": SimpleNamespace(replica=replica)}
+        node = ReadProcess([], cells, Background(), None, None, lambda _: None, lambda _: True)
+        with _pipe() as (theirs, node._withdrawals):
+            answers = LastingAnswers(theirs)
+
+            def ask(claim):
+                standing, told = answers.standing(), node._at_once(Confirm([claim], 1, alone=True))
+                assert told.holds == [True] and told.lasting
+                return standing
+
+            ask(old).add(old)
+            await store.add_reports([StoredReport.of(8, b"report")])
+            assert answers.standing() == {old}
+            late = ask(old)
+            committing = asyncio.create_task(store.commit([Value(7, 2, b"", b"", b"")]))
+            while not replica.holds(new):
+                await asyncio.sleep(0)
+            assert answers.standing() == set()
+            late.add(old)
+            assert answers.standing() == set()
+            await committing
+            for change in (node.configured, lambda: [node.withdraw() for _ in range(100_000)]):
+                ask(new).add(new)
+                change()
+                assert answers.standing() == set()
+            ask(new).add(new)
+            await store.close()
+            assert answers.standing() == set()
+
+    with mock.patch("vicinal.node.reader.LASTING_S", 3600):
+        asyncio.run(scene())

@@ -17,7 +17,7 @@ from vicinal.replication.reconfiguration.messages import Fence, Notes
 from vicinal.replication.store import FOREVER
 from vicinal.site.files import unwrap
 from vicinal.site.gateway_file import GatewayFile
-from vicinal.site.port_allocation import loopback_addresses
+from vicinal.site.provisioning.port_allocation import loopback_addresses
 
 pytestmark = pytest.mark.live
 
@@ -26,6 +26,7 @@ def fenced_at(path):
     return msgspec.msgpack.decode(unwrap(b"VICISEAL", 1, path.read_bytes(), path), type=Notes).fence
 
 
+@pytest.mark.loaded
 def test_sensors_and_gateways_change_while_publishing_goes_on(make_tier):
     tier = make_tier()
     client, began = tier.client(), now() + 1
@@ -113,8 +114,7 @@ def test_nodes_that_missed_or_forgot_a_change_learn_it(make_tier, fenced):
     shutil.rmtree(tier.data("n2"))
     tier.signal("n3", signal.SIGSTOP)
     tier.start("n1", "n2")
-    with tier.client("n2") as client:
-        until(lambda: any("a newer plan exists" in problem for problem in client.status()["problems"]))
+    until(lambda: any("a newer plan exists" in problem for problem in tier.problems("n2")))
     time.sleep(6)
     tier.signal("n3", signal.SIGCONT)
 
@@ -217,6 +217,7 @@ def test_a_power_cut_across_the_switch_keeps_alerts_and_windows(make_tier):
     assert {alert["id"] for alert in client.alerts()["open"]} == alerts
 
 
+@pytest.mark.loaded
 def test_cells_move_to_new_nodes(make_tier):
     tier = make_tier(gateways=24)
     began, sensor = now() + 1, next(iter(tier.rows))

@@ -12,7 +12,7 @@ from tests.node.tier import until
 from tests.site.cities import vicinal
 from vicinal.core.errors import VicinalError
 from vicinal.gateway import control
-from vicinal.site.port_allocation import loopback_addresses
+from vicinal.site.provisioning.port_allocation import loopback_addresses
 
 pytestmark = pytest.mark.live
 

@@ -2,9 +2,10 @@ import msgspec
 import numpy as np
 import pytest
 
+from tests.gateway.street import check_report
 from vicinal.core.kinds import Kind, Kinds
 from vicinal.core.report import lower_triangle
-from vicinal.core.reportcheck import RosterFacts, check_report
+from vicinal.core.reportcheck import RosterFacts
 from vicinal.core.roster import Roster
 from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.aggregate import Aggregator

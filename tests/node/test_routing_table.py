@@ -6,7 +6,7 @@ from tests.site.cities import grid_city
 from vicinal.aio import Background
 from vicinal.core.report import FORMAT, Batch
 from vicinal.node.ingest.routing_table import Routes
-from vicinal.site.site import create_site
+from vicinal.site.provisioning.create import create_site
 
 
 def test_only_an_old_gateway_with_a_new_kind_is_told_to_upgrade_and_is_not_sent_it(tmp_path):

@@ -16,11 +16,12 @@ from vicinal.node.rpc.peers import SITE, Mesh
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.messages import Done, Hello
 from vicinal.replication.reconfiguration.messages import AskNotes, AskPlan, Fence
-from vicinal.site.auth import credentials
+from vicinal.site.auth import credentials, tls
 from vicinal.site.auth import tokens as access_module
 from vicinal.site.auth.tokens import Access, Role
-from vicinal.site.bundle import bundle
-from vicinal.site.site import Site, create_site
+from vicinal.site.provisioning.bundle import bundle
+from vicinal.site.provisioning.create import create_site
+from vicinal.site.site import Site
 
 
 @pytest.fixture
@@ -130,3 +131,23 @@ def test_only_credentials_that_the_authority_signed_are_taken(site):
     assert Access(node.path).accepts(altered(newer))
     assert not Access(node.path).accepts(unsigned(newer))
     assert not Access(node.path).accepts(altered(newer, grants=json.loads(grants_of(node))["grants"]))
+
+
+@pytest.mark.parametrize("older", ["link_server_context", "peer_context"])
+def test_nodes_of_different_releases_refuse_each_other(site, monkeypatch, older):
+    make = getattr(tls, older)
+
+    def make_older(*arguments):
+        context = make(*arguments)
+        context.set_alpn_protocols([tls.PEER_MARK])
+        return context
+
+    monkeypatch.setattr(tls, older, make_older)
+
+    async def story():
+        async with n2_calls_n1(bundled(site, "n1"), bundled(site, "n2")) as (call, _, reached):
+            with pytest.raises(Unavailable, match="cannot reach n1: it runs another release"):
+                await call(Hello())
+            assert not reached
+
+    asyncio.run(story())

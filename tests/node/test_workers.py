@@ -11,14 +11,15 @@ import pytest
 from tests.node.tier import TIMING, Tier
 from verification.simulation.loop import VirtualLoop
 from vicinal.aio import Background, monotonic_s
-from vicinal.node.cell import seat_of
+from vicinal.node.cell import replica_config
 from vicinal.node.messages import worker as jobs
 from vicinal.node.node import Node
 from vicinal.node.rpc.peers import Inheritance
 from vicinal.node.workers import handover, pool
 from vicinal.node.workers.pool import JobQueue, Urgency
+from vicinal.replication.messages import Heartbeat
 from vicinal.site.cells import cut_cells
-from vicinal.site.plan import Header, write_plan
+from vicinal.site.plan import Header, write_configuration
 from vicinal.site.site import Site
 
 
@@ -30,7 +31,7 @@ def run_virtual(story):
 def recut(path, first_window, gateways=8):
     """A site of one node, whose second plan has a cell for each district."""
     first = Tier(path, nodes=1, gateways=gateways).site.plans[0]
-    write_plan(
+    write_configuration(
         path, Header(first.site, TIMING, 2, first_window, cut_cells(first.city, ["n1"], 2, 1)), first.city
     )
     return Site.open(path)
@@ -109,7 +110,7 @@ def test_a_caller_that_gives_up_never_holds_up_the_queue():
 
 @pytest.mark.live
 def test_a_recut_into_many_cells_starts_no_more_workers_than_cores(tmp_path, monkeypatch):
-    monkeypatch.setattr(pool, "usable_cores", lambda: 2)
+    monkeypatch.setattr(pool, "core_count", lambda: 2)
     first = int(time.time()) + 5
     site = recut(tmp_path / "site", first, gateways=16)
     cells = len(site.plans[1].cells)
@@ -127,7 +128,10 @@ def test_a_recut_into_many_cells_starts_no_more_workers_than_cores(tmp_path, mon
     assert len(asyncio.run(story())) == 2
 
 
-def test_a_first_window_takes_the_model_but_does_not_wait_for_a_late_older_cell(tmp_path, monkeypatch):
+@pytest.mark.parametrize("promised", [-1, 1000], ids=["untouched", "a peer has promised"])
+def test_a_first_window_takes_the_model_but_does_not_wait_for_a_late_older_cell(
+    tmp_path, monkeypatch, promised
+):
     monkeypatch.setattr(handover, "PATIENCE_S", 600)
     site, done = recut(tmp_path / "site", 1000), []
 
@@ -145,9 +149,10 @@ def test_a_first_window_takes_the_model_but_does_not_wait_for_a_late_older_cell(
 
     async def story():
         heir, background = handover.InheritingBuilder(Worker(), site, ask, bool), Background()
-        ledger, peers = SimpleNamespace(newest_window=-1), SimpleNamespace(heard=dict)
+        heard = {"n2": Heartbeat(0.0, promised, 0, able=False, busy=False, attending={})}
+        state, peers = SimpleNamespace(newest_window=-1), SimpleNamespace(heard=lambda: heard)
         background.spawn(
-            heir._begin(SimpleNamespace(seat=seat_of(site, "p2-c1", "n1"), ledger=ledger, peers=peers))
+            heir._begin(SimpleNamespace(config=replica_config(site, "p2-c1", "n1"), state=state, peers=peers))
         )
         async with asyncio.timeout(30):
             assert await heir.build(1000, None, []) == [jobs.Inherit("p1-c1", [], b"model")]

@@ -14,8 +14,8 @@ from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.results import codec
 from vicinal.site.gateway_file import GatewayFile
-from vicinal.site.port_allocation import loopback_addresses
-from vicinal.site.site import create_site
+from vicinal.site.provisioning.create import create_site
+from vicinal.site.provisioning.port_allocation import loopback_addresses
 from vicinal.storage.archive import Archive
 from vicinal.synth import make_city
 
@@ -54,7 +54,9 @@ class Tier:
     def report(self, gateway, window, level=20.0):
         roster = self.files[gateway].roster
         readings = np.full((len(roster.sensors), 1), level, np.float32)
-        return Aggregator(roster, TIMING, self.site.settings.kind_table).close(window, readings)
+        return Aggregator(roster, self.site.settings.timing, self.site.settings.kind_table).close(
+            window, readings
+        )
 
     def post(self, node, gateway, reports, token=None, skew_s=0.0):
         """The status, and the receipt or the text. Status 0 means that the node did not answer."""

@@ -8,8 +8,9 @@ from tests.recording.folders import START_S, found, write
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import DEFAULT_KINDS, Ranges
 from vicinal.core.timing import Timing
-from vicinal.recording import batches, slots
+from vicinal.recording import slots
 from vicinal.recording.folder import Recording
+from vicinal.recording.tables import batches
 
 SECONDS = np.array([0, 25]) + START_S
 EXPECTED = {("007", 0): 20.5, ("a", 25): 60.0}

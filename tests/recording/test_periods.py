@@ -6,7 +6,7 @@ from tests.recording.folders import START_S, write
 from vicinal.core.errors import InputError
 from vicinal.recording.periods import Outage, Phase, read_outages, read_phases
 from vicinal.recording.sensors import read_sensors
-from vicinal.recording.times import parse_time_s
+from vicinal.recording.tables.times import parse_time_s
 
 
 def outages(folder, line):

@@ -10,11 +10,11 @@ import pytest
 from tests.replay.recordings import START_S, TIMING, make_source, replay_with_known_errors, replayed
 from vicinal.core.errors import InputError
 from vicinal.recording.periods import Outage
-from vicinal.replay import spill
 from vicinal.replay.scoreboard import Scoreboard
 from vicinal.replay.scorer import Scorer
+from vicinal.replay.scoring import spill
+from vicinal.replay.scoring.truth import Catalogue
 from vicinal.replay.trial import BlockScorer
-from vicinal.replay.truth import Catalogue
 
 SOURCE = make_source()
 GOOD = replayed(SOURCE)

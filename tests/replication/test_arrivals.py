@@ -92,3 +92,21 @@ def test_a_gateway_that_connects_after_missing_one_window_is_waited_for():
     assert arrivals.stirring == {GATEWAYS[0]}
     play(arrivals, 11, live)
     assert arrivals.missing(11) == {GATEWAYS[0]}
+
+
+def test_a_slow_start_and_long_queues_add_little_to_the_first_outages_wait():
+    arrivals = Arrivals(TIMING)
+    for window, last_s in enumerate([4.4, 2.4]):
+        play(arrivals, window, {name: last_s * at / len(GATEWAYS) for at, name in enumerate(GATEWAYS)})
+    due_s, missed = play(
+        arrivals, 2, {name: 2.4 * at / len(GATEWAYS) for at, name in enumerate(GATEWAYS[60:])}
+    )
+    assert due_s < 2.9 and missed == 0
+
+
+def test_a_straggler_in_most_windows_does_not_slow_the_next_outage():
+    random, arrivals = Random(1), Arrivals(TIMING)
+    for window in range(40):
+        held = {random.choice(GATEWAYS[60:]): random.uniform(1, 4)} if window % 3 else {}
+        play(arrivals, window, dict.fromkeys(GATEWAYS, 0.3) | held)
+    assert play(arrivals, 40, dict.fromkeys(GATEWAYS[60:], 0.3))[0] < 0.5

@@ -5,7 +5,8 @@ import pytest
 from vicinal.core.timing import FOREVER, SPAN, Timing
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.interfaces import ReplicaConfig
-from vicinal.replication.recovery.voting_floor import VotingFloor
+from vicinal.replication.messages import Heartbeat
+from vicinal.replication.recovery.voting_floor import EARLY_S, MARGIN_S, VotingFloor
 from vicinal.replication.timeline import STEP_S, Timeline
 
 TRUE_S = 1_800_000_000.0
@@ -152,6 +153,19 @@ def test_a_step_back_of_another_length_does_not_undo_a_shutdown(step_s):
 @pytest.mark.parametrize("retention_s", [HOUR_S, 5 * HOUR_S + 1234])
 def test_a_replaced_replica_fetches_from_the_start_of_the_oldest_span_that_its_peers_keep(retention_s):
     node = running()
-    seat = ReplicaConfig("c", "n1", ("n1", "n2", "n3"), Timing(), 10, retention_s // 10, 0, FOREVER)
-    floor = VotingFloor(seat, node.clock, 0.0).floor(node.at_s)
+    config = ReplicaConfig("c", "n1", ("n1", "n2", "n3"), Timing(), 10, retention_s // 10, 0, FOREVER)
+    floor = VotingFloor(config, node.clock, 0.0).floor(node.at_s)
     assert floor % SPAN == 0 and 0 <= TRUE_S + node.at_s - retention_s - 10 * floor < HOUR_S + 10
+
+
+@pytest.mark.parametrize("window_s", [2, 10, 300])
+@pytest.mark.parametrize("behind_s", [0, 3.9])
+def test_a_restarted_replica_votes_on_the_first_window_that_it_cannot_have_voted_on(window_s, behind_s):
+    timing = Timing(window_s, 1)
+    for booted_s in (step * window_s / 20 for step in range(20)):
+        node = Node()
+        node.at_s, node.error_s = booted_s + 4.5, -behind_s
+        voting = VotingFloor(ReplicaConfig("cell", "a", ("a", "b", "c"), timing, 1), node.clock, booted_s)
+        peer = Heartbeat(node.clock.wall_s(), -1, FOREVER, able=False, busy=False, attending={})
+        voting.hear_peer(peer, node.at_s, -1, node.at_s)
+        assert EARLY_S < timing.close_s(voting.first) - (TRUE_S + booted_s) <= window_s + MARGIN_S

@@ -11,10 +11,9 @@ from verification.simulation.disk import Platter
 from verification.simulation.loop import VirtualLoop
 from verification.simulation.world import NAMES, TIMING, Host, World, true_s
 from vicinal.aio import monotonic_s
-from vicinal.replication.scheduling.backfill import STARVED_S
 from vicinal.replication.store import FOREVER, Claim, StoredReport, digest_of
 
-HOUR_S = 3600.0
+MINUTE_S, HOUR_S = 60.0, 3600.0
 
 
 def play(story, seed=0):
@@ -56,7 +55,7 @@ def test_with_one_replica_down_a_clock_that_is_ahead_does_not_hold_back_a_restar
         restarted.boot()
         await asyncio.sleep(15)
         assert newest_is_recent(restarted) and newest_is_recent(running)
-        assert restarted.replica.trust.first > booted
+        assert restarted.replica.voting.first > booted
 
     play(story)
 
@@ -80,7 +79,7 @@ def test_a_peer_and_gateways_that_are_behind_together_do_not_reopen_decided_wind
         world.tasks.spawn(tell_the_time(world, -55.0))
         world.cut.subtract(links)
         await asyncio.sleep(90)
-        assert restarted.replica.trust.first > decided
+        assert restarted.replica.voting.first > decided
 
     play(story)
 
@@ -98,7 +97,7 @@ def test_a_peer_whose_machine_was_suspended_does_not_reopen_decided_windows():
         await asyncio.sleep(10)
         world.tasks.spawn(tell_the_time(world))
         await asyncio.sleep(10)
-        assert restarted.replica.trust.first > booted
+        assert restarted.replica.voting.first > booted
 
     play(story)
 
@@ -131,9 +130,9 @@ async def miss_windows(world, count):
 def test_missed_windows_are_built_once_however_long_they_take(seed):
     async def story(world, *hosts):
         builds, missed = count_builds(world, 0.3), await miss_windows(world, 300)
-        await asyncio.sleep(2 * STARVED_S)
+        await asyncio.sleep(2 * MINUTE_S)
         assert not hosts[0].platter.values.keys() >= set(missed)
-        await asyncio.sleep(3 * STARVED_S)
+        await asyncio.sleep(3 * MINUTE_S)
         assert all(host.platter.values.keys() >= set(missed) for host in hosts)
         assert sum(builds[window] for window in missed) <= 1.05 * len(missed)
 
@@ -148,7 +147,7 @@ def test_a_report_that_the_busy_replica_lacks_is_published_by_another():
         world.deaf = {(busy.name, "Share")}
         report = StoredReport.of(window, b"late")
         await clients.on(second, lambda replica: asyncio.wait([replica.take([(report, "g")])]))
-        await asyncio.sleep(STARVED_S + 10)
+        await asyncio.sleep(MINUTE_S + 10)
         assert not busy.platter.values.keys() >= set(missed)
         assert report.id in third.platter.values[window].used_ids()
         assert builds[window] == 1
@@ -210,13 +209,13 @@ def test_a_replica_that_returns_with_other_contents_takes_its_peers():
 
 def test_a_second_process_of_one_node_makes_no_majority_and_is_reported():
     async def story(world, real, peer, _):
-        real.replica.seat.process = "first"
+        real.replica.config.process = "first"
         await asyncio.sleep(2)
         double = Host(world, real.name)
         double.boot()
         await asyncio.sleep(0)
         await asyncio.sleep(0)
-        double.replica.seat.process = "second"
+        double.replica.config.process = "second"
         await asyncio.sleep(20)
         assert not double.replica.majority()
         assert double.platter.values == {}
@@ -249,5 +248,33 @@ def test_two_replicas_that_each_retracted_by_itself_learn_of_the_others_retracti
             host.boot()
         await asyncio.sleep(5)
         assert [len(host.clock.timeline.retractions) for host in (one, other)] == [2, 2]
+
+    play(story)
+
+
+@pytest.mark.parametrize(
+    ("also", "stopped"), [("nobody", False), ("one restarts", True), ("one is down", True)]
+)
+def test_a_restart_asks_gateways_to_resend_only_if_a_second_disk_may_be_old(also, stopped):
+    async def story(world, restarted, running, third):
+        async def never(*_):
+            await asyncio.sleep(HOUR_S)
+
+        world.tasks.spawn(tell_the_time(world))
+        await clients.gateway(world, "g", monotonic_s() + 10)
+        for host in (restarted, running, third):
+            host.build = never
+        await asyncio.sleep(20)
+        published = max(running.platter.values)
+        assert not newest_is_recent(running)
+        for host in (restarted,) if also == "nobody" else (restarted, third):
+            host.crash()
+            if host is restarted or also == "one restarts":
+                host.boot()
+        booted_s = true_s()
+        for _ in range(100):
+            await asyncio.sleep(0.1)
+            outage = restarted.replica and restarted.replica.outage()
+        assert outage == ((TIMING.close_s(published), pytest.approx(booted_s, abs=1)) if stopped else None)
 
     play(story)

@@ -39,6 +39,12 @@ def half_width(result, row=TEMPERATURE, confidence=0.95):
     return (hi[row] - lo[row]) / 2
 
 
+def estimates(mean, offsets, version):
+    """Samples of which no reading was received."""
+    zeros = np.zeros(mean.shape)
+    return Samples(mean, zeros, zeros, version, zeros == 0, offsets.reshape(-1, 2, 6), zeros.ravel())
+
+
 def test_exact_windows_make_an_exact_hour_whose_version_is_their_sum():
     hour = rolled([rows(LAYOUT, 20 + i / 10, version=1 + (i == 7)) for i in range(360)])
     assert hour.status == ["exact"] * 4
@@ -64,7 +70,7 @@ def test_an_hours_leq_leaves_room_for_bursts_that_each_windows_bound_leaves_out(
     rng, shape = np.random.default_rng(0), (360, 2000)
     levels = 50 + rng.normal(size=shape) + (rng.random(shape) < 0.004) * rng.uniform(10, 30, shape)
     zeros, channel = np.zeros(shape), np.full(2000, LEQ)
-    samples = Samples(zeros + 50, np.broadcast_to(NORMAL_CURVE, (*shape, 2, 6)), zeros, zeros, zeros, zeros)
+    samples = estimates(zeros + 50, np.broadcast_to(NORMAL_CURVE, (*shape, 2, 6)), zeros)
     result = Tally.of(samples, channel, np.ones(2000, int), 10).roll(360, channel, 10)
     truth = 10 * np.log10(np.mean(10 ** (levels / 10), axis=0))
     for confidence in CONFIDENCES:
@@ -86,7 +92,7 @@ def test_bounds_hold_however_long_errors_persist(persistence):
         errors[window] = persistence * errors[window - 1] + np.sqrt(1 - persistence**2) * errors[window]
     sd = np.linspace(0.1, 2, 60)[:, None] * np.ones(shape)
     zeros, channel = np.zeros(shape), np.zeros(4000, int)
-    samples = Samples(sd * errors, sd[..., None, None] * NORMAL_CURVE, zeros, zeros, zeros, zeros + 1)
+    samples = estimates(sd * errors, sd[..., None, None] * NORMAL_CURVE, zeros + 1)
     result = Tally.of(samples, channel, channel + 1, 10).roll(60, channel, 10)
     for confidence in CONFIDENCES:
         lo, hi = result.bound(confidence)

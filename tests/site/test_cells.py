@@ -80,3 +80,12 @@ def test_a_gateway_on_a_border_knows_the_nodes_of_all_its_cells_and_tries_its_ho
             {node for cell in cells if gateway in cell.gateways for node in cell.replicas}
         )
         assert set(order[:3]) == set(home.replicas)
+
+
+@pytest.mark.parametrize("nodes", [3, 6])
+def test_neighbouring_cells_are_led_by_different_nodes_of_one_group(nodes):
+    city = grid_city(3000, 2, 3.7)
+    cells = cut_cells(city, names(nodes), 1, len(city) // 12 + 1)
+    assert len(cells) == 12
+    for three in zip(cells[::3], cells[1::3], cells[2::3], strict=True):
+        assert {cell.replicas[0] for cell in three} == set(three[0].replicas)

@@ -12,9 +12,10 @@ from vicinal.core.errors import InputError
 from vicinal.site.auth import ca, credentials, tls
 from vicinal.site.auth import tokens as access_module
 from vicinal.site.auth.tokens import Access, Role, node_token, reader_token
-from vicinal.site.bundle import bundle, bundle_gateways
 from vicinal.site.gateway_file import GatewayFile
-from vicinal.site.site import Site, create_site
+from vicinal.site.provisioning.bundle import bundle, bundle_gateways
+from vicinal.site.provisioning.create import create_site
+from vicinal.site.site import Site
 
 HOSTS = ["a.invalid:8400", "192.0.2.7:8400", "[2001:db8::1]:8400"]
 

@@ -13,14 +13,14 @@ from tests.site.cities import files_in, grid_city, vicinal
 from vicinal.core.errors import Damaged, InputError
 from vicinal.recording.sensors import write_sensors
 from vicinal.replication.store import FOREVER
-from vicinal.site import port_allocation
-from vicinal.site import site as folder
 from vicinal.site.cells import cut_cells
 from vicinal.site.files import new_folder, safe_name, unwrap, wrap
 from vicinal.site.gateway_file import GatewayFile
-from vicinal.site.plan import Header, write_plan
+from vicinal.site.plan import Header, write_configuration
+from vicinal.site.provisioning import create, port_allocation
+from vicinal.site.provisioning.create import create_site
 from vicinal.site.settings import read_settings, write_settings
-from vicinal.site.site import Site, create_site
+from vicinal.site.site import Site
 
 HOSTS = ["a.invalid:8400", "b.invalid:8400", "c.invalid:8400"]
 
@@ -58,7 +58,7 @@ def test_a_failure_leaves_nothing(tmp_path, monkeypatch, exists):
     def refuse(*_):
         raise OSError("no space")
 
-    monkeypatch.setattr(folder, "write_settings", refuse)
+    monkeypatch.setattr(create, "write_settings", refuse)
     with pytest.raises(OSError, match="no space"):
         create_site(tmp_path if exists else tmp_path / "site", grid_city())
     assert list(tmp_path.iterdir()) == []
@@ -182,7 +182,9 @@ def test_a_folder_of_very_many_files_arrives_whole(tmp_path):
 def test_each_window_belongs_to_one_plan(tmp_path):
     first = create_site(tmp_path, grid_city(), HOSTS)
     city = grid_city(25)
-    write_plan(tmp_path, Header(first.id, first.settings.timing, 2, 900, cut_cells(city, ["n1"], 2)), city)
+    write_configuration(
+        tmp_path, Header(first.id, first.settings.timing, 2, 900, cut_cells(city, ["n1"], 2)), city
+    )
     site = Site.open(tmp_path)
     assert [site.plan_at(window).number for window in (-1, 0, 899, 900, FOREVER)] == [1, 1, 1, 2, 2]
     assert (site.span("p1-c1"), site.span("p2-c1")) == ((0, 900), (900, FOREVER))
@@ -201,7 +203,9 @@ def test_old_plans_are_searched_and_read_without_staying_in_memory(tmp_path):
     for number in range(2, 12):
         city = grid_city(number)
         cells = cut_cells(city, ["n1"], number)
-        write_plan(tmp_path, Header(first.id, first.settings.timing, number, 100 * number, cells), city)
+        write_configuration(
+            tmp_path, Header(first.id, first.settings.timing, number, 100 * number, cells), city
+        )
     site = Site.open(tmp_path)
     for plan in site.plans * 2:
         city = site.layout(plan.cells[0].id, None).city
@@ -219,6 +223,6 @@ def test_old_plans_are_searched_and_read_without_staying_in_memory(tmp_path):
 
 
 def test_a_district_too_large_for_a_cell_is_refused(tmp_path, monkeypatch):
-    monkeypatch.setattr("vicinal.site.site.CELL_SENSORS", 3)
+    monkeypatch.setattr("vicinal.site.provisioning.create.CELL_SENSORS", 3)
     with pytest.raises(InputError, match=r"district '.+' has \d+ sensors.* one cell of 3; split it"):
         create_site(tmp_path, grid_city(), HOSTS, sensors_max=2)

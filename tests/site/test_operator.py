@@ -20,8 +20,9 @@ from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.site.auth.tls import client_context
 from vicinal.site.auth.tokens import reader_token
 from vicinal.site.gateway_file import GatewayFile
+from vicinal.site.provisioning.create import create_site
 from vicinal.site.settings import write_settings
-from vicinal.site.site import Site, create_site
+from vicinal.site.site import Site
 
 TIMING = Timing(2, 1)
 NODES = ("n1", "n2", "n3")

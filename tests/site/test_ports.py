@@ -1,6 +1,6 @@
 """The ports that a site on one machine gets."""
 
-from vicinal.site import port_allocation
+from vicinal.site.provisioning import port_allocation
 
 
 def test_nodes_keep_below_a_low_ephemeral_range(tmp_path, monkeypatch):

@@ -78,7 +78,7 @@ class Model:
         for _ in range(30):
             first, end = chance.choice(edges), chance.choice(edges)
             assert await store.serials(first, end) == self.serials(first, end)
-            assert await store.digest(first, end) == digest_of(self.serials(first, end).items())
+            assert store.digest(first, end) == digest_of(self.serials(first, end).items())
         spans = {w // SPAN: self.serials(w // SPAN * SPAN, (w // SPAN + 1) * SPAN) for w in self.values}
         assert await store.spans() == {n: (len(held), digest_of(held.items())) for n, held in spans.items()}
         assert await store.extent() == ((min(self.values), max(self.values)) if self.values else None)
@@ -161,11 +161,11 @@ class StoreContract:
 
             writing, seen = asyncio.ensure_future(write()), []
             while not writing.done():
-                seen.append(order[await store.digest(0, FOREVER)])
+                seen.append(order[store.digest(0, FOREVER)])
                 await asyncio.sleep(0.0002)
             await writing
             assert seen == sorted(seen)
-            assert order[await store.digest(0, FOREVER)] == len(steps)
+            assert order[store.digest(0, FOREVER)] == len(steps)
 
         self.run(tmp_path, scenario)
 

@@ -60,7 +60,7 @@ async def recover(folder):
         await mended(store)
     except Damaged:
         with pytest.raises(Damaged):
-            await store.digest(0, FOREVER)
+            store.digest(0, FOREVER)
         await store.close()
         store = await SqliteStore.open(folder, CELL)
     kept = await check(store, whole=False)

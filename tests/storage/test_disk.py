@@ -26,15 +26,16 @@ from vicinal.site import locks, paths
 from vicinal.site.auth import credentials
 from vicinal.site.auth.tokens import Access, Role
 from vicinal.site.gateway_file import GatewayFile
-from vicinal.site.plan import Header, write_plan
-from vicinal.site.site import Site, create_site
+from vicinal.site.plan import Header, write_configuration
+from vicinal.site.provisioning.create import create_site
+from vicinal.site.site import Site
 from vicinal.storage import checkpoint, database, hot
 from vicinal.storage.archive import Archive
-from vicinal.storage.backup import back_up, restore
 from vicinal.storage.datadir import Stamp, claim, write_stamp
 from vicinal.storage.files import CellFiles
-from vicinal.storage.labelling import label_files
-from vicinal.storage.retraction import retract
+from vicinal.storage.maintenance.backup import back_up, restore
+from vicinal.storage.maintenance.labelling import label_files
+from vicinal.storage.maintenance.retraction import retract
 from vicinal.storage.store import SqliteStore
 
 
@@ -155,7 +156,7 @@ def test_reads_pass_a_stuck_write_and_waiting_writes_share_a_transaction(tmp_pat
         while not sizes:
             await asyncio.sleep(0.001)
         writes += [asyncio.ensure_future(store.add_reports([report_of(BASE, n)])) for n in range(1, 100)]
-        assert await store.digest(0, FOREVER) == digest_of([(BASE, 1)])
+        assert store.digest(0, FOREVER) == digest_of([(BASE, 1)])
         assert (await store.value(BASE), await store.reports(BASE)) == (value_of(BASE), [])
         assert not any(write.done() for write in writes)
         released.set()
@@ -352,6 +353,22 @@ def test_damage_to_one_hour_lowers_only_its_windows_until_they_are_committed_aga
     use(tmp_path, scenario)
 
 
+def test_a_file_of_format_2_is_marked_as_newer_by_its_first_write(tmp_path, monkeypatch):
+    old, new = report_of(BASE, 0), [report_of(BASE, number) for number in range(1, 4)]
+    with monkeypatch.context() as patch:
+        patch.setattr(database, "FORMAT", 2)
+        use(tmp_path, lambda store: store.add_reports([old]))
+
+    async def add(store):
+        await store.add_reports([old, *new])
+        assert await store.reports(BASE) in ([old, *new], [*new, old])
+
+    use(tmp_path, add)
+    monkeypatch.setattr(database, "FORMAT", 2)
+    with pytest.raises(InputError, match="format 3"):
+        database.Database(CellFiles(tmp_path, CELL).hot)
+
+
 def test_a_retraction_takes_out_only_its_windows_and_keeps_their_files(tmp_path):
     kept = [value_of(BASE), value_of(BASE + 3, 1001), value_of(BASE + 2 * SPAN)]
     void = [value_of(BASE + 1), value_of(BASE + SPAN, 7)]
@@ -403,7 +420,9 @@ def test_a_damaged_plan_in_a_backup_is_named_and_stops_no_restore(tmp_path, suff
     data, backup, first = site.data_dir("n1"), tmp_path / "backup", site.newest
     with claim(data, site.id, "n1"):
         use(data, lambda store: store.commit([value_of(BASE)]))
-    write_plan(data / paths.LEARNED, Header(site.id, first.timing, 2, 9, first.cells, edit=True), first.city)
+    write_configuration(
+        data / paths.LEARNED, Header(site.id, first.timing, 2, 9, first.cells, edit=True), first.city
+    )
     back_up(Site.open(site.path, data), "n1", data, backup)
     path = backup / paths.LEARNED / paths.PLANS / f"000002.{suffix}"
     path.write_bytes(path.read_bytes()[:-1])

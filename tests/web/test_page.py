@@ -15,7 +15,7 @@ from vicinal.api.query import coordinator
 from vicinal.core.configuration import District
 from vicinal.site.auth.tokens import reader_token
 from vicinal.site.cells import edited_cells
-from vicinal.site.plan import Contents, Header, write_plan
+from vicinal.site.plan import Contents, Header, write_configuration
 from vicinal.site.settings import write_settings
 from vicinal.site.site import Site
 
@@ -262,7 +262,7 @@ def test_it_follows_an_edit_that_moves_rows_adds_kinds_and_names_a_district(page
     cells = edited_cells(site.newest.cells, site.newest, city, 1000)
     settings = msgspec.structs.replace(site.shared, kinds=KINDS)
     header = Header(site.id, site.settings.timing, 2, W + 1, cells, edit=True, settings=settings)
-    write_plan(site.path, header, Contents(city, {}, None, {"d/0": District("Old Port", [[RING]])}))
+    write_configuration(site.path, header, Contents(city, {}, None, {"d/0": District("Old Port", [[RING]])}))
     rig.site = Site.open(site.path)
     with rig:
         rig.publish(W)

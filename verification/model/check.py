@@ -73,7 +73,10 @@ def search(model, without=0, ballots=3, restarts=1):
             "-a",
             str(source),
         )
-        run("cc", "-O2", "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=60000", "-o", "pan", "pan.c")
+        optimised = (
+            "-O0" if without else "-O2"
+        )  # A violation is usually found sooner than pan.c is optimised.
+        run("cc", optimised, "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=60000", "-o", "pan", "pan.c")
         output = run("./pan", "-E", "-n", "-m5000000", "-w24")
     violated = "assertion violated" in output
     if not violated and ("errors: 0" not in output or "not completed" in output or "too small" in output):

@@ -10,7 +10,7 @@ from verification.simulation import mutants, schedule
 from verification.simulation.changes import mutants as changes_mutants
 from verification.simulation.changes import run as changes
 
-SUITES = {False: (schedule.run, mutants.MUTANTS), True: (changes.run, changes_mutants.MUTANTS)}
+SUITES = {False: (schedule.run_mixed, mutants.MUTANTS), True: (changes.run, changes_mutants.MUTANTS)}
 """By whether the configuration changes."""
 
 

@@ -30,10 +30,10 @@ async def gateway(world, name, until_s):
         window = TIMING.window_at(true_s())
         await asyncio.sleep(TIMING.close_s(window) - true_s() + 0.001)
         late_s = world.random.choice([0, 0, 0, world.random.uniform(0, 8)])
-        world.tasks.spawn(_deliver(world, name, StoredReport.of(window, f"{name} {window}".encode()), late_s))
+        world.tasks.spawn(deliver(world, name, StoredReport.of(window, f"{name} {window}".encode()), late_s))
 
 
-async def _deliver(world, name, report, late_s):
+async def deliver(world, name, report, late_s):
     await asyncio.sleep(late_s)
     while report.id not in world.judge.acknowledged:
         host = world.any_host()

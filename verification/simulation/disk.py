@@ -90,12 +90,15 @@ class FakeStore:
         return self._read().values.get(window)
 
     async def serials(self, first, end):
+        return self._serials(first, end)
+
+    def _serials(self, first, end):
         values = self._read().values
         windows = range(first, end) if end - first < len(values) else values
         return {w: values[w].serial for w in windows if w in values and first <= w < end}
 
-    async def digest(self, first, end):
-        return digest_of((await self.serials(first, end)).items())
+    def digest(self, first, end):
+        return digest_of(self._serials(first, end).items())
 
     async def spans(self):
         pairs = {}

@@ -111,6 +111,21 @@ class Faults:
         world.loss, world.delay_s, world.repeat, world.deaf = {}, {}, 0.0, set()
         world.on_answer = lambda host, caller, request: 0.0
 
+    async def amnesia(self, until_s):
+        """One replica never gets one kind of message. Another answers it, and at once forgets that."""
+        world, random = self.world, self.random
+        kind, bystander = random.choice([Share, Prepare, Accept]), world.any_host()
+
+        def on_answer(host, caller, request):
+            if not isinstance(request, kind) or caller is bystander or not world.none_lost():
+                return 0.0
+            self.start(self.wipe, host, random.expovariate(30))
+            return random.uniform(0.5, 2.5)
+
+        world.deaf, world.on_answer = {(bystander.name, kind.__name__)}, on_answer
+        await asyncio.sleep(until_s - monotonic_s())
+        world.deaf, world.on_answer = set(), lambda host, caller, request: 0.0
+
     def _ambush(self, kind, chance):
         """The worst moment to fail is just after answering, with a rival about to propose."""
         world, random = self.world, self.random

@@ -39,7 +39,7 @@ async def _send_vote_first(original, self, request):
     theirs = await self._peers.ask_any(request, lambda reply: isinstance(reply, Promise | Done | Decided))
     if not isinstance(theirs, Promise | Done):
         return [theirs]
-    return [theirs, await self._ledger.vote(request)]
+    return [theirs, await self._state.vote(request)]
 
 
 @mutant("2: no prepare phase", Proposer, "_majority")
@@ -62,13 +62,13 @@ async def _skip_accept(original, self, request):
 
 
 @mutant("4: a block forgets the reports of the one before", Proposer, "_try")
-async def _forget_previous(original, self, value, ballot):
-    return await original(self, Value(value.window, value.serial, value.used[-8:], b"", value.detail), ballot)
+async def _forget_previous(original, self, value):
+    return await original(self, Value(value.window, value.serial, value.used[-8:], b"", value.detail))
 
 
 @mutant("5: a repeated report is acknowledged from one copy", Replica, "_replicate")
 async def _trust_repeat(original, self, reports):
-    if not all(self.ledger.store.platter.holds(report) for report, _ in reports):
+    if not all(self.state.store.platter.holds(report) for report, _ in reports):
         await original(self, reports)
 
 
@@ -91,7 +91,7 @@ async def _drop_first(original, self, values):
 
 @mutant("8: a read asks no peer", Replica, "confirm")
 async def _read_alone(original, self, claims):
-    return await self.holds(claims)
+    return list(map(self.holds, claims))
 
 
 @mutant("9: a restart does not wait to catch up", AntiEntropy, "_catch_up")
@@ -102,7 +102,7 @@ async def _no_catch_up(original, self, peer):
 @mutant("9: one peer is enough to catch up from", AntiEntropy, "_catch_up")
 async def _one_peer(original, self, peer):
     await original(self, peer)
-    self._trust.catch_up()
+    self._voting.catch_up()
 
 
 @mutant("9: votes are not caught up on", DurableState, "adopt")
@@ -112,7 +112,7 @@ async def _no_votes(original, self, vote):
 
 @mutant("10: a recovering replica does not serve catch-up", Replica, "handle")
 async def _serve_nothing(original, self, request):
-    if isinstance(request, anti_entropy.AskOpen) and not self.trust.caught_up:
+    if isinstance(request, anti_entropy.AskOpen) and not self.voting.caught_up:
         raise Unavailable("catching up")
     return await original(self, request)
 

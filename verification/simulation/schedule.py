@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from verification.simulation import clients
 from verification.simulation.faults import Faults
@@ -39,13 +39,14 @@ class _Bugs(logging.Handler):
         self._judge.fail(f"a bug: {self.format(record)}")
 
 
-def run(seed):
+def run(seed, amnesia=False):
+    """With `amnesia`, the only fault is that one, which a storm seldom brings about."""
     loop, log = VirtualLoop(), logging.getLogger("vicinal")
     world = World(seed)
     faults, bugs, judge = Faults(world), _Bugs(world.judge), world.judge
     log.addHandler(bugs)
     try:
-        loop.run_until_complete(_play(world, faults, single=seed % SINGLE_EVERY == 0))
+        loop.run_until_complete(_play(world, faults, seed % SINGLE_EVERY == 0 and not amnesia, amnesia))
     finally:
         log.removeHandler(bugs)
         loop.close()
@@ -53,7 +54,13 @@ def run(seed):
     return Verdict(seed, tuple(dict.fromkeys(judge.violations)), faults.count, world.messages, *counts)
 
 
-async def _play(world, faults, single):
+def run_mixed(number):
+    """Schedule by schedule: three storms or single faults, then one of amnesia."""
+    group, place = divmod(number, 4)
+    return replace(run(group, amnesia=True) if place == 3 else run(3 * group + place), seed=number)
+
+
+async def _play(world, faults, single, amnesia):
     for host in world.hosts.values():
         host.boot()
     end_s = STORM_END_S + (SINGLE_FAULT_S / 2 if single else 0)
@@ -66,7 +73,7 @@ async def _play(world, faults, single):
         await _single_fault(world, faults)
     else:
         world.tasks.spawn(clients.rival(world, end_s, world.random.choice([0.5, 4])))
-        await faults.storm(end_s)
+        await (faults.amnesia if amnesia else faults.storm)(end_s)
     await _settle(world, TIMING.window_at(EPOCH_S + end_s) + 2)
     while tasks := asyncio.all_tasks() - {asyncio.current_task()}:
         for task in tasks:
@@ -98,7 +105,7 @@ async def _settle(world, end):
     await asyncio.sleep(5)
     while not judge.violations:
         judge.settled([host.platter for host in world.hosts.values()], end)
-        if not all(host.replica and host.replica.trust.caught_up for host in world.hosts.values()):
+        if not all(host.replica and host.replica.voting.caught_up for host in world.hosts.values()):
             judge.fail("a replica never finished catching up")
         if not judge.violations or monotonic_s() > give_up_s:
             return

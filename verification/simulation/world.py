@@ -28,7 +28,7 @@ def true_s():
 class Host:
     """A machine. It is its own replica's `Network` and `Builder`."""
 
-    ready = True
+    ready, busy = True, False
 
     def __init__(self, world, name):
         self.world, self.name = world, name
@@ -51,10 +51,12 @@ class Host:
             lambda: true_s() + self.skew_s,
             timeline=self.clock and self.clock.timeline,
             made_s=EPOCH_S,
-            silence_s=TIMING.window_s + 2,
+            silence_s=world.timing.window_s + 2,
         )
-        seat = ReplicaConfig("cell", self.name, NAMES, TIMING, lateness_windows=1000)
-        replica = Replica(seat, self.store, self, self, self.clock, Random(world.random.random()))
+        config = ReplicaConfig(
+            "cell", self.name, NAMES, world.timing, lateness_windows=1000, **world.settings
+        )
+        replica = Replica(config, self.store, self, self, self.clock, Random(world.random.random()))
         self.tasks.spawn(self._run(replica))
 
     def crash(self):
@@ -106,11 +108,14 @@ class Host:
 
 
 class World:
-    def __init__(self, seed):
+    def __init__(self, seed, timing=TIMING, host=Host):
+        self.timing = timing
         self.random = Random(seed)
         self.judge = Judge()
         self.tasks = Background()
-        self.hosts = {name: Host(self, name) for name in NAMES}
+        self.hosts = {name: host(self, name) for name in NAMES}
+        self.settings = {}
+        """More of each `ReplicaConfig`, from its next boot on."""
         self.cut = Counter()
         """Directed links that lose everything."""
         self.loss, self.delay_s = {}, {}
@@ -165,7 +170,7 @@ class World:
                 host.lost
                 and host.replica
                 and not (host.store.damaged or host.store.lost)
-                and host.replica.trust.caught_up
+                and host.replica.voting.caught_up
             ):
                 host.lost = False
         return not any(host.lost for host in self.hosts.values())

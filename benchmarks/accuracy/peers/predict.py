@@ -17,7 +17,7 @@ from benchmarks.accuracy.peers.task import Setup, heard_means, tasks
 from benchmarks.accuracy.tape import KEPT_CONFIDENCE
 from vicinal.core.kinds import Kind
 from vicinal.core.spread import normal_half_width
-from vicinal.replay.truth import Catalogue
+from vicinal.replay.scoring.truth import Catalogue
 
 Z = normal_half_width(KEPT_CONFIDENCE)
 SETUPS = {

@@ -17,7 +17,7 @@ from benchmarks.accuracy.peers.task import Setup, heard_means
 from benchmarks.accuracy.tables import show
 from benchmarks.accuracy.widening import Bounds
 from vicinal.core.kinds import Kind
-from vicinal.replay.truth import Catalogue
+from vicinal.replay.scoring.truth import Catalogue
 
 SCENARIOS = ("substation", "front", "scattered", "upwind", "faulty", "blackout", "inside")
 SPANS = [(1, 0), (1, 0.25), (1, 1), (1, 3), (6, 1), (200, 0)]

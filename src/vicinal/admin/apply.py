@@ -14,20 +14,21 @@ from vicinal.admin.differences import describe_settings, some
 from vicinal.aio import monotonic_s
 from vicinal.core.configuration import SharedSettings
 from vicinal.core.errors import InputError, Unavailable
+from vicinal.core.timing import time_text
 from vicinal.node.messages.cluster import AskNews, News, Propose
-from vicinal.replication.reconfiguration.messages import AskNotes, AskPlan, Notes, Packed, Turn
-from vicinal.replication.reconfiguration.succession import TRANSFER_S
+from vicinal.replication.reconfiguration.messages import AskNotes, AskPlan, Attempt, Notes, Packed
+from vicinal.replication.reconfiguration.protocol import TRANSFER_S
 from vicinal.replication.store import FOREVER
-from vicinal.schema.text import time_text
-from vicinal.site import enrolment, paths
+from vicinal.site import paths
 from vicinal.site.locks import lock_folder
-from vicinal.site.plan import Cell, Configuration, Header, checked_header, pack_plan, write_packed_plan
+from vicinal.site.plan import Cell, Configuration, Header, checked_header, pack_configuration, write_packed
+from vicinal.site.provisioning import enrolment
 from vicinal.site.shared import wanted_settings
 from vicinal.site.site import Site
 
 RECUT_LEAD_S = 60
 LIST_LEAD_WINDOWS = 2
-"""A gateway gets its new roster with a receipt, and so once a window."""
+"""How far ahead a new list applies. Gateways get their rosters with a receipt, once a window."""
 DECISION_S = 45.0
 SPREAD_S = 2.0
 """How long to wait for the nodes that answer to have a decided change."""
@@ -55,20 +56,21 @@ def apply(site: Site, request: Request, say: Say) -> None:
     asyncio.run(run())
 
 
-def current(site: Site) -> SharedSettings:
-    """The settings of the newest configuration that the folder or any node has. It changes nothing."""
+def current(site: Site) -> tuple[SharedSettings, bool]:
+    """The newest settings that the folder or any node has, and whether a node answered."""
 
-    async def run() -> SharedSettings:
+    async def run() -> tuple[SharedSettings, bool]:
         async with connected(site) as client:
+            notes = await client.call_all(AskNotes(False))
             with tempfile.TemporaryDirectory() as scratch:
-                await _fetch(client, await client.call_all(AskNotes(False)), Path(scratch))
-        return site.shared
+                await _fetch(client, notes, Path(scratch))
+        return site.shared, bool(notes)
 
     return asyncio.run(run())
 
 
 async def _dry_run(client: AdminClient, request: Request, say: Say) -> None:
-    """It only reads, from the nodes and from the folder."""
+    """Says what would change and which nodes that needs, without writing anything."""
     site = client.site
     notes: dict[str, Notes] = await client.call_all(AskNotes(False))
     with tempfile.TemporaryDirectory() as scratch:
@@ -105,7 +107,7 @@ async def _apply(client: AdminClient, request: Request, say: Say) -> None:
         _check_majorities(site.newest.cells[:1], notes)
         _check_heirs(site, change, news)
     header = _header(site, change, request.lead_s, _now_s(await _news(client, list(notes))))
-    await _propose(client, pack_plan(header, change.contents, client.authority.sign), notes, say)
+    await _propose(client, pack_configuration(header, change.contents, client.authority.sign), notes, say)
     say(f"{_title(site.newest)} applies from {_start(site, site.newest)}.")
     if change.handed_over:
         say(
@@ -115,7 +117,7 @@ async def _apply(client: AdminClient, request: Request, say: Say) -> None:
     deadline_s = monotonic_s() + SPREAD_S
     while True:
         notes = await client.call_all(AskNotes(False), list(notes))
-        holders = {name for name, each in notes.items() if each.turn[0] >= header.number}
+        holders = {name for name, each in notes.items() if each.attempt[0] >= header.number}
         if holders == notes.keys() or monotonic_s() > deadline_s:
             break
         await asyncio.sleep(0.05)
@@ -173,7 +175,10 @@ async def _prepare_recut(
 
 
 def _check_heirs(site: Site, change: Change, news: dict[str, News]) -> None:
-    """An heir is like a node that has lost its disk, and a cell can bear only one of those at a time."""
+    """Refuses a handover unless the other replicas have caught up.
+
+    An heir starts like a node that has lost its disk, and a cell can bear only one of those at a time.
+    """
     plan = site.plans[-1]
     if change.handed_over and plan.first_window > site.settings.timing.window_at(_now_s(news)):
         raise InputError(f"plan {plan.number} only begins at {_start(site, plan)}; hand over after that")
@@ -218,7 +223,7 @@ async def _fetch(client: AdminClient, notes: dict[str, Notes], folder: Path) -> 
     """Adds to the site the configurations that only the nodes have, and keeps their files in `folder`."""
     site = client.site
     for name in notes:
-        while site.newest.number < notes[name].turn[0]:
+        while site.newest.number < notes[name].attempt[0]:
             packed: Packed = await client.call(name, AskPlan(site.newest.number + 1), TRANSFER_S)
             try:
                 checked_header(packed.plan, site.newest, site.path)
@@ -226,7 +231,7 @@ async def _fetch(client: AdminClient, notes: dict[str, Notes], folder: Path) -> 
                 raise InputError(
                     f"node {name} cannot be trusted: {error}; revoke and replace that node"
                 ) from None
-            site.extend([Configuration.read(write_packed_plan(folder, packed.plan), site.newest)])
+            site.extend([Configuration.read(write_packed(folder, packed.plan), site.newest)])
 
 
 def _check_majorities(cells: Sequence[Cell], notes: dict[str, Notes]) -> None:
@@ -252,33 +257,33 @@ def _now_s(news: dict[str, News]) -> float:
 
 async def _propose(client: AdminClient, packed: bytes, notes: dict[str, Notes], say: Say) -> None:
     site, reasons = client.site, []
-    turn = max(each.turn for each in notes.values())
-    if turn[0] < site.newest.number:
+    attempt = max(each.attempt for each in notes.values())
+    if attempt[0] < site.newest.number:
         raise Unavailable(
             f"no node that answers has {_title(site.newest).lower()}; start the others, "
             "or restart one with a fresh bundle"
         )
     for registrar in [name for name in site.newest.cells[0].replicas if name in notes]:
         try:
-            await client.call(registrar, Propose(turn, packed), DECISION_S)
+            await client.call(registrar, Propose(attempt, packed), DECISION_S)
         except Unavailable as error:
             reasons.append(str(error))
-        if await _decided(client, turn, list(notes)):
+        if await _decided(client, attempt, list(notes)):
             await _catch_up(client, say, list(notes))
-            if site.newest.number == turn[0]:
+            if site.newest.number == attempt[0]:
                 raise Unavailable(f"the change was not made: {'; '.join(reasons) or 'it was undone'}")
-            if site.configurations[turn[0]].packed() != packed:
+            if site.configurations[attempt[0]].packed() != packed:
                 raise _Overtaken("the change was not made: another came first")
             return
     raise Unavailable(f"the change is not confirmed: {'; '.join(reasons)}. Running this again is safe")
 
 
-async def _decided(client: AdminClient, turn: Turn, names: list[str]) -> bool:
-    """Waits while the turn has fences, since the nodes then finish it themselves."""
+async def _decided(client: AdminClient, attempt: Attempt, names: list[str]) -> bool:
+    """Whether the attempt was decided. It waits while any node is fenced, as the nodes then finish it."""
     deadline_s = monotonic_s() + DECISION_S
     while True:
         notes: dict[str, Notes] = await client.call_all(AskNotes(False), names)
-        if any(each.turn > turn for each in notes.values()):
+        if any(each.attempt > attempt for each in notes.values()):
             return True
         if all(each.fence == FOREVER for each in notes.values()) or monotonic_s() > deadline_s:
             return False

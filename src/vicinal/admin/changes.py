@@ -12,11 +12,13 @@ from vicinal.core.configuration import Correction, District, Mute, SharedSetting
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
 from vicinal.core.rules import check_districts
-from vicinal.site import paths, port_allocation
+from vicinal.site import paths
 from vicinal.site.cells import CELL_SENSORS, REPLICAS, NeedsRecut, cut_cells, districts_ever, edited_cells
 from vicinal.site.plan import Cell, Configuration, Contents, Header
+from vicinal.site.provisioning import port_allocation
+from vicinal.site.provisioning.create import check_city, check_contents, is_local
 from vicinal.site.settings import Node, is_loopback
-from vicinal.site.site import Site, check_city, check_contents, is_local
+from vicinal.site.site import Site
 
 
 @dataclass(frozen=True)
@@ -27,10 +29,10 @@ class Request:
     """Reads the whole new list, with its corrections, against the new table of kinds."""
     districts: dict[str, District] | None = None
     add_nodes: tuple[str, ...] = ()
-    """HOST:PORT"""
+    """Each is HOST:PORT."""
     retire_nodes: tuple[str, ...] = ()
     hand_over: str | None = None
-    """A retired node."""
+    """A retired node whose history goes to others."""
     sensors_max: int | None = None
     recut: bool = False
     retire_most: bool = False
@@ -46,16 +48,18 @@ class Request:
 
 @dataclass(frozen=True)
 class Change:
+    """The next configuration, and how to describe it to the operator."""
+
     cells: list[Cell]
     nodes: list[Node]
     sensors_max: int
     settings: SharedSettings
     contents: Contents
     recut_because: str
-    """Empty for an edit."""
+    """Why it needs new cells. Empty for an edit."""
     handed_over: dict[str, tuple[str, ...]]
     lines: list[str]
-    """One for each kind of difference. None if there is nothing to apply."""
+    """A line for each kind of difference. Empty if there is nothing to apply."""
 
     def header(self, site: Site, first_window: int) -> Header:
         return Header(
@@ -137,7 +141,7 @@ def _checked_list(old: City, new: City, request: Request, sensors_max: int) -> d
 
 
 def _check_settings(site: Site, request: Request, old: SharedSettings, new: SharedSettings) -> None:
-    """History and stored reports are read by a kind's unit and averaging."""
+    """Refuses changes that would misread stored data, or delete history as a side effect."""
     for code in set(site.newest.city.kind.tolist()):
         before, after = old.kinds[code], new.kinds[code]
         if (before.unit, before.averaging) != (after.unit, after.averaging):
@@ -153,7 +157,7 @@ def _check_settings(site: Site, request: Request, old: SharedSettings, new: Shar
 
 
 def _chosen_nodes(site: Site, add: Sequence[str], retire: Sequence[str]) -> list[Node]:
-    """An address that the site already has means that node."""
+    """The nodes after the change. An address that the site already has means that node."""
     known = {(node.host, node.port): node for node in site.settings.nodes}
     places = {address: port_allocation.parse_address(address) for address in add}
     unknown = [address for address, place in places.items() if place not in known]
@@ -169,7 +173,7 @@ def _chosen_nodes(site: Site, add: Sequence[str], retire: Sequence[str]) -> list
 
 
 def _heirs(site: Site, retired: str) -> dict[str, tuple[str, ...]]:
-    """The new replicas of each of a retired node's cells. Its seats go to the nodes that have fewest."""
+    """The new replicas of each of a retired node's cells. Its places go to the nodes that have fewest."""
     if site.node(retired) in site.placed_on():
         raise InputError(f"{retired} still gets cells; first run `vicinal apply --retire-node {retired}`")
     seats = Counter({node.name: len(site.cells_of(node.name)) for node in site.placed_on()})
@@ -187,7 +191,7 @@ def _heirs(site: Site, retired: str) -> dict[str, tuple[str, ...]]:
 
 
 def _with_earlier(old: Sequence[Correction], new: Sequence[Correction]) -> tuple[Correction, ...]:
-    """A sensor keeps those that come before its new ones, since a new one may be dated ahead."""
+    """The new corrections, plus each sensor's old ones that apply before its first new one."""
     begins: dict[tuple[str, int], float] = {}
     for each in sorted(new):
         begins.setdefault((each.sensor, each.kind), each.from_s)

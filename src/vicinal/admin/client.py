@@ -15,6 +15,7 @@ from vicinal.node.messages.cluster import AskNews, Grants, News, Release, SiteRe
 from vicinal.replication.messages import Done
 from vicinal.rpc.connection import RpcConnection
 from vicinal.site import paths
+from vicinal.site.auth import tls
 from vicinal.site.auth.ca import Authority
 from vicinal.site.auth.credentials import require_authority
 from vicinal.site.auth.tokens import Access
@@ -34,7 +35,7 @@ class AdminClient:
         self.authority = Authority.load(site.path)
         self.access = Access(site.path)
         self._context = self.authority.operator_context()
-        self._channels: dict[str, RpcConnection] = {}
+        self._connections: dict[str, RpcConnection] = {}
         self._certificates: dict[str, dict[str, Any]] = {}
 
     def strangers(self) -> list[str]:
@@ -43,28 +44,31 @@ class AdminClient:
     async def call(
         self, name: str, request: SiteRequest | Release, timeout_s: float = ASK_S, anyone: bool = False
     ) -> Any:
-        if name not in self._channels or self._channels[name].closed.is_set():
+        """Asks one node. Unless `anyone` is set, it refuses a stranger."""
+        if name not in self._connections or self._connections[name].closed.is_set():
             node = self.site.node(name)
             try:
                 async with asyncio.timeout(CONNECT_S):
-                    transport, self._channels[name] = await asyncio.get_running_loop().create_connection(
+                    transport, connection = await asyncio.get_running_loop().create_connection(
                         lambda: RpcConnection(name, _REPLIES),
                         node.host,
                         node.link_port,
                         ssl=self._context,
                         server_hostname=name,
                     )
+                tls.require_this_release(transport)
             except OSError as error:
                 raise Unavailable(f"cannot reach {name}: {str(error) or 'timed out'}") from None
+            self._connections[name] = connection
             self._certificates[name] = transport.get_extra_info("peercert")
         if not anyone and name in self.strangers():
             raise Unavailable(f"the certificate of {name} is revoked or unknown")
-        return await self._channels[name].call(request, timeout_s)
+        return await self._connections[name].call(request, timeout_s)
 
     async def call_all(
         self, request: SiteRequest | Release, names: list[str] | None = None, anyone: bool = False
     ) -> dict[str, Any]:
-        """The answers of those that give one."""
+        """Asks the named nodes, or all, at once. Returns the answers of those that give one."""
 
         async def call(name: str) -> Any:
             try:
@@ -81,7 +85,7 @@ class AdminClient:
         return {name: answer for name, answer in answers if answer is not None}
 
     async def fetch_credentials(self, names: list[str] | None = None) -> list[str]:
-        """Brings the folder's up to the nodes', in case it is an old copy. Returns those that answered."""
+        """Takes the nodes' credentials if they are newer. Returns the nodes that answered."""
         news: dict[str, News] = await self.call_all(AskNews(self.access.revision), names, anyone=True)
         for grants in filter(None, (each.grants for each in news.values())):
             with lock_folder(self.site.path / paths.NODES):
@@ -99,8 +103,8 @@ class AdminClient:
         return list(await self.call_all(Grants(self.access.data), names, anyone=True))
 
     def close(self) -> None:
-        for channel in self._channels.values():
-            channel.close()
+        for connection in self._connections.values():
+            connection.close()
 
 
 @asynccontextmanager
@@ -113,6 +117,8 @@ async def connected(site: Site) -> AsyncIterator[AdminClient]:
 
 
 def send_credentials(site: Site) -> list[str]:
+    """Sends the folder's credentials. Returns the nodes that now have them, or newer ones."""
+
     async def send() -> list[str]:
         async with connected(site) as client:
             return await client.send_credentials()

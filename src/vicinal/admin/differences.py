@@ -1,6 +1,6 @@
 """Says how two configurations differ, with a line for each kind of difference."""
 
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import Any
 
 import msgspec
@@ -35,11 +35,12 @@ def of_mappings(what: str, old: Mapping[str, Any], new: Mapping[str, Any]) -> Fo
 
 
 def of_cities(old_city: City, new_city: City) -> Found:
-    old, new = _sensors(old_city), _sensors(new_city)
+    differing = {row[0] for row in set(_rows(old_city)).symmetric_difference(_rows(new_city))}
+    old, new = _sensors(old_city, differing), _sensors(new_city, differing)
     found = of_members("Sensors", old, new)
     found |= of_members("Gateways", old_city.gateway_ids, new_city.gateway_ids)
     found |= of_members("Districts", old_city.district_ids, new_city.district_ids)
-    altered = [name for name, rows in new.items() if old.get(name, rows) != rows]
+    altered = [name for name in new if name in old]
     for at, what in enumerate(["of another kind", "on another gateway", "in another district", "moved"]):
         found[f"Sensors {what}"] = [
             name for name in altered if {row[at] for row in old[name]} != {row[at] for row in new[name]}
@@ -67,14 +68,20 @@ def describe_settings(old: SharedSettings, new: SharedSettings) -> list[str]:
     return lines
 
 
-def _sensors(city: City) -> dict[str, list[tuple[Any, ...]]]:
-    """By id: the kind, gateway, district and position of each of its sensors."""
+def _rows(city: City) -> Iterator[tuple[Any, ...]]:
+    """Each sensor's id, kind, gateway, district and position."""
     gateways = map(city.gateway_ids.__getitem__, city.gateway.tolist())
     districts = map(city.district_ids.__getitem__, city.district.tolist())
     places = zip(city.lat.tolist(), city.lon.tolist(), strict=True)
-    rows: dict[str, list[tuple[Any, ...]]] = {}
-    for name, *row in zip(city.sensor_ids, city.kind.tolist(), gateways, districts, places, strict=True):
-        rows[name] = sorted([*rows[name], tuple(row)]) if name in rows else [tuple(row)]
+    return zip(city.sensor_ids, city.kind.tolist(), gateways, districts, places, strict=True)
+
+
+def _sensors(city: City, ids: set[str]) -> dict[str, set[tuple[Any, ...]]]:
+    """The rest of the rows of each of these ids that the city has."""
+    rows: dict[str, set[tuple[Any, ...]]] = {}
+    for row in _rows(city):
+        if row[0] in ids:
+            rows.setdefault(row[0], set()).add(row[1:])
     return rows
 
 

@@ -21,7 +21,7 @@ def change(site_path: Path, edit: Callable[[Site, Mutes], Mutes]) -> None:
 
 
 def added(mute: Mute, site: Site, mutes: Mutes) -> Mutes:
-    """It replaces any mute of the same sensor or gateway."""
+    """The mutes with this one, which replaces any other of the same sensor or gateway."""
     city = site.newest.city
     if not (city.places(mute.id) if mute.target == "sensor" else mute.id in city.gateway_index):
         raise InputError(f"the sensor list has no {mute.target} {mute.id!r}")

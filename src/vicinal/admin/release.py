@@ -12,7 +12,7 @@ POLL_S = 0.5
 
 
 async def release(site: Site, gateway: str) -> int:
-    """Returns how many it released, once the gateway has said that it withholds no more."""
+    """Gives the order until the gateway withholds no more. Returns how many reports it released."""
     if gateway not in site.newest.city.gateway_index:
         raise InputError(f"{site.path} has no gateway {gateway!r}")
     answers: list[Released] = []

@@ -26,10 +26,10 @@ class History(Protocol):
 
     @property
     def lateness_windows(self) -> int:
-        """No late data reaches a window that is older than this."""
+        """How many windows back late data can reach."""
 
     def summaries(self, first: int, end: int) -> Iterable[tuple[Summary, Layout]]:
-        """Oldest first. A window of earlier cells may have several."""
+        """The stored summaries, oldest first. A window of earlier cells may have several."""
 
     def serials(self, first: int, end: int) -> Mapping[int, int]:
         """For each stored window, a number that rises when it is revised."""

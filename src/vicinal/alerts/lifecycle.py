@@ -1,10 +1,10 @@
 """The life of an alert, for one rule in one district.
 
-    quiet --likely--> warning --surely over for `duration_s`--> alert --surely under for `clear_s`--> quiet
+    quiet --likely--> warning --surely over for `duration_s`--> alert --back for `clear_s`--> quiet
                          +--unlikely for a minute--> quiet
 
-Doubt never moves toward the all-clear. An undecided or missing window keeps the count of one that is to
-open, and restarts the count of one that is to end.
+An undecided window keeps the count of an alert that is to open, and a missing one adds to it. An all-clear
+needs the last minute of `clear_s` to be surely under, and missing windows do not count toward it.
 """
 
 import hashlib
@@ -14,7 +14,7 @@ from dataclasses import dataclass
 import msgspec
 from msgspec.structs import replace
 
-from vicinal.alerts.state import Alert, Event, Known, Link, Phase, Step, Terms, Track
+from vicinal.alerts.state import Alert, Event, Known, Link, Phase, Step, Terms, Track, Trigger
 
 LATER_STEPS_MAX = 2
 _KEPT = (Event.WARNED, Event.OPENED)
@@ -27,62 +27,75 @@ class Evidence:
     terms: Terms | None
     known: Callable[[], Known]
     simulated: bool
-    likely: bool = False
+    calls_for: Event | None = None
+    """A warning, an opening or a notice."""
     pending: bool = False
-    sure: bool = False
-    """Over for long enough to open."""
     receded: bool = False
-    """Unlikely for long enough to end a warning."""
+    """Unfounded for long enough to end a warning or a notice."""
     clearing: bool = False
     clear: bool = False
     lacking: bool = False
     restored: bool = False
     """Data has been back for long enough to say so."""
-    blind: bool = False
+    real: bool = False
+    """Its last reading was not made up."""
+
+    def trigger(self, salt: str) -> Trigger:
+        assert self.calls_for is not None
+        return Trigger(salt, self.terms, Step(0, self.calls_for, self.known(), self.lacking), self.simulated)
 
 
 def identity(prefix: str, *parts: str | int | None) -> str:
     return f"{prefix}-{hashlib.blake2b(msgspec.json.encode(parts), digest_size=8).hexdigest()}"
 
 
-def advance(track: Track, now: Evidence, series: str) -> tuple[Track, Link | None]:
-    """One window on. Also returns the record of the alert, if it has just ended."""
+def is_raised_by(track: Track, event: Event | None) -> bool:
+    return event is not None and (track.alert is None or (event == Event.OPENED and not track.alert.opening))
+
+
+def is_withdrawn(track: Track, now: Evidence | None) -> bool:
+    """Whether it is no longer watched, or is an exercise that a real hazard could hide behind."""
+    return now is None or bool(now.real and track.alert and track.alert.simulated)
+
+
+def raised(track: Track, trigger: Trigger) -> Track:
+    """The track with the trigger's warning, alert or notice, unless it has that already."""
     alert = track.alert
-    if alert is None:
-        if now.sure or now.likely:
-            track = begin(track, Event.OPENED if now.sure else Event.WARNED, now, series)
-    elif alert.opening is None and now.sure:
-        alert = replace(alert, terms=now.terms)
-        track = replace(track, alert=_stepped(alert, Event.OPENED, now.known(), now.lacking, now.blind))
-    elif now.clear if alert.opening else now.receded:
+    if is_raised_by(track, trigger.step.event):
+        if alert is None:
+            name = identity(track.rule.replace(":", "-"), track.district, trigger.salt, track.closings)
+            alert = Alert(
+                name, *track.key, trigger.terms, (replace(trigger.step, dated=True),), (), trigger.simulated
+            )
+        else:
+            alert = opened(alert, trigger.terms, trigger.step)
+    return replace(
+        track, alert=alert, trigger=trigger, phase=Phase.OPEN if alert and alert.opening else track.phase
+    )
+
+
+def opened(warning: Alert, terms: Terms | None, step: Step) -> Alert:
+    return _stepped(replace(warning, terms=terms), Event.OPENED, step.known, step.lacking_data)
+
+
+def reviewed(track: Track, now: Evidence) -> tuple[Track, Link | None]:
+    """The steps that only a checkpoint takes. Also returns the record of the alert, if it has just ended."""
+    if (alert := track.alert) is None:
+        return track, None
+    if now.clear if alert.opening else now.receded:
         return close(track, _ending(alert, now), now.known())
-    elif now.restored if alert.lacking_data else now.lacking:
+    if now.restored if alert.lacking_data else now.lacking:
         event = Event.DATA_LOST if now.lacking else Event.DATA_BACK
-        track = replace(track, alert=_stepped(alert, event, now.known(), now.lacking))
+        return replace(track, alert=_stepped(alert, event, now.known(), now.lacking)), None
+    return track, None
+
+
+def phased(track: Track, now: Evidence) -> Track:
     if track.alert and track.alert.opening:
         phase = Phase.CLEARING if now.clearing else Phase.OPEN
     else:
         phase = Phase.PENDING if now.pending else Phase.QUIET
-    return (track if phase == track.phase else replace(track, phase=phase)), None
-
-
-def catch_up(track: Track, event: Event, then: Evidence, series: str, window: int) -> Track:
-    """Takes, in this window, the warning or opening that an earlier one called for and did not get."""
-    if track.alert is None:
-        alert = begin(track, event, then, series).alert
-        assert alert is not None
-    else:
-        alert = _stepped(replace(track.alert, terms=then.terms), event, then.known(), False, then.blind)
-    return replace(
-        track, alert=replace(alert, steps=(*alert.steps[:-1], replace(alert.steps[-1], issued=window)))
-    )
-
-
-def begin(track: Track, event: Event, now: Evidence, series: str) -> Track:
-    """`series` keeps apart the ids of tracks that start afresh."""
-    name = identity(track.rule.replace(":", "-"), track.district, series, track.closings)
-    steps = (Step(0, event, now.known(), now.lacking, now.blind),)
-    return replace(track, alert=Alert(name, *track.key, now.terms, steps, (), now.simulated))
+    return track if phase == track.phase else replace(track, phase=phase)
 
 
 def close(track: Track, event: Event, known: Known) -> tuple[Track, Link | None]:
@@ -94,8 +107,13 @@ def close(track: Track, event: Event, known: Known) -> tuple[Track, Link | None]
 
 
 def _ending(alert: Alert, now: Evidence) -> Event:
-    """If an edit has eased the rule, the value may still be over the threshold that the alert names."""
+    """The event that ends an alert.
+
+    After a rule is eased, the value may be over the alert's own threshold.
+    """
     old, new = alert.terms, now.terms
+    if alert.is_notice:
+        return Event.NOTICE_ENDED
     if old and new:
         eased = new.threshold < old.threshold if old.below else new.threshold > old.threshold
         if eased or (old.channel, old.below) != (new.channel, new.below):
@@ -103,8 +121,8 @@ def _ending(alert: Alert, now: Evidence) -> Event:
     return Event.CLEARED if alert.opening else Event.WARNING_ENDED
 
 
-def _stepped(alert: Alert, event: Event, known: Known, lacking: bool, blind: bool = False) -> Alert:
-    steps = (*alert.steps, Step(alert.steps[-1].number + 1, event, known, lacking, blind))
+def _stepped(alert: Alert, event: Event, known: Known, lacking: bool) -> Alert:
+    steps = (*alert.steps, Step(alert.steps[-1].number + 1, event, known, lacking, dated=True))
     dropped = [step for step in steps if step.event not in _KEPT][:-LATER_STEPS_MAX]
     return replace(
         alert,

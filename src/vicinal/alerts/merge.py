@@ -1,18 +1,25 @@
-"""How two tellings of a track are merged.
+"""How the tracks of several blocks are merged.
 
-Windows are decided one by one and in any order, and no builder waits for a window that it lacks. So states
-can fork. Merging keeps, for each track, whichever has got furthest, in whatever order the states arrive:
-a stale builder can neither drop an open alert nor revive a closed one.
+Windows are decided one by one and in any order, and no builder waits for a window that it lacks. A block
+whose builder had all of the last `SETTLE_S` is a *checkpoint*: its tracks are the whole truth, and only it
+may end an alert. Any other block can only raise one. So the present is the newest checkpoint, plus what later
+blocks raised. A block that turns up behind a checkpoint ends and re-dates nothing.
 """
 
 from collections.abc import Iterable
+from operator import itemgetter
 
 from msgspec.structs import replace
 
-from vicinal.alerts.state import Key, Track
+from vicinal.alerts import lifecycle
+from vicinal.alerts.state import Alert, Correction, Event, Key, Level, Phase, State, Track
 
+SETTLE_S = 30
+"""Long enough for a block that is being voted on to be decided, and to reach every replica."""
 LOOK_BACK_WINDOWS = 30
-"""A builder that lacks any of this many windows says so. It raises alerts but ends none."""
+"""How far back a checkpoint is first looked for, and how long a new cell waits for those of the old ones."""
+GAP_SPANS_MAX = 3
+"""How many stored spans are searched for it after that."""
 
 
 def is_lasting(track: Track) -> bool:
@@ -20,28 +27,150 @@ def is_lasting(track: Track) -> bool:
     return bool(track.alert or track.closings or track.corrected_at is not None)
 
 
-def merge_into(tracks: dict[Key, Track], more: Iterable[Track], newer: bool) -> None:
-    """`newer` says that `more` come from a later window than any of `tracks`."""
-    if newer:
-        for key in [key for key, track in tracks.items() if not is_lasting(track)]:
-            del tracks[key]
-    for track in more:
-        if (ours := tracks.get(track.key)) is None:
-            if newer or is_lasting(track):
-                tracks[track.key] = track
-        elif ours != track:
-            tracks[track.key] = _merged(track, ours) if newer else _merged(ours, track)
+def since_checkpoint(states: Iterable[State]) -> list[State]:
+    """The live states that still count, oldest first: the newest checkpoint, and the last few after it."""
+    live = sorted((state for state in states if state.live), key=lambda state: state.window)
+    start = max((at for at, state in enumerate(live) if state.is_checkpoint), default=0)
+    return live[start : start + 1] + live[start + 1 :][-LOOK_BACK_WINDOWS:]
 
 
-def _merged(newer: Track, older: Track) -> Track:
-    ahead = older if _progress(older) > _progress(newer) else newer
-    return replace(ahead, corrected_at=max(newer.corrected_at, older.corrected_at, key=lambda at: at or -1))
+def checkpoint_of(chain: list[State]) -> int:
+    """The window of the checkpoint that begins it, or -1."""
+    return chain[0].window if chain and chain[0].is_checkpoint else -1
 
 
-def _progress(track: Track) -> tuple[int, ...]:
-    """Of two tellings of one opening or closing, the earlier stands, as it was probably served first."""
-    if (alert := track.alert) is None:
-        return track.closings, 0, -(track.closed_at or 0)
-    opening = alert.opening
-    began = (opening or alert.steps[0]).window
-    return track.closings, 2 if opening else 1, -began, alert.steps[-1].number
+def merged(states: Iterable[State]) -> dict[Key, Track]:
+    """The present tracks, from states of the same districts in any order."""
+    chain, tracks = since_checkpoint(states), dict[Key, Track]()
+    resumed = next((each.void[1] for each in chain if each.void and each.void[0] == chain[0].window), 0)
+    void, chain = (
+        [each for each in chain if each.window < resumed],
+        [each for each in chain if each.window >= resumed],
+    )
+    ended = {link.record.id for link in chain[0].records if _is_warning(link.record)} if chain[1:] else ()
+    for state in chain:
+        earlier = {key: track for key, track in tracks.items() if is_lasting(track)}
+        for track in state.tracks if ended else ():
+            if track.alert and track.alert.opening and track.alert.id in ended:
+                earlier.pop(track.key, None)  # The warning became an alert before its end was known.
+        tracks = earlier | {track.key: _followed(earlier.get(track.key), track) for track in state.tracks}
+    for track in (track for state in void for track in state.tracks if track.alert):
+        tracks[track.key] = _raised_as(tracks.get(track.key) or Track(*track.key), track)
+    return tracks
+
+
+def _is_warning(record: Alert | Correction) -> bool:
+    return isinstance(record, Alert) and record.steps[-1].event == Event.WARNING_ENDED
+
+
+def _followed(ours: Track | None, later: Track) -> Track:
+    """Continues our track with a later one. Of two tellings of one step, the earlier stands."""
+    if ours is None:
+        return later
+    if (
+        later.closings < ours.closings
+        and later.trigger
+        and later.trigger.step.window > (ours.closed_at or -1)
+    ):
+        ours = lifecycle.raised(ours, later.trigger)
+    track = max(ours, later, key=lambda each: (each.progress, -each.alert.raised_at if each.alert else 0))
+    warning = ours.alert if ours.level == Level.WARNING and later.closings == ours.closings else None
+    if warning and later.alert and later.alert.opening:
+        track = replace(later, alert=lifecycle.opened(warning, later.alert.terms, later.alert.opening))
+    phase = later.phase if later.progress == track.progress else track.phase
+    corrected_at = _latest(ours.corrected_at, later.corrected_at)
+    return replace(track, phase=phase, corrected_at=corrected_at, trigger=later.trigger or ours.trigger)
+
+
+class Merger:
+    """A builder's tracks. Unlike a reader, it also takes up what a checkpoint's builder never saw."""
+
+    def __init__(self, settle: int) -> None:
+        """`settle` is `SETTLE_S` in windows."""
+        self.tracks: dict[Key, Track] = {}
+        self.chain: list[State] = []
+        """The cell's own states that still count."""
+        self.newest = -1
+        self._settle = settle
+        self._inherited: dict[str, list[State]] = {}
+        """The same of each district's earlier cells, until this one has a checkpoint."""
+        self._furthest: dict[Key, Track] = {}
+        """How far each track has got in any block, but for what that block itself raised or ended."""
+        self._raised: dict[Key, tuple[int, Track]] = {}
+        """What each last raised, and its window. Unless taken up at once, it is left to a correction."""
+
+    @property
+    def checkpoint(self) -> int:
+        return checkpoint_of(self.chain)
+
+    def add(self, state: State, inherited: Iterable[str] | None = None) -> None:
+        """Takes live states in any order. Of an earlier cell's, only the `inherited` districts count."""
+        self.newest = max(self.newest, state.window)
+        if inherited is None:
+            self.chain = self._extended(self.chain, state)
+        for name in inherited or ():
+            self._inherited[name] = self._extended(self._inherited.get(name, []), state.of_districts([name]))
+        if self.checkpoint >= 0:
+            self._inherited = {}
+        tracks = merged(self.chain)
+        for name, chain in self._inherited.items():
+            tracks |= merged([*chain, *(each.of_districts([name]) for each in self.chain)])
+        self._raised = {
+            key: each for key, each in self._raised.items() if each[0] + self._settle + 2 >= self.newest
+        }
+        for track in (*self._furthest.values(), *(track for _, track in self._raised.values())):
+            if (ours := tracks.get(track.key)) != track and is_lasting(track):
+                tracks[track.key] = _recovered(ours or Track(*track.key), track)
+        self.tracks.clear()
+        self.tracks |= tracks
+
+    def void(self, window: int, proposed: Iterable[int]) -> tuple[int, int] | None:
+        """`State.void` for a block of that window, from a builder that has also `proposed` these."""
+        if self.checkpoint < 0:
+            return None
+        chain = self.chain
+        if carried := next((state.void for state in chain if state.void), None):
+            return carried if chain[0].window <= carried[0] else None
+        first, seen = chain[0].window + 1, {*proposed, *(state.window for state in chain)}
+        end = next((at for at in range(first + 1, window) if at not in seen), None)
+        return None if end is None else (first, end)
+
+    def _extended(self, chain: list[State], state: State) -> list[State]:
+        for told in filter(is_lasting, state.tracks):
+            key, ours, track = told.key, self._furthest.get(told.key), told
+            if track.alert and track.alert.raised_at >= state.window - state.missed * self._settle:
+                self._raised[key] = max(
+                    self._raised.get(key, (-1, track)), (state.window, track), key=itemgetter(0)
+                )
+                track = replace(track, alert=None, trigger=None, phase=Phase.QUIET)
+            elif track.closed_at == state.window:
+                track = Track(*key, corrected_at=track.corrected_at)
+            if ours and ours != track:
+                ahead = ours if ours.progress > track.progress else track
+                self._furthest[key] = replace(
+                    ahead, corrected_at=_latest(ours.corrected_at, track.corrected_at)
+                )
+            else:
+                self._furthest[key] = track
+        return since_checkpoint([*(each for each in chain if each.window != state.window), state])
+
+
+def _recovered(ours: Track, furthest: Track) -> Track:
+    """Our track, with what its builders missed, such as the past that an empty disk lacked."""
+    track = replace(ours, corrected_at=_latest(ours.corrected_at, furthest.corrected_at))
+    if furthest.closings > ours.closings:
+        closed_at = _latest(ours.closed_at, furthest.closed_at)
+        track = replace(track, phase=Phase.QUIET, alert=None, closings=furthest.closings, closed_at=closed_at)
+    return _raised_as(track, furthest)
+
+
+def _raised_as(ours: Track, other: Track) -> Track:
+    """Our track with the other's warning or alert, if that only adds to what has been told."""
+    ahead = other.closings == ours.closings and other.progress > ours.progress
+    if ahead and other.alert and other.alert.raised_at > (ours.closed_at or -1):
+        return replace(ours, phase=other.phase, alert=other.alert)
+    return ours
+
+
+def _latest(one: int | None, other: int | None) -> int | None:
+    return max(one, other, key=lambda window: window or -1)

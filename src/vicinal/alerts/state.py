@@ -4,6 +4,7 @@ Fields are stored by position: add new ones at the end, with a default. A state 
 districts, so it means the same after the configuration has changed.
 """
 
+from collections.abc import Collection
 from enum import IntEnum, IntFlag, StrEnum
 from typing import Any
 
@@ -47,6 +48,8 @@ class Mark(IntFlag):
     """Over as read, but not as screened."""
     LACKING = 8
     """The district has lately given the rule too little to go on."""
+    BACK = 16
+    """Probably under, and with readings."""
 
 
 class Phase(IntEnum):
@@ -133,7 +136,7 @@ class Known(msgspec.Struct, frozen=True, array_like=True):
 
     @classmethod
     def of(cls, window: int, judged: Any, as_read: float = np.nan, suspects: tuple[str, ...] = ()) -> "Known":
-        """From one element of a `JUDGED` array."""
+        """Makes one from an element of a `JUDGED` array."""
         _, *numbers, observed = judged.item()
         mean, lo, hi, chance, read = (None if x != x else round(x, 4) for x in (*numbers, float(as_read)))
         return cls(window, mean, lo, hi, chance, round(observed, 4), read, suspects)
@@ -144,10 +147,10 @@ class Step(msgspec.Struct, frozen=True, array_like=True):
     event: Event
     known: Known
     lacking_data: bool
-    blind: bool = False
-    """Its builder lacked windows that could hide a whole alert of this id. It must not pass for a repeat."""
+    dated: bool = False
+    """Whether its webhook key names its window. Earlier releases left that out."""
     issued: int | None = None
-    """The window whose block took the step, if that is later than the one that called for it."""
+    """The window whose block took the step, if an earlier release took it late."""
 
     @property
     def window(self) -> int:
@@ -185,6 +188,11 @@ class Alert(msgspec.Struct, frozen=True, array_like=True, tag=0):
         return next((step for step in self.steps if step.event == Event.OPENED), None)
 
     @property
+    def raised_at(self) -> int:
+        """The window in which it reached its level."""
+        return (self.opening or self.steps[0]).window
+
+    @property
     def level(self) -> Level:
         """The highest that it has reached."""
         return Level.NONE if self.is_notice else Level.ALERT if self.opening else Level.WARNING
@@ -215,10 +223,27 @@ class Correction(msgspec.Struct, frozen=True, array_like=True, tag=1):
     told: Level | None = None
     """The highest level that receivers had in those windows. Format 1 does not say."""
     simulated: bool = False
+    supersedes: bool = False
+    """Whether receivers were sent an earlier correction of some of these windows."""
+
+    @property
+    def is_news(self) -> bool:
+        """A change between under and undecided, when nobody had been told of either, is only listed."""
+        return self.supersedes or self.told != Level.NONE or Verdict.OVER in (self.was, self.now)
+
+
+class Trigger(msgspec.Struct, frozen=True, array_like=True):
+    """The warning, opening or notice that a window calls for, whatever has been raised before it."""
+
+    salt: str
+    """Keeps apart the ids of tracks that start afresh."""
+    terms: Terms | None
+    step: Step
+    simulated: bool
 
 
 class Track(msgspec.Struct, frozen=True, array_like=True):
-    """The standing of one rule in one district.
+    """The state of one rule in one district.
 
     `closed_at` and `corrected_at` name the windows whose states hold the newest records. Those states
     name the ones before, so the past is a linked list, and listing it skips the windows between.
@@ -232,10 +257,17 @@ class Track(msgspec.Struct, frozen=True, array_like=True):
     """Numbers the next alert, so replicas that open it in different windows give it one id."""
     closed_at: int | None = None
     corrected_at: int | None = None
+    trigger: Trigger | None = None
+    """Only where the block is no checkpoint, since one that its builder lacked may have ended `alert`."""
 
     @property
     def key(self) -> Key:
         return self.rule, self.district
+
+    @property
+    def progress(self) -> tuple[int, int]:
+        """A value that rises with each warning, opening and ending."""
+        return self.closings, 0 if self.alert is None else 2 if self.alert.opening else 1
 
     @property
     def level(self) -> Level:
@@ -250,7 +282,7 @@ class Link(msgspec.Struct, frozen=True, array_like=True):
     record: Alert | Correction
 
 
-class Lines(msgspec.Struct, frozen=True, array_like=True):
+class SeriesIndex(msgspec.Struct, frozen=True, array_like=True):
     """The order of a state's verdicts: by rule, and then by district."""
 
     districts: tuple[str, ...]
@@ -280,23 +312,32 @@ class State(msgspec.Struct, frozen=True, array_like=True):
     """False if the window was filled in after later ones. It then has verdicts and nothing else."""
     rules: tuple[Terms, ...]
     verdicts: bytes
-    """`JUDGED`, for each line."""
+    """`JUDGED`, for each series."""
     tracks: tuple[Track, ...] = ()
     records: tuple[Link, ...] = ()
     missed: bool = False
-    """Whether its builder lacked one of the last few windows, whose tracks a reader must then merge in."""
-    lines: Lines | None = None
-    """None in format 1, whose lines are the layout's district rows of each rule's channel."""
+    """Whether its builder lacked one of the last few windows, or had a later one."""
+    index: SeriesIndex | None = None
+    """None in format 1, whose series are the layout's district rows of each rule's channel."""
     marks: bytes = b""
-    """`Mark`, for each line."""
+    """`Mark`, for each series."""
     as_read: bytes = b""
-    """A float32 for each line, or nothing if no average has a suspect reading."""
+    """A float32 for each series, or nothing if no average has a suspect reading."""
     unreviewed: tuple[tuple[int, int], ...] = ()
     """The first and last of each run of revised windows whose corrections are still owed."""
     founding: bool = False
-    """Whether its builder, in the first plan, knew of no earlier block."""
+    """No longer used."""
     changes: tuple[Change, ...] = ()
     """Format 1 only. Corrected verdicts now follow from the stored results."""
+    void: tuple[int, int] | None = None
+    """The windows [first, end) that an outage cut short. Their blocks end and re-date nothing."""
+
+    @property
+    def is_checkpoint(self) -> bool:
+        return self.live and not self.missed
+
+    def of_districts(self, names: Collection[str]) -> "State":
+        return msgspec.structs.replace(self, tracks=tuple(t for t in self.tracks if t.district in names))
 
     @property
     def judged(self) -> NDArray[np.void]:
@@ -310,7 +351,7 @@ class _Track1(msgspec.Struct, array_like=True):
     held: int
     seen: int
     alert: Alert | None
-    series: int
+    salt: int
     closings: int
     closed_at: int | None
     corrected_at: int | None
@@ -329,7 +370,8 @@ class _State1(msgspec.Struct, array_like=True):
 
     def lifted(self) -> State:
         tracks = tuple(
-            Track(*(getattr(old, name) for name in Track.__struct_fields__)) for old in self.tracks
+            Track(old.rule, old.district, old.phase, old.alert, old.closings, old.closed_at, old.corrected_at)
+            for old in self.tracks
         )
         head = (self.window, self.live, self.rules, self.verdicts)
         return State(*head, tracks, self.records, self.apart, changes=self.changes)
@@ -343,7 +385,7 @@ def encode(state: State) -> bytes:
 
 
 def decode(data: bytes) -> State | None:
-    """None for a block that was published without alerts."""
+    """Decodes a block's alert state. None if it was published without alerts."""
     if not data:
         return None
     if not 1 <= data[0] <= FORMAT:

@@ -1,29 +1,44 @@
 """Which cells each district has been in."""
 
-from dataclasses import dataclass, field
+from collections import defaultdict
+from dataclasses import dataclass
 
 from vicinal.site.site import Site
 
 
-@dataclass(unsafe_hash=True)
-class Stay:
-    """The windows [first, end) in which a district is in the site. One that returns starts afresh."""
+@dataclass(frozen=True, eq=False)
+class Tenure:
+    """Districts that are in the site for the windows [first, end), and always in the same cell as each other.
 
-    district: str
+    A district that returns starts afresh.
+    """
+
+    districts: frozenset[str]
     first: int
-    end: int = field(compare=False)
-    """Not part of its identity, as a later plan can set it."""
+    end: int
 
 
-def stays_by_cell(site: Site) -> dict[str, list[Stay]]:
-    """The cells of one stay share it."""
-    found: dict[str, list[Stay]] = {}
-    last: dict[str, Stay] = {}
-    for cell in (site.cell(cell.id) for plan in site.plans for cell in plan.cells):
-        first, end = site.span(cell.id)
+def tenures_by_cell(site: Site) -> dict[str, list[Tenure]]:
+    """The cells of one tenure share it."""
+    paths: dict[str, list[list[str]]] = defaultdict(list)
+    cells = [site.cell(cell.id) for plan in site.plans for cell in plan.cells]
+    for cell in cells:
+        begins = site.span(cell.id)[0]
         for district in cell.districts:
-            if district not in last or last[district].end != first:
-                last[district] = Stay(district, first, end)
-            last[district].end = end
-        found[cell.id] = [last[district] for district in cell.districts]
+            if not paths[district] or site.span(paths[district][-1][-1])[1] != begins:
+                paths[district].append([])
+            paths[district][-1].append(cell.id)
+    shared: dict[tuple[str, ...], set[str]] = defaultdict(set)
+    for district, its in paths.items():
+        for path in its:
+            shared[tuple(path)].add(district)
+    found: dict[str, list[Tenure]] = {cell.id: [] for cell in cells}
+    for names, districts in shared.items():
+        tenure = Tenure(frozenset(districts), site.span(names[0])[0], site.span(names[-1])[1])
+        for name in names:
+            found[name].append(tenure)
     return found
+
+
+def since_by_district(tenures: list[Tenure]) -> dict[str, int]:
+    return {district: tenure.first for tenure in tenures for district in tenure.districts}

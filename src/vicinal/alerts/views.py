@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from datetime import UTC, datetime
+from functools import lru_cache
 from typing import Any, Literal
 from urllib.parse import urlencode
 
@@ -17,10 +18,10 @@ from vicinal.alerts.state import (
     Key,
     Known,
     Level,
-    Lines,
     Link,
     Mark,
     Phase,
+    SeriesIndex,
     State,
     Terms,
     Track,
@@ -102,7 +103,7 @@ class AlertView(msgspec.Struct, tag="alert"):
     steps: list[StepView]
     latest: VerdictView | None = None
     provisional: bool = False
-    """It opened while earlier windows were missing. If one of those opened it too, `opened` moves back."""
+    """It opened within 30 s of a gap. If a block that is still being decided did too, `opened` moves back."""
 
     @property
     def text(self) -> str:
@@ -110,11 +111,11 @@ class AlertView(msgspec.Struct, tag="alert"):
 
 
 class WarningView(AlertView, tag="warning"):
-    """It may be over. Once that is sure it becomes an alert, with the same id."""
+    """A district that may be over. Once that is sure it becomes an alert, with the same id."""
 
 
 class NoticeView(AlertView, tag="notice"):
-    """For the operator: it is over only by its suspect sensors."""
+    """Tells the operator that a district is over only by its suspect sensors."""
 
 
 class CorrectionView(msgspec.Struct, tag="correction"):
@@ -139,34 +140,43 @@ class CorrectionView(msgspec.Struct, tag="correction"):
         return f"{self.summary} {self.detail}"
 
 
+@lru_cache(256)
+def _index(rules: tuple[Terms, ...], index: SeriesIndex) -> tuple[list[tuple[Terms, str]], dict[Key, int]]:
+    """Each series' key, and each key's series. It is cached, as a cell's index seldom changes."""
+    keys = index.keys(rules)
+    return keys, {(terms.name, district): series for series, (terms, district) in enumerate(keys)}
+
+
 class Verdicts:
     """One state's verdicts, by rule and district."""
 
     def __init__(
-        self, state: State, lines: Lines | None, suspects: Callable[[Terms, str], tuple[str, ...]] | None
+        self,
+        state: State,
+        index: SeriesIndex | None,
+        suspects: Callable[[Terms, str], tuple[str, ...]] | None,
     ):
         self.state, self._suspects = state, suspects
-        self.keys = lines.keys(state.rules) if lines else []
-        self._line = {(terms.name, district): line for line, (terms, district) in enumerate(self.keys)}
+        self.keys, self._series = _index(state.rules, index) if index else ([], {})
         self._judged, self._as_read = state.judged, np.frombuffer(state.as_read, "<f4")
 
-    def line(self, key: Key) -> int | None:
-        return self._line.get(key)
+    def series(self, key: Key) -> int | None:
+        return self._series.get(key)
 
-    def known(self, line: int) -> Known:
-        as_read = self._as_read[line] if len(self._as_read) else np.nan
-        suspects = self._suspects(*self.keys[line]) if self._suspects else ()
-        return Known.of(self.state.window, self._judged[line], as_read, suspects)
+    def known(self, series: int) -> Known:
+        as_read = self._as_read[series] if len(self._as_read) else np.nan
+        suspects = self._suspects(*self.keys[series]) if self._suspects else ()
+        return Known.of(self.state.window, self._judged[series], as_read, suspects)
 
-    def verdict(self, line: int) -> Verdict:
-        return Verdict(self.state.verdicts[line * JUDGED.itemsize])
+    def verdict(self, series: int) -> Verdict:
+        return Verdict(self.state.verdicts[series * JUDGED.itemsize])
 
-    def is_under(self, line: int) -> bool:
+    def is_under(self, series: int) -> bool:
         """Surely, and with readings."""
-        return self.verdict(line) == Verdict.UNDER and not self.has(line, Mark.LACKING)
+        return self.verdict(series) == Verdict.UNDER and not self.has(series, Mark.LACKING)
 
-    def has(self, line: int, mark: Mark) -> bool:
-        return bool(self.state.marks and self.state.marks[line] & mark)
+    def has(self, series: int, mark: Mark) -> bool:
+        return bool(self.state.marks and self.state.marks[series] & mark)
 
 
 class Views:
@@ -186,7 +196,7 @@ class Views:
         return self.alert(record) if isinstance(record, Alert) else self.correction(record, link.window)
 
     def alert(self, alert: Alert) -> AlertView:
-        """As it stood at its last step."""
+        """An alert as it stood at its last step."""
         last, opening = alert.steps[-1], alert.opening
         view = NoticeView if alert.is_notice else AlertView if opening else WarningView
         steps = [StepView(*self._numbers(step.known), step.event) for step in alert.steps]
@@ -210,14 +220,14 @@ class Views:
         )
 
     def present(self, alert: Alert, track: Track, verdicts: Verdicts | None, stale: bool) -> AlertView:
-        """With the newest value. An open alert's words are about that, and not about its opening."""
+        """An alert with its newest value. An open alert's words are about that, and not about its opening."""
         view = self.alert(alert)
         view.lacking_data = alert.is_open and (view.lacking_data or stale)
         view.clearing = alert.is_open and track.phase == Phase.CLEARING
         terms, known = alert.terms, alert.steps[-1].known
-        if verdicts and terms and (line := verdicts.line((terms.name, alert.district))) is not None:
-            view.latest = self.verdict(verdicts, line, track)
-            terms, known = verdicts.keys[line][0], verdicts.known(line)
+        if verdicts and terms and (series := verdicts.series((terms.name, alert.district))) is not None:
+            view.latest = self.verdict(verdicts, series, track)
+            terms, known = verdicts.keys[series][0], verdicts.known(series)
             if not known.suspects and known.as_read is not None:
                 known = msgspec.structs.replace(known, suspects=alert.steps[-1].known.suspects)
             view.detail = wording.detail(terms, known, view.latest.time)
@@ -245,10 +255,10 @@ class Views:
             furthest=KnownView(*self._numbers(correction.known)),
         )
 
-    def verdict(self, verdicts: Verdicts, line: int, track: Track | None) -> VerdictView:
-        terms, district = verdicts.keys[line]
-        view = self.bare_verdict((terms.name, district), verdicts.verdict(line), verdicts.known(line))
-        view.lacking_data = verdicts.has(line, Mark.LACKING)
+    def verdict(self, verdicts: Verdicts, series: int, track: Track | None) -> VerdictView:
+        terms, district = verdicts.keys[series]
+        view = self.bare_verdict((terms.name, district), verdicts.verdict(series), verdicts.known(series))
+        view.lacking_data = verdicts.has(series, Mark.LACKING)
         if track:
             view.level, view.pending = track.level, track.phase == Phase.PENDING
         return view
@@ -262,7 +272,7 @@ class Views:
 
 
 def map_url(site: Site, settings: AlertSettings, node: str | None = None) -> str:
-    """Without the setting, that node's own address, or the first node's."""
+    """Where messages link to: the setting, or else that node's address, or the first node's."""
     names = [each.name for each in site.settings.nodes]
     return settings.map_url or site.reader_urls()[names.index(node or names[0])]
 

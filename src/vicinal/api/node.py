@@ -20,10 +20,10 @@ from vicinal.api.query.coalescer import Coalescer
 from vicinal.api.query.coordinator import Coordinator
 from vicinal.api.query.local_replica import LocalReplica, floor_of, series_cache
 from vicinal.api.workers import Workers
+from vicinal.core.timing import time_text
 from vicinal.replication.store import FOREVER
 from vicinal.results.table import Values
 from vicinal.schema.errors import NotFound
-from vicinal.schema.text import time_text
 from vicinal.schema.upstream import NodeStatus, Upstream
 from vicinal.site.auth.tokens import Access
 from vicinal.site.site import Site
@@ -52,6 +52,8 @@ class ReadNode:
         self.watchers = Watchers(self.reads, self.catalog)
         self.rendered: LRUCache[Hashable, bytes] = LRUCache(RENDERED_BYTES_MAX, _size_of_fragment)
         """Fragments of answers. A key names a serial, so what it holds is never out of date."""
+        self.owner_rows: dict[Hashable, bytes] = {}
+        """The same for single sensors and districts. It is emptied when full, as an LRU costs each read."""
         self.values: LRUCache[Hashable, Values | int] = LRUCache(VALUE_ROWS_MAX, _rows_of)
         """Every row of a busy block at one confidence, or until then how often it has been asked."""
         self._statuses: Coalescer[None, NodeStatus] = Coalescer(self._ask_status)
@@ -74,7 +76,7 @@ class ReadNode:
         return self._replicas[cell]
 
     async def answer_peer(self, cell: str, request: bytes) -> bytes:
-        """From this node's replica alone, so that a request cannot go round in circles."""
+        """Answers a peer from this node's replica alone, so that a request cannot go round in circles."""
         until_s = time.monotonic() + PLAN_PATIENCE_S
         while not self.catalog.knows(cell) and time.monotonic() < until_s:
             await asyncio.sleep(0.02)

@@ -8,18 +8,20 @@ from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, Literal
 
 import msgspec
+import numpy as np
 import pyarrow as pa
 
 from vicinal.api.query.entry import Entry
+from vicinal.core.arrays import Ints
 from vicinal.core.channels import is_leq
 from vicinal.core.configuration import District
 from vicinal.core.kinds import Kinds
+from vicinal.core.timing import time_text
 from vicinal.results import table
 from vicinal.results.index import Index
 from vicinal.results.table import STATUSES, Status, Values
 from vicinal.schema.arrow import arrow_fragment
 from vicinal.schema.csv import csv_rows
-from vicinal.schema.text import time_text
 
 REASONS = (*table.REASONS, "gaps")
 GAPS = REASONS.index("gaps")
@@ -88,7 +90,9 @@ def fragment(
     """`form` is json, geojson, arrow or csv. GeoJSON takes names and boundaries from `districts`."""
     index, scope = entry.index, values.scope
     if form in ("arrow", "csv"):
-        return (arrow_fragment if form == "arrow" else csv_rows)(_table(index, entry.window, values, stats))
+        return (arrow_fragment if form == "arrow" else csv_rows)(
+            table_of_values(index, entry.window, values, stats)
+        )
     timing = index.layout.timing
     periods = [(timing.start_s(entry.window), timing.close_s(entry.window))] * len(values.owner)
     results = results_of(index.ids[scope], index.layout.kinds, periods, values, stats)
@@ -117,9 +121,10 @@ def joined(fragments: Iterable[bytes]) -> bytes:
     return b",".join(filter(None, fragments))
 
 
-def _table(index: Index, window: int, values: Values, stats: Sequence[str]) -> pa.Table:
+def table_of_values(index: Index, window: int | Ints, values: Values, stats: Sequence[str]) -> pa.Table:
+    """A few rows, or those of many windows, bring only their own ids."""
     rows = index.table.arrow(window, values, stats)
-    if rows.num_rows < len(index.ids[values.scope]) // 4:
+    if np.ndim(window) or rows.num_rows < len(index.ids[values.scope]) // 4:
         ids = rows["id"].cast(pa.string()).dictionary_encode()
         rows = rows.set_column(rows.schema.get_field_index("id"), "id", ids)
     return rows

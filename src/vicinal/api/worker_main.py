@@ -12,7 +12,7 @@ import msgspec
 import vicinal.api.routes.history  # noqa: F401 - so that the first job need not wait for its code
 from vicinal.api.query.catalog import Catalog
 from vicinal.core.errors import VicinalError
-from vicinal.core.logs import start_logging
+from vicinal.core.process import start_logging
 from vicinal.rpc.child import join_parent, run_child
 from vicinal.rpc.connection import RpcConnection
 from vicinal.site.site import Site

@@ -37,7 +37,7 @@ class Worker:
     def __init__(self, site_path: Path, data_dir: Path, niceness: int = NICENESS) -> None:
         self._arguments = [str(site_path), str(data_dir)]
         self._niceness = niceness
-        self._channel: RpcConnection | None = None
+        self._connection: RpcConnection | None = None
         self._running = AsyncExitStack()
 
     async def run(
@@ -45,14 +45,14 @@ class Worker:
     ) -> Result:
         """Calls a module-level function in the child, with the child's `Catalog` as its first argument."""
         try:
-            if self._channel is None or self._channel.closed.is_set():
+            if self._connection is None or self._connection.closed.is_set():
                 await self.stop()
-                channel = RpcConnection("a worker of the read process", msgspec.msgpack.Decoder(bytes))
+                connection = RpcConnection("a worker of the read process", msgspec.msgpack.Decoder(bytes))
                 await self._running.enter_async_context(
-                    child("vicinal.api.worker_main", self._arguments, channel, self._niceness)
+                    child("vicinal.api.worker_main", self._arguments, connection, self._niceness)
                 )
-                self._channel = channel
-            result = pickle.loads(await self._channel.call(pickle.dumps((job, args, kwargs)), JOB_S_MAX))
+                self._connection = connection
+            result = pickle.loads(await self._connection.call(pickle.dumps((job, args, kwargs)), JOB_S_MAX))
         except (Unavailable, OSError) as error:
             await self.stop()
             raise Unavailable(f"this read was not finished, so try again: {error}") from error
@@ -61,7 +61,7 @@ class Worker:
         return cast(Result, result)
 
     async def stop(self) -> None:
-        self._channel = None
+        self._connection = None
         await self._running.aclose()
 
 
@@ -81,7 +81,7 @@ class Workers:
     async def run(
         self, job: Callable[Concatenate[Catalog, Args], Result], /, *args: Args.args, **kwargs: Args.kwargs
     ) -> Result:
-        """As `Worker.run`, in the first child that is free. A job that has begun is never cut short."""
+        """Runs a job in the first child that is free. A job that has begun is never cut short."""
         if self.queued >= QUEUED_MAX:
             raise Overloaded(f"{QUEUED_MAX} heavy reads are already waiting on this node")
         self.ready_one()
@@ -99,7 +99,10 @@ class Workers:
         await asyncio.gather(*(worker.stop() for worker in self._all))
 
     def _add(self) -> None:
-        """A child takes jobs only once it is ready, so none waits for it while another falls idle."""
+        """Starts a child.
+
+        It takes jobs only once it is ready, so that none waits for it while another is idle.
+        """
         if self._unstarted and (self._starting is None or self._starting.done()):
             self._starting = self._spawn(self._unstarted.pop(), _load_sensors)
 

@@ -9,17 +9,17 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from vicinal.chaos import fault_shim
+from vicinal.chaos import fault_shim, liars
 from vicinal.core.arrays import Floats
 from vicinal.core.city import City
 from vicinal.core.kinds import Kind
 from vicinal.core.timing import Timing
 from vicinal.live import harness
-from vicinal.live.feeder import Feeder
+from vicinal.live.field.feeder import Feeder
 from vicinal.live.scenario import Scene, Story
 from vicinal.recording.periods import Outage
 from vicinal.site import paths
-from vicinal.site.port_allocation import loopback_addresses, parse_address
+from vicinal.site.provisioning.port_allocation import loopback_addresses, parse_address
 from vicinal.site.settings import write_settings
 from vicinal.site.site import Site
 
@@ -30,6 +30,7 @@ LATE_SENSORS = 8
 LATE_WINDOWS_MAX = 6
 ALERT_RULES = 4
 HELD_RULES, HOLD_WINDOWS = 2, 3
+AVERAGE_WINDOWS = 3
 RETENTION_DAYS = 36
 """Less than the greatest error of a clock."""
 SPARE_GATEWAYS = 4
@@ -87,16 +88,18 @@ def _write_rules(path: Path, story: Story, city: City, receiver: str) -> None:
     levels = 10 * np.log10(np.bincount(noise.district, energy) / np.bincount(noise.district))
     window_s = story.timing.window_s
     sorts = [
-        ("loud", 0, np.linspace(0, 1, ALERT_RULES)),
-        ("held", HOLD_WINDOWS * window_s, np.linspace(0.3, 0.7, HELD_RULES)),
+        ("loud", 1, 0, np.linspace(0, 1, ALERT_RULES)),
+        ("held", 1, HOLD_WINDOWS, np.linspace(0.3, 0.7, HELD_RULES)),
+        ("mean", AVERAGE_WINDOWS, HOLD_WINDOWS - 1, np.array([0.5])),
     ]
     rules = [
         f'[[rules]]\nname = "{name}-{number}"\nkind = "noise"\nthreshold = {level:.2f}\n'
-        f"average_s = {window_s}\nduration_s = {duration_s}\nclear_s = {window_s}\n"
-        for name, duration_s, shares in sorts
+        f"average_s = {average * window_s}\nduration_s = {hold * window_s}\nclear_s = {window_s}\n"
+        for name, average, hold, shares in sorts
         for number, level in enumerate(np.quantile(levels, shares))
     ]
-    (path / paths.ALERTS).write_text("\n".join([f'webhooks = ["http://{receiver}/"]\n', *rules]))
+    receivers = [f'{sort} = ["http://{receiver}/"]' for sort in ("webhooks", "alertmanagers")]
+    (path / paths.ALERTS).write_text("\n".join([*receivers, *rules, liars.choose(path, story, city)]))
 
 
 def spare_sensors(story: Story, city: City) -> list[str]:
@@ -157,7 +160,7 @@ def feed(site: str, story: Story, data: dict[str, str], dial_files: dict[str, st
     """Plays the sensors of the gateways in `data`, which gives each one's data folder."""
     whole = Site.open(site).plans[0].city
     city = whole.take(np.flatnonzero(np.isin(whole.gateway, [whole.gateway_index[name] for name in data])))
-    scene = Scene(story, city, story.live_s, story.end_s)
+    scene = liars.LyingScene(story, city, story.live_s, story.end_s, liars.load(Path(site)))
     own = {"gateway": city.gateway_index, "sensor": city.sensor_index}
     outages = [outage for outage in late_outages(story, whole) if outage.id in own[outage.target]]
     radio = _Radio(Path(site), city, lambda gateway: Path(data[gateway]), dial_files)

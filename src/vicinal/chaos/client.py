@@ -18,6 +18,7 @@ import uvloop
 
 from vicinal.aio import Background, together
 from vicinal.chaos import health
+from vicinal.chaos.checkers.deliveries import corrections_take_s
 from vicinal.chaos.checkers.pages import Page
 from vicinal.chaos.history import WATCH, Watch, load_joined
 from vicinal.chaos.receiver import receiving
@@ -38,6 +39,8 @@ CALM_S = 8.0
 FINAL_S = 30.0
 FINAL_BEATS = 6
 """The change feed is followed for this many more heartbeats."""
+LONG_RUN_S = 120
+"""After a run this long, the receivers stay open for its last corrections."""
 
 
 class _Event(msgspec.Struct):
@@ -77,10 +80,13 @@ class _Recorder:
             for node in self._urls:
                 self._start(self._watch(window, node, first))
         await self._settle()
+        corrected_s = time.time() + corrections_take_s(story.timing)
         await asyncio.gather(*map(self._read_finally, self._urls))
         beats, until_s = self._beats, time.time() + FINAL_S
         while self._beats < beats + FINAL_BEATS and time.time() < until_s:
             await asyncio.sleep(0.1)
+        if story.end_s - story.start_s >= LONG_RUN_S:
+            await asyncio.sleep(corrected_s - time.time())
 
     def _meet_new_nodes(self) -> None:
         if new := load_joined(self._folder).keys() - self._urls.keys():
@@ -225,6 +231,6 @@ def record(site_path: str, story: Story, folder: str, reads_per_s: float) -> Non
                 probe = Path(folder) / "probe"
                 syncing = asyncio.create_task(_feel_disk(probe, story.end_s))
                 await recorder.run(reads_per_s)
-        return Watch(recorder.stall_s_max, await syncing)
+        return Watch(recorder.stall_s_max, await syncing, time.time())
 
     (Path(folder) / WATCH).write_bytes(msgspec.json.encode(uvloop.run(run())))

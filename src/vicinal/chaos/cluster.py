@@ -8,6 +8,7 @@ import resource
 import shutil
 import sys
 import time
+from collections import defaultdict
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -17,6 +18,7 @@ import psutil
 from vicinal.chaos import fault_shim, health
 from vicinal.chaos.history import JOINED, load_joined, save_sent
 from vicinal.chaos.network import Network, Way
+from vicinal.live.deployment import in_groups
 from vicinal.live.harness import LiveCity
 from vicinal.live.readers.http import node_urls, open_session
 from vicinal.live.schedule import sleep_until
@@ -31,6 +33,8 @@ NODE_COMMAND = (*VICINAL, "central")
 SIDES = ("east", "west")
 FEW_SHARE = 0.1
 FEW, MOST = "few", "most"
+GATEWAY_PROCESSES = 16
+"""With one for each gateway, they would take the nodes' share of the cores, as they cannot in the field."""
 
 
 class Field(LiveCity):
@@ -61,11 +65,14 @@ class Field(LiveCity):
         dial = {gateway: self.dial_file(FEW if gateway in few else MOST) for gateway in gateways}
         self.start("radio", "vicinal.chaos.city:feed", str(self.site.path), self.story, data, dial)
         self._tasks.append("radio")
-        body, log, jobs = "vicinal.chaos.gateways", str(self.log("gateways")), []
+        alike, jobs = defaultdict(list), []
         for gateway in gateways:
-            arguments = (str(self.gateway_site(gateway)), gateway, data[gateway], dial[gateway])
-            jobs.append(Job(f"gateway {gateway}", f"{body}:run", arguments, log, (), f"{body}:rehearse"))
-            self._hosts[gateway] = jobs[-1].name
+            alike[str(self.gateway_site(gateway)), dial[gateway], gateway in self.story.dark].append(gateway)
+        for (site, dial_file, _), members in alike.items():
+            for group in in_groups(members, math.ceil(len(gateways) / GATEWAY_PROCESSES)):
+                name, arguments = f"gateways from {group[0]}", (site, {g: data[g] for g in group}, dial_file)
+                jobs.append(Job(name, "vicinal.chaos.gateways:run", arguments, str(self.log("gateways"))))
+                self._hosts.update(dict.fromkeys(group, name))
         self._reserved.close()
         self._start(jobs)
 
@@ -92,7 +99,7 @@ class Field(LiveCity):
 
 
 class Cluster(Field):
-    """Each node, and each side's gateways, has a copy of the site whose addresses are proxies."""
+    """Nodes and gateways under faults. Each has a copy of the site whose addresses are proxies."""
 
     def __init__(self, site_path: Path, command: Sequence[str] = NODE_COMMAND) -> None:
         """`command` is given SITE --node NAME --data DIR."""
@@ -192,19 +199,19 @@ class Cluster(Field):
             return []
 
     def limit_files(self, node: str, size: int) -> None:
-        """No file can be written past this size, which stands in for a full disk."""
+        """Keeps a node from writing any file past this size, which stands in for a full disk."""
         for process in self.processes(node):
             with contextlib.suppress(psutil.Error):
                 process.rlimit(resource.RLIMIT_FSIZE, (size, process.rlimit(resource.RLIMIT_FSIZE)[1]))
 
     def copy_disk(self, node: str) -> Path:
-        """The node must be dead or paused."""
+        """Copies the data of a node, which must be dead or paused."""
         copy = self.data / "copies" / f"{node}-{time.time_ns()}"
         self.node_data(node).mkdir(parents=True, exist_ok=True)
         return shutil.copytree(self.node_data(node), copy)
 
     def replace_disk(self, node: str, copy: Path | None) -> None:
-        """With the copy, which is used up, or with an empty one."""
+        """Replaces a node's data with the copy, which is used up, or with nothing."""
         shutil.rmtree(self.node_data(node))
         if copy:
             copy.rename(self.node_data(node))
@@ -223,5 +230,5 @@ class Cluster(Field):
 
 
 def between(these: Sequence[str], those: Sequence[str]) -> list[Way]:
-    """Both ways."""
+    """Every way between these and those, in both directions."""
     return [way for this in these for that in those if this != that for way in ((this, that), (that, this))]

@@ -28,7 +28,7 @@ def open_dial(path: Path | str) -> "memoryview[float]":
 
 
 def write_hook(folder: Path) -> None:
-    """With the folder on `PYTHONPATH`, a node and all its Python children obey their dial."""
+    """Writes a `sitecustomize`. On `PYTHONPATH`, it makes a node and its children obey their dial."""
     folder.mkdir(exist_ok=True)
     (folder / "sitecustomize.py").write_text(
         "from vicinal.chaos import fault_shim\n\nfault_shim.obey_as_node()\n"

@@ -1,35 +1,49 @@
-"""The body of a gateway process whose clock can be set wrong, and which notes each request that it makes."""
+"""The body of a process of real gateways, whose clock can be set wrong, and which notes each request."""
 
+import asyncio
+import gc
+import logging
 import time
+from functools import partial
 from pathlib import Path
+
+import uvloop
 
 from vicinal.chaos import fault_shim
 from vicinal.chaos.history import ACKNOWLEDGED, POSTED, note_reports
+from vicinal.core.process import start_logging
 from vicinal.core.report import Batch, Outcome, Receipt
+from vicinal.gateway.config import current_file
+from vicinal.gateway.service import Gateway
 from vicinal.gateway.uplink.http import Link
-from vicinal.live import gateway_process
 
 
-def rehearse(site: str, gateway: str, data: str, _dial: str) -> None:
-    gateway_process.rehearse(site, gateway, data)
-
-
-def run(site: str, gateway: str, data: str, dial: str) -> None:
-    _note_posts(Path(data))
+def run(site: str, data: dict[str, str], dial: str) -> None:
+    """`data` has each gateway's folder. Each has its own socket, spool and connections."""
+    start_logging("gateways", logging.WARNING)
+    _note_posts({gateway: Path(folder) for gateway, folder in data.items()})
     fault_shim.shift_clock(fault_shim.open_dial(dial))
-    gateway_process.run_one(site, gateway, data)
+
+    async def run_all() -> None:
+        async with asyncio.TaskGroup() as tasks:
+            for gateway, folder in data.items():
+                reload = partial(current_file, Path(site), gateway)
+                tasks.create_task(Gateway(reload(), Path(folder), reload=reload).run())
+            gc.freeze()
+
+    uvloop.run(run_all())
 
 
-def _note_posts(data_dir: Path) -> None:
+def _note_posts(folders: dict[str, Path]) -> None:
     post, true_time = Link.post, time.time
 
     async def noting_post(self: Link, replica: int, batch: Batch) -> Receipt:
-        note_reports(data_dir, POSTED, batch.reports, true_time())
+        note_reports(folders[batch.gateway], POSTED, batch.reports, true_time())
         receipt = await post(self, replica, batch)
         stored = [
             r for r, outcome in zip(batch.reports, receipt.outcomes, strict=True) if outcome is Outcome.STORED
         ]
-        note_reports(data_dir, ACKNOWLEDGED, stored, true_time())
+        note_reports(folders[batch.gateway], ACKNOWLEDGED, stored, true_time())
         return receipt
 
     Link.post = noting_post  # type: ignore[method-assign]

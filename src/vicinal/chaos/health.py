@@ -55,7 +55,7 @@ def idle_nodes(site: Site) -> set[str]:
 async def unhealthy(
     session: aiohttp.ClientSession, urls: Mapping[str, str], backlog: bool = False, idle: Collection[str] = ()
 ) -> str:
-    """Empty if every node has caught up and publishes. With `backlog`, no gateway may be draining one."""
+    """Why some node has not caught up or is not publishing, if any. `backlog` counts gateways' too."""
     statuses = await asyncio.gather(*(status(session, url) for url in urls.values()))
     troubles = {
         node: _trouble(each, backlog, node in idle) for node, each in zip(urls, statuses, strict=True)

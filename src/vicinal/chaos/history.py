@@ -1,4 +1,4 @@
-"""The files that a run leaves: what gateways sent, what the webhook got, and when faults struck."""
+"""The files that a run leaves: what gateways sent, what the receivers got, and when faults struck."""
 
 import hashlib
 import tomllib
@@ -23,7 +23,7 @@ RESUME_S = 30.0
 
 
 class Fault(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
-    """It is wholly in force from `start_s` to `end_s`."""
+    """A fault that was wholly in force from `start_s` to `end_s`."""
 
     kind: str
     start_s: float
@@ -44,6 +44,8 @@ class Fault(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
     """Whether it parts cells that each keep a majority. No node can then serve a window of the whole city."""
     began_s: float | None = None
     """When its first step was taken, if that was before `start_s`."""
+    undone_s: float | None = None
+    """When its last node was started again, if one stayed away after `end_s`."""
     recovered_s: float | None = None
     """When every node was caught up again, if that was watched."""
     stuck: str = ""
@@ -58,6 +60,8 @@ class Watch(msgspec.Struct, frozen=True):
     """The longest that the recorder itself was kept waiting for a core."""
     sync_s_max: float = 0.0
     """And for its disk."""
+    listened_s: float = 0.0
+    """When the receivers were shut."""
 
 
 class Sent(msgspec.Struct, frozen=True, array_like=True):
@@ -73,22 +77,24 @@ class Sent(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Received(msgspec.Struct, frozen=True, array_like=True):
-    """A message to the webhook."""
-
     time_s: float
     body: str
+    alertmanager: bool = False
+    """Whether it was posted to Alertmanager's path, and not to the webhook."""
 
 
 class Rule(msgspec.Struct, frozen=True):
-    """On the districts' noise level, averaged over one window."""
+    """An alert rule on the districts' noise level."""
 
     name: str
     threshold: float
     duration_s: int
+    average_s: int = 0
 
 
 class AlertFile(msgspec.Struct, frozen=True):
     webhooks: list[str] = []
+    alertmanagers: list[str] = []
     rules: list[Rule] = []
 
 

@@ -39,7 +39,7 @@ class Nemesis:
         sleep_until(time.time() + (after_close_s - time.time()) % self.window_s)
 
     def last(self, nodes: Sequence[str], at_least_s: float = 0.0, **facts: Any) -> Fault:
-        """Call it once the fault is in force, and undo the fault when it returns."""
+        """Waits out a fault that is in force, and returns its record. The caller then undoes it."""
         start_s = time.time()
         time.sleep(max(self.length_s, at_least_s))
         return Fault(self.kind, start_s, time.time(), tuple(nodes), **facts)

@@ -11,7 +11,7 @@ from typing import Any, TypeVar
 
 import uvloop
 
-from vicinal.site.port_allocation import LOOPBACK
+from vicinal.site.provisioning.port_allocation import LOOPBACK
 
 CHUNK_BYTES = 1 << 16
 RETRANSMIT_S = 0.2
@@ -115,7 +115,7 @@ class Network:
                 pumps.create_task(self._pump(way[::-1], way, far, to_near))
 
     async def _handshake(self, way: Way, near: asyncio.StreamReader) -> bytes:
-        """A new connection needs both ways. Returns what its opener has sent while waiting."""
+        """Waits until both ways are open, and returns what the opener has sent meanwhile."""
         early = b""
         while self._blocked(way, way) or self._blocked(way[::-1], way):
             with contextlib.suppress(TimeoutError):

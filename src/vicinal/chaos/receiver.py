@@ -1,4 +1,4 @@
-"""The webhook that a run's alerts are sent to. It writes down each message, with the time that it came."""
+"""A run's webhook, which also stands in for Alertmanager. It writes down each message, and when it came."""
 
 import contextlib
 import time
@@ -19,8 +19,8 @@ async def receiving(site_path: Path, folder: Path) -> AsyncIterator[None]:
     with (folder / RECEIVED).open("wb") as file:
 
         async def take(request: web.BaseRequest) -> web.Response:
-            body = await request.text()
-            file.write(msgspec.json.encode(Received(time.time(), body)) + b"\n")
+            body, alertmanager = (await request.content.read()).decode(), request.path == "/api/v2/alerts"
+            file.write(msgspec.json.encode(Received(time.time(), body, alertmanager)) + b"\n")
             return web.Response(status=204)
 
         runner = web.ServerRunner(web.Server(take, access_log=None), shutdown_timeout=1)

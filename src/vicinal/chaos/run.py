@@ -124,7 +124,7 @@ def _kinds(trial: Trial) -> Iterator[str]:
 
 
 def _strike(cluster: Cluster, nemesis: Nemesis, kinds: Iterator[str]) -> Iterator[Fault]:
-    """Each fault waits until the nodes have recovered from the last, so they never overlap."""
+    """Injects the faults in turn. Each waits until the nodes have recovered from the last."""
     for kind in kinds:
         left = (cluster.story.end_s - time.time()) / nemesis.window_s - CLOSING_WINDOWS
         if left < 0:

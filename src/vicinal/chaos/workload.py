@@ -82,6 +82,8 @@ class Questions:
         for window in self._story.measured:
             yield self.whole(Ask.FINAL, window)
             yield self._window(Ask.FIRST, window, "&view=first")
+            yield self._window(Ask.FIRST, window, "&view=first&confidence=0.99")
+            yield self._window(Ask.WINDOW, window)
         for subject in self._sensors + self._districts:
             yield Question(Ask.FINAL_SPAN, f"{subject}/history?step=hour&from={self._story.start_s}")
 

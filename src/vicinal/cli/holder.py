@@ -1,5 +1,6 @@
-"""The options that name whose credential a command is about."""
+"""The arguments that name the operator's folder, and a gateway, reader or node in it."""
 
+from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -9,6 +10,7 @@ from vicinal.core.errors import InputError
 if TYPE_CHECKING:
     from vicinal.site.auth.tokens import Role
 
+SiteArgument = Annotated[Path, typer.Argument(metavar="SITE", help="The folder that `vicinal init` wrote.")]
 GatewayOption = Annotated[str | None, typer.Option(metavar="ID", help="A gateway's id.")]
 ReaderOption = Annotated[str | None, typer.Option(metavar="NAME", help="A reader's name, such as default.")]
 NodeOption = Annotated[str | None, typer.Option(metavar="NAME", help="A central node's name, such as n1.")]

@@ -54,11 +54,8 @@ def read_listing(
     from vicinal.site.plan import Contents
 
     named = {usual: given for usual, given in zip(COLUMNS, columns, strict=True) if given}
-    gc.disable()  # Rows form no cycles, and scanning a million of them takes a third of the time.
-    try:
-        listed = read_sensor_list(path, kinds, ListFormat(named, encoding or ListFormat.encoding))
-    finally:
-        gc.enable()
+    gc.disable()  # For the rest of the command. Rows form no cycles, and scanning a million is slow.
+    listed = read_sensor_list(path, kinds, ListFormat(named, encoding or ListFormat.encoding))
     if listed.unused:
         print(f"These columns of {path} are not used: {', '.join(listed.unused)}.")
     return Contents(listed.city, corrections=listed.corrections)

@@ -1,6 +1,7 @@
 """Builds the command line from the modules in `commands`."""
 
 import importlib
+import io
 import os
 import pkgutil
 import sys
@@ -45,6 +46,8 @@ def main() -> None:
     # The matrices are small and the processes many, so BLAS threads only cost memory and latency.
     for variable in ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS"):
         os.environ.setdefault(variable, "1")
+    if isinstance(sys.stdout, io.TextIOWrapper):  # An id may have letters that the terminal lacks.
+        sys.stdout.reconfigure(errors="backslashreplace")
     names = [module.name for module in pkgutil.iter_modules(commands.__path__)]
     asked = [name for name in names if name in sys.argv[1:2]]
     try:

@@ -96,7 +96,7 @@ class Client:
 
     @classmethod
     def for_site(cls, path: Path | str, timeout_s: float = 10.0) -> Self:
-        """From a site's folder, or from a reader's or a node's bundle."""
+        """A client for a site's folder, or for a reader's or a node's bundle."""
         settings = read_settings(Path(path))
         nodes = (node.name for node in settings.nodes if paths.node_token(Path(path), node.name).exists())
         token = reader_token(path) or next((node_token(path, name) for name in nodes), None)
@@ -210,7 +210,7 @@ class Client:
         tz: str | None = None,
         **filters: Unpack[Filters],
     ) -> pa.Table:
-        """With no `ids`, every district's."""
+        """The results of these ids, or of every district, over a range of time."""
         query = {"from": start, "to": end, "step": step, "tz": tz, **filters}
         pages = list(self.history_pages(scope, ids, **query))
         if times := [final_before for _, final_before in pages if final_before]:
@@ -221,7 +221,7 @@ class Client:
         self, scope: str, ids: Sequence[str], **parameters: Any
     ) -> Iterator[tuple[pa.Table, str | None]]:
         """Each page of `/v1/history`, with its `final_before`."""
-        path: str | None = path_with("/v1/history", scope=scope, format="arrow", **parameters) + _named(ids)
+        path: str | None = path_with("/v1/history", scope=scope, format="arrow", **parameters) + named(ids)
         while path:
             answer = self.transport.get(path)
             yield pa.ipc.open_stream(answer.body).read_all(), answer.final_before
@@ -273,7 +273,7 @@ class Client:
                 "/v1/changes", scope=scope, form=form, cursor=cursor, **{"from": start}, **filters
             )
             try:
-                with self.transport.open(url, path + _named(ids), patience_s, SILENCE_S) as response:
+                with self.transport.open(url, path + named(ids), patience_s, SILENCE_S) as response:
                     for event in _events(response):
                         if event["event"] == b"unavailable":
                             raise Unavailable(msgspec.json.decode(event["data"])["detail"])
@@ -303,7 +303,7 @@ def _path(scope: str, id: str) -> str:
     return f"/v1/{scope}s/{quote(id, safe='')}"
 
 
-def _named(ids: Sequence[str]) -> str:
+def named(ids: Sequence[str]) -> str:
     return "".join(f"&id={quote(id, safe='')}" for id in ([ids] if isinstance(ids, str) else ids))
 
 

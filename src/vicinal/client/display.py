@@ -2,13 +2,13 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
-from datetime import UTC, datetime
 
 from rich.console import RenderableType
 from rich.table import Table
 from rich.text import Text
 
 from vicinal.client.survey import CellView, NodeView, Survey
+from vicinal.core.timing import time_text
 from vicinal.schema.health import Status
 
 LINES_MAX = 10
@@ -56,12 +56,10 @@ def _state(status: Status) -> str:
 def _cell(cell: CellView) -> tuple[str, ...]:
     newest = "none yet"
     if cell.newest_close_s is not None:
-        newest = (
-            f"{datetime.fromtimestamp(cell.newest_close_s, UTC):%Y-%m-%dT%H:%M:%SZ}, {cell.age_s:,.0f} s ago"
-        )
-    state = "no majority" if not cell.majority else "overdue" if cell.overdue else "on time"
+        newest = f"{time_text(cell.newest_close_s)}, {cell.age_s:,.0f} s ago"
+    state = "ended" if cell.ended else "overdue" if cell.overdue else "on time"
     delay = "" if cell.delay_s is None else f"{cell.delay_s:.2f} s"
-    return cell.cell, state, newest, delay, f"{cell.pending_reports:,}"
+    return cell.cell, state if cell.majority else "no majority", newest, delay, f"{cell.pending_reports:,}"
 
 
 def _silent(survey: Survey) -> list[str]:

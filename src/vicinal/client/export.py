@@ -21,7 +21,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from vicinal.client.client import Client, Step, path_with
+from vicinal.client.client import Client, Step, named, path_with
 from vicinal.core.city import City
 from vicinal.core.configuration import CellConfiguration, Correction
 from vicinal.core.errors import InputError, Unavailable
@@ -126,13 +126,23 @@ class Export:
     def _get(self, path: str, answer: type[T]) -> T:
         return msgspec.json.decode(self._client.transport.get(path).body, type=answer)
 
-    def _fetch_index(self, cell: str, configuration: int) -> Index:
-        listed = self._get(f"/v1/cells/{cell}?configuration={configuration}", CellSensors)
+    def _fetch_index(self, cell: str, configuration: int, only: Sequence[str] = ()) -> Index:
+        """Fetches a cell's sensors. With `only`, it has just those, and so does not fit the cell's blocks."""
+        listed = self._get(f"/v1/cells/{cell}?configuration={configuration}{named(only)}", CellSensors)
         sensors, kinds = listed.sensors, Kinds(tuple(listed.kinds))
-        codes = np.array([kinds.by_name[kind].code for kind in sensors.kind])
+        codes = np.array([kinds.by_name[kind].code for kind in sensors.kind], np.uint8)
         places = np.array(sensors.lat), np.array(sensors.lon)
         city = City.from_columns(sensors.id, sensors.gateway, sensors.district, codes, *places)
         return Index(Layout(city, len(city), self.timing, kinds))
+
+    def _indexes(self, cell: CellInfo, scope: str) -> list[Index]:
+        """Enough of the cell's lists to find the chosen ids in."""
+        ids = self._choice.ids
+        if scope == "district" and ids and set(ids).isdisjoint(cell.districts):
+            return []
+        if scope == "sensor" and 0 < len(ids) <= FEW_IDS:
+            return [self._index(cell.id, number, tuple(ids)) for number in cell.sensor_lists]
+        return [self._index(cell.id, number) for number in cell.sensor_lists]
 
     def _fetch_corrections(self, cell: str, configuration: int) -> tuple[Correction, ...]:
         return tuple(self._get(f"/v1/cells/{cell}?configuration={configuration}", CellSensors).corrections)
@@ -143,8 +153,8 @@ class Export:
             return
         held = self._get(f"/v1/cells/{cell.id}/spans", dict[int, int])
         spans = {span for span in held if first // SPAN <= span < -(-end // SPAN)}
-        indexes = [self._index(cell.id, number) for number in cell.sensor_lists]
         for scope in sorted(choice.scopes):
+            indexes = self._indexes(cell, scope)
             wanted = choice.ids or (name for index in indexes for name in index.ids[scope])
             ids = [
                 name
@@ -169,7 +179,7 @@ class Export:
                 )
 
     def _period_jobs(self, parts: list[_Part], first: int, end: int) -> Iterator[Job]:
-        """A period may span a change of plan, so these go by id, and not by cell."""
+        """The requests for hours or days. They go by id, not by cell, as a period may span a recut."""
         for scope in sorted(self._choice.scopes):
             own = [part for part in parts if part.scope == scope and part.spans]
             ids = list(dict.fromkeys(name for part in own for name in part.ids))
@@ -191,7 +201,7 @@ class Export:
         }
         query |= {"confidence": choice.selection.confidence, "view": choice.selection.view}
         query |= {"raw": True} if choice.raw else {}
-        indexes = [self._index(p.cell.id, number) for p in parts for number in p.cell.sensor_lists][::-1]
+        indexes = [index for part in parts for index in self._indexes(part.cell, scope)][::-1]
         for table, final_before in self._client.history_pages(scope, ids, kind=kinds, stat=stats, **query):
             if final_before:
                 raise Unavailable(

@@ -23,7 +23,7 @@ class NodeView(msgspec.Struct):
 
 
 class CellView(msgspec.Struct):
-    """As the replica that is furthest ahead sees it."""
+    """A cell, as the replica that is furthest ahead sees it."""
 
     cell: str
     majority: bool
@@ -34,6 +34,8 @@ class CellView(msgspec.Struct):
     delay_s: float | None
     pending_reports: int
     coverage: list[Coverage]
+    ended: bool = False
+    """Whether a recut has replaced it."""
 
 
 class Survey(msgspec.Struct):
@@ -65,7 +67,7 @@ def survey(transport: Transport, names: list[str]) -> Survey:
         key=lambda view: (view[1].majority, view[1].newest_window or 0, view[0].silent_gateways is not None)
     )
     best = {cell.cell: (status, cell) for status, cell in views}
-    cells = [_cell_view(*best[name]) for name in sorted(best)]
+    cells = [_cell_view(*best[name]) for name in sorted(best, key=lambda name: (len(name), name))]
     silent = {
         each.gateway: each
         for name, (status, _) in best.items()
@@ -92,8 +94,10 @@ def survey(transport: Transport, names: list[str]) -> Survey:
 def _cell_view(status: Status, cell: CellStatus) -> CellView:
     close_s = None if cell.newest_window is None else (cell.newest_window + 1) * status.window_s
     age_s = None if close_s is None else status.now_s - close_s
-    overdue = cell.cell in status.current_cells and age_s is not None and age_s > status.window_s + DEADLINE_S
+    current = cell.cell in status.current_cells
+    overdue = current and age_s is not None and age_s > status.window_s + DEADLINE_S
     coverage = coverage_of(cell.estimator)
+    ended = not current and close_s is not None
     return CellView(
-        cell.cell, cell.majority, close_s, age_s, overdue, cell.delay_s, cell.pending_reports, coverage
+        cell.cell, cell.majority, close_s, age_s, overdue, cell.delay_s, cell.pending_reports, coverage, ended
     )

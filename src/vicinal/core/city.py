@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property
+from itertools import compress
 
 import numpy as np
 
@@ -49,15 +50,14 @@ class City:
         return len(self.sensor_ids)
 
     def take(self, sensors: Ints) -> "City":
-        """These sensors in this order, with only the gateways and districts that they name."""
-        return City.from_columns(
-            [self.sensor_ids[i] for i in sensors.tolist()],
-            [self.gateway_ids[i] for i in self.gateway[sensors].tolist()],
-            [self.district_ids[i] for i in self.district[sensors].tolist()],
-            self.kind[sensors],
-            self.lat[sensors],
-            self.lon[sensors],
-        )
+        """A city of these sensors in this order, with only the gateways and districts that they name."""
+        gateway_ids, gateway = _renumbered(self.gateway_ids, self.gateway[sensors])
+        district_ids, district = _renumbered(self.district_ids, self.district[sensors])
+        names, rest = self.names(sensors), (self.kind[sensors], self.lat[sensors], self.lon[sensors])
+        return City(names, gateway_ids, district_ids, gateway, district, *rest)
+
+    def names(self, sensors: Ints) -> list[str]:
+        return list(map(self.sensor_ids.__getitem__, sensors.tolist()))
 
     @cached_property
     def sensor_index(self) -> dict[str, int]:
@@ -102,7 +102,7 @@ class City:
         members = self.members[gateway]
         return Roster(
             self.gateway_ids[gateway],
-            tuple(self.sensor_ids[i] for i in members.tolist()),
+            tuple(self.names(members)),
             tuple(self.kind[members].tolist()),
             tuple(self.lat[members].tolist()),
             tuple(self.lon[members].tolist()),
@@ -114,6 +114,12 @@ def project_m(lat: Floats, lon: Floats) -> Floats:
     east = (lon - lon[0] + 180.0) % 360.0 - 180.0
     degrees = np.column_stack([(east - east.mean()) * np.cos(np.radians(lat.mean())), lat - lat.mean()])
     return np.asarray(np.radians(degrees) * EARTH_RADIUS_M)
+
+
+def _renumbered(ids: list[str], places: Ints) -> tuple[list[str], Ints]:
+    """Only the ids that are used, and the places among those."""
+    used = np.bincount(places, minlength=len(ids)) > 0
+    return list(compress(ids, used.tolist())), (np.cumsum(used, dtype=np.int32) - 1).take(places)
 
 
 def _numbered(names: Sequence[str]) -> tuple[list[str], Ints]:

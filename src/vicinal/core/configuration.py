@@ -30,7 +30,7 @@ class Mute(msgspec.Struct, frozen=True):
 
 
 class Correction(msgspec.Struct, frozen=True, array_like=True, order=True):
-    """In windows that begin at `from_s` or later, a sensor's value is `gain * reading + offset`."""
+    """A sensor's calibration. In windows from `from_s` on, its value is `gain * reading + offset`."""
 
     sensor: str
     kind: int
@@ -78,7 +78,7 @@ class CellConfiguration:
     name: Name | None = None
 
     def muted(self, window: int) -> Bools:
-        """For each sensor of the layout."""
+        """Which of the layout's sensors are muted in this window."""
         city, start_s = self.layout.city, self.layout.timing.start_s(window)
         muted = np.zeros(len(city), bool)
         for mute in self.settings.mutes:

@@ -15,7 +15,7 @@ class Reason(IntEnum):
     NO_NEIGHBOURS = 2
     """Neither live neighbours nor the sensor's own past say enough."""
     UNVOUCHED = 3
-    """Shadow outages cannot vouch for a hole of this depth and age."""
+    """Hold-outs have not shown that bounds hold for a hole of this depth and age."""
     NEVER_SEEN = 4
     """The sensor has never reported, and its neighbours do not pin it down."""
     NOT_LIVE = 5

@@ -168,7 +168,7 @@ class Ranges(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 @lru_cache(maxsize=16)
 def _with_ranges(kinds: Kinds, ranges: Ranges) -> Kinds:
-    """Each of a site's thousands of gateway files asks for the same table."""
+    """The table with these ranges. It is cached, since each of a site's gateway files asks for it."""
     return kinds.changed(
         {name: KindSettings(range=getattr(ranges, name)) for name in ranges.__struct_fields__}
     )

@@ -9,12 +9,13 @@ from vicinal.core.arrays import Ints
 from vicinal.core.channels import has_leq, leq_channel
 from vicinal.core.city import City
 from vicinal.core.kinds import CHANNELS, Kinds
+from vicinal.core.roster import roster_digest
 from vicinal.core.timing import Timing
 
 
 @dataclass(frozen=True, eq=False)
 class Layout:
-    """The first `owned` sensors of `city` are the cell's own. The rest are its halo: evidence only.
+    """A cell's sensors and rows. The first `owned` of `city` are its own, and the rest are its halo.
 
     `city` holds every sensor of each gateway that it names, so its rosters are the gateways' own.
     """
@@ -32,8 +33,12 @@ class Layout:
 
     @cached_property
     def roster_digests(self) -> list[int]:
-        """For each gateway."""
-        return [self.city.roster(gateway).digest() for gateway in range(len(self.city.gateway_ids))]
+        """The digest of each gateway's roster."""
+        city = self.city
+        return [
+            roster_digest(gateway, city.names(members), city.kind[members].tolist())
+            for gateway, members in zip(city.gateway_ids, city.members, strict=True)
+        ]
 
     @cached_property
     def row_sensor(self) -> Ints:

@@ -135,9 +135,10 @@ class Assignment(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 class Receipt(msgspec.Struct, frozen=True):
-    """The status is 200 only if every report is stored, else 503 if any is to be retried, else 422.
+    """A node's answer to a `Batch`.
 
-    A gateway of format 1 skips the fields that it does not know.
+    The status is 200 only if every report is stored, else 503 if any is to be retried, else 422. A gateway of
+    format 1 skips the fields that it does not know.
     """
 
     now_s: float
@@ -153,8 +154,10 @@ class Receipt(msgspec.Struct, frozen=True):
     """The operator's order to send the withheld reports."""
     resend: tuple[float, float] | None = None
     """What was acknowledged between these times may have been lost with the nodes' disks. Send it again."""
+    patience_s: float = 0.0
+    """How long a live report may wait behind the other gateways' at a healthy node. Hedge no sooner."""
 
 
 def content_type(answer: bytes) -> str:
-    """An answer is a `Receipt`, which begins with a map's marker, or else a sentence."""
+    """The type of an answer's body: a `Receipt`, which begins with a map's marker, or else a sentence."""
     return "text/plain" if answer[:1].isascii() else CONTENT_TYPE

@@ -2,6 +2,7 @@
 
 import hashlib
 from collections import Counter
+from collections.abc import Sequence
 
 import msgspec
 
@@ -9,6 +10,12 @@ from vicinal.core.kinds import Kind, Kinds
 
 SENSORS_MAX = 2000
 """In all. `report.check_gateway_size` has the limits for each kind."""
+
+
+def roster_digest(gateway: str, sensors: Sequence[str], kinds: Sequence[int]) -> int:
+    """Names the order and kinds, so that a report cannot be read against another list."""
+    text = msgspec.msgpack.encode((gateway, sensors, kinds))
+    return int.from_bytes(hashlib.blake2b(text, digest_size=8).digest(), signed=True)
 
 
 class Roster(msgspec.Struct, frozen=True):
@@ -22,9 +29,7 @@ class Roster(msgspec.Struct, frozen=True):
     lon: tuple[float, ...]
 
     def digest(self) -> int:
-        """Names the order and kinds, so that a report cannot be read against another list."""
-        text = msgspec.msgpack.encode((self.gateway, self.sensors, self.kinds))
-        return int.from_bytes(hashlib.blake2b(text, digest_size=8).digest(), signed=True)
+        return roster_digest(self.gateway, self.sensors, self.kinds)
 
     def names(self, kind_table: Kinds) -> tuple[str, ...]:
         """What each sensor's readings are sent under: its id, or `ID/KIND` if the id has several kinds."""

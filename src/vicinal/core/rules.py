@@ -33,7 +33,7 @@ class Rule(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_default
     average_s: int = 300
     duration_s: int = 60
     clear_s: int = 300
-    """How long the average must be surely back before the alert ends."""
+    """How long the average must be back before the alert ends. Its last minute must be surely so."""
     severity: Severity = "moderate"
     confidence: float = CONFIDENCE_DEFAULT
     """A verdict is sure when the bound at this confidence lies wholly on one side of the threshold."""
@@ -63,15 +63,16 @@ class Rule(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_default
 
 
 DEFAULT_RULES = (
-    Rule("heat", "temperature", 35.0, duration_s=300),
-    Rule("extreme-heat", "temperature", 40.0, duration_s=300, severity="severe"),
-    Rule("smoke", "pm25", 55.5),
-    Rule("dense-smoke", "pm25", 125.5, severity="severe"),
+    Rule("heat", "temperature", 35.0, duration_s=300, chance=0.43),
+    Rule("extreme-heat", "temperature", 40.0, duration_s=300, severity="severe", chance=0.43),
+    Rule("smoke", "pm25", 55.5, chance=0.47),
+    Rule("dense-smoke", "pm25", 125.5, severity="severe", chance=0.47),
 )
+"""Estimates fall short of peaks, so these warn a little sooner than an even chance."""
 
 
 def check_kinds(rules: Iterable[Rule], kinds: Kinds) -> None:
-    """Each rule must name a kind, and a threshold that its readings can cross."""
+    """Raises unless each rule names a kind, and a threshold that its readings can cross."""
     for rule in rules:
         if rule.kind not in kinds.by_name:
             raise InputError(f"rule {rule.name}: kind {rule.kind!r} is not one of {', '.join(kinds.by_name)}")

@@ -1,11 +1,16 @@
 """Windows of time. Window `w` is [w * window_s, (w + 1) * window_s) in Unix seconds."""
 
+from datetime import UTC, datetime
+from functools import lru_cache
+
 import msgspec
 
 from vicinal.core.errors import InputError
 
 DAY_S = 86_400
 READINGS_MAX = 3600
+TIME_S_MAX = 10**11
+"""No reading or window is later than this Unix time."""
 FOREVER = 1 << 48
 """A window later than any other, to end an open range."""
 SPAN = 360
@@ -39,3 +44,9 @@ class Timing(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     def close_s(self, window: int) -> int:
         return (window + 1) * self.window_s
+
+
+@lru_cache(maxsize=4096)
+def time_text(time_s: float) -> str:
+    """A Unix time in RFC 3339, to the second."""
+    return datetime.fromtimestamp(time_s, UTC).strftime("%Y-%m-%dT%H:%M:%SZ")

@@ -17,21 +17,27 @@ def accumulate(rows: NDArray[Any]) -> NDArray[Any]:
 
 
 def zeroed(values: Floats) -> Floats:
-    """With zero for NaN."""
-    return np.asarray(np.fmax(values, 0) + np.fmin(values, 0))
+    """A copy with zero for NaN."""
+    bits = values.view(f"i{values.itemsize}")
+    return np.asarray((bits * (values == values)).view(values.dtype))
 
 
 def nanmean(values: Floats) -> Floats:
-    """Of under 256 rows. Zero where all are NaN."""
+    """The mean of each column, of under 256 rows. Zero where all are NaN."""
     heard = (~np.isnan(values)).view(np.uint8).sum(axis=0, dtype=np.uint8)
     return np.asarray(zeroed(values).sum(axis=0) / np.maximum(heard, 1))
 
 
 def sums_over(values: Floats, columns: Ints) -> tuple[Floats, Floats]:
     """(rows, sets): the sum of each set of `columns`, which is (sets, n), and how many were not NaN."""
-    terms = np.concatenate([zeroed(values), ~np.isnan(values)]).T.copy()
-    total, heard = np.split(terms.take(columns.T, axis=0).sum(axis=0).T.copy(), 2)
-    return total, heard
+    terms = values.T.take(columns.T, axis=0)
+    heard = (terms == terms).view(np.uint8).sum(axis=0, dtype=np.uint8)
+    return zeroed(terms).sum(axis=0).T.copy(), heard.T.astype(values.dtype, order="C")
+
+
+def heard_by_row(values: Floats) -> Ints:
+    """How many are not NaN."""
+    return np.asarray(np.bitwise_count(np.packbits(values == values, axis=1)).sum(axis=1, dtype=np.int64))
 
 
 def median(values: Floats) -> Floats:

@@ -1,5 +1,6 @@
 """The estimator of one cell: one model for each kind, behind one interface."""
 
+import time
 from contextlib import suppress
 from dataclasses import replace
 from functools import cached_property
@@ -15,11 +16,17 @@ from vicinal.estimator import parameters, snapshot
 from vicinal.estimator.fit.optical_flow import prevailing
 from vicinal.estimator.members import Members
 from vicinal.estimator.model import KindModel
+from vicinal.estimator.plume.smoke import Smoke, is_smoke
+from vicinal.estimator.stepwise import Stepwise
+
+STEP_S = 0.02
 
 
 class Estimator:
     def __init__(self, layout: Layout) -> None:
         self._layout = layout
+        self._job: Stepwise[None] | None = None
+        """The learning that has been begun."""
 
     @cached_property
     def _models(self) -> list[KindModel]:
@@ -29,7 +36,8 @@ class Estimator:
     def estimate(self, window: int, seen: Observations) -> Estimates:
         """Every silent sensor and its district's share. Uses only windows before this one, and `seen`."""
         wind_m_s = prevailing([drift for model in self._models for drift in model.drifts_m_s])
-        found = [model.estimate(window, seen, wind_m_s) for model in self._models]
+        smoke, models = Smoke(self._layout.city), sorted(self._models, key=lambda m: not is_smoke(m.members))
+        found = [model.estimate(window, seen, wind_m_s, smoke) for model in models]
         answers = [answer for some in found for answer in some.answers]
         if not answers:
             none = np.zeros(0, np.int64)
@@ -68,11 +76,18 @@ class Estimator:
             pass
 
     def learn_step(self) -> bool:
-        """Does one refit or one hold-out of one kind, the most overdue. Returns whether more is due."""
-        if jobs := [job for model in self._models if (job := model.next_job())]:
-            with suppress(np.linalg.LinAlgError):
-                max(jobs, key=lambda job: job[0])[1]()
-        return any(model.next_job() for model in self._models)
+        """Works for a moment on one refit, hold-out or preparation. Returns whether more is due."""
+        job, self._job, until_s = self._job or self._next_job(), None, time.monotonic() + STEP_S
+        with suppress(np.linalg.LinAlgError):
+            for _ in job or ():
+                if time.monotonic() >= until_s:
+                    self._job = job
+                    return True
+        return self._next_job() is not None
+
+    def _next_job(self) -> Stepwise[None] | None:
+        jobs = [job for model in self._models if (job := model.next_job())]
+        return max(jobs, key=lambda job: job[0])[1] if jobs else None
 
     def health(self) -> dict[str, object]:
         """Live coverage from hold-outs and from late data, and how often the arithmetic has failed."""
@@ -106,10 +121,10 @@ class Estimator:
         return snapshot.dump(self._layout, self._models)
 
     def restore(self, state: bytes) -> None:
-        """Raises `Damaged`, and keeps what it had, if `state` cannot be read."""
+        """Loads saved models. If `state` cannot be read, it raises `Damaged` and keeps what it had."""
         models = _fresh_models(self._layout)
         snapshot.load(state, self._layout, models)
-        self._models = models
+        self._models, self._job = models, None
 
 
 def _fresh_models(layout: Layout) -> list[KindModel]:

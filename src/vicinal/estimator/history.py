@@ -6,7 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.estimator.columnwise import accumulate, median, zeroed
+from vicinal.estimator.columnwise import accumulate, median, nanmean, zeroed
 from vicinal.estimator.covariance.geometry import Geometry
 
 BLOCKS = 56
@@ -35,7 +35,7 @@ class Past:
     """(blocks,): the count of a column that was there whenever any was."""
 
     def with_newest(self, values: Floats) -> "Past":
-        """With the window itself as block 0, and an empty block if the history stops short of it."""
+        """This past with the window itself as block 0, and an empty block for any gap before it."""
         seen = ~np.isnan(values)
         gap = int(self.edges[0] > 1)
         head = np.zeros((2, 1 + gap, len(values)), np.float32)
@@ -80,10 +80,10 @@ class History:
     """The blocks tile time from `edges[0]` to `edges[-1]`. Block b is stored in row `rows[b]`."""
 
     def __init__(self, geometry: Geometry) -> None:
-        self._geometry = geometry
+        self._geometry, self._by_cluster = geometry, geometry.by_cluster
         shape = (BLOCKS + 3, len(geometry.sites))
         self.total = np.zeros(shape, np.float32)
-        self.count = np.zeros(shape, np.float32)
+        self.count = np.zeros(shape, np.uint16)
         self.fullest = np.zeros(len(self.total), np.float32)
         self.present = np.zeros(len(self.total), np.float32)
         """How many columns each row has, on average over its windows."""
@@ -101,11 +101,18 @@ class History:
         """The sensors' values, then their clusters' means, which do not jump when a member comes or goes."""
         return np.concatenate([values, self._cluster_means(values[None])[0]])
 
-    def add(self, window: int, values: Floats) -> None:
-        """`values` is NaN where silent. A window may come again, fuller, or out of order."""
+    def add(self, window: int, values: Floats, optional: Bools | bool = False) -> None:
+        """`values` is NaN where silent. A window may come again, fuller, or out of order.
+
+        If it comes again without some `optional` sensors, they keep what they had.
+        """
         if self.edges and window < self.edges[-1] - SPAN_MAX:
             return
         newest = not self.edges or window >= self.edges[-1]
+        if not newest and window in self.edges and window + 1 in self.edges:
+            row = self.rows[self.edges.index(window)]
+            had = optional & np.isnan(values) & (self.count[row, : len(values)] > 0)
+            values = np.where(had, self.total[row, : len(values)], values)
         columns = self.columns(values)
         if newest:
             self._track_offsets(columns)
@@ -124,17 +131,17 @@ class History:
     def refill(self, edges: list[int], total: Floats, count: Floats) -> None:
         """Starts again from the sensors' totals and counts, each (blocks, sensors), oldest first."""
         self.edges, self.rows = list(edges), list(range(len(total)))
-        values, heard = total / np.where(count > 0, count, np.nan), count > 0
+        with np.errstate(invalid="ignore"):
+            values, heard = total / count, count > 0
         self.offset[:], self.sightings[:] = 0, np.minimum(count.sum(axis=0), OFFSET_MEMORY)
         for _ in range(REFILL_PASSES):
-            apart = values - self._cluster_means(values).take(self._geometry.cluster, axis=1)
-            seen = ~np.isnan(apart)
-            self.offset[:] = np.where(seen, apart, 0).sum(axis=0) / seen.sum(axis=0).clip(1)
-        self.sightings *= seen.any(axis=0)
+            apart = values - self._cluster_means(values).take(self._geometry.cluster, axis=1, mode="wrap")
+            self.offset[:] = nanmean(apart)
+        self.sightings *= ~np.isnan(apart).all(axis=0)
         means = self._cluster_means(values)
         typical = (self._by_cluster(count) / self._by_cluster(heard).clip(1)).round() * ~np.isnan(means)
         self.count[: len(total)] = np.hstack([count, typical])
-        self.total[: len(total)] = np.hstack([total, np.nan_to_num(means) * typical])
+        self.total[: len(total)] = np.hstack([total, zeroed(means) * typical])
         for row in self.rows:
             self.recount(row)
 
@@ -154,35 +161,30 @@ class History:
 
     def recount(self, row: int) -> None:
         self.fullest[row] = self.count[row].max()
-        self.present[row] = self.count[row].sum() / max(self.fullest[row], 1)
+        self.present[row] = self.count[row].astype(np.float32).sum() / max(self.fullest[row], 1)
 
     def before(self, window: int, columns: Ints) -> Past:
         blocks = max(bisect_right(self.edges, window) - 1, 0)
         rows = np.array(self.rows[:blocks][::-1], np.int64)
         edges = window + 1 - np.array(self.edges[: blocks + 1][::-1] or [window], np.int64)
-        total, count = (each.take(columns, axis=1, mode="clip")[rows] for each in (self.total, self.count))
-        return Past(edges, total, count, self.fullest[rows])
+        count = self.count.take(columns, axis=1, mode="wrap")[rows].astype(np.float32)
+        return Past(edges, self.total.take(columns, axis=1, mode="wrap")[rows], count, self.fullest[rows])
 
     def quiet_for(self, window: int) -> float:
         """Windows since the last data before this one, whatever has come after it. Infinite if none."""
         past = self.before(window, np.zeros(0, np.int64))
         return float(past.edges[:-1][past.fullest > 0].astype(float).min(initial=np.inf))
 
-    def _by_cluster(self, values: Floats | Bools) -> Floats:
-        """(rows, sensors) to (rows, clusters), by summing."""
-        cluster, clusters = self._geometry.cluster, len(self._geometry.clusters)
-        return np.array([np.bincount(cluster, row, clusters) for row in values], float).reshape(-1, clusters)
-
     def _cluster_means(self, values: Floats) -> Floats:
         """(rows, clusters). NaN where a cluster has heard far fewer of its sensors than the others have."""
         known = self.sightings > 0
-        (members,) = self._by_cluster(known[None])
+        members: Floats | Ints = self._by_cluster(known)
         seen = ~np.isnan(values)
         # Newcomers have no offset yet, so they count only where they are all that was heard.
         count = self._by_cluster(used := seen & known)
         if (seen & ~known).any():
             count = self._by_cluster(used := used | seen & (count == 0).take(self._geometry.cluster, axis=1))
-        total = self._by_cluster(np.where(used, values - self.offset, 0))
+        total = self._by_cluster(zeroed(values - self.offset) * used)
         if not self.rows:
             members = self._geometry.cluster_size
         usual = (count.sum(axis=1) / ((count > 0) @ members).clip(1)).clip(0, 1)
@@ -192,20 +194,21 @@ class History:
     def _track_offsets(self, columns: Floats) -> None:
         """Sensors that take turns are never heard together, so they are tied by their cluster's last mean."""
         geometry = self._geometry
-        values, means = np.split(columns, [geometry.sensors])
+        values, means = columns[: geometry.sensors], columns[geometry.sensors :]
         steps = (means - self._expected)[~np.isnan(means + self._expected)]
         expected = self._expected + (median(steps) if len(steps) else 0)
-        heard = np.bincount(geometry.cluster, ~np.isnan(values))
-        turns = (heard < CLUSTER_QUORUM * geometry.cluster_size) & ~np.isnan(means + expected)
-        is_new = np.bincount(geometry.cluster, ~np.isnan(values) * self.sightings) == 0
+        heard = values == values
+        turns = (self._by_cluster(heard) < CLUSTER_QUORUM * geometry.cluster_size) & ~np.isnan(
+            means + expected
+        )
+        is_new = turns.any() and self._by_cluster(heard & (self.sightings > 0)) == 0
         zigzag = np.mean((means - expected)[turns] ** 2) if turns.sum() >= TURNS_MIN else 0
         self.zigzag += (zigzag - self.zigzag) / ZIGZAG_MEMORY
         means = np.where(turns, np.where(is_new, expected, (means + expected) / 2), means)
         self._expected = np.where(np.isnan(means), expected, means)
-        apart = values - means[geometry.cluster]
-        seen = ~np.isnan(apart)
-        self.sightings = np.minimum(self.sightings + seen, OFFSET_MEMORY)
-        self.offset += np.where(seen, (apart - self.offset) / np.maximum(self.sightings, 1), 0)
+        apart = (values - means.take(geometry.cluster)).astype(np.float32)
+        self.sightings = (self.sightings + ~np.isnan(apart)).clip(0, OFFSET_MEMORY)
+        self.offset += zeroed(apart - self.offset) / self.sightings.clip(1, OFFSET_MEMORY)
 
     def _block_of(self, window: int) -> int:
         """Gives the window a block of its own, unless it falls among merged data."""
@@ -233,8 +236,8 @@ class History:
 
     def _untrending(self, older: int, newer: int) -> Floats:
         """What makes a column that was there more in one block than in the other stand for both alike."""
-        count, fullest = self.count[[older, newer]], self.fullest[[older, newer]]
-        both = np.flatnonzero(count.all(axis=0))[:: len(count[0]) // 1000 + 1]
+        count, fullest = self.count[[older, newer]].astype(np.float32), self.fullest[[older, newer]]
+        both = np.flatnonzero(count[0] * count[1] > 0)[:: len(count[0]) // 1000 + 1]
         if not len(both):
             return np.zeros(count.shape[1], np.float32)
         rise = (self.total[newer, both] / count[1, both] - self.total[older, both] / count[0, both]).mean()

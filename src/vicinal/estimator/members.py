@@ -15,7 +15,7 @@ LEQ_OFFSET_MAX_DB = 45.0
 
 @dataclass(frozen=True)
 class Members:
-    """Each array has an entry for each of the channel's sensors, halo included."""
+    """One channel's sensors, halo included. Each array has an entry for each."""
 
     channel: int
     spec: KindSpec

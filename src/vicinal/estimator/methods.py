@@ -13,12 +13,15 @@ from vicinal.estimator.covariance.kernel import Kernel
 from vicinal.estimator.fit.whittle import Fitter
 from vicinal.estimator.history import History
 from vicinal.estimator.intervals import abstain, holdout
-from vicinal.estimator.kriging.posterior import Neighbours, PosteriorField, solve
+from vicinal.estimator.kriging.baselines import last_seen
+from vicinal.estimator.kriging.posterior import Neighbours, PosteriorField, prepare, solve
 from vicinal.estimator.small_network.kalman import SENSORS_MAX, SPAN_S, WINDOW_MIN_S, KalmanFilter
+from vicinal.estimator.small_network.turns import Turns, takes_turns
+from vicinal.estimator.stepwise import Stepwise, finished
 
 WINDOWS_MIN = 3
 REFIT_S, HOLDOUT_S = 60, 40
-"""The time from one refit, or one hold-out, to the next. With nothing silent it is twice as long."""
+"""The time from one refit, or one hold-out, to the next. With no outage it is twice as long."""
 CLUSTERS_FULL, PACE_MIN = 600, 1 / 3
 """A smaller cell has less data for each fit and costs less, so those times shrink, down to this share."""
 GROWTH = 8
@@ -34,23 +37,45 @@ class KernelMethod:
     def __init__(self, geometry: Geometry, window_s: int) -> None:
         self.history = History(geometry)
         self.kernel: Kernel | None = None
+        self.estimated: int | None = None
+        """The window that was last estimated, until the next has been prepared for."""
         self._geometry, self._window_s = geometry, window_s
         self._refitted = self._held_out = -np.inf
 
     @cached_property
     def _fitter(self) -> Fitter:
-        """It is slow to make, and a standby never needs it."""
+        """The fitter, made on first use, since that is slow and only the leading replica needs it."""
         return Fitter(self._geometry)
 
+    @cached_property
+    def _turns(self) -> Turns:
+        return Turns(self._geometry)
+
     def estimate(self, window: int, values: Floats, targets: Ints, age: Floats) -> PosteriorField | None:
-        """None while there is too little to fit. Refits only if the kernel has outlived its use."""
+        """The posterior, or None while there is too little to fit. It refits only a stale kernel."""
         if not self._geometry.clustered and len(self.history.rows) < WINDOWS_MIN:
             return None
         if self.staleness(window) > 1:
-            self.refit(window, values)
+            finished(self.refit(window, values))
         if self.kernel is None or self.staleness(window) > 1:
             return None
+        if field := self._in_turns(window, values, targets):
+            return field
+        self.estimated = window
         return solve(self._geometry, self.history, self.kernel, window, values, targets)
+
+    def _in_turns(self, window: int, values: Floats, targets: Ints) -> PosteriorField | None:
+        """The posterior of a small network whose sensors report in turn. None for any other."""
+        if self._geometry.clustered:
+            return None
+        values, sensors = values.copy(), np.arange(len(values))
+        values[targets] = np.nan
+        past = self.history.before(window, sensors)
+        if not takes_turns(past):
+            return None
+        past = past.with_newest(values)
+        age = np.append(past.edges[:-1], np.inf)[last_seen(past, len(sensors))[targets]]
+        return _field(self._geometry, values, targets, age, *self._turns.posterior(past, targets))
 
     def staleness(self, window: int) -> float:
         """The share of its life that the kernel has used."""
@@ -61,8 +86,8 @@ class KernelMethod:
 
     def overdue(self, window: int, busy: bool) -> tuple[float, float]:
         """For a refit, then a hold-out: the time since the last, over the time that should lie between."""
-        pace = np.clip(len(self._geometry.clusters) / CLUSTERS_FULL, PACE_MIN, 1) * (1 if busy else 2)
-        young = (self.kernel.span if self.kernel else 0) / GROWTH
+        pace = min(max(len(self._geometry.clusters) / CLUSTERS_FULL, PACE_MIN), 1) * (1 if busy else 2)
+        young = (self.kernel.span if self.kernel else 0) / GROWTH * max(pace, 1)
         refit, holdout = (
             max(round(min(each * pace / self._window_s, young)), 1) for each in (REFIT_S, HOLDOUT_S)
         )
@@ -71,10 +96,21 @@ class KernelMethod:
         since = min(abs(window - self._refitted), abs(window - self.kernel.window))
         return since / refit, abs(window - self._held_out) / holdout
 
-    def refit(self, window: int, values: Floats) -> None:
-        self._refitted = window
-        fitted = self._fitter.fit(self.history, window, self.history.columns(values), self.kernel)
-        self.kernel = fitted or self.kernel
+    def refit(self, window: int, values: Floats) -> Stepwise[None]:
+        """A kernel that arrives meanwhile is kept."""
+        self._refitted, before = window, self.kernel
+        fitted = yield from self._fitter.fit(self.history, window, self.history.columns(values), before)
+        if fitted and self.kernel is before:
+            self.kernel = fitted
+
+    def prepare(self, window: int, targets: Ints) -> Stepwise[None]:
+        """Works ahead for a window that should have these targets, until that has been estimated."""
+        assert self.kernel is not None
+        self.estimated = None
+        for _ in prepare(self._geometry, self.history, self.kernel, window, targets):
+            yield
+            if self.estimated is not None:
+                return
 
     def hold_out(
         self, window: int, values: Floats, age: Floats, random: np.random.Generator
@@ -83,6 +119,8 @@ class KernelMethod:
         hidden = holdout.choose(self._geometry, ~np.isnan(values), age, random)
         if self.kernel is None or hidden is None:
             return None
+        if field := self._in_turns(window, values, hidden.targets):
+            return field
         kernel = replace(self.kernel)  # A copy, so that the real outage keeps its solvers.
         return solve(self._geometry, self.history, kernel, window, values, hidden.targets, hidden.age)
 
@@ -114,7 +152,7 @@ class PairsMethod:
     def estimate(self, window: int, values: Floats, targets: Ints, age: Floats) -> PosteriorField | None:
         if self.tracker is None:
             return None
-        return self._field(values, targets, age, *self.tracker.estimate(window, values, targets))
+        return _field(self._geometry, values, targets, age, *self.tracker.estimate(window, values, targets))
 
     def overdue(self, window: int) -> bool:
         return self.tracker is not None and self._held_out != window
@@ -136,8 +174,13 @@ class PairsMethod:
         kept = np.flatnonzero(live[targets])
         if not len(kept):
             return None
-        return self._field(
-            values, targets[kept], np.full(len(kept), windows), mean[kept], covariance[np.ix_(kept, kept)]
+        return _field(
+            self._geometry,
+            values,
+            targets[kept],
+            np.full(len(kept), windows),
+            mean[kept],
+            covariance[np.ix_(kept, kept)],
         )
 
     def publishable(self, field: PosteriorField, values: Floats) -> Ints:
@@ -146,26 +189,27 @@ class PairsMethod:
         dynamics = self.tracker.dynamics
         return abstain.of_pairs(field, dynamics.heard[field.targets], dynamics.variance()[field.targets])
 
-    def _field(
-        self, values: Floats, targets: Ints, age: Floats, mean: Floats, covariance: Floats
-    ) -> PosteriorField:
-        geometry, live = self._geometry, ~np.isnan(values)
-        live[targets] = False
-        xy, heard = geometry.sites.xy, np.flatnonzero(live)
-        depth = cdist(xy[targets], xy[heard]).min(axis=1, initial=geometry.span)
-        padded = np.zeros((len(targets) + 1,) * 2)
-        padded[:-1, :-1] = covariance
-        neighbours = [Neighbours(targets, heard, heard[:0])]
-        zeros, home = np.zeros(len(targets)), np.arange(len(targets))
-        return PosteriorField(
-            targets,
-            mean,
-            covariance.diagonal(),
-            zeros,
-            depth,
-            age,
-            np.ones(len(targets)),
-            home,
-            padded,
-            neighbours,
-        )
+
+def _field(
+    geometry: Geometry, values: Floats, targets: Ints, age: Floats, mean: Floats, covariance: Floats
+) -> PosteriorField:
+    live = ~np.isnan(values)
+    live[targets] = False
+    xy, heard = geometry.sites.xy, np.flatnonzero(live)
+    depth = cdist(xy[targets], xy[heard]).min(axis=1, initial=geometry.span)
+    padded = np.zeros((len(targets) + 1,) * 2)
+    padded[:-1, :-1] = covariance
+    neighbours = [Neighbours(targets, heard, heard[:0])]
+    zeros, home = np.zeros(len(targets)), np.arange(len(targets))
+    return PosteriorField(
+        targets,
+        mean,
+        covariance.diagonal(),
+        zeros,
+        depth,
+        age,
+        np.ones(len(targets)),
+        home,
+        padded,
+        neighbours,
+    )

@@ -5,7 +5,7 @@ Such a leap is too small or too brief to make the sensor suspect. It is still pu
 
 import numpy as np
 
-from vicinal.core.arrays import Bools, Floats
+from vicinal.core.arrays import Floats, Ints
 from vicinal.estimator.columnwise import median
 from vicinal.estimator.covariance.geometry import Geometry
 
@@ -27,32 +27,31 @@ class Winsorizer:
         """Each sensor and its nearest, looked up at its first leap."""
 
     def evidence(self, values: Floats, remember: bool) -> Floats:
-        """With lone leaps cut short, and NaN for wild ones. Each new window is to be remembered once."""
+        """The values with lone leaps cut short, and NaN for wild ones. `remember` each new window once."""
         clipped, wild = self._clipped(values)
         if remember:
-            self._usual = np.where(
-                np.isnan(self._usual), clipped, self._usual + FOLLOW * (clipped - self._usual)
-            )
-        return np.where(wild, np.nan, clipped)
+            new = np.isnan(self._usual)
+            self._usual += FOLLOW * (clipped - self._usual)
+            self._usual[new] = clipped[new]
+        clipped[wild] = np.nan
+        return clipped
 
-    def _clipped(self, values: Floats) -> tuple[Floats, Bools]:
-        """A small network is left as it is, since its sensors are too far apart to share their leaps."""
-        wild = np.zeros(len(values), bool)
+    def _clipped(self, values: Floats) -> tuple[Floats, Ints]:
+        """Clips lone leaps, except in a small network, whose sensors are too far apart to share theirs."""
         geometry, leap = self._geometry, values - self._usual
+        clipped, none = values.copy(), np.zeros(0, np.int64)
         known = np.flatnonzero(~np.isnan(leap))
         if len(known) < LIVE_MIN or not geometry.clustered:
-            return values, wild
+            return clipped, none
         sample = leap[known[:: len(known) // 500 + 1]]
         leap -= (middle := median(sample))
         limit = ODD * 1.48 * median(np.abs(sample - middle))
         odd = np.flatnonzero(np.abs(leap) > limit)
         if limit == 0 or not len(odd):
-            return values, wild
+            return clipped, none
         if len(new := odd[self._witnesses[odd, 0] < 0]):
             self._witnesses[new] = geometry.tree.query(geometry.sites.xy[new], self._witnesses.shape[1])[1]
         echoes = leap[self._witnesses[odd]] / leap[odd, None]
         lone = odd[((echoes > ECHO).sum(axis=1) <= 1) & ((~np.isnan(echoes)).sum(axis=1) > 2)]
-        clipped = values.copy()
         clipped[lone] -= leap[lone] - limit * np.sign(leap[lone])
-        wild[lone] = np.abs(leap[lone]) > WILD / ODD * limit
-        return clipped, wild
+        return clipped, lone[np.abs(leap[lone]) > WILD / ODD * limit]

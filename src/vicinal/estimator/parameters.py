@@ -5,7 +5,7 @@ from dataclasses import astuple
 import msgspec
 import numpy as np
 
-from vicinal.core.arrays import Floats
+from vicinal.core.arrays import Floats, Ints
 from vicinal.core.errors import Damaged
 from vicinal.estimator.covariance.kernel import Drift, Flow, Kernel
 from vicinal.estimator.model import KindModel
@@ -21,7 +21,7 @@ class SavedArray(msgspec.Struct, array_like=True):
     data: bytes
 
     @classmethod
-    def of(cls, values: Floats, dtype: str = "<f8") -> "SavedArray":
+    def of(cls, values: Floats | Ints, dtype: str = "<f8") -> "SavedArray":
         return cls(dtype, list(values.shape), values.astype(dtype).tobytes())
 
     def read(self, dtype: str = "<f8") -> Floats:

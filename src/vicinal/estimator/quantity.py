@@ -32,7 +32,7 @@ class Quantity:
         self._geometry = geometry
 
     def read(self, seen: Observations) -> Floats:
-        """In real units."""
+        """The channel's values, in real units."""
         return seen.mean[self.members.sensors].astype(np.float64)
 
     def observe(self, seen: Observations, values: Floats) -> None:
@@ -95,11 +95,12 @@ class Quantity:
         of_districts = districts.value[:, None] + districts.sd[:, None] * sides[-len(districts) :]
         of_sensors[found.reason != Reason.KNOWN] = np.nan
         of_districts[[hole.reason != Reason.KNOWN for hole in found.holes]] = np.nan
-        return found, PublishedBounds(field.targets, districts.of_target, (of_sensors, of_districts))
+        sensors, district = field.targets.astype(np.int32), districts.of_target.astype(np.int32)
+        return found, PublishedBounds(sensors, district, (of_sensors.astype(np.float32), of_districts))
 
 
 class LeqQuantity(Quantity):
-    """An energy average is the plain average plus a *lift*, taken from each sensor's past."""
+    """Leq, which is estimated as the plain average plus a *lift* taken from each sensor's past."""
 
     def __init__(self, layout: Layout, channel: int, geometry: Geometry) -> None:
         super().__init__(layout, channel, geometry)

@@ -63,7 +63,9 @@ def dump(layout: Layout, models: list[KindModel]) -> bytes:
             ids=_ids(layout, model),
             edges=history.edges,
             total=SavedArray.of(history.total[history.rows, :sensors], "<f4"),
-            count=SavedArray.of(history.count[history.rows, :sensors], "<u2"),
+            count=SavedArray.of(
+                history.count[history.rows, :sensors], "<u2" if history.fullest.max() > 255 else "u1"
+            ),
             last_heard=SavedArray.of(model.last_heard),
             lifts=SavedArray.of(last.lifts, "<f4") if isinstance(last, LeqQuantity) else None,
             tracker=_dump_tracker(model.by_pairs.tracker) if model.by_pairs.tracker else None,
@@ -88,7 +90,7 @@ def load(state: bytes, layout: Layout, models: list[KindModel]) -> None:
 
 
 def _ids(layout: Layout, model: KindModel) -> list[str]:
-    return [layout.city.sensor_ids[i] for i in model.members.sensors.tolist()]
+    return layout.city.names(model.members.sensors)
 
 
 def _places(layout: Layout, model: KindModel) -> Floats:
@@ -97,8 +99,11 @@ def _places(layout: Layout, model: KindModel) -> Floats:
 
 def _sources(saved: Saved, layout: Layout, model: KindModel) -> Ints:
     """Each sensor's place in the snapshot, or -1 if it is new or has moved."""
-    place = {name: i for i, name in enumerate(saved.ids)}
-    source = np.array([place.get(name, -1) for name in _ids(layout, model)])
+    ids = _ids(layout, model)
+    source = np.arange(len(ids))
+    if ids != saved.ids:
+        place = {name: i for i, name in enumerate(saved.ids)}
+        source = np.array([place.get(name, -1) for name in ids])
     if saved.places:
         now = _places(layout, model)
         north, east = np.radians(now - saved.places.read()[:, source]) * EARTH_RADIUS_M

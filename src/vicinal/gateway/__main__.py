@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 
 from vicinal.core.errors import InputError, VicinalError
-from vicinal.core.logs import start_logging
+from vicinal.core.process import start_logging
 from vicinal.gateway import control
 from vicinal.site import paths
 

@@ -61,7 +61,10 @@ class Kept(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 def read_kept(data_dir: Path) -> Kept | None:
-    """Raises `Damaged`. Without one, the centre simply sends it again."""
+    """Reads the assignment that the centre last sent.
+
+    If it is missing or `Damaged`, the centre resends it.
+    """
     path = data_dir / NAME
     try:
         kept = msgspec.json.decode(path.read_bytes(), type=Kept)
@@ -79,7 +82,7 @@ def _from(assignment: Assignment, first_window: int) -> Assignment:
 
 
 def current_file(site_path: Path, gateway_id: str) -> GatewayFile:
-    """It is read again only when it or the site's settings have changed."""
+    """The gateway's file, which is read again only when it or the site's settings have changed."""
     watched = site_path / paths.SETTINGS, paths.gateway_file(site_path, gateway_id)
     return _file(site_path, gateway_id, *(version_of(path) if path.exists() else None for path in watched))
 

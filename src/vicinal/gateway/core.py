@@ -108,7 +108,10 @@ class GatewayCore:
         return jumped or self._is_behind(now_s)
 
     def take(self, sender: str, pieces: Iterator[Datagram], size: int, now_s: float) -> bool:
-        """As `hear`, for a message of `size` bytes that may be much work. `sender` is one of its sensors."""
+        """Queues a message of `size` bytes that may be much work, as `hear` does.
+
+        `sender` is one of its sensors.
+        """
         jumped, idle = self._follow_clock(now_s), not self._queue
         sender = sender if sender in self._names else ""
         if (greedy := self._queue.add(sender, pieces, size, now_s, not self._is_crowded())) is not None:
@@ -205,7 +208,7 @@ class GatewayCore:
         """Takes the operator's word that every earlier clock was right."""
         for origin in self.spool.waiting():
             if abs(origin - self.clock.origin) > 1:
-                self.spool.vouch(origin)
+                self.spool.trust(origin)
 
     def due(self, count: int, now_s: float, busy: set[tuple[int, int]]) -> list[Entry]:
         return self.spool.due(count, self.timing.window_at(now_s), busy)
@@ -257,7 +260,7 @@ class GatewayCore:
                 self.notices.tell("premature", f"{count:,} reports were dated in the future, and are dropped")
         if self.clock_verified:
             return False
-        self.spool.vouch(origin)
+        self.spool.trust(origin)
         self.clock.error_s = 0.0
         return True
 

@@ -8,11 +8,10 @@ import numpy as np
 
 from vicinal.core.arrays import Floats
 from vicinal.core.errors import InputError
-from vicinal.core.timing import Timing
+from vicinal.core.timing import TIME_S_MAX, Timing
 
 FORMAT = 1
 BYTES_MAX = 65_000
-TIME_S_MAX = 1e11
 PIECE_READINGS = 1000
 
 

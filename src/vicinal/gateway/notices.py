@@ -49,7 +49,7 @@ class Notices:
         return dict(self._texts)
 
     def heard(self, topics: dict[str, str]) -> None:
-        """The central tier has answered a batch that carried these."""
+        """Notes that the central tier has answered a batch that carried these notices."""
         for topic in topics.keys() & self._texts.keys():
             self._heard_s.setdefault(topic, time.monotonic())
 
@@ -72,7 +72,7 @@ class Tally:
         notices.withdraw(event)
 
     def tell(self, notices: Notices) -> None:
-        """Of the troubles since it was last called."""
+        """Makes a notice of each kind of trouble that has been counted since the last call."""
         for event in self._sensors.keys() & _TROUBLES.keys():
             notices.tell(event, f"{self.counts[event]:,} {_TROUBLES[event]}: {listed(self._sensors[event])}")
         self._sensors.clear()

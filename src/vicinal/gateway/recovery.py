@@ -88,10 +88,12 @@ class _Run(NamedTuple):
 
 
 class _Evidence:
-    """Of one sensor under one wrong clock, for the readings that either clock can have stamped.
+    """Works out which of two clocks stamped a sensor's readings.
 
-    A right stamp looks like a slow clock's if its delay equals the error, and a fast clock's stamp then
-    looks right. A backlog or a stall passes through such a delay, but does not stay at it.
+    Of one sensor under one wrong clock, for the readings that either clock can have stamped.
+
+    A right stamp looks like a slow clock's if its delay equals the error, and a fast clock's stamp then looks
+    right. A backlog or a stall passes through such a delay, but does not stay at it.
     """
 
     def __init__(self) -> None:
@@ -162,7 +164,7 @@ def draft_of(core: GatewayCore) -> bytes:
 
 
 def restore_draft(core: GatewayCore, path: Path, now_s: float) -> None:
-    """Only what a right clock filed, or the present one, is taken up."""
+    """Takes up the readings that were open at the last stop, if a right clock or this one filed them."""
     try:
         draft = msgspec.msgpack.decode(unwrap(_MAGIC, _FORMAT, path.read_bytes(), path), type=_Draft)
     except FileNotFoundError:

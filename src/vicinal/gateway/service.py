@@ -69,6 +69,7 @@ class Gateway(asyncio.DatagramProtocol):
         self._nudge = asyncio.Event()
         self._placing_s = self._placing_gap_s = 0.0
         """When to look at the withheld reports next. A slow sensor's wait until it has been heard again."""
+        self._tidied_s = -STATUS_S
         self._stopping = False
         self.ready = asyncio.Event()
         """Set once it hears datagrams."""
@@ -107,7 +108,7 @@ class Gateway(asyncio.DatagramProtocol):
             self._write_status(core)
 
     async def _open_inputs(self, core: GatewayCore, stack: contextlib.AsyncExitStack) -> None:
-        """The libraries for MQTT and HTTP are loaded only if they are used, to save a pole's memory."""
+        """Opens UDP, and MQTT and HTTP if they are set. Their libraries load only then, to save memory."""
         inputs, loop = self._inputs, asyncio.get_running_loop()
         udp = stack.enter_context(_bound(inputs.udp.host or self._file.udp_host, self._file.udp_port))
         transport, _ = await loop.create_datagram_endpoint(lambda: self, sock=udp)
@@ -178,30 +179,33 @@ class Gateway(asyncio.DatagramProtocol):
             await asyncio.sleep(0.01)
 
     async def _do_chores(self, core: GatewayCore) -> None:
-        chance, tidied_s = random.SystemRandom().random, -STATUS_S
+        chance = random.SystemRandom().random
         await asyncio.sleep(1 + 2 * chance())
         while True:
             await asyncio.sleep(until_quiet_s(time.time(), core.timing, chance()))
             await self._take_assignment(core)
             self._follow_file(core)
             self._uplink.warm()
-            if core.clock_verified and time.monotonic() >= self._placing_s:
-                self._placing_gap_s = max(2 * self._placing_gap_s, CHORES_S)
-                self._placing_s = time.monotonic() + self._placing_gap_s
-                await self._place_withheld(core)
-            self._tell_troubles(core)
-            try:
-                if control.take_trust_clock(self._data_dir):
-                    core.release()
-                    self._uplink.wake()
-                if time.monotonic() - tidied_s >= STATUS_S:
-                    tidied_s = time.monotonic()
-                    self._write_status(core)
-                    core.spool.tidy(core.clock.origin)
-                    core.spool.save_unsaved()
-            except OSError as error:
-                core.notices.tell("disk", f"cannot write the spool: {error.strerror}")
+            await self._keep_house(core)
             await asyncio.sleep(CHORES_S * (0.5 + chance()))
+
+    async def _keep_house(self, core: GatewayCore) -> None:
+        if core.clock_verified and time.monotonic() >= self._placing_s:
+            self._placing_gap_s = max(2 * self._placing_gap_s, CHORES_S)
+            self._placing_s = time.monotonic() + self._placing_gap_s
+            await self._place_withheld(core)
+        self._tell_troubles(core)
+        try:
+            if control.take_trust_clock(self._data_dir):
+                core.release()
+                self._uplink.wake()
+            if time.monotonic() - self._tidied_s >= STATUS_S:
+                self._tidied_s = time.monotonic()
+                self._write_status(core)
+                core.spool.tidy(core.clock.origin)
+                core.spool.save_unsaved()
+        except OSError as error:
+            core.notices.tell("disk", f"cannot write the spool: {error.strerror}")
 
     async def _take_assignment(self, core: GatewayCore) -> None:
         if self._kept and self._kept.format == 1 and core.counters["refused"]:

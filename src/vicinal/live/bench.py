@@ -11,12 +11,14 @@ import msgspec
 from vicinal.core.timing import Timing
 from vicinal.live import harness
 from vicinal.live.fault import Fault
-from vicinal.live.feeder import Fed
+from vicinal.live.field import light, tape
+from vicinal.live.field.feeder import Fed
 from vicinal.live.harness import LiveCity, prepare, usable_cores
 from vicinal.live.measures.costs import CentralCost, Costs, GatewayCost
-from vicinal.live.measures.outcome import Outcome, Records, gather, gather_fed
+from vicinal.live.measures.outcome import Outcome, Records, gather, gather_fed, gather_stored
 from vicinal.live.scenario import PEAK_S
 from vicinal.site.cells import CELL_SENSORS
+from vicinal.site.site import Site
 
 LOSS = 0.02
 CONNECT_S = 2.5
@@ -52,6 +54,7 @@ class Result:
     central: CentralCost
     gateway: GatewayCost
     fed: Fed
+    stored_by_window_s: Sequence[float] = ()
 
     def flat(self) -> dict[str, Any]:
         """The form that `--json` prints."""
@@ -103,9 +106,15 @@ def run(trial: Trial, folder: Path, say: Callable[[str], None] = lambda _: None)
         stall=trial.fault == Fault.STALL,
         cell_sensors=trial.cell_sensors,
     )
+    cores = usable_cores()
+    if trial.light and trial.gateways > light.GATEWAYS_PER_CORE * max(
+        1, len(cores) - trial.nodes * trial.cores
+    ):
+        say("Recording the gateways' reports.")
+        tape.record(folder, sorted(Site.open(folder).plans[0].city.gateway_ids), len(cores))
     with LiveCity(folder) as live:
         story = live.story
-        node_cores, load_cores = share_cores(live.nodes, trial.cores, usable_cores())
+        node_cores, load_cores = share_cores(live.nodes, trial.cores, cores)
         say(f"Warming up. Measuring starts in {story.start_s - time.time():.0f} s.")
         if not trial.light:
             live.reserve_ports(live.gateways)
@@ -137,4 +146,5 @@ def run(trial: Trial, folder: Path, say: Callable[[str], None] = lambda _: None)
             costs.central(),
             gateway,
             gather_fed(live.records),
+            gather_stored(live.records, story),
         )

@@ -22,7 +22,7 @@ from vicinal.live.harness import LiveCity, prepare, usable_cores
 from vicinal.live.scenario import Scene, Story
 from vicinal.live.schedule import sleep_until
 from vicinal.live.up import GATEWAY_PROCESS_BYTES
-from vicinal.recording.times import format_time
+from vicinal.recording.tables.times import format_time
 from vicinal.site import paths
 from vicinal.site.files import write_atomic
 from vicinal.synth.stage import SUBSTATION_SHARE
@@ -139,7 +139,7 @@ class _Narrator:
             self._show_alerts(window)
 
     def _show_alerts(self, window: int) -> None:
-        """Each step of the darkest district's alerts, once."""
+        """Prints each step of the darkest district's alerts, once."""
         with contextlib.suppress(NotPublished, Unavailable):
             self._client.window(self._story.timing.start_s(window), scope="district", wait=WAIT_S)
             answer = self._client.alerts(district=self._district, rule="smoke")
@@ -190,7 +190,7 @@ class _Narrator:
         self._table(window, self._first[window])
 
     def _show_replacements(self) -> None:
-        """For the last window that closed during the outage, once the late data is in."""
+        """Prints the outage's last window again, once the late data is in."""
         window = self._story.measured[self._story.late_span[1] - 2]
         deadline_s, rows = time.time() + WAIT_S, self._first.get(window, [])
         while time.time() < deadline_s and any(

@@ -19,7 +19,7 @@ from vicinal.site.files import write_atomic
 from vicinal.site.site import Site
 
 LISTING = "pids.json"
-_HOST = "vicinal.live.gateway_process"
+_HOST = "vicinal.live.field.gateway_process"
 
 
 class Pids(msgspec.Struct, frozen=True):
@@ -71,17 +71,11 @@ class Deployment:
     def gateway_data(self, gateway: str) -> Path:
         return self.data / self.site.gateway_data_dir(gateway).relative_to(self.site.path / paths.DATA)
 
-    def start(
-        self, name: str, function: str, *arguments: Any, cores: Sequence[int] = (), source: Path | None = None
-    ) -> None:
-        """Runs "module:function" in a fresh interpreter. Its output goes to the log of that name.
-
-        `source` is a folder that holds another version of the package, to run instead of this one.
-        """
+    def start(self, name: str, function: str, *arguments: Any, cores: Sequence[int] = ()) -> None:
+        """Runs "module:function" in a fresh interpreter. Its output goes to the log of that name."""
         file = self.logs / f"{name}.json"  # a command line is too short for some
         file.write_bytes(msgspec.json.encode(arguments))
-        first = f"import sys; sys.path.insert(0, {str(source)!r}); " if source else ""
-        call = ("-c", f"{first}from vicinal.live.call import main; main()", function, str(file))
+        call = ("-c", "from vicinal.live.call import main; main()", function, str(file))
         self._start([Job(name, "vicinal.live.supervisor:run_python", call, str(self.log(name)), cores)])
 
     def log(self, name: str) -> Path:
@@ -96,7 +90,7 @@ class Deployment:
         self._start([Job(node, "vicinal.live.supervisor:run_python", arguments, str(self.log(node)), cores)])
 
     def restart_node(self, node: str) -> None:
-        """As it was last started. It is killed first if it is running."""
+        """Starts a node as it was last started, killing it first if it is running."""
         self.kill_node(node)
         self._start([self._jobs[node]])
 
@@ -110,14 +104,14 @@ class Deployment:
         self.supervisor.signal([node], signal.SIGCONT)
 
     def start_gateways(self, groups: Iterable[Sequence[str]], cores: Sequence[int] = ()) -> None:
-        """Each group gets one process. A gateway that is alone in its group runs as it does in the field."""
+        """Starts a process for each group. A gateway that is alone in one runs as it does in the field."""
         site, log, jobs = str(self.site.path), str(self.log("gateways")), []
         for group in groups:
             folders = {gateway: str(self.gateway_data(gateway)) for gateway in group}
             if len(group) == 1:
                 arguments = (site, group[0], folders[group[0]])
                 job = Job(
-                    f"gateway {group[0]}", f"{_HOST}:run_one", arguments, log, cores, f"{_HOST}:rehearse"
+                    f"gateway {group[0]}", f"{_HOST}:run_one", arguments, log, cores, f"{_HOST}:preload"
                 )
             else:
                 job = Job(f"gateways from {group[0]}", f"{_HOST}:run_many", (site, folders), log, cores)
@@ -135,7 +129,7 @@ class Deployment:
         self._start([self._jobs[host] for host in hosts])
 
     def hold_uplinks(self, gateways: Iterable[str]) -> None:
-        """They go on spooling, and send nothing."""
+        """Keeps gateways from sending. They go on spooling."""
         for gateway in gateways:
             control.hold(self.gateway_data(gateway))
 

@@ -19,18 +19,20 @@ from typing import Any
 import msgspec
 
 from vicinal.core.errors import InputError, Unavailable
+from vicinal.core.process import raise_file_limit
 from vicinal.core.timing import Timing
-from vicinal.live import light, sensor_feed, warm
+from vicinal.live import warm
 from vicinal.live.deployment import Deployment, in_groups
+from vicinal.live.field import light, sensor_feed, tape
 from vicinal.live.readers import load_generator
 from vicinal.live.scenario import STALL_S, Story, substation
 from vicinal.live.schedule import Agenda, sleep_until
-from vicinal.live.supervisor import raise_file_limit
 from vicinal.site.cells import CELL_SENSORS
 from vicinal.site.gateway_file import GatewayFile
-from vicinal.site.port_allocation import loopback_addresses
+from vicinal.site.provisioning.create import create_site
+from vicinal.site.provisioning.port_allocation import loopback_addresses
 from vicinal.site.settings import write_settings
-from vicinal.site.site import Site, create_site
+from vicinal.site.site import Site
 from vicinal.synth.city import make_city
 from vicinal.synth.stage import SUBSTATION_SHARE
 
@@ -173,7 +175,12 @@ class LiveCity(Deployment):
         for number, group in enumerate(in_groups(gateways, sensor_feed.GATEWAYS_MAX)):
             data = {gateway: str(self.gateway_data(gateway)) for gateway in group}
             self._call(
-                f"radio{number}", "sensor_feed:feed", str(self.records), data, f"radio{number}", cores=cores
+                f"radio{number}",
+                "field.sensor_feed:feed",
+                str(self.records),
+                data,
+                f"radio{number}",
+                cores=cores,
             )
             self._tasks.append(f"radio{number}")
         self._reserved.close()
@@ -186,15 +193,14 @@ class LiveCity(Deployment):
             self.agenda.add(first_s + 0.7 * story.timing.window_s, self.kill_gateways, dark)
             self.agenda.add(end_s - GATEWAY_START_S, self.restart_gateways, dark)
 
-    def start_light(
-        self, gateways: Sequence[str], cores: Sequence[int] = (), source: Path | None = None
-    ) -> None:
+    def start_light(self, gateways: Sequence[str], cores: Sequence[int] = ()) -> None:
         """Starts these gateways in a few processes, which play their part in the outage by themselves."""
         count = light.processes_for(len(gateways), len(cores or usable_cores()))
         for number in range(count):
-            name, group = f"light{number}", gateways[number::count]
+            name = f"light{number}"
+            group = [gateway for reel in tape.reels(gateways)[number::count] for gateway in reel]
             data = {gateway: str(self.gateway_data(gateway)) for gateway in group}
-            self._call(name, "light:run", str(self.records), data, name, cores=cores, source=source)
+            self._call(name, "field.light:run", str(self.records), data, name, cores=cores)
             self._hosts.update(dict.fromkeys(group, name))
 
     def start_clients(self, reads: float = 0, cores: Sequence[int] = ()) -> None:
@@ -233,7 +239,11 @@ class LiveCity(Deployment):
 
     def score(self) -> None:
         """Checks every answer that the clients got, and writes each cell's findings to `records`."""
-        for cells in in_groups([cell.id for cell in self.cells], len(usable_cores())):
+        crowds = list(self.records.glob("crowd*/"))
+        for crowd in crowds:
+            self.start(f"tabulate-{crowd.name}", "vicinal.live.measures.judge:tabulate", str(crowd))
+        self.join([f"tabulate-{crowd.name}" for crowd in crowds])
+        for cells in in_groups([cell.id for cell in self.cells], 2 * len(usable_cores())):
             for cell in cells:
                 self._call(f"score-{cell}", "measures.judge:score_cell", str(self.records), cell)
             self.join([f"score-{cell}" for cell in cells])

@@ -63,7 +63,7 @@ class Story(msgspec.Struct, frozen=True):
     """Wildfire smoke builds over the city, and fades."""
 
     def starting(self, start_s: float) -> "Story":
-        """From the first window boundary that is not before `start_s`."""
+        """This story, from the first window boundary that is not before `start_s`."""
         return msgspec.structs.replace(self, start_s=-self.timing.start_s(self.timing.window_at(-start_s)))
 
     def at_s(self, windows: int) -> int:
@@ -81,6 +81,11 @@ class Story(msgspec.Struct, frozen=True):
     def measured(self) -> range:
         first = self.timing.window_at(self.start_s)
         return range(first, first + self.windows)
+
+    @property
+    def played(self) -> range:
+        """The live windows, counted from the start. One more follows the measured ones."""
+        return range(-self.lead_in, self.windows + 1)
 
     @property
     def stall_span_s(self) -> tuple[float, float] | None:

@@ -1,5 +1,6 @@
 """Things to do at given wall-clock times."""
 
+import asyncio
 import heapq
 import itertools
 import time
@@ -11,6 +12,12 @@ from typing import Any
 def sleep_until(time_s: float) -> None:
     while (left_s := time_s - time.time()) > 0:
         time.sleep(min(left_s, 1.0))
+
+
+async def wait_until(time_s: float) -> None:
+    """Does not yield to the event loop if the time has come."""
+    while (left_s := time_s - time.time()) > 0:
+        await asyncio.sleep(max(left_s, 0.001))
 
 
 class Agenda:

@@ -9,7 +9,6 @@ import ctypes
 import gc
 import os
 import pkgutil
-import resource
 import select
 import signal
 import subprocess
@@ -25,6 +24,7 @@ import msgspec
 from setproctitle import setproctitle
 
 from vicinal.core.errors import Unavailable, VicinalError
+from vicinal.core.process import raise_file_limit
 
 STOP_GRACE_S = 3.0
 PR_SET_PDEATHSIG = 1
@@ -42,7 +42,7 @@ class Job(msgspec.Struct, frozen=True):
     """The file that its output is appended to."""
     cores: Sequence[int] = ()
     """Those that it and its children may run on. Empty means any."""
-    rehearsal: str = ""
+    preload: str = ""
     """A function that the supervisor calls once, with the same arguments, to set up what jobs share."""
 
 
@@ -78,7 +78,7 @@ class Supervisor:
         self._ask(_Request(jobs=jobs))
 
     def signal(self, names: Sequence[str], number: int) -> None:
-        """After SIGKILL, returns once the jobs are gone."""
+        """Sends a signal to jobs. After SIGKILL, it returns once they are gone."""
         self._ask(_Request(names=names, signal=number))
 
     def census(self) -> Census:
@@ -106,14 +106,14 @@ class _Children:
     def __init__(self) -> None:
         self.pids: dict[str, int] = {}
         self.exits: dict[str, int] = {}
-        self._rehearsed = False
+        self._preloaded = False
 
     def start(self, jobs: Sequence[Job]) -> None:
         functions = {name: pkgutil.resolve_name(name) for name in {job.function for job in jobs}}
-        if not self._rehearsed and (job := next((job for job in jobs if job.rehearsal), None)):
-            self._rehearsed = True
+        if not self._preloaded and (job := next((job for job in jobs if job.preload), None)):
+            self._preloaded = True
             with contextlib.suppress(VicinalError, OSError):  # the job itself will say what is wrong
-                pkgutil.resolve_name(job.rehearsal)(*job.arguments)
+                pkgutil.resolve_name(job.preload)(*job.arguments)
             gc.collect()
             self._ballast = _ballast()
         # Frozen objects are never visited by the collector, so their pages stay shared after the fork.
@@ -214,14 +214,6 @@ def _serve(requests: BinaryIO, children: _Children) -> None:
             children.signal(request.names, request.signal)
             with open(sys.stdout.fileno(), "wb", closefd=False) as answers:
                 answers.write(msgspec.json.encode(Census(children.pids, children.exits)) + b"\n")
-
-
-def raise_file_limit() -> int:
-    """How many files this process and its children may now open."""
-    _, files_max = resource.getrlimit(resource.RLIMIT_NOFILE)
-    with contextlib.suppress(ValueError, OSError):
-        resource.setrlimit(resource.RLIMIT_NOFILE, (files_max, files_max))
-    return resource.getrlimit(resource.RLIMIT_NOFILE)[0]
 
 
 def main() -> None:

@@ -28,14 +28,16 @@ class _Past:
         self._city, self._own = layout.city, set(site.cell(cell_id).gateways)
         self._scene = Scene(story, layout.city, 0, 0)
         rosters = map(layout.city.roster, range(len(layout.city.gateway_ids)))
-        self._closers = [Aggregator(roster, layout.timing, layout.kinds) for roster in rosters]
+        self._aggregators = [Aggregator(roster, layout.timing, layout.kinds) for roster in rosters]
 
     def publish(self, window: int) -> Value:
         city, truth = self._city, self._scene.truth(window)
         reports: list[bytes] = []
         halo: list[bytes] = []
-        for gateway, closer, members in zip(city.gateway_ids, self._closers, city.members, strict=True):
-            if report := closer.close(window, truth[members]):
+        for gateway, aggregator, members in zip(
+            city.gateway_ids, self._aggregators, city.members, strict=True
+        ):
+            if report := aggregator.close(window, truth[members]):
                 (reports if gateway in self._own else halo).append(report)
         summary, detail = self.publisher.build(window, None, reports, halo)
         self.publisher.absorb(window, summary, detail, halo)
@@ -44,7 +46,7 @@ class _Past:
 
 
 def time_needed_s(site: Site, story: Story, cores: int) -> float:
-    """To warm every cell on this machine, judged by a trial of the largest."""
+    """How long warming every cell on this machine will take, judged by a trial of the largest."""
     if not story.history:
         return 0.0
     cells = site.plans[0].cells

@@ -16,7 +16,7 @@ from vicinal.node.messages.worker import Fit
 from vicinal.node.rpc.peers import AskInheritance, AskModel, CellRequest, Forward, Inheritance, Mesh, Model
 from vicinal.node.upkeep import keep_history
 from vicinal.node.workers.handover import IDLE_WINDOWS, Ask, InheritingBuilder
-from vicinal.node.workers.pool import Pool, Urgency
+from vicinal.node.workers.pool import Pool
 from vicinal.node.workers.supervisor import WorkerBuilder
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.durable_state import DurableState
@@ -39,7 +39,7 @@ WAKE_S = 1.0
 _PROCESS = secrets.token_hex(8)
 
 
-def seat_of(site: Site, cell: str, node: str) -> ReplicaConfig:
+def replica_config(site: Site, cell: str, node: str) -> ReplicaConfig:
     settings, timing = site.shared, site.settings.timing
     day = DAY_S / timing.window_s
     retention = None if settings.retention_days is None else int(settings.retention_days * day)
@@ -61,7 +61,7 @@ class HeldCell:
     def __init__(
         self,
         site: Site,
-        seat: ReplicaConfig,
+        config: ReplicaConfig,
         data_dir: Path,
         mesh: Mesh,
         pool: Pool,
@@ -70,14 +70,14 @@ class HeldCell:
         ask: Ask,
         booted_s: float,
     ) -> None:
-        self.seat = seat
+        self.config = config
         self.resting = False
         """It has ended, and only answers its peers."""
         self._site = site
         self._ask = ask
         self._booted_s: float | None = booted_s
         self._wanted = Signal()
-        self._reseated = asyncio.Event()
+        self._reconfigured = asyncio.Event()
         self._wanted_s = self._woken_s = float("-inf")
         self._data_dir = data_dir
         self._mesh = mesh
@@ -93,9 +93,9 @@ class HeldCell:
         return self._booted()[1]
 
     @property
-    def ledgers(self) -> list[DurableState]:
-        """Its own, unless it is starting."""
-        return [self._boot[1].ledger] if self._boot else []
+    def states(self) -> list[DurableState]:
+        """The replica's state in a list, which is empty while it is starting."""
+        return [self._boot[1].state] if self._boot else []
 
     def outage(self) -> tuple[float, float] | None:
         return self._boot[1].outage() if self._boot else None
@@ -109,28 +109,28 @@ class HeldCell:
 
     async def confirm(self, claims: list[Claim]) -> list[bool]:
         replica = self.awake()
-        while self.seat.peers and not replica.peers.heard() and monotonic_s() - self._woken_s < WAKE_S:
+        while self.config.peers and not replica.peers.heard() and monotonic_s() - self._woken_s < WAKE_S:
             await asyncio.sleep(0.005)
         return await replica.confirm(claims)
 
-    def take_up(self, seat: ReplicaConfig) -> None:
-        """After a change of configuration. With other replicas it boots again, as a restart would."""
-        if seat.replicas == self.seat.replicas:
-            self.seat.end_window, self.seat.lateness_windows = seat.end_window, seat.lateness_windows
-            self.seat.retention_windows = seat.retention_windows
+    def take_up(self, config: ReplicaConfig) -> None:
+        """Applies a new configuration. If the replicas differ, it boots again, as a restart would."""
+        if config.replicas == self.config.replicas:
+            self.config.end_window, self.config.lateness_windows = config.end_window, config.lateness_windows
+            self.config.retention_windows = config.retention_windows
         else:
-            self.seat, self._boot = seat, None
-            self._reseated.set()
+            self.config, self._boot = config, None
+            self._reconfigured.set()
 
     async def run(self) -> None:
-        """Until its seat is handed over."""
-        while self.seat.node in self.seat.replicas:
-            self._reseated.clear()
+        """Runs the replica, starting it again after damage, until the cell moves to another node."""
+        while self.config.node in self.config.replicas:
+            self._reconfigured.clear()
             try:
-                await together(self._run_once(), self._reseated.wait())
+                await together(self._run_once(), self._reconfigured.wait())
             except (Damaged, Unavailable) as error:
                 if str(error) != self._trouble:
-                    log.error("cell %s starts again, and will catch up: %s", self.seat.cell, error)
+                    log.error("cell %s starts again, and will catch up: %s", self.config.cell, error)
                 self._trouble = str(error)
             await asyncio.sleep(REBOOT_S)
 
@@ -143,9 +143,9 @@ class HeldCell:
             case AskModel():
                 return Model(await builder.worker.snapshot())
             case Fit():
-                await builder.worker.do(request, Urgency.UPKEEP)
+                await builder.worker.adopt(request)
             case AskInheritance():
-                return await self._legacy(request)
+                return await self._inheritance(request)
             case _:
                 reply = await replica.handle(request)
                 differs = isinstance(reply, Checked) and not all(reply.holds)
@@ -160,34 +160,34 @@ class HeldCell:
         replica.hear_halo(window, reports)
 
     async def verify(self, window: int) -> None:
-        """If the window is damaged, it is set aside and fetched again."""
+        """Checks a window on disk. If it is damaged, it is set aside and fetched again."""
         store, replica, _ = self._booted()
-        await replica.ledger.read(store.scrub(window, window + 1))
+        await replica.state.read(store.scrub(window, window + 1))
 
     def stands_aside(self) -> bool:
         return self._boot is not None and not self._ended() and self._boot[1].stands_aside()
 
     def calm_s(self) -> float:
         """How long until a close, or a crowd of gateways, needs the cores."""
-        if self.seat.intake.crowded():
+        if self.config.intake.crowded():
             return 0.0
-        return self._boot[1].turns.calm_s() if self._boot and not self.resting else math.inf
+        return self._boot[1].scheduler.calm_s() if self._boot and not self.resting else math.inf
 
     def status(self) -> CellStatus:
         if self._boot is None:
-            return CellStatus(self.seat.cell, False, False, 0, 0, None, None, 0.0, 0, {})
+            return CellStatus(self.config.cell, False, False, 0, 0, None, None, 0.0, 0, {})
         _, replica, builder = self._boot
-        newest = replica.ledger.newest_window
+        newest = replica.state.newest_window
         return CellStatus(
-            cell=self.seat.cell,
+            cell=self.config.cell,
             majority=replica.majority(),
-            caught_up=replica.trust.caught_up,
+            caught_up=replica.voting.caught_up,
             catch_up_done=replica.repair.fetched,
             catch_up_total=replica.repair.to_fetch,
             newest_window=newest if newest >= 0 else None,
             delay_s=self._delay[1],
-            grace_s=replica.turns.arrivals.grace_s,
-            pending_reports=replica.ledger.waiting_reports,
+            grace_s=replica.gatherer.arrivals.grace_s,
+            pending_reports=replica.state.waiting_reports,
             estimator=builder.worker.health,
         )
 
@@ -198,22 +198,22 @@ class HeldCell:
         found = [self._trouble]
         if self._boot is not None:
             store, replica, builder = self._boot
-            trouble = "" if replica.trust.caught_up else self._trouble
+            trouble = "" if replica.voting.caught_up else self._trouble
             found = [*replica.problems(), builder.worker.problem(), *store.problems, trouble]
-        return [f"cell {self.seat.cell}: {problem}" for problem in dict.fromkeys(found) if problem]
+        return [f"cell {self.config.cell}: {problem}" for problem in dict.fromkeys(found) if problem]
 
     def _booted(self) -> tuple[SqliteStore, Replica, InheritingBuilder]:
         if self._boot is None:
-            raise Unavailable(f"{self.seat.node} is starting cell {self.seat.cell}")
+            raise Unavailable(f"{self.config.node} is starting cell {self.config.cell}")
         return self._boot
 
     async def _run_once(self) -> None:
-        store = await SqliteStore.open(self._data_dir, self.seat.cell)
+        store = await SqliteStore.open(self._data_dir, self.config.cell)
         try:
             worker = WorkerBuilder(self._pool, self._mesh, self._committed)
             builder = InheritingBuilder(worker, self._site, self._ask, self._ended)
             booted_s, self._booted_s = self._booted_s, None
-            replica = Replica(self.seat, store, self._mesh, builder, self._clock, SystemRandom(), booted_s)
+            replica = Replica(self.config, store, self._mesh, builder, self._clock, SystemRandom(), booted_s)
             await replica.load()
             self._boot = (store, replica, builder)
             await together(
@@ -231,38 +231,39 @@ class HeldCell:
             await self._wanted.wait(REST_S)
 
     async def _until_idle(self, replica: Replica) -> None:
-        idle_s = IDLE_WINDOWS * max(self.seat.timing.window_s, 2)
+        idle_s = IDLE_WINDOWS * max(self.config.timing.window_s, 2)
         while not (self._ended() and monotonic_s() - self._wanted_s > idle_s and replica.settled()):
-            await asyncio.sleep(until_tick_s(1.0))
+            await asyncio.sleep(until_tick_s(idle_s / IDLE_WINDOWS))
 
     def _ended(self) -> bool:
         now_s = self._clock.now_s(monotonic_s()) or self._clock.wall_s()
-        return self.seat.timing.window_at(now_s) > self.seat.end_window + IDLE_WINDOWS
+        return self.config.timing.window_at(now_s) > self.config.end_window + IDLE_WINDOWS
 
-    async def _legacy(self, asked: AskInheritance) -> Inheritance:
+    async def _inheritance(self, asked: AskInheritance) -> Inheritance:
         store, replica, builder = self._booted()
-        newest, snapshot = replica.ledger.newest_window, None
+        newest, snapshot = replica.state.newest_window, None
         first = newest if 0 <= newest < asked.first < asked.end - 1 else asked.first
 
         def summaries() -> list[bytes]:
             """With none in the range, the last before it, which has the open alerts."""
-            with closing(Archive(self._data_dir, self.seat.cell)) as archive:
+            with closing(Archive(self._data_dir, self.config.cell)) as archive:
                 return [summary for _, _, summary in archive.summaries(first, asked.end)]
 
         if not asked.model:
             try:
-                return Inheritance(await asyncio.to_thread(summaries), None, newest, replica.trust.caught_up)
+                return Inheritance(await asyncio.to_thread(summaries), None, newest, replica.voting.caught_up)
             except Damaged as damage:
-                await replica.ledger.read(store.scrub(first, asked.end))
+                await replica.state.read(store.scrub(first, asked.end))
                 raise Unavailable(str(damage)) from damage
         try:
             snapshot = await builder.worker.last_snapshot()
         except Unavailable:
-            snapshot = await asyncio.to_thread(checkpoint.load, self._data_dir, self.seat.cell)
-        return Inheritance([], snapshot, newest, replica.trust.caught_up)
+            snapshot = await asyncio.to_thread(checkpoint.load, self._data_dir, self.config.cell)
+        return Inheritance([], snapshot, newest, replica.voting.caught_up)
 
     def _committed(self, value: Value) -> None:
         now_s = self._clock.now_s(monotonic_s())
-        if value.window > self._delay[0] and now_s is not None:
-            self._delay = (value.window, now_s - self.seat.timing.close_s(value.window))
-        self._on_commit(self.seat.cell, value)
+        fetched = not self._boot or value.window < self._boot[1].voting.first  # Its age is not a delay.
+        if value.window > self._delay[0] and now_s is not None and not fetched:
+            self._delay = (value.window, now_s - self.config.timing.close_s(value.window))
+        self._on_commit(self.config.cell, value)

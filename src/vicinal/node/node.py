@@ -5,7 +5,6 @@ import gc
 import logging
 import math
 import os
-import resource
 import signal
 import sys
 import time
@@ -18,9 +17,9 @@ import uvloop
 
 from vicinal.aio import Background, monotonic_s, together
 from vicinal.core.errors import Unavailable
-from vicinal.core.logs import start_logging
+from vicinal.core.process import raise_file_limit, start_logging
 from vicinal.node.alerting.notifier import Notifier
-from vicinal.node.cell import HeldCell, seat_of
+from vicinal.node.cell import HeldCell, replica_config
 from vicinal.node.cluster.config_repair import ConfigRepair
 from vicinal.node.cluster.config_state import ConfigState
 from vicinal.node.ingest.forwarder import Forwarder
@@ -44,7 +43,7 @@ from vicinal.site.auth.tokens import Access
 from vicinal.site.plan import Configuration
 from vicinal.site.site import Site
 from vicinal.storage import datadir
-from vicinal.storage.labelling import label_files
+from vicinal.storage.maintenance.labelling import label_files
 
 log = logging.getLogger(__name__)
 GC_THRESHOLDS = 50_000, 20, 100
@@ -60,7 +59,7 @@ class Node:
         self._data_dir = data_dir
         self._background = background = Background()
         self._timekeeper = Timekeeper(
-            site, name, data_dir, lambda: [ledger for cell in self._cells.values() for ledger in cell.ledgers]
+            site, name, data_dir, lambda: [state for cell in self._cells.values() for state in cell.states]
         )
         self._clock = self._timekeeper.clock
         access = Access(site.path, data_dir)
@@ -74,36 +73,47 @@ class Node:
         )
         self._routes = Routes(site, background)
         self._mender = ConfigRepair(site, name, data_dir, mesh, background)
-        self._registry = registry = ConfigState(
+        self._config_state = config_state = ConfigState(
             site, name, data_dir, access, mesh, self._clock, background, self._cells, self._take_up
         )
-        mesh.edit_in_use = lambda: registry.edit_in_use
+        mesh.edit_in_use = lambda: config_state.edit_in_use
         self._forwarder = Forwarder(site, name, self._cells, mesh, background)
         orders = GatewayOrders(data_dir, lambda: (cell.outage() for cell in self._cells.values()))
-        self._ingest = Ingest(site, access, self._clock, self._forwarder, self._routes, registry, orders)
-        self._link = Link(access, self._ingest, registry, self._from_peer)
+        self._ingest = Ingest(
+            site,
+            access,
+            self._clock,
+            self._forwarder,
+            self._routes,
+            config_state,
+            orders,
+            lambda: self._server.crowded(),
+        )
+        self._link = Link(access, self._ingest, config_state, self._from_peer, self._from_peer_at_once)
         self._reads = ReadProcess(
             [str(site.path), name, str(data_dir)],
             self._cells,
             background,
             self._status,
             self._ingest.submit,
-            registry.check_read,
+            config_state.check_read,
+            config_state.is_steady,
         )
+        config_state.on_vote = self._reads.withdraw
         self._notifier = Notifier(
             site,
             name,
             data_dir,
             now_s=lambda: self._clock.now_s(monotonic_s()) or time.time(),
             newest=lambda: {
-                key: each.newest_window for key, cell in self._cells.items() for each in cell.ledgers
+                key: each.newest_window for key, cell in self._cells.items() for each in cell.states
             },
             call=lambda peer, request, timeout_s: mesh.call(peer, SITE, request, timeout_s),
         )
         self._failed: asyncio.Queue[asyncio.Task[None]] = asyncio.Queue()
 
     async def run(self) -> None:
-        """Until cancelled."""
+        """Serves until it is cancelled."""
         self._server = self._link.listen(self._site, self._name, self._site.node(self._name).listen_host)
         try:
             self._hold_cells()
@@ -111,7 +121,7 @@ class Node:
             await together(
                 self._reads.run(),
                 self._notifier.run(),
-                self._registry.run(),
+                self._config_state.run(),
                 self._mender.run(),
                 self._timekeeper.run(),
                 self._until_a_cell_fails(),
@@ -123,31 +133,34 @@ class Node:
 
     def _take_up(self, configuration: Configuration) -> None:
         for name, cell in list(self._cells.items()):
-            cell.take_up(self._seat(name))
-            if self._name not in cell.seat.replicas:
+            cell.take_up(self._config(name))
+            if self._name not in cell.config.replicas:
                 del self._cells[name]
         self._routes.prepare(configuration)
         self._hold_cells()
+        self._reads.configured()
 
-    def _seat(self, cell: str) -> ReplicaConfig:
-        seat = seat_of(self._site, cell, self._name)
-        seat.admit = self._registry.admit
-        seat.intake = CellIntake(self._site, seat, self._server, self._forwarder, self._mesh)
-        return seat
+    def _config(self, cell: str) -> ReplicaConfig:
+        config = replica_config(self._site, cell, self._name)
+        config.admit = self._config_state.admit
+        config.intake = CellIntake(
+            self._site, config, self._server, self._ingest, self._forwarder, self._mesh
+        )
+        return config
 
     def _hold_cells(self) -> None:
-        site, registry = self._site, self._registry
+        site, config_state = self._site, self._config_state
         for name in [cell.id for cell in site.cells_of(self._name) if cell.id not in self._cells]:
             self._cells[name] = cell = HeldCell(
                 site,
-                self._seat(name),
+                self._config(name),
                 self._data_dir,
                 self._mesh,
                 self._pool,
                 self._clock,
                 self._committed,
                 self._ask,
-                registry.booted_s,
+                config_state.booted_s,
             )
             self._background.spawn(cell.run()).add_done_callback(self._failed.put_nowait)
 
@@ -165,28 +178,40 @@ class Node:
             return await self._cell(cell).handle(request)
         return await self._mesh.call(node, cell, request, timeout_s)
 
+    def _from_peer_at_once(self, routed: ToCell) -> object:
+        """Reads ask many times a second, nearly always on level terms."""
+        if (
+            type(routed.request) is reader.Holds
+            and routed.uses <= self._config_state.edit_in_use <= routed.holds
+        ):
+            self._config_state.hear_peer(routed.plan)
+            return self._reads.holds(routed.request.claims, routed.plan)
+        return None
+
     async def _from_peer(self, routed: ToCell) -> object:
-        registry = self._registry
-        registry.hear_peer(routed.plan)
+        config_state = self._config_state
+        config_state.hear_peer(routed.plan)
         if isinstance(routed.request, Halo):
             self._forwarder.hear_halo(routed.request.share)
             return Done()
         if isinstance(routed.request, AlertRequest):
             return self._notifier.answer(routed.request)
         if routed.cell == SITE and not isinstance(routed.request, reader.PeerRequest):
-            return await registry.handle(cast(SiteRequest, routed.request))
-        return await registry.on_level_terms(routed.holds, routed.uses, partial(self._about_a_cell, routed))
+            return await config_state.handle(cast(SiteRequest, routed.request))
+        return await config_state.on_level_terms(
+            routed.holds, routed.uses, partial(self._about_a_cell, routed)
+        )
 
     async def _about_a_cell(self, routed: ToCell) -> object:
         request = routed.request
         if isinstance(request, reader.PeerRequest):
             return await self._reads.answer_peer(request, routed.plan)
         if isinstance(request, Check):
-            self._registry.check_read(routed.plan)
+            self._config_state.check_read(routed.plan)
         return await self._cell(routed.cell).handle(cast(CellRequest, request))
 
     def _committed(self, cell: str, value: Value) -> None:
-        self._registry.note_window(value.window)
+        self._config_state.note_window(value.window)
         self._reads.committed(cell, value)
         self._notifier.committed(value)
 
@@ -194,10 +219,10 @@ class Node:
         wall_s, agreed_s = time.time(), self._clock.now_s(monotonic_s())
         now_s = agreed_s or wall_s
         problems = [problem for cell in self._cells.values() for problem in cell.problems()]
-        problems += [*self._registry.problems(), *self._mender.problems.values()]
+        problems += [*self._config_state.problems(), *self._mender.problems.values()]
         awake = [cell for cell in self._cells.values() if not cell.resting]
         problems += [*self._timekeeper.problems(), *self._server.problems(), *self._notifier.problems()]
-        peers = {peer: False for cell in awake for peer in cell.seat.peers}
+        peers = {peer: False for cell in awake for peer in cell.config.peers}
         for cell in awake:
             with suppress(Unavailable):
                 peers |= dict.fromkeys(cell.replica.peers.heard(), True)
@@ -210,7 +235,7 @@ class Node:
             gateways=self._ingest.gateway_statuses(),
             problems=problems,
             loaded_cells=self._pool.loaded_cells(),
-            warnings=[*self._registry.warnings, *(each for cell in awake for each in cell.warnings())],
+            warnings=[*self._config_state.warnings, *(each for cell in awake for each in cell.warnings())],
             counters={**self._ingest.counters, **self._server.counters},
             clock_agreed=agreed_s is not None,
             receivers=self._notifier.receivers(),
@@ -224,9 +249,7 @@ def run(site_path: Path, name: str, data_dir: Path | None = None) -> None:
     site.node(name)
     start_logging(name)
     sys.setswitchinterval(SWITCH_INTERVAL_S)
-    files_max = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    with suppress(ValueError):
-        resource.setrlimit(resource.RLIMIT_NOFILE, (files_max, files_max))
+    raise_file_limit()
 
     async def serve() -> None:
         stop = asyncio.Event()

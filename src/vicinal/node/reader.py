@@ -1,9 +1,11 @@
 """The process that serves reads, at a lower priority than the one that publishes."""
 
 import asyncio
+import itertools
 import logging
 import os
 import socket
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -13,7 +15,7 @@ import msgspec
 from vicinal.aio import Background, together
 from vicinal.api.http.server import serve
 from vicinal.core.errors import Unavailable
-from vicinal.core.logs import start_logging
+from vicinal.core.process import start_logging
 from vicinal.node.messages import reader
 from vicinal.node.rpc.peers import SITE, Mesh
 from vicinal.replication.messages import Done
@@ -28,42 +30,85 @@ from vicinal.web import page
 log = logging.getLogger(__name__)
 NICENESS = 9
 CONFIRM_S = 3.0
+CHECK_S = 0.3
+LASTING_S = 2.0
+"""A node that has lost its newest plan may only hear a rumour of it, which withdraws nothing."""
 SUBMIT_S = 10.0
 HINTS_MAX = 4096
-PLAN_POLL_S = 0.25
+PLAN_POLL_S = 5.0
+"""The node says when it has a new configuration, but not when it has mended the file of one."""
 CELLS_START_S = 2.0
 """Reads try the newest plan first, so its cells get this long to start on every node."""
+
+
+class LastingAnswers:
+    """The claims that this node's replicas hold, so that a round need not wake their process to ask again.
+
+    This is no lease. A replica writes to the pipe before it changes, and so before it can vouch for anything
+    newer. The pipe is read in each round, after the reads that it serves have arrived.
+    """
+
+    def __init__(self, withdrawals: int) -> None:
+        self._withdrawals = withdrawals
+        self._claims: set[Claim] = set()
+        self._since_s = time.monotonic()
+
+    def standing(self) -> set[Claim]:
+        """Add the answers to questions that are put after this call. A withdrawal orphans the set."""
+        try:
+            os.read(self._withdrawals, 1 << 16)
+        except BlockingIOError:
+            if time.monotonic() < self._since_s + LASTING_S:
+                return self._claims
+        self._claims, self._since_s = set(), time.monotonic()
+        return self._claims
 
 
 class ParentUpstream:
     """The `Upstream` of a real node. It has connections of its own to the link ports of the other nodes."""
 
-    def __init__(self, site: Site, node: str, data_dir: Path) -> None:
+    def __init__(self, site: Site, node: str, data_dir: Path, withdrawals: int) -> None:
+        self._own = LastingAnswers(withdrawals)
         self._site = site
         self._node = node
-        self.channel = RpcConnection(
+        self.connection = RpcConnection(
             f"node {node}", msgspec.msgpack.Decoder(reader.ToReader), self._from_parent
         )
-        access, background = Access(site.path, data_dir), Background()
-        self._quick, self._bulk = (Mesh(site, node, access, background) for _ in range(2))
+        access, self._background = Access(site.path, data_dir), Background()
+        self._quick, self._bulk = (Mesh(site, node, access, self._background) for _ in range(2))
         self._listeners: list[asyncio.Queue[tuple[str, int, int]]] = []
+        self.configured = asyncio.Event()
         self._handler: Callable[[str, bytes], Awaitable[bytes]] | None = None
 
     async def confirm(self, claims: Sequence[Claim]) -> list[bool]:
         ask = reader.Confirm(list(claims), len(self._site.plans))
-        confirmed: reader.Confirmed = await self.channel.call(ask, CONFIRM_S)
+        confirmed: reader.Confirmed = await self.connection.call(ask, CONFIRM_S)
         return confirmed.holds
 
-    async def check(self, node: str, claims: list[Claim], timeout_s: float) -> list[bool]:
-        confirmed: reader.Confirmed = await (
-            self.channel.call(reader.Confirm(claims, len(self._site.plans), alone=True), timeout_s)
-            if node == self._node
-            else self._quick.call(node, SITE, reader.Holds(claims), timeout_s)
-        )
-        return confirmed.holds
+    def check(self, node: str, claims: list[Claim], then: Callable[[list[bool]], None]) -> None:
+        if node == self._node and (standing := self._own.standing()).issuperset(claims):
+            return then([True] * len(claims))
+
+        def pass_on(call: "asyncio.Future[object]") -> None:
+            told = None if call.cancelled() or call.exception() else call.result()
+            if isinstance(told, reader.Confirmed) and told.lasting and node == self._node:
+                standing.update(itertools.compress(claims, told.holds))
+            then(told.holds if isinstance(told, reader.Confirmed) else [])
+
+        try:
+            if node == self._node:
+                call = self.connection.ask_now(reader.Confirm(claims, len(self._site.plans), alone=True))
+            else:
+                call = self._quick.ask_now(node, reader.Holds(claims)) or self._background.spawn(
+                    self._quick.call(node, SITE, reader.Holds(claims), CHECK_S)
+                )
+        except Unavailable:
+            asyncio.get_running_loop().call_soon(then, list[bool]())
+        else:
+            call.add_done_callback(pass_on)
 
     async def trusted_from(self) -> dict[str, list[int]]:
-        told: reader.Trust = await self.channel.call(reader.AskTrust(), CONFIRM_S)
+        told: reader.Trust = await self.connection.call(reader.AskTrust(), CONFIRM_S)
         return told.trusted_from
 
     async def ask(self, node: str, cell: str, request: bytes, timeout_s: float, bulk: bool) -> bytes:
@@ -84,21 +129,26 @@ class ParentUpstream:
             self._listeners.remove(queue)
 
     async def status(self) -> NodeStatus:
-        told: reader.Status = await self.channel.call(reader.AskStatus(), CONFIRM_S)
+        told: reader.Status = await self.connection.call(reader.AskStatus(), CONFIRM_S)
         return told.status
 
     async def submit(self, authorization: str, body: bytes) -> tuple[int, bytes]:
-        submitted: reader.Submitted = await self.channel.call(reader.Submit(authorization, body), SUBMIT_S)
+        submitted: reader.Submitted = await self.connection.call(reader.Submit(authorization, body), SUBMIT_S)
         return submitted.status, submitted.body
 
     async def damaged(self, cell: str, window: int) -> None:
-        await self.channel.call(reader.Verify(cell, window), SUBMIT_S)
+        await self.connection.call(reader.Verify(cell, window), SUBMIT_S)
 
-    async def _from_parent(self, message: reader.Committed | reader.Relay) -> Done | reader.Relayed:
+    async def _from_parent(
+        self, message: reader.Committed | reader.Configured | reader.Relay
+    ) -> Done | reader.Relayed:
         if isinstance(message, reader.Relay):
             if self._handler is None:
                 raise Unavailable(f"the read process of {self._node} is starting")
             return reader.Relayed(await self._handler(message.cell, message.request))
+        if isinstance(message, reader.Configured):
+            self.configured.set()
+            return Done()
         for queue in self._listeners:
             for hint in message.hints:
                 if not queue.full():
@@ -109,12 +159,14 @@ class ParentUpstream:
 async def follow_plans(site: Site, upstream: ParentUpstream) -> None:
     """Returns if it learns of a plan too late: a read that is under way could then miss newer windows."""
     while True:
-        await asyncio.sleep(PLAN_POLL_S)
-        plans = site.unread()
-        if plans and plans[0].edit:
+        upstream.configured.clear()
+        if not (plans := site.unread()):
+            with suppress(TimeoutError):
+                await asyncio.wait_for(upstream.configured.wait(), PLAN_POLL_S)
+        elif plans[0].edit:
             site.take_up_edits()
             await asyncio.to_thread(site.prepared, [])
-        elif plans:
+        else:
             later, _ = await asyncio.gather(
                 asyncio.to_thread(site.prepared, plans), asyncio.sleep(CELLS_START_S)
             )
@@ -126,14 +178,14 @@ async def follow_plans(site: Site, upstream: ParentUpstream) -> None:
                 site.extend(plans)
 
 
-async def main(link: socket.socket, site_path: str, node: str, data_dir: str) -> None:
+async def main(link: socket.socket, site_path: str, node: str, data_dir: str, withdrawals: str) -> None:
     os.nice(NICENESS)
     start_logging(f"{node} reads")
     data = Path(data_dir)
     site = Site.open(site_path, data)
-    upstream = ParentUpstream(site, node, data)
+    upstream = ParentUpstream(site, node, data, int(withdrawals))
     await together(
-        join_parent(link, upstream.channel),
+        join_parent(link, upstream.connection),
         serve(site, node, data, upstream, page.ROUTES),
         follow_plans(site, upstream),
     )

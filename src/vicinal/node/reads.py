@@ -1,9 +1,11 @@
 """The node's side of reads: it keeps the read process running, and answers it and its peers' own."""
 
 import asyncio
+import itertools
 import logging
-from collections.abc import Awaitable, Callable, Mapping
-from contextlib import suppress
+import os
+from collections.abc import Awaitable, Callable, Iterator, Mapping
+from contextlib import contextmanager, suppress
 
 import msgspec
 
@@ -22,6 +24,13 @@ RESTART_S = 1.0
 HINT_S = 5.0
 SILENCE_S = 120.0
 """A read process that has answered no hint for this long has hung."""
+ALLOCATORS = {
+    "ARROW_DEFAULT_MEMORY_POOL": "system",
+    "MALLOC_ARENA_MAX": "1",
+    "MALLOC_MMAP_THRESHOLD_": str(2 << 20),
+    "MALLOC_TRIM_THRESHOLD_": str(16 << 20),
+}
+"""One heap for all threads, which gives large answers back. Else each keeps the most that it has needed."""
 
 
 class ReadProcess:
@@ -33,24 +42,38 @@ class ReadProcess:
         status: Callable[[], NodeStatus],
         submit: Callable[[str, bytes], Awaitable[tuple[int, bytes]]],
         check_plan: Callable[[int], None],
+        may_last: Callable[[int], bool],
     ) -> None:
-        """`check_plan` refuses an asker who knows too few plans. Every answer is checked once it is made."""
+        """`check_plan` refuses an asker who knows too few plans. Every answer is checked once it is made.
+
+        `may_last` says that it would not refuse later either, unless `withdraw` is called first.
+        """
         self._arguments = arguments
         self._cells = cells
         self._status = status
         self._submit = submit
         self._check_plan = check_plan
-        self._channel: RpcConnection | None = None
+        self._may_last = may_last
+        self._withdrawals: int | None = None
+        """The pipe on which lasting answers are withdrawn."""
+        self._connection: RpcConnection | None = None
         self._hints: Batcher[tuple[str, int, int]] = Batcher(background, self._hint, 0.0)
 
     async def run(self) -> None:
         while True:
-            self._channel = RpcConnection(
-                "the read process", msgspec.msgpack.Decoder(asks.ToNode), self._answer
+            self._connection = RpcConnection(
+                "the read process", msgspec.msgpack.Decoder(asks.ToNode), self._answer, at_once=self._at_once
             )
             try:
-                async with child("vicinal.node.reader", self._arguments, self._channel):
-                    await self._channel.closed.wait()
+                with _pipe() as (theirs, self._withdrawals):
+                    arguments = [*self._arguments, str(theirs)]
+                    try:
+                        async with child(
+                            "vicinal.node.reader", arguments, self._connection, 0, [theirs], ALLOCATORS
+                        ):
+                            await self._connection.closed.wait()
+                    finally:
+                        self._withdrawals = None
                 log.error("the read process stopped; starting it again")
             except OSError as error:
                 log.error("cannot start the read process: %s", error)
@@ -59,20 +82,40 @@ class ReadProcess:
     def committed(self, cell: str, value: Value) -> None:
         self._hints.add([(cell, value.window, value.serial)])
 
+    def withdraw(self) -> None:
+        """Ends every lasting answer. The read process looks in the pipe before it counts one."""
+        if self._withdrawals is not None:
+            with suppress(BlockingIOError):  # A full pipe already says so.
+                os.write(self._withdrawals, b"x")
+
+    def configured(self) -> None:
+        self.withdraw()
+        if self._connection:
+            with suppress(Unavailable):
+                self._connection.tell(asks.Configured())
+
     async def answer_peer(self, request: asks.PeerRequest, plan: int) -> asks.PeerReply:
-        """For the read process of another node."""
+        """Answers the read process of another node."""
         if isinstance(request, asks.Holds):
-            return await self._holds(request.claims, plan)
-        if self._channel is None:
+            return self.holds(request.claims, plan)
+        if self._connection is None:
             raise Unavailable("the read process is starting")
-        answer: asks.Relayed = await self._channel.call(request, request.timeout_s, cancellable=True)
+        answer: asks.Relayed = await self._connection.call(request, request.timeout_s, cancellable=True)
         self._check_plan(plan)
         return answer
+
+    def _at_once(self, ask: asks.Ask) -> asks.Confirmed | None:
+        if not (type(ask) is asks.Confirm and ask.alone):
+            return None
+        holds = self.holds(ask.claims, ask.plan).holds
+        for claim in itertools.compress(ask.claims, holds):
+            self._cells[claim.cell].replica.state.store.on_change = self.withdraw
+        return asks.Confirmed(holds, self._may_last(ask.plan))
 
     async def _answer(self, ask: asks.Ask) -> asks.Told:
         match ask:
             case asks.Confirm(claims, plan, alone=True):
-                return await self._holds(claims, plan)
+                return self.holds(claims, plan)
             case asks.Confirm(claims, plan):
                 holds = await self._cell(claims[0].cell).confirm(claims)
                 self._check_plan(plan)
@@ -88,12 +131,12 @@ class ReadProcess:
                     await self._cell(cell).verify(window)
                 return Done()
 
-    async def _holds(self, claims: list[Claim], plan: int) -> asks.Confirmed:
+    def holds(self, claims: list[Claim], plan: int) -> asks.Confirmed:
         """A cell that cannot answer says no, so that it does not fail the others' claims."""
         holds = []
         for claim in claims:
             try:
-                holds += await self._cell(claim.cell).replica.holds([claim])
+                holds.append(self._cell(claim.cell).replica.holds(claim))
             except Unavailable:
                 holds.append(False)
         self._check_plan(plan)
@@ -104,7 +147,7 @@ class ReadProcess:
         found = {}
         for name, cell in self._cells.items():
             with suppress(Unavailable):
-                own, heard = cell.replica.trust.first, cell.replica.peers.heard().values()
+                own, heard = cell.replica.voting.first, cell.replica.peers.heard().values()
                 found[name] = [own, *([own] if cell.resting else (peer.trusted_from for peer in heard))]
         return found
 
@@ -114,9 +157,21 @@ class ReadProcess:
         return self._cells[cell]
 
     async def _hint(self, hints: list[tuple[str, int, int]]) -> None:
-        if (channel := self._channel) is not None:
+        if (connection := self._connection) is not None:
             try:
-                await channel.call(asks.Committed(hints), HINT_S)
+                await connection.call(asks.Committed(hints), HINT_S)
             except Unavailable:
-                if monotonic_s() - channel.heard_s > SILENCE_S:
-                    channel.close()
+                if monotonic_s() - connection.heard_s > SILENCE_S:
+                    connection.close()
+
+
+@contextmanager
+def _pipe() -> Iterator[tuple[int, int]]:
+    ends = os.pipe()
+    try:
+        for end in ends:
+            os.set_blocking(end, False)
+        yield ends
+    finally:
+        for end in ends:
+            os.close(end)

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import msgspec
 
-from vicinal.aio import monotonic_s
+from vicinal.aio import monotonic_s, until_tick_s
 from vicinal.core.errors import Damaged, Unavailable, VicinalError
 from vicinal.replication.clock import AGREEMENT_S, FOLLOWS_ON_S, SILENCE_S, AgreedClock
 from vicinal.replication.durable_state import DurableState
@@ -19,7 +19,7 @@ from vicinal.site.files import unwrap, wrap, write_atomic
 from vicinal.site.site import Site
 from vicinal.storage.archive import Archive
 from vicinal.storage.datadir import TIMELINE
-from vicinal.storage.retraction import retract
+from vicinal.storage.maintenance.retraction import retract
 
 log = logging.getLogger(__name__)
 FORMAT = 1
@@ -41,10 +41,10 @@ class _Saved(msgspec.Struct, frozen=True):
 
 class Timekeeper:
     def __init__(
-        self, site: Site, node: str, data_dir: Path, ledgers: Callable[[], Iterable[DurableState]]
+        self, site: Site, node: str, data_dir: Path, states: Callable[[], Iterable[DurableState]]
     ) -> None:
         """Make it before any cell is opened, since it finishes the retractions that are due."""
-        self._site, self._path, self._ledgers = site, data_dir / TIMELINE, ledgers
+        self._site, self._path, self._states = site, data_dir / TIMELINE, states
         self._timing = timing = site.settings.timing
         self._saved = saved = self._load()
         cells = [cell.id for cell in site.cells_of(node)]
@@ -63,7 +63,7 @@ class Timekeeper:
             self._save(saved.timeline.retractions)
 
     async def run(self) -> None:
-        """Raises `Restart` when there is a retraction to apply."""
+        """Keeps the timeline on disk. Raises `Restart` when there is a retraction to apply."""
         saved_s = float("-inf")
         while True:
             if (now_s := self.clock.witnessed_s(monotonic_s())) is not None:
@@ -77,7 +77,7 @@ class Timekeeper:
                     saved_s = monotonic_s()
                     if retracting:
                         raise Restart
-            await asyncio.sleep(LOOK_S)
+            await asyncio.sleep(until_tick_s(LOOK_S))
 
     def problems(self) -> list[str]:
         at_s = monotonic_s()
@@ -97,7 +97,7 @@ class Timekeeper:
         return found
 
     def _newest(self) -> int:
-        return max((max([each.newest_window, *each.votes]) for each in self._ledgers()), default=-1)
+        return max((max([each.newest_window, *each.votes]) for each in self._states()), default=-1)
 
     def _record_earlier_runs(self, now_s: float) -> None:
         """History from before this node kept a timeline counts as run through, as far as it is past."""
@@ -116,11 +116,9 @@ class Timekeeper:
             return
         if clock.gateways_agree(monotonic_s()) and (clock.corrected or clock.may_retract_to(now_s)):
             serial = clock.timeline.void_serials(newest)
-            for ledger in self._ledgers():
+            for state in self._states():
                 with suppress(Unavailable):
-                    serial = max(
-                        [serial, *(await ledger.read(ledger.store.serials(first, FOREVER))).values()]
-                    )
+                    serial = max([serial, *(await state.read(state.store.serials(first, FOREVER))).values()])
             log.error(
                 "windows up to %d s ahead were published by wrong clocks",
                 self._timing.close_s(newest) - now_s,

@@ -1,6 +1,7 @@
 """Looks after a cell's history: applies the retention, and checks it for damage, an hour at a time."""
 
 import asyncio
+import random
 from contextlib import suppress
 from pathlib import Path
 
@@ -11,22 +12,24 @@ from vicinal.replication.store import SPAN
 from vicinal.storage.store import SqliteStore
 
 SCRUB_PAUSE_S = 60.0
-"""Between spans, so that a month of history is checked every twelve hours."""
+"""Between any two spans on one node. A month of one cell's history is checked in twelve hours."""
 
 
 async def keep_history(store: SqliteStore, replica: Replica) -> None:
-    """The scrub goes from the newest span to the oldest, and keeps its place across restarts."""
-    ledger = replica.ledger
+    """Deletes expired history and scrubs the rest, newest first. It keeps its place across restarts."""
+    state, cells = replica.state, max(replica.config.intake.cells, 1)
+    await asyncio.sleep(random.uniform(0, SCRUB_PAUSE_S * (cells - 1)))
     while True:
         await asyncio.sleep(SCRUB_PAUSE_S)
-        await replica.turns.give_way()
+        await replica.scheduler.give_way()
         with suppress(Unavailable):
-            if replica.seat.retention_windows is not None:
-                await ledger.read(store.prune(replica.trust.floor(monotonic_s())))
-            if spans := await ledger.read(store.spans()):
+            if replica.config.retention_windows is not None:
+                await state.read(store.prune(replica.voting.floor(monotonic_s())))
+            if spans := await state.read(store.spans()):
                 span = await asyncio.to_thread(_next_span, store.files.scrubbed, list(spans))
-                await ledger.read(store.scrub(span * SPAN, (span + 1) * SPAN))
+                await state.read(store.scrub(span * SPAN, (span + 1) * SPAN))
                 await replica.repair.compare(span)
+        await asyncio.sleep(SCRUB_PAUSE_S * (cells - 1))
 
 
 def _next_span(place: Path, spans: list[int]) -> int:

@@ -88,7 +88,7 @@ def _marginal(
     The remaining estimates do not move, so their errors are as they were, and the marginal is exact.
     """
     size = len(hole.gateways)
-    place = np.zeros(len(indices.digests), np.int64)
+    place = np.zeros(indices.gateways, np.int64)
     place[hole.gateways] = np.arange(size)
     gateway = place[indices.row_gateway[was]]
     weights = _weights(indices, hole.total, sensors, was)

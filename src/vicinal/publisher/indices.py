@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from vicinal.core.arrays import Ints
 from vicinal.core.channels import has_leq, is_leq, kind_of, limits_of
 from vicinal.core.kinds import CHANNELS
 from vicinal.core.layout import Layout
@@ -17,7 +18,14 @@ class Indices:
         self.layout = layout
         self.readings = layout.timing.readings
         self.totals = len(layout.total_size)
-        self.digests = layout.roster_digests
+        self.gateways = gateways
+        self.gateway_of = {
+            name: place
+            for place, name in enumerate(zip(city.gateway_ids, layout.roster_digests, strict=True))
+        }
+        """By id and roster digest."""
+        self._members, self.gateway_size = np.concatenate(city.members), np.bincount(city.gateway)
+        self._members_end = np.cumsum(self.gateway_size)
         self.has_leq = has_leq(layout.kinds)[city.kind]
         self.limits = limits_of(layout.kinds)
         self.tails = tails_of(layout.kinds)
@@ -30,7 +38,7 @@ class Indices:
         keys = layout.row_total[:owned] * gateways + city.gateway[:owned]
         pairs, pair = np.unique(keys, return_inverse=True)
         self.pairs = len(pairs)
-        self.pair_total = pairs // gateways
+        self.pair_total, self.pair_gateway = np.divmod(pairs, gateways)
         self.sensor_pair = np.concatenate([pair, np.full(len(city) - owned, self.pairs)])
         """The halo is one more pair, whose figures are thrown away."""
 
@@ -43,3 +51,10 @@ class Indices:
 
         by_total = np.argsort(layout.row_total, kind="stable")
         self.total_rows = np.split(by_total, np.cumsum(layout.total_size)[:-1])
+
+    def members(self, gateways: Ints) -> Ints:
+        """These gateways' sensors, end to end, each one's in roster order."""
+        sizes = self.gateway_size[gateways]
+        places = np.repeat(self._members_end[gateways] - np.cumsum(sizes), sizes)
+        places += np.arange(len(places))
+        return self._members.take(places)

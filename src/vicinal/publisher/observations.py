@@ -1,7 +1,8 @@
 """What has been heard from each sensor in one window, and how reports add to it."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, replace
+from operator import itemgetter
 
 import numpy as np
 
@@ -23,7 +24,7 @@ Correction = tuple[Floats, Floats]
 
 @dataclass
 class Received:
-    """The first seven arrays have an entry for each sensor of the layout, as in `Observations`."""
+    """What a window's reports say. The first seven arrays have an entry for each sensor of the layout."""
 
     indices: Indices
     count: Ints
@@ -53,7 +54,7 @@ class Received:
             rejected=np.zeros(size, bool),
             pair_variance=np.zeros(indices.pairs, np.float32),
             simulated=np.zeros(indices.totals, bool),
-            reported=np.zeros(len(indices.digests), bool),
+            reported=np.zeros(indices.gateways, bool),
         )
 
     @classmethod
@@ -78,7 +79,7 @@ class Received:
         return gateways[~self.reported[gateways]]
 
     def trusted(self) -> "Received":
-        """With the suspect sensors silent. `pair_variance` is still that of all."""
+        """A copy in which the suspect sensors are silent. `pair_variance` is still that of all."""
         if not self.suspect.any():
             return self
         kept = ~self.suspect
@@ -116,46 +117,56 @@ class Received:
         """Takes each sensor from its fullest report, and returns how many were not for this layout.
 
         A tie goes to what was heard already, and then to the report whose bytes sort first. Halo reports
-        never speak for owned sensors, since this cell has not acknowledged them.
+        never speak for owned sensors, since this cell has not acknowledged them. Their errors are not read.
         """
-        by_gateway: dict[int, dict[bytes, Report]] = {}
-        skipped = 0
+        gateway_of, skipped = self.indices.gateway_of, 0
+        found: list[tuple[int, bytes, Report]] = []
         for body in bodies:
-            if found := self._recognise(window, body):
-                by_gateway.setdefault(found[0], {})[body] = found[1]
+            try:
+                report = decode_report(body)
+                gateway = gateway_of[report.gateway, report.roster]
+            except (InputError, KeyError):
+                skipped += 1
+                continue
+            if report.window == window:
+                found.append((gateway, body, report))
             else:
                 skipped += 1
-        while by_gateway:
-            reports = [each.pop(min(each)) for each in by_gateway.values()]
-            self._merge(list(by_gateway), reports, correction, halo)
-            by_gateway = {gateway: rest for gateway, rest in by_gateway.items() if rest}
+        if found:
+            gateways, _, reports = zip(*found, strict=True)
+            if len(set(gateways)) == len(gateways):
+                self._merge(np.array(gateways), reports, correction, halo)
+            else:
+                self._merge_in_rounds(found, correction, halo)
         return skipped
 
-    def _recognise(self, window: int, body: bytes) -> tuple[int, Report] | None:
-        try:
-            report = decode_report(body)
-        except InputError:
-            return None
-        gateway = self.indices.layout.city.gateway_index.get(report.gateway)
-        if gateway is None or report.roster != self.indices.digests[gateway]:
-            return None
-        return (gateway, report) if report.window == window else None
+    def _merge_in_rounds(
+        self, found: list[tuple[int, bytes, Report]], correction: Correction | None, halo: bool
+    ) -> None:
+        """Merges each gateway's first report, then each one's second, and so on."""
+        found.sort(key=itemgetter(0, 1))
+        gateways = np.array([gateway for gateway, _, _ in found])
+        rank = np.arange(len(found)) - np.searchsorted(gateways, gateways)
+        for number in range(rank.max() + 1):
+            chosen = np.flatnonzero(rank == number)
+            self._merge(gateways[chosen], [found[at][2] for at in chosen.tolist()], correction, halo)
 
     def _merge(
-        self, gateways: list[int], reports: list[Report], correction: Correction | None, halo: bool
+        self, gateways: Ints, reports: Sequence[Report], correction: Correction | None, halo: bool
     ) -> None:
         """Merges one report from each of these gateways, in one pass over all their sensors."""
-        indices, city = self.indices, self.indices.layout.city
-        sensors = np.concatenate([city.members[gateway] for gateway in gateways])
+        indices = self.indices
+        sensors, sizes = indices.members(gateways), indices.gateway_size[gateways]
         count = np.frombuffer(b"".join([report.counts for report in reports]), "<u2")
-        fuller = count > self.count[sensors]
+        fuller = count > self.count.take(sensors)
         if halo:
             fuller &= sensors >= indices.layout.owned
         else:
             self.reported[gateways] = True
-            made_up = [gateway for gateway, report in zip(gateways, reports, strict=True) if report.simulated]
-            if made_up:
-                self.simulated[indices.layout.row_total[np.isin(indices.row_gateway, made_up)]] = True
+            made_up = np.zeros(indices.gateways, bool)
+            made_up[gateways] = [report.simulated for report in reports]
+            self.simulated[indices.pair_total[made_up[indices.pair_gateway]]] = True
+            self.simulated |= self.simulated[indices.plain_total]
 
         with_leq = np.flatnonzero(indices.has_leq.take(sensors))
         mean, leq = _floats([r.means for r in reports]), _floats([r.leqs for r in reports])
@@ -164,40 +175,45 @@ class Received:
             gain, offset = correction[0][sensors], correction[1][sensors]
             mean, leq = gain * mean + offset, leq + offset[with_leq]
         # Usually every sensor is new, and a slice copies nothing.
-        kept = slice(None) if fuller.all() else fuller
-        taken, part = sensors[kept], np.flatnonzero((count > 0) & (count < indices.readings))
-        if len(part) or self.sd.any() or self.leq_sd.any():
-            self._merge_errors(reports, sensors, fuller, part, gain, halo)
+        kept, kept_leq = (slice(None), slice(None)) if fuller.all() else (fuller, fuller[with_leq])
+        taken = sensors[kept]
+        if not halo:
+            part = np.flatnonzero((count > 0) & (count < indices.readings))
+            if len(part) or self.sd.any() or self.leq_sd.any():
+                self._merge_errors(reports, sizes, sensors, fuller, part, gain)
         self.count[taken], self.mean[taken] = count[kept], mean[kept]
-        self.leq[sensors[with_leq[fuller[with_leq]]]] = leq[fuller[with_leq]]
-        if any(report.suspects or report.rejected for report in reports):
-            flagged, rejected = _marks(reports, len(sensors))
+        self.leq[sensors[with_leq[kept_leq]]] = leq[kept_leq]
+        if marked := [at for at, report in enumerate(reports) if report.suspects or report.rejected]:
+            flagged, rejected = _marks(reports, marked, sizes)
             self.suspect[sensors[flagged & fuller]] = self.rejected[sensors[rejected]] = True
 
     def _merge_errors(
-        self, reports: list[Report], sensors: Ints, fuller: Bools, part: Ints, gain: Floats | None, halo: bool
+        self,
+        reports: Sequence[Report],
+        sizes: Ints,
+        sensors: Ints,
+        fuller: Bools,
+        part: Ints,
+        gain: Floats | None,
     ) -> None:
         """`part` gives the places in `sensors` of the part-filled ones. Those that are `fuller` are taken."""
-        indices, filled, taken = self.indices, sensors[part], sensors[fuller]
+        indices, filled = self.indices, sensors[part]
         sd, leq_sd = np.zeros((2, len(part)), np.float32)
         variance: Floats = np.zeros(indices.pairs)
         if len(part):
-            ends = np.cumsum([len(report.counts) // 2 for report in reports])
-            group = np.searchsorted(ends, part, "right") * 256 + indices.layout.city.kind[filled]
+            group = np.searchsorted(np.cumsum(sizes), part, "right") * 256 + indices.layout.city.kind[filled]
             pair = np.where(fuller[part], indices.sensor_pair[filled], indices.pairs)
             triangles = _floats([report.covariance for report in reports])
             sd[:], variance = _read_triangles(
                 triangles, group, pair, indices.pairs, None if gain is None else gain[part]
             )
             leq_sd[indices.has_leq[filled]] = _floats([report.leq_sds for report in reports])
-        if not halo:
-            self._replace_variance(taken, variance)
-        self.sd[taken] = self.leq_sd[taken] = 0
+        self._replace_errors(sensors[fuller], variance)
         new = fuller[part]
         self.sd[filled[new]], self.leq_sd[filled[new]] = rounded_up(sd[new]), rounded_up(leq_sd[new])
 
-    def _replace_variance(self, taken: Ints, new_variance: Floats) -> None:
-        """No report gives the covariance between its sensors and another's, so standard deviations add."""
+    def _replace_errors(self, taken: Ints, new_variance: Floats) -> None:
+        """Updates the variances for replaced sensors. Two reports share no covariance, so deviations add."""
         pairs, pair = self.indices.pairs, self.indices.sensor_pair
         kept_sd = np.sqrt(self.pair_variance.astype(np.float64))
         if self.sd[taken].any():
@@ -206,6 +222,7 @@ class Received:
             self.sd[taken] = 0
             left = sums(pair, self.sd, pairs)
             kept_sd = np.where(gone > 0, subset_sd(kept_sd, before, left), kept_sd)
+        self.leq_sd[taken] = 0
         self.pair_variance[:] = rounded_up((kept_sd + np.sqrt(new_variance)) ** 2)
 
 
@@ -226,15 +243,13 @@ def _floats(parts: list[bytes]) -> Floats:
     return np.frombuffer(b"".join(parts), "<f4")
 
 
-def _marks(reports: list[Report], sensors: int) -> tuple[Bools, Bools]:
+def _marks(reports: Sequence[Report], marked: list[int], sizes: Ints) -> tuple[Bools, Bools]:
     """The sensors that their gateways flagged, and those that had a reading rejected."""
-    (suspect, rejected), start = np.zeros((2, sensors), bool), 0
-    for report in reports:
-        if report.suspects:
-            suspect[start:][np.frombuffer(report.suspects, "<u2")] = True
-        if report.rejected:
-            rejected[start:][: len(report.rejected) // 2] = np.frombuffer(report.rejected, "<u2")
-        start += len(report.counts) // 2
+    (suspect, rejected), starts = np.zeros((2, sizes.sum()), bool), np.cumsum(sizes) - sizes
+    for at in marked:
+        report, start = reports[at], starts[at]
+        suspect[start:][np.frombuffer(report.suspects, "<u2")] = True
+        rejected[start:][: len(report.rejected) // 2] = np.frombuffer(report.rejected, "<u2")
     return suspect, rejected
 
 

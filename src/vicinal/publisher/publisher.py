@@ -17,6 +17,7 @@ from vicinal.core.configuration import CellConfiguration
 from vicinal.core.estimates import DistrictError, Evidence, Reason
 from vicinal.core.layout import Layout
 from vicinal.core.rules import Rule
+from vicinal.core.timing import SPAN
 from vicinal.estimator.engine import Estimator
 from vicinal.estimator.history import SPAN_MAX
 from vicinal.publisher.blocks import first_block, revised_block
@@ -38,6 +39,14 @@ from vicinal.screening.variances import absurd_errors
 log = logging.getLogger(__name__)
 
 WARN_S = 600
+REABSORBED = 3
+"""A snapshot's newest windows are absorbed again, as it leaves out what only lasts so long."""
+
+
+class _Snapshot(msgspec.Struct, array_like=True):
+    estimator: bytes
+    screen: dict[str, Column]
+    absorbed: dict[int, int] = {}
 
 
 class Publisher:
@@ -52,7 +61,7 @@ class Publisher:
         rules: Sequence[Rule],
         history: History | None = None,
     ) -> None:
-        """Without a `history`, the alerts know only what is absorbed, and issue no corrections."""
+        """Starts cold. Without a `history`, alerts know only what is absorbed, and make no corrections."""
         self.layout = layout
         self.alerts = Evaluator(layout, rules, history)
         self.errors = Counter(estimator=0, screen=0, alerts=0)
@@ -60,6 +69,8 @@ class Publisher:
         self.configuration = CellConfiguration(layout)
         """Set it to any that has this layout. A revision needs the one that its block names."""
         self.screen = Screen(layout)
+        self.absorbed: dict[int, int] = {}
+        """The serial of each recent block that the models have taken in."""
         self._overruled: dict[str, int] = {}
         """The newest window in which each gateway's errors were found absurd."""
         self._indices = Indices(layout)
@@ -85,9 +96,12 @@ class Publisher:
             return codec.encode(self.first(window, reports, halo, overloaded=overloaded))
         return codec.encode(self.revise(codec.decode(*previous), reports))
 
-    def absorb(self, window: int, summary: bytes, detail: bytes, halo: list[bytes]) -> None:
-        """Call with every committed block, in any order."""
+    def absorb(self, window: int, summary: bytes, detail: bytes, halo: list[bytes], serial: int = 1) -> None:
+        """Learns from a committed block. Call it with every one, in any order."""
         self.absorb_block(codec.decode(summary, detail), halo)
+        self.absorbed[window] = serial
+        if len(self.absorbed) > SPAN:
+            del self.absorbed[min(self.absorbed)]
 
     def first(
         self, window: int, reports: list[bytes], halo: list[bytes], *, overloaded: bool = False
@@ -105,7 +119,10 @@ class Publisher:
         return block
 
     def revise(self, block: Block, reports: list[bytes]) -> Block:
-        """The estimator is not asked. A row changes, and its version rises, only if it gains readings."""
+        """Adds late reports to a block, without the estimator.
+
+        Only rows that gain readings get a new version.
+        """
         window, before = block.summary.window, block.summary
         received = Received.in_block(self._indices, block)
         count = received.count.copy()
@@ -176,17 +193,21 @@ class Publisher:
         ]
 
     def snapshot(self) -> bytes:
-        return msgspec.msgpack.encode((self.estimator.snapshot(), self.screen.memory.dump(self.layout)))
+        return msgspec.msgpack.encode(
+            _Snapshot(self.estimator.snapshot(), self.screen.memory.dump(self.layout), self.absorbed)
+        )
 
     def restore(self, snapshot: bytes) -> None:
         """A snapshot that cannot be read costs only the time to learn again."""
+        self.absorbed = {}
         try:
-            saved = msgspec.msgpack.decode(
-                snapshot, type=tuple[bytes, dict[str, Column]] | dict[str, msgspec.Raw]
-            )
-            if isinstance(saved, tuple):  # That of 0.1.0 is the estimator's alone.
-                snapshot, self.screen.memory = saved[0], Memory.load(self.layout, saved[1])
-            self.estimator.restore(snapshot)
+            saved = msgspec.msgpack.decode(snapshot, type=_Snapshot | dict[str, msgspec.Raw])
+            if isinstance(saved, _Snapshot):
+                self.screen.memory = Memory.load(self.layout, saved.screen)
+                self.estimator.restore(saved.estimator)
+                self.absorbed = dict(sorted(saved.absorbed.items())[:-REABSORBED])
+            else:  # That of 0.1.0 is the estimator's alone.
+                self.estimator.restore(snapshot)
         except Exception:
             log.exception("the estimator's snapshot cannot be read, so it starts from nothing")
             self.errors["estimator"] += 1
@@ -200,6 +221,7 @@ class Publisher:
             standing = self.screen.judge(window, received.mean, received.suspect, muted, fresh, before)
             _mark(received, standing)
             part = np.flatnonzero(fresh & (received.count < self._indices.readings))
+            part = part[received.reported[self.layout.city.gateway[part]]]
             claimed = received.count[part], received.mean[part], received.sd[part], received.leq_sd[part]
             absurd, sd = absurd_errors(self.layout, self.screen.memory, part, *claimed)
             if absurd.any():

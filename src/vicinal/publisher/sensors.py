@@ -92,7 +92,7 @@ def without_spare_curves(
 ) -> tuple[SensorRows, list[DistrictError]]:
     """Drops the curves that nothing uses. The first is kept for rows that have no bound."""
     used = np.zeros(len(rows.curves), bool)
-    used[rows.shape[rows.shape > 0]] = used[[0, *(hole.shape for hole in holes)]] = True
+    used[rows.shape.compress(rows.shape > 0)] = used[[0, *(hole.shape for hole in holes)]] = True
     if used.all():
         return rows, holes
     number: Ints = (np.cumsum(used) - 1).astype(np.uint16)

@@ -9,8 +9,8 @@ from numpy.typing import NDArray
 
 from vicinal.core.arrays import Bools, Ints
 from vicinal.core.city import City
-from vicinal.recording.rows import Rows, read_rows
-from vicinal.recording.times import format_time
+from vicinal.recording.rows import Readings, read_readings
+from vicinal.recording.tables.times import format_time
 from vicinal.recording.writer import RowWriter
 
 PASS_ROWS = 20_000_000
@@ -25,11 +25,13 @@ class Conflicts(NamedTuple):
 
 
 def find_conflicts(path: Path, city: City, readings: int) -> Conflicts:
-    """Reads the file once for each share of the sensors that fits in memory."""
+    """Finds the conflicts in a file. It makes one pass for each share of the sensors that fits in memory."""
     passes, keys, count, example = readings // PASS_ROWS + 1, [], 0, ""
     for share in range(passes):
-        parts = [_only(rows, rows.sensor % passes == share) for rows in read_rows(path, city, valued=True)]
-        rows = Rows(*map(np.concatenate, zip(*parts, strict=True)))
+        parts = [
+            _only(rows, rows.sensor % passes == share) for rows in read_readings(path, city, valued=True)
+        ]
+        rows = Readings(*map(np.concatenate, zip(*parts, strict=True)))
         rows = _only(rows, np.lexsort((rows.time_us, rows.sensor)))
         repeats = (np.diff(rows.sensor) == 0) & (np.diff(rows.time_us) == 0)
         at = np.flatnonzero(repeats & (np.diff(rows.value) != 0))
@@ -48,16 +50,16 @@ def find_conflicts(path: Path, city: City, readings: int) -> Conflicts:
 def drop_conflicts(path: Path, city: City, conflicts: Conflicts) -> None:
     whole = path.rename(path.with_name("conflicting.parquet"))
     with closing(RowWriter(path, city, valued=True)) as writer:
-        for rows in read_rows(whole, city, valued=True):
+        for rows in read_readings(whole, city, valued=True):
             keep = ~np.isin(rows.time_us, conflicts.keys["time_us"])
             keep[~keep] = ~np.isin(_keys(_only(rows, ~keep)), conflicts.keys)
             writer.add(_only(rows, keep))
     whole.unlink()
 
 
-def _only(rows: Rows, chosen: Ints | Bools) -> Rows:
-    return Rows(rows.time_us[chosen], rows.sensor[chosen], rows.value[chosen])
+def _only(rows: Readings, chosen: Ints | Bools) -> Readings:
+    return Readings(rows.time_us[chosen], rows.sensor[chosen], rows.value[chosen])
 
 
-def _keys(rows: Rows) -> NDArray[Any]:
+def _keys(rows: Readings) -> NDArray[Any]:
     return np.asarray(np.rec.fromarrays([rows.sensor, rows.time_us], _KEY))

@@ -30,6 +30,8 @@ class Shipment(NamedTuple):
 
 
 class Delivery:
+    """Applies a recording's outages and drops to its readings."""
+
     def __init__(self, city: City, outages: Sequence[Outage], timing: Timing) -> None:
         self._city = city
         self._timing = timing

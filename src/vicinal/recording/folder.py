@@ -12,11 +12,11 @@ from vicinal.core.errors import InputError
 from vicinal.core.kinds import DEFAULT_KINDS, Kinds, read_kinds
 from vicinal.core.timing import Timing
 from vicinal.recording.periods import Outage, Phase, read_outages, read_phases
-from vicinal.recording.rows import Rows, read_rows, read_span_s
+from vicinal.recording.rows import Readings, read_readings, read_span_s
 from vicinal.recording.sensors import read_sensors
 from vicinal.recording.slots import Unused, by_window
 from vicinal.recording.source import Frame, window_range
-from vicinal.recording.times import format_time
+from vicinal.recording.tables.times import format_time
 
 __all__ = ["Frame", "Outage", "Phase", "Recording"]
 
@@ -26,7 +26,7 @@ UNSET_CLOCK_S_MAX, MODERN_S_MIN = 3e7, 1e9  # the years 1970 and 2001
 
 @dataclass(frozen=True, eq=False)
 class Recording:
-    """Its readings lie in [start_s, end_s)."""
+    """An open recording, whose readings lie in [start_s, end_s)."""
 
     path: Path
     city: City
@@ -74,11 +74,11 @@ class Recording:
         kinds, size, found = kinds or self.kinds, len(self.city), False
         limits = limits_of(kinds)[self.city.kind].T.copy()
         low, high = limits[:, :, None]
-        readings = read_rows(self.readings_file, self.city, True, kinds)
-        drops = read_rows(self.drops_file, self.city, False, kinds) if self.drops_file else ()
+        readings = read_readings(self.readings_file, self.city, True, kinds)
+        drops = read_readings(self.drops_file, self.city, False, kinds) if self.drops_file else ()
         self.unused.later = self.unused.conflicting = 0
 
-        def checked(batches: Iterator[Rows]) -> Iterator[Rows]:
+        def checked(batches: Iterator[Readings]) -> Iterator[Readings]:
             nonlocal found
             for rows in batches:
                 found = found or bool(

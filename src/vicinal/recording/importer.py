@@ -16,11 +16,11 @@ from vicinal.core.city import City
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import DEFAULT_KINDS, Kind
 from vicinal.core.roster import SENSORS_MAX
-from vicinal.recording.batches import NO_TIME, Batch, header_of, read_batches
 from vicinal.recording.conflicts import Conflicts, drop_conflicts, find_conflicts
-from vicinal.recording.rows import Rows
+from vicinal.recording.rows import Readings
 from vicinal.recording.sensors import SensorRow, city_of, parse_sensor, write_sensors
-from vicinal.recording.table import Mistakes, column_name, read_rows
+from vicinal.recording.tables.batches import NO_TIME, TableBatch, header_of, read_batches
+from vicinal.recording.tables.table import Mistakes, column_name, read_rows
 from vicinal.recording.writer import RowWriter, new_recording
 
 DEFAULT_DISTRICT = "city"
@@ -163,7 +163,7 @@ class _Table:
             *self._quantities,
         ]
 
-    def _batches(self) -> Iterator[Batch]:
+    def _batches(self) -> Iterator[TableBatch]:
         for batch in read_batches(self.path, self.columns):
             for name, wanted in self.dialect.where.items():
                 texts, which = batch.distinct(name)
@@ -171,7 +171,7 @@ class _Table:
             if len(batch.rows):
                 yield batch
 
-    def _refuse_mixed_quantities(self, batch: Batch) -> None:
+    def _refuse_mixed_quantities(self, batch: TableBatch) -> None:
         for name, seen in self._quantities.items():
             texts, which = batch.distinct(name)
             seen.update(filter(None, texts.take(np.unique(which)).to_pylist()))
@@ -211,7 +211,7 @@ class _Table:
                 "say which they are with --fahrenheit or --celsius"
             )
 
-    def readings(self, index: dict[tuple[str, int], int]) -> Iterator[tuple[Rows, int]]:
+    def readings(self, index: dict[tuple[str, int], int]) -> Iterator[tuple[Readings, int]]:
         """Possible readings, and how many cells they came from."""
         dialect = self.dialect
         for batch in self._batches():
@@ -229,7 +229,7 @@ class _Table:
                 low, high = DEFAULT_KINDS.of(kind)
                 keep = (low <= value) & (value <= high) & timed
                 sensor = np.array([index.get((device, kind), -1) for device in devices])[which]
-                yield Rows(time_us[keep], sensor[keep], value[keep].astype(np.float32)), int(timed.sum())
+                yield Readings(time_us[keep], sensor[keep], value[keep].astype(np.float32)), int(timed.sum())
 
     def _device_in_name(self, pattern: re.Pattern[str]) -> str:
         match = pattern.search(self.path.name)
@@ -237,13 +237,13 @@ class _Table:
             raise InputError(f"--id-in-name {pattern.pattern} finds nothing in {self.path.name!r}")
         return device
 
-    def _devices(self, batch: Batch) -> tuple[list[str], Ints]:
+    def _devices(self, batch: TableBatch) -> tuple[list[str], Ints]:
         if self.device:
             return [self.device], np.zeros(len(batch.rows), np.intp)
         names, which = batch.distinct(self.dialect.id)
         return names.to_pylist(), which
 
-    def _sensor(self, batch: Batch, row: int, device: str, kind: int) -> SensorRow:
+    def _sensor(self, batch: TableBatch, row: int, device: str, kind: int) -> SensorRow:
         def cell(name: str) -> str:
             value = batch.columns[name][row].as_py()
             return "" if value is None else str(value)
@@ -260,7 +260,7 @@ class _Table:
             raise batch.mistake(row, f"sensor {device!r}: {error}") from None
 
     @staticmethod
-    def _refuse_moves(batch: Batch, offset_degrees: Floats) -> None:
+    def _refuse_moves(batch: TableBatch, offset_degrees: Floats) -> None:
         moved = (offset_degrees > MOVE_DEGREES_MAX).any(axis=1)
         if moved.any():
             remedy = "give each place its own id, or fix one with --positions"
@@ -288,7 +288,7 @@ def _city(found: dict[tuple[str, int], SensorRow], dialect: Dialect) -> City:
     return city_of(sensors)
 
 
-def _usual_gap_s(rows: Rows) -> list[float]:
+def _usual_gap_s(rows: Readings) -> list[float]:
     """The median time between one sensor's readings, or nothing if none has two."""
     order = np.lexsort((rows.time_us, rows.sensor))
     gaps_us = np.diff(rows.time_us[order])[np.diff(rows.sensor[order]) == 0]

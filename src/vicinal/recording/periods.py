@@ -7,8 +7,8 @@ from typing import NamedTuple
 from vicinal.core.city import City
 from vicinal.core.errors import InputError
 from vicinal.recording.sensors import not_listed
-from vicinal.recording.table import Mistakes, read_rows, write_rows
-from vicinal.recording.times import format_time, parse_time_s
+from vicinal.recording.tables.table import Mistakes, read_rows, write_rows
+from vicinal.recording.tables.times import format_time, parse_time_s
 
 OUTAGE_COLUMNS = ("target", "id", "start", "end", "late")
 PHASE_COLUMNS = ("name", "start", "end")

@@ -15,7 +15,7 @@ SPREADS = 10.0
 
 
 def misplaced(city: City) -> Iterator[tuple[int, str]]:
-    """Sensors far from the rest of their gateway, or far from the city and in it but for a slip."""
+    """Yields each sensor that is far from its gateway's others, or whose lat and lon look mixed up."""
     points = _points_m(city.lat, city.lon)
     middle = np.median(points, axis=0)
     from_city_m = np.linalg.norm(points - middle, axis=1)
@@ -44,7 +44,7 @@ def misplaced(city: City) -> Iterator[tuple[int, str]]:
 
 
 def _points_m(lat: Floats, lon: Floats) -> Floats:
-    """In space, so that neither a pole nor the 180th meridian is special."""
+    """Positions in three dimensions, so that neither a pole nor the 180th meridian is special."""
     lat, lon = np.radians(lat), np.radians(lon)
     return np.asarray(
         EARTH_RADIUS_M * np.column_stack([np.cos(lat) * np.cos(lon), np.cos(lat) * np.sin(lon), np.sin(lat)])

@@ -12,14 +12,16 @@ from vicinal.core.arrays import Floats, Ints
 from vicinal.core.city import City
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import DEFAULT_KINDS, Kinds
-from vicinal.recording.batches import Batch, header_of, read_batches
 from vicinal.recording.sensors import not_listed, parse_kind
+from vicinal.recording.tables.batches import TableBatch, header_of, read_batches
 
 READING_COLUMNS = ("time", "sensor_id", "value")
 _SEVERAL = -2
 
 
-class Rows(NamedTuple):
+class Readings(NamedTuple):
+    """Rows of a recording, as columns."""
+
     time_us: Ints
     sensor: Ints
     value: Floats  # float32
@@ -35,8 +37,8 @@ def read_span_s(path: Path) -> tuple[int, int] | None:
     return (min(ends_us) // 1_000_000, max(ends_us) // 1_000_000 + 1) if ends_us else None
 
 
-def read_rows(path: Path, city: City, valued: bool, kinds: Kinds = DEFAULT_KINDS) -> Iterator[Rows]:
-    """Readings if `valued`, and otherwise drops, whose values are 0. A drop with no kind is of every kind."""
+def read_readings(path: Path, city: City, valued: bool, kinds: Kinds = DEFAULT_KINDS) -> Iterator[Readings]:
+    """Streams readings if `valued`, or else drops, whose values are 0. A drop with no kind is of all."""
     ids = pa.array(city.sensor_ids).dictionary_encode()
     codes = np.unique(city.kind)
     places = np.full((len(ids.dictionary), len(codes)), -1, np.int32)
@@ -59,16 +61,16 @@ def read_rows(path: Path, city: City, valued: bool, kinds: Kinds = DEFAULT_KINDS
             if (sensor == _SEVERAL).any():
                 raise batch.mistake(int(sensor.argmin()), "this id has several kinds; add a column `kind`")
             with np.errstate(over="ignore"):
-                yield Rows(time_us, sensor, batch.numbers("value").astype(np.float32))
+                yield Readings(time_us, sensor, batch.numbers("value").astype(np.float32))
             continue
         several = np.flatnonzero(sensor == _SEVERAL)
         row, kind = np.nonzero(own[which[several]] >= 0)
         time_us = np.concatenate([time_us[sensor >= 0], time_us[several[row]]])
         sensor = np.concatenate([sensor[sensor >= 0], own[which[several[row]], kind]])
-        yield Rows(time_us, sensor, np.zeros(len(sensor), np.float32))
+        yield Readings(time_us, sensor, np.zeros(len(sensor), np.float32))
 
 
-def _of_kind(batch: Batch, sensor: Ints, own: Ints, which: Ints, codes: Ints, kinds: Kinds) -> Ints:
+def _of_kind(batch: TableBatch, sensor: Ints, own: Ints, which: Ints, codes: Ints, kinds: Kinds) -> Ints:
     """`sensor`, with each row that names a kind given its id's sensor of that kind."""
     labels, labelled = batch.distinct("kind")
     for number, label in enumerate(labels.to_pylist()):

@@ -16,10 +16,17 @@ from vicinal.core.configuration import Correction
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import DEFAULT_KINDS, Kinds, KindSpec
 from vicinal.core.roster import SENSORS_MAX
-from vicinal.recording.points import read_points
 from vicinal.recording.positions import misplaced
-from vicinal.recording.table import Mistakes, column_name, parse_number, read_header, read_rows, write_rows
-from vicinal.recording.times import parse_time_s
+from vicinal.recording.tables.points import read_points
+from vicinal.recording.tables.table import (
+    Mistakes,
+    column_name,
+    parse_number,
+    read_header,
+    read_rows,
+    write_rows,
+)
+from vicinal.recording.tables.times import parse_time_s
 
 COLUMNS = ("sensor_id", "gateway_id", "district_id", "kind", "lat", "lon")
 CALIBRATION = ("gain", "offset", "calibrated_from")
@@ -62,12 +69,12 @@ class SensorList(NamedTuple):
 
 
 def read_sensors(path: Path | str, kinds: Kinds = DEFAULT_KINDS) -> City:
-    """A recording's list. Keeps the file's order, and raises `InputError`, naming every row that is wrong."""
+    """Reads a recording's list, in the file's order. Raises `InputError`, naming every wrong row."""
     return _read(Path(path), kinds, ListFormat(), check_positions=False).city
 
 
 def read_sensor_list(path: Path, kinds: Kinds = DEFAULT_KINDS, form: ListFormat | None = None) -> SensorList:
-    """A site's list, whose sensors must also stand where their gateways can hear them."""
+    """Reads a site's list, and also checks that each sensor stands near its gateway's others."""
     return _read(path, kinds, form or ListFormat(), check_positions=True)
 
 
@@ -118,7 +125,7 @@ def parse_sensor(cells: list[str], kinds: Kinds = DEFAULT_KINDS) -> SensorRow:
 
 @lru_cache(maxsize=1 << 16)
 def _shared_cells(gateway: str, district: str, label: str, kinds: Kinds) -> tuple[str, str, int]:
-    """Many rows repeat these, so they are checked and stored once."""
+    """Checks the cells that many rows repeat. The cache checks and stores each combination once."""
     _check_id("gateway_id", gateway)
     _check_id("district_id", district)
     return gateway, unicodedata.normalize("NFC", district), parse_kind(label, kinds).code
@@ -179,7 +186,7 @@ def _correction(sensor: str, kind: int, cells: list[str], kinds: Kinds) -> Corre
 
 
 def _in_force(corrections: list[Correction]) -> tuple[Correction, ...]:
-    """Less those of sensors that are never corrected."""
+    """The corrections, without those of sensors whose gain is always 1 and offset always 0."""
     corrected = {(each.sensor, each.kind) for each in corrections if (each.gain, each.offset) != (1, 0)}
     return tuple(sorted(each for each in corrections if (each.sensor, each.kind) in corrected))
 
@@ -228,15 +235,17 @@ def _crowded(city: City) -> Iterator[tuple[int, str]]:
 
 
 def _misspelled(city: City) -> Iterator[tuple[int, str]]:
-    """Gateways and districts that differ from a commoner one only in case, spacing or Unicode form."""
+    """Gateways and districts that differ from a commoner one only in case, spacing, form or a full stop."""
     for column, ids, of_sensor in (
         ("gateway_id", city.gateway_ids, city.gateway),
         ("district_id", city.district_ids, city.district),
     ):
         alike: defaultdict[str, Counter[int]] = defaultdict(Counter)
         for number, (name, uses) in enumerate(zip(ids, np.bincount(of_sensor).tolist(), strict=True)):
-            alike[" ".join(unicodedata.normalize("NFC", name).casefold().split())][number] = uses
+            alike[" ".join(unicodedata.normalize("NFKC", name).casefold().rstrip(".").split())][number] = uses
         for (usual, _), *others in (spellings.most_common() for spellings in alike.values()):
             for other, _ in others:
-                problem = f"{column} {ids[other]!r} is written {ids[usual]!r} elsewhere; use one spelling"
+                look_alike = len({unicodedata.normalize("NFC", ids[at]) for at in (other, usual)}) == 1
+                ours, theirs = map(ascii if look_alike else repr, (ids[other], ids[usual]))
+                problem = f"{column} {ours} is written {theirs} elsewhere; use one spelling"
                 yield from ((place, problem) for place in np.flatnonzero(of_sensor == other).tolist())

@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 
 from vicinal.core.arrays import Floats
 from vicinal.core.timing import Timing
-from vicinal.recording.rows import Rows
+from vicinal.recording.rows import Readings
 
 STRETCH_CELLS = 1 << 22
 MEMORY_BYTES_MAX = 64 << 20
@@ -36,7 +36,7 @@ class Unused:
 
 
 def by_window(
-    batches: Iterable[Rows],
+    batches: Iterable[Readings],
     sensors: int,
     windows: range,
     timing: Timing,

@@ -21,7 +21,7 @@ class Frame(NamedTuple):
 
 
 class Source(Protocol):
-    """Its readings lie in [start_s, end_s)."""
+    """A city with its readings and outages. The readings lie in [start_s, end_s)."""
 
     @property
     def city(self) -> City: ...
@@ -39,7 +39,7 @@ class Source(Protocol):
 
 
 def kinds_of(source: Source) -> Kinds:
-    """A source that defines kinds of its own has them as `kinds`."""
+    """A source's table of kinds: its own `kinds`, if it has any, or the default."""
     return getattr(source, "kinds", DEFAULT_KINDS)
 
 

@@ -15,7 +15,7 @@ from vicinal.core.errors import InputError
 from vicinal.core.kinds import DEFAULT_KINDS, Kinds
 from vicinal.core.timing import Timing
 from vicinal.recording.periods import write_outages, write_phases
-from vicinal.recording.rows import Rows
+from vicinal.recording.rows import Readings
 from vicinal.recording.sensors import write_sensors
 from vicinal.recording.source import Frame, Source
 
@@ -48,12 +48,12 @@ class RowWriter:
         self._ids = pa.array(city.sensor_ids)
         shared_ids = len(set(city.sensor_ids)) < len(city)
         self._kinds = pa.array([kinds[code].name for code in city.kind.tolist()]) if shared_ids else None
-        self._waiting: list[Rows] = []
+        self._waiting: list[Readings] = []
         self._file: pq.ParquetWriter | None = None
         self.count = 0
         self._count_written = 0
 
-    def add(self, rows: Rows) -> None:
+    def add(self, rows: Readings) -> None:
         self._waiting.append(rows)
         self.count += len(rows.sensor)
         if self.count - self._count_written >= GROUP_ROWS:
@@ -103,7 +103,7 @@ def write_recording(source: Source, frames: Iterable[Frame], timing: Timing, pat
     return readings.count
 
 
-def _rows(frame: Frame, chosen: Bools, timing: Timing) -> Rows:
+def _rows(frame: Frame, chosen: Bools, timing: Timing) -> Readings:
     slot, sensor = np.nonzero(chosen.T)
     time_us = (timing.start_s(frame.window) + slot * timing.period_s) * 1_000_000
-    return Rows(time_us, sensor, frame.truth.T[chosen.T])
+    return Readings(time_us, sensor, frame.truth.T[chosen.T])

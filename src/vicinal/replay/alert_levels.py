@@ -22,7 +22,7 @@ GROUP_WINDOWS = 1000
 
 
 class LevelWriter:
-    """Writes the whole file or none. `dark` has rows too, with no verdict or numbers."""
+    """Writes the levels as Parquet, whole or not at all. `dark` has rows too, with no verdict or numbers."""
 
     def __init__(self, path: Path, timing: Timing) -> None:
         self._path, self._draft, self._timing = path, path.with_name(f".{path.name}.draft"), timing
@@ -42,7 +42,7 @@ class LevelWriter:
             self._draft.unlink(missing_ok=True)
 
     def add(self, summary: Summary) -> None:
-        """Takes first versions."""
+        """Adds the levels in a window's first block."""
         if state := decode(summary.alerts):
             self._held.append(level_table(state, self._timing))
         if len(self._held) >= GROUP_WINDOWS:
@@ -55,9 +55,9 @@ class LevelWriter:
 
 
 def level_table(state: State, timing: Timing) -> pa.Table:
-    assert state.lines is not None
-    dark, judged = [(DARK, district) for district in state.lines.districts], state.judged
-    keys = [(terms.name, district) for terms, district in state.lines.keys(state.rules)] + dark
+    assert state.index is not None
+    dark, judged = [(DARK, district) for district in state.index.districts], state.judged
+    keys = [(terms.name, district) for terms, district in state.index.keys(state.rules)] + dark
     levels = {track.key: track.level for track in state.tracks}
     columns = [
         np.full(len(keys), timing.start_s(state.window) * 1000),

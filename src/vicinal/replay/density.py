@@ -13,7 +13,7 @@ CSV_ROW_BYTES_MIN = 15
 
 
 def check_density(recording: Recording, timing: Timing) -> None:
-    """A long recording needs, on average, a reading in a tenth of each sensor's windows."""
+    """Refuses a long recording unless, on average, a tenth of each sensor's windows have a reading."""
     path, windows = recording.readings_file, len(window_range(recording, timing))
     is_csv = path.suffix == ".csv"
     rows = path.stat().st_size / CSV_ROW_BYTES_MIN if is_csv else pq.read_metadata(path).num_rows

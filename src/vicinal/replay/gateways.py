@@ -21,50 +21,55 @@ from vicinal.recording.delivery import Shipment, deliveries
 from vicinal.recording.source import Frame, Source
 
 
-class Sent(NamedTuple):
+class SentReport(NamedTuple):
+    """An encoded report, and when it reaches the centre."""
+
     tick: int
     """The first window by whose close the report has arrived."""
     gateway: int
     body: bytes
 
 
-class Bank:
+class GatewayGroup:
     """Some gateways, which keep what they have learned from window to window."""
 
     def __init__(self, rosters: dict[int, Roster], timing: Timing, kind_table: Kinds) -> None:
-        self._closers = {
+        self._aggregators = {
             gateway: Aggregator(roster, timing, kind_table) for gateway, roster in rosters.items()
         }
         self._arrivals = {gateway: Arrivals(len(each.sensors), timing) for gateway, each in rosters.items()}
         self._closed = dict.fromkeys(rosters, -1)
         self._window_s = timing.window_s
 
-    def close(self, shipments: list[Shipment]) -> list[Sent]:
+    def close(self, shipments: list[Shipment]) -> list[SentReport]:
         return [
-            Sent(math.ceil(arrival_s / self._window_s) - 1, gateway, body)
+            SentReport(math.ceil(arrival_s / self._window_s) - 1, gateway, body)
             for gateway, window, arrival_s, readings in shipments
-            if gateway in self._closers and (body := self._report(gateway, window, readings))
+            if gateway in self._aggregators and (body := self._report(gateway, window, readings))
         ]
 
     def _report(self, gateway: int, window: int, readings: Floats) -> bytes | None:
-        """As a live gateway does, it sends an empty one while its sensors are only slow."""
-        closer, arrivals = self._closers[gateway], self._arrivals[gateway]
+        """Closes one window.
+
+        Like a live gateway, it sends an empty report while its sensors are only slow.
+        """
+        aggregator, arrivals = self._aggregators[gateway], self._arrivals[gateway]
         if window > self._closed[gateway]:
             self._closed[gateway], close_s = window, (window + 1) * self._window_s
             arrivals.note(np.flatnonzero((readings == readings).any(axis=1)), close_s, close_s, close_s)
             arrivals.close(window, readings, close_s)
-        body = closer.close(window, readings)
-        return closer.silence(window) if body is None and arrivals.any_in_touch(window) else body
+        body = aggregator.close(window, readings)
+        return aggregator.silence(window) if body is None and arrivals.any_in_touch(window) else body
 
 
 def sent_reports(
     source: Source, timing: Timing, kind_table: Kinds, gateways: list[int], workers: int = 0
-) -> Iterator[tuple[Frame, list[Sent]]]:
+) -> Iterator[tuple[Frame, list[SentReport]]]:
     """Each window with its reports. Workers close the next window while the caller is busy with this one."""
     rosters = {gateway: source.city.roster(gateway) for gateway in gateways}
     if not workers:
-        bank = Bank(rosters, timing, kind_table)
-        yield from ((frame, bank.close(shipments)) for frame, shipments in deliveries(source, timing))
+        group = GatewayGroup(rosters, timing, kind_table)
+        yield from ((frame, group.close(shipments)) for frame, shipments in deliveries(source, timing))
         return
     try:
         with ExitStack() as stack:
@@ -80,8 +85,8 @@ def sent_reports(
 
 def _one_window_ahead(
     windows: Iterator[tuple[Frame, list[Shipment]]], pipes: list[Connection]
-) -> Iterator[tuple[Frame, list[Sent]]]:
-    def answers() -> list[Sent]:
+) -> Iterator[tuple[Frame, list[SentReport]]]:
+    def answers() -> list[SentReport]:
         return [sent for pipe in pipes for sent in pipe.recv()]
 
     waiting: Frame | None = None
@@ -96,14 +101,14 @@ def _one_window_ahead(
 
 
 def _packed(shipments: list[Shipment]) -> tuple[list[tuple[int, int, float]], Ints, Floats]:
-    """One array crosses a pipe much faster than hundreds."""
+    """Joins the shipments' readings, since one array crosses a pipe much faster than hundreds."""
     ends = np.cumsum([len(each.readings) for each in shipments], dtype=np.int64)
     readings = np.concatenate([each.readings for each in shipments]) if shipments else np.empty(0)
     return [each[:3] for each in shipments], ends, readings
 
 
 def _start_worker(stack: ExitStack) -> Connection:
-    """The worker ends when its pipe closes, so it cannot outlive this process."""
+    """Starts a worker that ends when its pipe closes, so that it cannot outlive this process."""
     context = multiprocessing.get_context("spawn")
     ours, theirs = context.Pipe()
     worker = context.Process(target=_work, args=(theirs,), daemon=True)
@@ -116,10 +121,12 @@ def _start_worker(stack: ExitStack) -> Connection:
 def _work(pipe: Connection) -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     with suppress(EOFError, ConnectionError):
-        bank = Bank(*pipe.recv())
+        group = GatewayGroup(*pipe.recv())
         while True:
             heads, ends, readings = pipe.recv()
             parts = zip(heads, np.split(readings, ends), strict=False)
             pipe.send(
-                bank.close([Shipment(gateway, window, at_s, part) for (gateway, window, at_s), part in parts])
+                group.close(
+                    [Shipment(gateway, window, at_s, part) for (gateway, window, at_s), part in parts]
+                )
             )

@@ -35,9 +35,10 @@ class Publication(NamedTuple):
 
 
 class Replay:
-    """Iterate once. The clock ticks at each window's close, and a report counts from the tick it arrives by.
+    """Yields every block that a source's reports produce. It can be iterated once.
 
-    At a tick, late reports revise their windows, oldest first, and then the new window is published.
+    The clock ticks at each window's close, and a report counts from the tick that it arrives by. At a tick,
+    late reports revise their windows, oldest first, and then the new window is published.
     """
 
     def __init__(

@@ -9,11 +9,11 @@ import msgspec
 import numpy as np
 from scipy.spatial import cKDTree
 
-from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.core.arrays import Bools, Floats, Ints, group_means
 from vicinal.core.channels import is_leq
 from vicinal.core.kinds import CHANNELS
 from vicinal.recording.periods import Phase
-from vicinal.replay.truth import Catalogue, Truth
+from vicinal.replay.scoring.truth import Catalogue, Truth
 from vicinal.results.table import SCOPES, STATS
 
 SUBSETS = ("all", "silent", "mostly_dark", "far", "revised")
@@ -27,7 +27,10 @@ _SUMS = 8
 
 
 class Score(msgspec.Struct, frozen=True):
-    """Of results that are not exact. All subsets but `revised` hold each result's earliest version."""
+    """The scores of one group of results that are not exact.
+
+    All subsets but `revised` hold each result's earliest version.
+    """
 
     confidence: float
     phase: str | None
@@ -51,7 +54,7 @@ class Score(msgspec.Struct, frozen=True):
 
 
 @dataclass(frozen=True)
-class Sheet:
+class ScoreSheet:
     """What one window's results are scored against."""
 
     truth: Truth
@@ -67,7 +70,7 @@ def interval_score(lo: Floats, hi: Floats, truth: Floats, confidence: float) -> 
 
 
 class Scoreboard:
-    """Make a `sheet` for each window, `add` its results, and ask for the `scores` at the end."""
+    """Adds up scores. Make a `sheet` for each window, `add` its results, and then ask for the `scores`."""
 
     def __init__(self, catalogue: Catalogue, phases: Sequence[Phase] = ()) -> None:
         self.catalogue, self._phases = catalogue, phases
@@ -75,23 +78,25 @@ class Scoreboard:
             lambda: np.zeros((_SUMS, *_SHAPE))
         )
         city = catalogue.city
-        sizes = np.bincount(city.gateway)
-        centres = np.column_stack([np.bincount(city.gateway, axis) / sizes for axis in city.xy_m.T])
+        centres = group_means(city.xy_m, city.gateway)
         self._far_m = FAR_SPACINGS * float(np.median(cKDTree(centres).query(centres, k=[2])[0]))
         self._last_far = (np.zeros(len(city), bool), np.zeros(len(city), bool))
 
-    def sheet(self, truth: Truth, observed: Floats) -> Sheet:
-        """`observed` is each row's share of readings received when it was first published."""
+    def sheet(self, truth: Truth, observed: Floats) -> ScoreSheet:
+        """Sorts a window's rows into subsets.
+
+        `observed` is each one's share of readings when first published.
+        """
         catalogue = self.catalogue
         far = 2 * catalogue.totals(self._far(observed[: len(catalogue.city)] == 0)) > catalogue.size
         dark = (observed < 0.5) & (catalogue.scope == 1)
         start_s = catalogue.timing.start_s(truth.window)
         phases = {phase.name: None for phase in self._phases if phase.start_s <= start_s < phase.end_s}
-        return Sheet(truth, (observed == 0) * SILENT + dark * MOSTLY_DARK + far * FAR, tuple(phases))
+        return ScoreSheet(truth, (observed == 0) * SILENT + dark * MOSTLY_DARK + far * FAR, tuple(phases))
 
     def add(
         self,
-        sheet: Sheet,
+        sheet: ScoreSheet,
         confidence: float,
         rows: Ints,
         mean: Floats,
@@ -148,7 +153,7 @@ class Scoreboard:
         return scores
 
     def _far(self, silent: Bools) -> Bools:
-        """Which sensors are far from any live one. An outage's windows repeat the question, so it is kept."""
+        """Which sensors are far from any live one. The answer is cached, as an outage lasts many windows."""
         if not np.array_equal(silent, self._last_far[0]):
             city, far = self.catalogue.city, silent.copy()
             for kind in np.unique(city.kind[silent]):

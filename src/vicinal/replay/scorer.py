@@ -10,20 +10,20 @@ from vicinal.core.spread import CONFIDENCES
 from vicinal.core.timing import Timing
 from vicinal.recording.delivery import Delivery
 from vicinal.recording.source import Frame, Source, kinds_of, window_range
-from vicinal.recording.times import format_time
-from vicinal.replay.records import RecordMaker, Records
+from vicinal.recording.tables.times import format_time
 from vicinal.replay.scoreboard import Scoreboard
-from vicinal.replay.spill import Spill
-from vicinal.replay.truth import Catalogue, Truth
-from vicinal.replay.verdict import EXAMPLES_MAX, Broken, Report, coverage_broken
+from vicinal.replay.scoring.records import RecordMaker, Records
+from vicinal.replay.scoring.spill import Spill
+from vicinal.replay.scoring.truth import Catalogue, Truth
+from vicinal.replay.scoring.verdict import EXAMPLES_MAX, Broken, ScoreReport, coverage_broken
 from vicinal.results.table import Status
 
 ROUNDING = 1e-6
-"""Of the readings' size. Means are stored as float32, which rounds by a sixteenth of this."""
+"""The error allowed in an exact result, as a share of the readings' size: 16 times that of float32."""
 
 
 class Scorer:
-    """`collect` results at any time and in any order, `check` each window once, then `report`.
+    """Checks and scores results. `collect` them in any order, `check` each window once, then `report`.
 
     A result is expected for the average of every sensor and district, and for its sum if any sum was
     collected. With `partial`, nothing is expected, and a result's last version need not be among them.
@@ -47,7 +47,7 @@ class Scorer:
         self._checked = self._results = self._without_first = 0
 
     def collect(self, table: pa.Table | pa.RecordBatch, shift_s: float = 0) -> None:
-        """`shift_s` is how much later the results' times are than the source's."""
+        """Stores results for `check`. `shift_s` is how much later their times are than the source's."""
         if not len(table):
             return
         records = self._maker.records(table, shift_s)
@@ -65,7 +65,7 @@ class Scorer:
             self._expected[:, 1] = self._expected[:, 0]
         self._spill.add(records)
 
-    def check_all(self, frames: Iterable[Frame] | None = None) -> Report:
+    def check_all(self, frames: Iterable[Frame] | None = None) -> ScoreReport:
         for frame in self._source.windows(self._timing) if frames is None else frames:
             if frame.window >= self.windows.stop:
                 break
@@ -74,7 +74,7 @@ class Scorer:
         return self.report()
 
     def check(self, frame: Frame) -> None:
-        """Call once every version of this window has been collected."""
+        """Checks and scores one window, once all its versions have been collected."""
         records = self._spill.window(frame.window)
         self._checked += 1
         self._results += len(records)
@@ -93,10 +93,10 @@ class Scorer:
             self._check_counts(records, frame)
             self._score(records, truth)
 
-    def report(self) -> Report:
+    def report(self) -> ScoreReport:
         self._spill.close()
         scores = self._board.scores()
-        return Report(
+        return ScoreReport(
             self._checked,
             self._results,
             scores,

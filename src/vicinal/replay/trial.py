@@ -9,9 +9,9 @@ from vicinal.core.spread import CONFIDENCE_DEFAULT
 from vicinal.core.timing import Timing
 from vicinal.recording.source import Frame, Source
 from vicinal.replay.run import Publication, Replay
-from vicinal.replay.scoreboard import Scoreboard, Sheet
-from vicinal.replay.truth import Catalogue
-from vicinal.replay.verdict import Report, coverage_broken
+from vicinal.replay.scoreboard import Scoreboard, ScoreSheet
+from vicinal.replay.scoring.truth import Catalogue
+from vicinal.replay.scoring.verdict import ScoreReport, coverage_broken
 from vicinal.results.block import Block
 from vicinal.results.table import district_values, sensor_values
 from vicinal.site.cells import CELL_SENSORS
@@ -29,7 +29,7 @@ class BlockScorer:
         self._rows = [self.catalogue.rows_of(layout) for layout in layouts]
         self._windows = 0
 
-    def add(self, frame: Frame, blocks: Sequence[Block]) -> Sheet:
+    def add(self, frame: Frame, blocks: Sequence[Block]) -> ScoreSheet:
         """Takes one window's first block from each cell. The sheet can score other methods on that window."""
         catalogue, observed = self.catalogue, np.ones(len(self.catalogue))
         for block, (sensor_rows, district_rows) in zip(blocks, self._rows, strict=True):
@@ -64,10 +64,10 @@ class BlockScorer:
                     self.add(publication.frame, blocks)
                     blocks = []
 
-    def report(self) -> Report:
+    def report(self) -> ScoreReport:
         scores = self.board.scores()
         results = len(self.catalogue) + int((~self.catalogue.is_leq).sum())
-        return Report(self._windows, self._windows * results, scores, coverage_broken(scores))
+        return ScoreReport(self._windows, self._windows * results, scores, coverage_broken(scores))
 
 
 def score_replay(
@@ -75,7 +75,7 @@ def score_replay(
     timing: Timing,
     confidences: Sequence[float] = (CONFIDENCE_DEFAULT,),
     cell_sensors: int = CELL_SENSORS,
-) -> Report:
+) -> ScoreReport:
     replay = Replay(source, timing, cell_sensors=cell_sensors)
     scorer = BlockScorer(source, replay.layouts, confidences)
     scorer.add_all(replay)

@@ -7,6 +7,7 @@ Every clock is kept as an offset from this machine's monotonic clock. Monotonic 
 
 from bisect import bisect_left, bisect_right
 from collections.abc import Callable
+from dataclasses import dataclass
 from statistics import median_low
 
 from vicinal.replication.timeline import STEP_S, Timeline
@@ -33,8 +34,40 @@ INSIST_S = 600.0
 NOTE_S = 10.0
 
 
+@dataclass
+class _Unset:
+    """The nodes have yet to agree on a possible time."""
+
+    offset_s: None = None
+
+
+@dataclass
+class _Agreed:
+    """Reports may be taken by this time, but nothing is published."""
+
+    offset_s: float
+
+
+@dataclass
+class _Witnessed:
+    """Windows are published by this time."""
+
+    offset_s: float
+    corrected: bool
+    """Whether it undid a leap. Running on may since have closed the gap."""
+    noted: tuple[float, float] | None = None
+    """The monotonic and the agreed time at which it last extended the timeline."""
+
+
 class AgreedClock:
-    """The median of the nodes' clocks while a witness agrees. Otherwise the last such time, run on."""
+    """The median of the nodes' clocks while a witness agrees. Otherwise the last such time, run on.
+
+    | State | Becomes | When |
+    |---|---|---|
+    | Unset, agreed | Agreed | Most of the nodes that are heard agree |
+    | Unset, agreed | Witnessed | `_start` finds a witness |
+    | Witnessed | Witnessed, at another time | `_run_on` finds a witness for a step |
+    """
 
     def __init__(
         self,
@@ -44,16 +77,13 @@ class AgreedClock:
         made_s: float = 0.0,
         silence_s: float = SILENCE_S,
     ) -> None:
-        """While the node is `alone`, its own clock is the nodes' median. The site was made at `made_s`."""
+        """Starts unset. While the node is `alone`, its own clock counts as the nodes' median."""
         self.wall_s = wall_s
         self.timeline = timeline or Timeline()
-        self.witnessed = False
-        self.corrected = False
-        """Whether it took up the present time as a correction. Running on may since have closed the gap."""
+        self._state: _Unset | _Agreed | _Witnessed = _Unset()
         self._alone = alone
         self._made_s = made_s
         self._silence_s = silence_s
-        self._offset_s: float | None = None
         self._kept_offset_s: float | None = None
         self._peers: dict[str, tuple[float, float, float | None]] = {}
         self._timelines: dict[str, Timeline] = {}
@@ -61,8 +91,15 @@ class AgreedClock:
         self._recent: tuple[float, list[float]] = (float("-inf"), [])
         self._listening_s: float | None = None
         self._insisting_s: float | None = None
-        self._stretch_s: float | None = None
-        self._noted_s = float("-inf")
+
+    @property
+    def witnessed(self) -> bool:
+        return isinstance(self._state, _Witnessed)
+
+    @property
+    def corrected(self) -> bool:
+        """Whether it took up the present time as the correction of a leap."""
+        return isinstance(self._state, _Witnessed) and self._state.corrected
 
     @property
     def last_s(self) -> float:
@@ -70,10 +107,11 @@ class AgreedClock:
         return self.timeline.end_s or self._made_s
 
     def now_s(self, monotonic_s: float) -> float | None:
-        """None until the nodes agree on a possible time. It need not be `witnessed` yet."""
+        """The time that the nodes agree on, if they do and it is possible. It need not be `witnessed` yet."""
         if self._alone() and not self._follows(self.wall_s() - monotonic_s, monotonic_s):
             self._decide(monotonic_s)
-        return None if self._offset_s is None else monotonic_s + self._offset_s
+        offset_s = self._state.offset_s
+        return None if offset_s is None else monotonic_s + offset_s
 
     def witnessed_s(self, monotonic_s: float) -> float | None:
         """The time, if windows may be published by it."""
@@ -109,7 +147,8 @@ class AgreedClock:
         return recent[(len(recent) - 1) // 2] if recent else None
 
     def gateways_agree(self, monotonic_s: float) -> bool:
-        return self._offset_s is not None and self._gateways_bear_out(self._offset_s, monotonic_s)
+        offset_s = self._state.offset_s
+        return offset_s is not None and self._gateways_bear_out(offset_s, monotonic_s)
 
     def may_retract_to(self, time_s: float) -> bool:
         """Whether what was published after this time is the mistake, and not the time."""
@@ -120,8 +159,10 @@ class AgreedClock:
 
     def _follows(self, own: float, monotonic_s: float) -> bool:
         """The common case of a lone node, which has no heartbeat to decide on."""
-        steady = self._offset_s is not None and abs(own - self._offset_s) <= OWN_CLOCK_S
-        return steady and self.witnessed and monotonic_s - self._noted_s < NOTE_S
+        match self._state:
+            case _Witnessed(offset_s, noted=(noted_s, _)):
+                return abs(own - offset_s) <= OWN_CLOCK_S and monotonic_s - noted_s < NOTE_S
+        return False
 
     def _decide(self, monotonic_s: float) -> None:
         self._listening_s = monotonic_s if self._listening_s is None else self._listening_s
@@ -139,7 +180,7 @@ class AgreedClock:
             if chosen == middle and peers and (self._kept_offset_s is None or chosen > self._kept_offset_s):
                 self._kept_offset_s = chosen
         elif not self.witnessed and middle is not None:
-            self._offset_s = own if abs(own - middle) <= OWN_CLOCK_S else middle
+            self._state = _Agreed(own if abs(own - middle) <= OWN_CLOCK_S else middle)
         self._note(monotonic_s)
 
     def _start(
@@ -169,9 +210,9 @@ class AgreedClock:
         self, middle: float | None, voices: list[float], kept: list[float], monotonic_s: float
     ) -> float | None:
         """The offset to go on with, or None for the same."""
-        if middle is None or _near(middle, self._offset_s):
+        if middle is None or _near(middle, self._state.offset_s):
             self._insisting_s = None
-            near = [voice for voice in voices if _near(voice, self._offset_s)]
+            near = [voice for voice in voices if _near(voice, self._state.offset_s)]
             return middle if middle is not None else near[0] if near and len(voices) > 1 else None
         if any(_near(middle, each) for each in kept):
             return middle
@@ -189,16 +230,22 @@ class AgreedClock:
         return monotonic_s - self._insisting_s >= INSIST_S
 
     def _adopt(self, offset_s: float, monotonic_s: float) -> None:
-        if not (self.witnessed and _near(offset_s, self._offset_s)):
-            self._stretch_s, self._noted_s = None, float("-inf")
-            self.corrected = self.timeline.undoes_a_leap(monotonic_s + offset_s, self._made_s)
-        self._offset_s, self.witnessed = offset_s, True
+        if isinstance(self._state, _Witnessed) and _near(offset_s, self._state.offset_s):
+            self._state.offset_s = offset_s
+        else:
+            self._state = _Witnessed(
+                offset_s, self.timeline.undoes_a_leap(monotonic_s + offset_s, self._made_s)
+            )
 
     def _note(self, monotonic_s: float) -> None:
-        if self.witnessed and self._offset_s is not None and monotonic_s - self._noted_s >= NOTE_S:
-            now_s = monotonic_s + self._offset_s
-            self.timeline = self.timeline.extended((int(self._stretch_s or now_s), int(now_s)))
-            self._stretch_s, self._noted_s = now_s, monotonic_s
+        """Extends the timeline now and then."""
+        state = self._state
+        if isinstance(state, _Witnessed) and (not state.noted or monotonic_s - state.noted[0] >= NOTE_S):
+            now_s = monotonic_s + state.offset_s
+            self.timeline = self.timeline.extended(
+                (int(state.noted[1] if state.noted else now_s), int(now_s))
+            )
+            state.noted = monotonic_s, now_s
 
     def _gateways_bear_out(self, offset_s: float, monotonic_s: float) -> bool:
         recent = self._gateway_offsets(monotonic_s)
@@ -207,7 +254,7 @@ class AgreedClock:
     def _outvoted(self, offset_s: float, monotonic_s: float) -> bool:
         """Whether as many gateways keep the present time as have this one."""
         recent = self._gateway_offsets(monotonic_s)
-        return _agreeing(recent, self._offset_s or 0.0) >= _agreeing(recent, offset_s)
+        return _agreeing(recent, self._state.offset_s or 0.0) >= _agreeing(recent, offset_s)
 
     def _gateway_offsets(self, monotonic_s: float) -> list[float]:
         """Sorted. Worked out at most once a second, unless there are few."""

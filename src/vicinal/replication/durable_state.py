@@ -70,15 +70,24 @@ class DurableState:
         """Awaits a call to the store. Damage that is not mended ends this replica's boot."""
         try:
             return await reading
-        except Mended as damage:
-            raise Unavailable(str(damage)) from damage
         except Damaged as damage:
-            if not self._damage.done():
-                self._damage.set_result(damage)
-            raise Unavailable(f"the disk is damaged: {damage}") from damage
+            raise self._refusal(damage) from damage
+
+    def digest(self, first: int, end: int) -> int:
+        try:
+            return self.store.digest(first, end)
+        except Damaged as damage:
+            raise self._refusal(damage) from damage
+
+    def _refusal(self, damage: Damaged) -> Unavailable:
+        if isinstance(damage, Mended):
+            return Unavailable(str(damage))
+        if not self._damage.done():
+            self._damage.set_result(damage)
+        return Unavailable(f"the disk is damaged: {damage}")
 
     def has_lost(self, first: int, end: int) -> bool:
-        return any(first <= window < end for window in self.store.lost)
+        return bool(self.store.lost) and any(first <= window < end for window in self.store.lost)
 
     async def until_damaged(self) -> None:
         raise await self._damage
@@ -135,7 +144,10 @@ class DurableState:
             await self.settle(value)
 
     async def settle(self, value: Value) -> None:
-        """Drops what a committed value on this disk has made needless."""
+        """Drops what a committed value on this disk has made needless. The two drops share a write."""
+        await asyncio.gather(self._drop_reports(value), self._drop_votes(value))
+
+    async def _drop_reports(self, value: Value) -> None:
         window = value.window
         waiting = self.waiting.get(window)
         absorbed = waiting.ids & value.used_ids() if waiting else set()
@@ -144,8 +156,11 @@ class DurableState:
             self.waiting_reports -= len(absorbed)
             if not waiting.ids:
                 del self.waiting[window]
-            await self._write(self.store.drop_reports(window, sorted(absorbed)))
-        # Under the lock, so that nobody reads the old serial and then finds no vote.
+            await self._write(self.store.drop_reports(window, absorbed))
+
+    async def _drop_votes(self, value: Value) -> None:
+        """Under the lock, so that nobody reads the old serial and then finds no vote."""
+        window = value.window
         async with self._lock(window):
             votes = self.votes.pop(window, {})
             if later := {serial: vote for serial, vote in votes.items() if serial > value.serial}:

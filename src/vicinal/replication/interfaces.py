@@ -23,6 +23,13 @@ class Intake:
     async def drained(self) -> None:
         """Returns once the replica has been given every report that had reached this machine."""
 
+    def busy(self) -> bool:
+        """Whether gateways' requests or handshakes are waiting."""
+        return False
+
+    def pause(self, for_s: float) -> None:
+        """Leaves the CPU to publishing for this long."""
+
     def crowded(self) -> bool:
         """Whether gateways have lately had to queue for their handshakes."""
         return False
@@ -64,10 +71,12 @@ class ReplicaConfig:
 
 class Network(Protocol):
     def call(self, peer: str, cell: str, request: Request, timeout_s: float) -> Awaitable[Reply]:
-        """Raises `Unavailable` if the peer refuses or no reply comes in time.
+        """Asks a peer.
 
-        The request may be delivered late, twice or never. A reply completes only the call that it answers,
-        so one that was meant for an earlier boot is dropped.
+        Raises `Unavailable` if the peer refuses or no reply comes in time.
+
+        The request may be delivered late, twice or never. A reply completes only the call that it answers, so
+        one that was meant for an earlier boot is dropped.
         """
 
 
@@ -75,6 +84,10 @@ class Builder(Protocol):
     @property
     def ready(self) -> bool:
         """Whether its estimates would be as good as a peer's. If not, the replica takes the last turn."""
+
+    @property
+    def busy(self) -> bool:
+        """Whether a build would wait for other cells' live windows. Asked only while it is `ready`."""
 
     async def build(self, window: int, previous: Value | None, reports: list[bytes]) -> tuple[bytes, bytes]:
         """The summary and detail of the block that follows `previous` and absorbs the reports."""

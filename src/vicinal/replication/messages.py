@@ -7,7 +7,7 @@ from vicinal.replication.timeline import Timeline
 
 
 class Message(msgspec.Struct, array_like=True, frozen=True):
-    """Each subclass pins its tag, since tags are on the wire and on disk."""
+    """The base of all messages. Each pins its tag, since tags are on the wire and on disk."""
 
 
 class Done(Message, frozen=True, tag="Done"):
@@ -31,8 +31,8 @@ class Heartbeat(Message, frozen=True, tag="Standing"):
     """Fit to publish the next window."""
     busy: bool
     """Getting on with late windows."""
-    attending: list[int]
-    """The live windows that it is seeing to."""
+    attending: dict[int, bool]
+    """The live windows that it is seeing to, and whether it has stopped waiting for each one's reports."""
     kept_s: float | None = None
     """`AgreedClock.kept_s`"""
     witnessed_s: float | None = None
@@ -41,11 +41,17 @@ class Heartbeat(Message, frozen=True, tag="Standing"):
     """Tells two processes of one node apart."""
     yours: str = ""
     """The process that answers it at the asker's address, if one does."""
-    pace_s: float = 0.0
-    """How long it would take over a window."""
+    pace_s: dict[str, float] = {}
+    """How long its disk, network and CPU would each take over a window."""
     slow: bool = False
+    published_window: int = -1
+    """The newest window with a value on this disk."""
+    informed: bool = False
+    """`Arrivals.informed`"""
     stirring: list[str] = []
     """`Arrivals.stirring`"""
+    running_s: float = 0.0
+    """Since this replica started."""
 
 
 class Share(Message, frozen=True, tag="Share"):
@@ -62,14 +68,18 @@ class Share(Message, frozen=True, tag="Share"):
 
 
 class AskMissing(Message, frozen=True, tag="AskMissing"):
-    """Read all that gateways have sent, then send these gateways' live reports. Answered by `Found`."""
+    """Send these gateways' reports of a live window. Answered by `Found`."""
 
     window: int
     gateways: list[str]
+    drain: bool
+    """First read all that gateways have sent."""
 
 
 class Found(Message, frozen=True, tag="Found"):
     share: Share
+    stored: list[StoredReport]
+    """Those on its disk whose gateways it does not know, as after a restart."""
 
 
 class Prepare(Message, frozen=True, tag="Prepare"):

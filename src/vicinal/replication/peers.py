@@ -17,7 +17,11 @@ TIMEOUT_S = 5.0
 PROMPT_S = 0.25
 PROMPT_ROUND_TRIPS = 4
 """A peer that leaves a heartbeat unanswered for longer than both loses its turn."""
-BREAK_S = 2.5
+IDLE_S = 2.0
+"""Loops with nothing to do wake together at multiples of this, since each waking costs more than its work."""
+SLOW_LINK_S, SLOW_LINK_MEMORY_S = 0.25, 20.0
+"""A slow link is remembered, since it may be so full at a close that no heartbeat gets through."""
+BREAK_S = 3.0
 """With no peer heard for this long, gateways may have been turned away."""
 REACHABLE_S = 4.0
 """With no peer heard for this long, requests are refused at once."""
@@ -26,7 +30,7 @@ REACHABLE_S = 4.0
 class Peers:
     def __init__(
         self,
-        seat: ReplicaConfig,
+        config: ReplicaConfig,
         network: Network,
         background: Background,
         retractions: Sequence[Retraction] = (),
@@ -34,16 +38,16 @@ class Peers:
         """`retractions` are those that this replica has applied."""
         self._retractions = retractions
         self._doubles: dict[str, tuple[float, float]] = {}
-        self._seat = seat
+        self._config = config
         self._network = network
         self._background = background
         self._heard: dict[str, tuple[float, Heartbeat]] = {}
         self._greeted_s: dict[str, float] = {}
-        self._round_trips_s = {peer: deque([0.0], maxlen=12) for peer in seat.peers}
-        self._answered_s = self._since_s = float("-inf")
+        self._round_trips_s = {peer: deque([0.0], maxlen=12) for peer in config.peers}
+        self._answered_s = self._since_s = self._slow_link_s = float("-inf")
 
     async def ask(self, peer: str, request: Request, expected: type[R], timeout_s: float = TIMEOUT_S) -> R:
-        reply = await self._network.call(peer, self._seat.cell, request, timeout_s)
+        reply = await self._network.call(peer, self._config.cell, request, timeout_s)
         if not isinstance(reply, expected):
             raise Unavailable(f"{peer} answered {type(request).__name__} with {type(reply).__name__}")
         return reply
@@ -58,37 +62,47 @@ class Peers:
         """One peer's reply. With this replica's own, that is a majority."""
 
         async def ask(peer: str) -> Reply:
-            return await self._network.call(peer, self._seat.cell, request, timeout_s)
+            return await self._network.call(peer, self._config.cell, request, timeout_s)
 
         prompt = self.prompt()
-        order = sorted(self._seat.peers, key=lambda peer: not (peer in prompt and prompt[peer].able))
+        order = sorted(self._config.peers, key=lambda peer: not (peer in prompt and prompt[peer].able))
         return await first_good(self._background, [partial(ask, peer) for peer in order], good, stagger_s)
 
     async def greet(self, peer: str) -> Heartbeat:
         """One heartbeat."""
         self._greeted_s[peer] = asked_s = monotonic_s()
         try:
-            standing = await self.ask(
-                peer, Hello(self._seat.node, self._seat.process), Heartbeat, REACHABLE_S
+            heartbeat = await self.ask(
+                peer, Hello(self._config.node, self._config.process), Heartbeat, REACHABLE_S
             )
-            self._check_fit(peer, standing)
+            self._check_fit(peer, heartbeat)
         except Unavailable:
             self._heard.pop(peer, None)
             raise
         finally:
             del self._greeted_s[peer]
         self._since_s, self._answered_s = self.reachable_since_s(), monotonic_s()
-        self._heard[peer] = (self._answered_s, standing)
-        self._round_trips_s[peer].append(self._answered_s - asked_s)
-        return standing
+        self._heard[peer] = (self._answered_s, heartbeat)
+        self._note_round_trip(peer, self._answered_s - asked_s)
+        return heartbeat
 
     def round_trip_s(self, peer: str) -> float:
         """A mean, since a narrow link delays only the few heartbeats that follow a close."""
         return sum(self._round_trips_s[peer]) / len(self._round_trips_s[peer])
 
+    def has_slow_link(self) -> bool:
+        """Whether a few round trips in a row to one peer have lately taken far longer than to another."""
+        return monotonic_s() - self._slow_link_s < SLOW_LINK_MEMORY_S
+
+    def _note_round_trip(self, peer: str, round_trip_s: float) -> None:
+        self._round_trips_s[peer].append(round_trip_s)
+        least_s = {each: min(list(trips_s)[-3:]) for each, trips_s in self._round_trips_s.items()}
+        if least_s[peer] > SLOW_LINK_S + 2 * min(least_s.values()):
+            self._slow_link_s = monotonic_s()
+
     def reachable_since_s(self) -> float:
         """Since when some peer has answered without a break. During a break, it is now."""
-        broken = self._seat.peers and monotonic_s() - self._answered_s > BREAK_S
+        broken = self._config.peers and monotonic_s() - self._answered_s > BREAK_S
         return monotonic_s() if broken else self._since_s
 
     def greeted_by(self, hello: Hello) -> str:
@@ -106,13 +120,16 @@ class Peers:
             if last_s - since_s > REACHABLE_S > now_s - last_s
         ]
 
-    def _check_fit(self, peer: str, standing: Heartbeat) -> None:
-        """A second process of one node would make a false majority, so it counts no peer as heard."""
-        if standing.yours not in ("", self._seat.process):
-            self._note_double(self._seat.node)
-            raise Unavailable(f"{peer} knows another process as {self._seat.node}")
+    def _check_fit(self, peer: str, heartbeat: Heartbeat) -> None:
+        """Raises unless the peer may count as heard.
+
+        Two processes of one node would make a false majority.
+        """
+        if heartbeat.yours not in ("", self._config.process):
+            self._note_double(self._config.node)
+            raise Unavailable(f"{peer} knows another process as {self._config.node}")
         # One with a retraction of its own must be heard, or neither would ever learn of the other's.
-        if set(standing.timeline.retractions) < set(self._retractions):
+        if set(heartbeat.timeline.retractions) < set(self._retractions):
             raise Unavailable(f"{peer} has yet to retract windows")
 
     def _note_double(self, node: str) -> None:
@@ -122,7 +139,7 @@ class Peers:
 
     def heard(self) -> dict[str, Heartbeat]:
         since_s = monotonic_s() - REACHABLE_S
-        return {peer: standing for peer, (at_s, standing) in self._heard.items() if at_s > since_s}
+        return {peer: heartbeat for peer, (at_s, heartbeat) in self._heard.items() if at_s > since_s}
 
     def prompt(self) -> dict[str, Heartbeat]:
         now_s = monotonic_s()
@@ -134,22 +151,25 @@ class Peers:
         }
 
     def able_count(self) -> int:
-        return sum(standing.able for standing in self.heard().values())
+        return sum(heartbeat.able for heartbeat in self.heard().values())
 
     def check_reachable(self) -> None:
-        if self._seat.peers and not self.heard():
-            peers = " or ".join(self._seat.peers)
-            raise Unavailable(f"no majority: {self._seat.node} cannot reach {peers}")
+        if self._config.peers and not self.heard():
+            peers = " or ".join(self._config.peers)
+            raise Unavailable(f"no majority: {self._config.node} cannot reach {peers}")
 
     def trusted_from(self) -> int:
         """The first window that some reachable peer may vote on."""
-        if not self._seat.peers:
+        if not self._config.peers:
             return 0
-        return min((standing.trusted_from for standing in self.heard().values()), default=FOREVER)
+        return min((heartbeat.trusted_from for heartbeat in self.heard().values()), default=FOREVER)
 
-    def ahead(self, able: bool) -> dict[str, Heartbeat]:
-        """The peers whose turn comes before ours: the able ones first, then in the cell's order."""
-        place = self._seat.replicas.index
-        ours = (not able, place(self._seat.node))
-        prompt = self.prompt().items()
-        return {peer: standing for peer, standing in prompt if (not standing.able, place(peer)) < ours}
+    def ahead(self, able: bool, patient: bool = False) -> dict[str, Heartbeat]:
+        """The peers whose turn comes before ours: the able ones first, then in the cell's order.
+
+        They must be prompt, or only heard if we are `patient`.
+        """
+        place = self._config.replicas.index
+        ours = (not able, place(self._config.node))
+        prompt = (self.heard() if patient else self.prompt()).items()
+        return {peer: heartbeat for peer, heartbeat in prompt if (not heartbeat.able, place(peer)) < ours}

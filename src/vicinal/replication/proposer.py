@@ -2,9 +2,10 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
 from random import Random
 
-from vicinal.aio import Background, monotonic_s
+from vicinal.aio import Background, monotonic_s, outcome
 from vicinal.core.errors import Unavailable
 from vicinal.replication import acceptor
 from vicinal.replication.durable_state import DurableState
@@ -25,27 +26,37 @@ def _settles(reply: Reply) -> bool:
 class Proposer:
     def __init__(
         self,
-        seat: ReplicaConfig,
-        ledger: DurableState,
+        config: ReplicaConfig,
+        state: DurableState,
         peers: Peers,
-        trust: VotingFloor,
+        voting: VotingFloor,
         builder: Builder,
         background: Background,
         random: Random,
     ) -> None:
-        self._seat = seat
-        self._ledger = ledger
+        self._config = config
+        self._state = state
         self._peers = peers
-        self._trust = trust
+        self._voting = voting
         self._builder = builder
         self._background = background
         self._random = random
-        self._boot = f"{seat.node}.{random.getrandbits(64):x}"
+        self._boot = f"{config.node}.{random.getrandbits(64):x}"
         self._round = 0
+        self._prepared: dict[tuple[int, int], tuple[Ballot, asyncio.Task[list[Reply]]]] = {}
+        """By window and serial. Each is taken out for its one accept phase."""
 
     def check(self, window: int) -> None:
         """Raises `Unavailable` if this replica may not vote on the window."""
-        self._trust.check_vote(window, monotonic_s())
+        self._voting.check_vote(window, monotonic_s())
+
+    def prepare(self, window: int) -> None:
+        """Begins the prepare phase for a window's first block, so that it is over when the block is built."""
+        self.check(window)
+        if (slot := (window, self._state.void_serials(window) + 1)) not in self._prepared:
+            self._prepared = {key: each for key, each in self._prepared.items() if abs(key[0] - window) < 2}
+            ballot = self._ballot(*slot)
+            self._prepared[slot] = ballot, self._background.spawn(self._majority(Prepare(*slot, ballot)))
 
     async def advance(
         self,
@@ -58,36 +69,48 @@ class Proposer:
         The block absorbs the stored reports, and those that have `arrived` and may not be on disk yet.
         Once it is built, `stands` may withdraw it.
         """
-        ledger = self._ledger
+        state = self._state
         self.check(window)
-        previous = await ledger.read(ledger.store.value(window))
+        previous = await state.read(state.store.value(window))
         used = previous.used_ids() if previous else set()
         by_id = {one.id: one for one in arrived}
-        if (waiting := ledger.waiting.get(window)) and not waiting.ids <= by_id.keys() | used:
-            by_id |= {one.id: one for one in await ledger.read(ledger.store.reports(window))}
+        if (waiting := state.waiting.get(window)) and not waiting.ids <= by_id.keys() | used:
+            by_id |= {one.id: one for one in await state.read(state.store.reports(window))}
         reports = [one for one in by_id.values() if one.id not in used]
-        if previous and not reports and previous.serial + 1 not in ledger.votes.get(window, ()):
-            await ledger.settle(previous)
+        if previous and not reports and previous.serial + 1 not in state.votes.get(window, ()):
+            await state.settle(previous)
             return
         summary, detail = await self._builder.build(window, previous, [one.body for one in reports])
         if stands and not await stands():
             return
         ids = (previous.used if previous else b"") + b"".join(report.id for report in reports)
-        last = previous.serial if previous else ledger.void_serials(window)
+        last = previous.serial if previous else state.void_serials(window)
         if last and not previous:
-            summary, detail = self._seat.raise_versions(summary, detail, last)
+            summary, detail = self._config.raise_versions(summary, detail, last)
         value = Value(window, last + 1, ids, summary, detail)
         for attempt in range(TRIES):
-            self._round += 1
-            nack = await self._try(value, (self._round, self._boot))
+            nack = await self._try(value)
             if nack is None:
                 return
             self._round = max(self._round, nack.promised[0])
             await asyncio.sleep(self._random.uniform(0.2, 1) * BACKOFF_S * 2**attempt)
         raise Unavailable("rival proposers kept outbidding")
 
-    async def _try(self, value: Value, ballot: Ballot) -> Nack | None:
-        replies = await self._majority(Prepare(value.window, value.serial, ballot))
+    def _ballot(self, window: int, serial: int) -> Ballot:
+        """A new one, above any that this replica has promised."""
+        vote = self._state.votes.get(window, {}).get(serial)
+        self._round = max(self._round, vote.promised[0] if vote else 0) + 1
+        return self._round, self._boot
+
+    async def _promises(self, window: int, serial: int) -> tuple[Ballot, list[Reply]]:
+        if prepared := self._prepared.pop((window, serial), None):
+            with suppress(Unavailable):
+                return prepared[0], await outcome(prepared[1])
+        ballot = self._ballot(window, serial)
+        return ballot, await self._majority(Prepare(window, serial, ballot))
+
+    async def _try(self, value: Value) -> Nack | None:
+        ballot, replies = await self._promises(value.window, value.serial)
         if isinstance(replies[-1], Promise):
             promises = [reply for reply in replies if isinstance(reply, Promise)]
             value = acceptor.value_to_propose(promises, value)
@@ -96,12 +119,12 @@ class Proposer:
             case Nack() as nack:
                 return nack
             case Decided(decided):
-                await self._ledger.commit([decided])
+                await self._state.commit([decided])
             case Done():
-                for peer in self._seat.peers:
+                for peer in self._config.peers:
                     commit = Commit(value.window, value.serial, ballot)
                     self._background.spawn(self._peers.ask(peer, commit, Done))
-                await self._ledger.commit([value])
+                await self._state.commit([value])
         return None
 
     async def _majority(self, request: Prepare | Accept) -> list[Reply]:
@@ -110,7 +133,7 @@ class Proposer:
         Our vote is on disk before a peer hears of it. A peer that answers, loses its disk and catches up
         therefore finds its own vote again on ours.
         """
-        ours = await self._ledger.vote(request)
-        if isinstance(ours, Nack | Decided) or not self._seat.peers:
+        ours = await self._state.vote(request)
+        if isinstance(ours, Nack | Decided) or not self._config.peers:
             return [ours]
         return [ours, await self._peers.ask_any(request, _settles)]

@@ -1,10 +1,11 @@
 """What the protocol keeps on disk, and the narrow interface that it keeps it through."""
 
 import hashlib
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from typing import Protocol
 
 import msgspec
+import numpy as np
 
 from vicinal.core.errors import Damaged
 from vicinal.core.timing import FOREVER as FOREVER
@@ -17,7 +18,12 @@ Ballot = tuple[int, str]
 NO_BALLOT: Ballot = (0, "")
 
 
-class StoredReport(msgspec.Struct, array_like=True, frozen=True):
+def split_ids(joined: bytes) -> list[bytes]:
+    ids: list[bytes] = np.frombuffer(joined, f"V{ID_BYTES}", len(joined) // ID_BYTES).tolist()
+    return ids
+
+
+class StoredReport(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """A report that waits for a block to absorb it. The protocol never looks inside `body`."""
 
     window: int
@@ -40,7 +46,7 @@ class Value(msgspec.Struct, array_like=True, frozen=True):
     detail: bytes
 
     def used_ids(self) -> set[bytes]:
-        return {self.used[at : at + ID_BYTES] for at in range(0, len(self.used), ID_BYTES)}
+        return set(split_ids(self.used))
 
 
 class Vote(msgspec.Struct, array_like=True, frozen=True):
@@ -63,7 +69,7 @@ class Claim(msgspec.Struct, array_like=True, frozen=True):
 
 
 def digest_of(serials: Iterable[tuple[int, int]]) -> int:
-    """Of (window, serial) pairs. The digest of two disjoint sets is the XOR of theirs; none gives 0."""
+    """Hashes (window, serial) pairs. The digest of two disjoint sets is the XOR of theirs; none gives 0."""
     digest = 0
     for window, serial in serials:
         hashed = hashlib.blake2b(b"%d %d" % (window, serial), digest_size=8).digest()
@@ -87,6 +93,9 @@ class Store(Protocol):
 
     lost: dict[int, int]
     """The serial that each window had before damage lowered it. It leaves once it has that serial again."""
+
+    on_change: Callable[[], None]
+    """Called before any `digest` changes, and on closing."""
 
     async def add_reports(self, reports: Sequence[StoredReport]) -> None:
         """Repeats are ignored."""
@@ -115,7 +124,7 @@ class Store(Protocol):
     async def serials(self, first: int, end: int) -> dict[int, int]:
         """The serial of each committed window in [first, end)."""
 
-    async def digest(self, first: int, end: int) -> int:
+    def digest(self, first: int, end: int) -> int:
         """`digest_of` the serials in [first, end), as they all stood at one instant. Quick for any range."""
 
     async def spans(self) -> dict[int, tuple[int, int]]:

@@ -73,7 +73,7 @@ class Timeline(msgspec.Struct, array_like=True, frozen=True):
         return Timeline(kept, tuple(sorted({*self.retractions, Retraction(first, end, above)})))
 
     def void_serials(self, window: int) -> int:
-        """The window's serials up to this one are void. Zero unless it was retracted."""
+        """The window's highest void serial, or zero unless it was retracted."""
         return max((each.serial for each in self.retractions if each.first <= window < each.end), default=0)
 
     def was_leapt_over(self, time_s: float) -> bool:

@@ -43,7 +43,10 @@ class Cause(IntEnum):
 
 @dataclass(frozen=True)
 class Rows:
-    """A row is exact if `count` is full, unknown if `reason` is not `KNOWN`, and otherwise partial."""
+    """Results as columns.
+
+    A row is exact if `count` is full, unknown unless `reason` is `KNOWN`, or partial.
+    """
 
     mean: Floats
     """The average. A sum is this times the readings that the row covers. Meaningless if unknown."""
@@ -58,7 +61,7 @@ class Rows:
 
 @dataclass(frozen=True)
 class SensorRows(Rows):
-    """A row's offsets are `sd` times `curves[shape]`."""
+    """The results of sensors. A row's offsets are `sd` times `curves[shape]`."""
 
     sd: Floats
     shape: Ints

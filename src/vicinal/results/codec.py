@@ -7,13 +7,14 @@ by field name and keep their type and every bit, so a decoded block reads exactl
 import threading
 from collections.abc import Iterable, Sequence
 from dataclasses import replace
+from functools import lru_cache
 from typing import Any, TypeVar
 
 import msgspec
 import numpy as np
 import zstandard
 
-from vicinal.core.arrays import Ints
+from vicinal.core.arrays import Bools, Ints
 from vicinal.core.errors import Damaged, VicinalError
 from vicinal.core.estimates import DistrictError, Evidence, Observations, Reason
 from vicinal.results.block import (
@@ -105,7 +106,7 @@ def encode(block: Block) -> tuple[bytes, bytes]:
         _pack_fields(head.heard) if head.heard else None,
     )
     holes = block.holes + block.screened_holes
-    triangles = [hole.covariance[np.tri(len(hole.gateways), dtype=bool)] for hole in holes]
+    triangles = [hole.covariance[_lower(len(hole.gateways))] for hole in holes]
     stored_holes = [_Hole(h.total, h.gateways.tolist(), h.shape, h.reason, h.leq) for h in holes]
     detail = _Detail(
         _pack_fields(block.sensors),
@@ -164,7 +165,7 @@ class PackedDistricts:
 
     @staticmethod
     def decode_many(blocks: "Sequence[PackedDistricts]", rows: Ints) -> DistrictRows:
-        """These rows of the first block, then of the second, and so on. All have one layout."""
+        """Decodes these rows of each block, end to end. All must have one layout."""
         first, columns = blocks[0]._columns, dict[str, Any]()
         for name in first.keys() - {"limits"}:
             chosen = unpack_many([block._columns[name] for block in blocks])[:, rows]
@@ -199,7 +200,7 @@ class PackedSensors:
         self.size = sum(len(column.planes) + len(column.unusual) for column in self._columns.values())
 
     def decode(self, rows: Ints | None, view: View = View.READ) -> SensorRows:
-        """Only these rows, in this order, or with None all."""
+        """Decodes these rows in this order, or all of them."""
         own: dict[str, Any] = {
             n: unpack(each) if rows is None else unpack_at(each, rows) for n, each in self._columns.items()
         }
@@ -209,8 +210,8 @@ class PackedSensors:
         return _unpack_overlay(*self._overlays[view], sensors).over(sensors, rows)
 
     @staticmethod
-    def decode_many(blocks: "Sequence[PackedSensors]", rows: Ints | None, view: View) -> SensorRows:
-        """These rows of the first block, then of the second, and so on. All have one layout."""
+    def decode_many(blocks: "Iterable[PackedSensors]", rows: Ints | None, view: View) -> SensorRows:
+        """Decodes these rows of each block, end to end. All must have one layout."""
         parts = [block.decode(rows, view) for block in blocks]
         columns = {n: np.concatenate([vars(part)[n] for part in parts]) for n in (*SENSOR_COLUMNS, "curves")}
         first_curves = np.cumsum([0, *(len(part.curves) for part in parts[:-1])])
@@ -260,11 +261,16 @@ def _unpack_holes(stored: _Detail) -> list[DistrictError]:
         size = len(hole.gateways)
         triangle = triangles[at : at + size * (size + 1) // 2]
         at += len(triangle)
-        lower, covariance = np.tri(size, dtype=bool), np.empty((size, size), triangles.dtype)
+        lower, covariance = _lower(size), np.empty((size, size), triangles.dtype)
         covariance[lower] = covariance.T[lower] = triangle
         gateways = np.array(hole.gateways, np.int32)
         holes.append(DistrictError(hole.total, gateways, covariance, hole.shape, hole.reason, hole.leq))
     return holes
+
+
+@lru_cache(maxsize=64)
+def _lower(size: int) -> Bools:
+    return np.tri(size, dtype=bool)
 
 
 def _wrap(part: msgspec.Struct) -> bytes:

@@ -16,7 +16,10 @@ FEW = 2000
 
 
 class Column(msgspec.Struct, array_like=True, frozen=True):
-    """The first byte of every entry is stored, then the second, and so on, since high bytes compress well."""
+    """A compressed array.
+
+    It stores every entry's first byte, then the second, as high bytes compress well.
+    """
 
     dtype: str
     shape: tuple[int, ...]
@@ -33,7 +36,7 @@ def pack(array: NDArray[Any]) -> Column:
     usual, unusual = _usual(bits), b""
     if usual is not None:
         differs = bits != usual
-        bits = bits[differs]
+        bits = bits.compress(differs)
         unusual = np.packbits(differs).tobytes() if len(bits) else b""
     planes = bits.view(np.uint8).reshape(-1, array.itemsize).T.tobytes()
     return Column(array.dtype.str, array.shape, usual, unusual, planes)
@@ -47,7 +50,8 @@ def unpack(column: Column) -> NDArray[Any]:
     if column.usual is not None:
         bits = np.full(size, column.usual, stored.dtype)
         if column.unusual:
-            bits[np.unpackbits(np.frombuffer(column.unusual, np.uint8), count=size).view(bool)] = stored
+            differs = np.unpackbits(np.frombuffer(column.unusual, np.uint8), count=size).view(bool)
+            bits[differs.nonzero()] = stored
     return bits.view(column.dtype).reshape(column.shape)
 
 
@@ -97,7 +101,7 @@ def _entry(column: Column, at: int) -> bytes:
 
 
 def rounded_up(spread: NDArray[Any]) -> NDArray[np.float32]:
-    """As float32 whose two low bytes are zero, and so free to store. Never lower, and at most 0.8% higher."""
+    """Rounds up, by at most 0.8%, to float32 whose two low bytes are zero and so free to store."""
     bits = spread.astype(np.float32).view(np.int32)
     return np.asarray(((bits + (bits > 0) * np.int32(0xFFFF)) & ~0xFFFF).view(np.float32))
 

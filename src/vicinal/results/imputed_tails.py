@@ -2,7 +2,7 @@
 
 Both tables have shape (4, 2, KNOTS): a curve (see `core.spread`) for a linear kind, a concentration, the
 plain average of decibels, and their Leq.
-A gateway scales its deviations so that its own rehearsals fall within `gateway.calibration.HALF_WIDTHS`,
+A gateway scales its deviations so that its own hold-outs fall within its `calibration.HALF_WIDTHS`,
 so the curves add only some slack and the far tails. A missed puff of smoke or loud event can only raise
 an average, so those reach further up than down.
 """

@@ -7,13 +7,14 @@ import numpy as np
 import pyarrow as pa
 
 from vicinal.core.arrays import Floats, Ints
+from vicinal.core.kinds import CHANNELS
 from vicinal.core.layout import Layout
 from vicinal.results.selection import Box, Selection
 from vicinal.results.table import ResultTable
 
 
 class Index:
-    """For one layout. An *owner* is a sensor or a district, by its place in the layout's ids."""
+    """Finds a layout's rows by id. An *owner* is a sensor or a district, by its place in the layout's ids."""
 
     def __init__(self, layout: Layout) -> None:
         self.layout = layout
@@ -56,7 +57,7 @@ class Index:
         return name in self._districts if scope == "district" else bool(self.rows_of(scope, name))
 
     def rows_of(self, scope: str, name: str, selection: Selection | None = None) -> list[int]:
-        """Empty if the layout does not own it. Sorted hashes take a tenth of a dictionary's memory."""
+        """The rows of an id, if the layout owns it. Sorted hashes take a tenth of a dictionary's memory."""
         ids, owner, channel = self.ids[scope], self.owner[scope], self.channel[scope]
         if scope not in self._by_hash:
             of_row = np.fromiter(map(hash, ids), np.int64, len(ids))[owner]
@@ -73,7 +74,9 @@ class Index:
         return np.array([row for name in names for row in self.rows_of(scope, name, selection)], np.intp)
 
     def rows_in(self, scope: str, selection: Selection, box: Box | None = None) -> Ints:
-        wanted = np.isin(self.channel[scope], selection.channels(self.layout.kinds))
+        chosen = np.zeros(CHANNELS, bool)
+        chosen[selection.channels(self.layout.kinds)] = True
+        wanted = chosen.take(self.channel[scope])
         if box is not None:
             sensors = self.sensors_in(box)
             owners = sensors if scope == "sensor" else self.layout.city.district[sensors]

@@ -55,44 +55,61 @@ SIDES = np.array([-1.0, 1.0])
 
 @dataclass(frozen=True)
 class Samples:
-    """Some rows' results. Arrays are (rows,) for one window or (windows, rows), `offsets` with (2, KNOTS)."""
+    """Some rows' results. Arrays are (rows,) for one window, or (windows, rows)."""
 
     mean: Floats
     """NaN where unknown."""
-    offsets: Floats
-    fleeting_sd: Floats
     count: Ints
     suspect: Bools
     version: Ints
+    unsure: Bools
+    """Which have an error. Most are exact, so the two arrays below have entries only for these, in order."""
+    offsets: Floats
+    fleeting_sd: Floats
 
     @classmethod
-    def of_districts(cls, districts: DistrictRows, rows: Ints) -> "Samples":
-        return cls._of(districts, rows, districts.offsets[rows], districts.fleeting_sd[rows])
+    def of_districts(
+        cls, districts: DistrictRows, rows: Ints | slice, guess: tuple[Floats, Floats] | None = None
+    ) -> "Samples":
+        """`guess` has a mean and offsets for each row, to stand in for those that are unknown."""
+        mean, offsets = _means(districts, rows), districts.offsets[rows]
+        if guess:
+            known = np.isfinite(mean)
+            mean, offsets = np.where(known, mean, guess[0]), np.where(known[:, None, None], offsets, guess[1])
+        fleeting_sd = districts.fleeting_sd[rows]
+        unsure = np.isfinite(mean) & ((offsets[..., -1] > 0).any(-1) | (fleeting_sd > 0))
+        return cls._of(districts, rows, mean, unsure, offsets[unsure], fleeting_sd[unsure])
 
     @classmethod
-    def of_sensors(cls, sensors: SensorRows, rows: Ints) -> "Samples":
-        sd = sensors.sd[rows].astype(np.float64)
-        offsets = np.zeros((len(rows), 2, KNOTS))
-        unsure = (sd > 0) & (sensors.reason[rows] == Reason.KNOWN)
-        offsets[unsure] = sd[unsure, None, None] * sensors.curves[sensors.shape[rows][unsure]]
-        return cls._of(sensors, rows, offsets, np.where(sensors.count[rows] > 0, sd, 0.0))
+    def of_sensors(cls, sensors: SensorRows, rows: Ints | slice) -> "Samples":
+        mean = _means(sensors, rows)
+        at = np.flatnonzero(unsure := np.isfinite(mean) & (sensors.sd[rows] > 0))
+        sd, shape, count = sensors.sd[rows][at], sensors.shape[rows][at], sensors.count[rows][at]
+        offsets = sd.astype(np.float64)[:, None, None] * sensors.curves.take(shape, 0)
+        return cls._of(sensors, rows, mean, unsure, offsets, np.where(count > 0, sd, 0))
 
     @classmethod
-    def _of(cls, block: Rows, rows: Ints, offsets: Floats, fleeting_sd: Floats) -> "Samples":
-        mean = np.where(block.reason[rows] == Reason.KNOWN, block.mean[rows], np.nan)
-        return cls(mean, offsets, fleeting_sd, block.count[rows], block.suspect[rows], block.version[rows])
+    def _of(cls, block: Rows, rows: Ints | slice, mean: Floats, *errors: NDArray[Any]) -> "Samples":
+        return cls(mean, block.count[rows], block.suspect[rows], block.version[rows], *errors)
 
     @classmethod
     def stack(cls, windows: Sequence["Samples"]) -> "Samples":
-        return cls(*(np.array([vars(window)[name] for window in windows]) for name in vars(windows[0])))
+        joined = (np.concatenate([vars(window)[name] for window in windows]) for name in vars(windows[0]))
+        return cls(*joined).cut(len(windows))
+
+    def cut(self, windows: int) -> "Samples":
+        """As (windows, rows), from the rows of one window after another."""
+        *each, offsets, fleeting_sd = vars(self).values()
+        return Samples(
+            *(*(column.reshape(windows, len(column) // windows) for column in each), offsets, fleeting_sd)
+        )
 
     def terms(self, channel: Ints, sensors: Ints, readings: int) -> Floats:
         """(..., rows, TERMS): what each window adds to a tally."""
-        terms = np.zeros((*self.mean.shape, TERMS))
+        terms, row = np.zeros((*self.mean.shape, TERMS)), np.nonzero(self.unsure)[-1]
         for column, term in enumerate(self.value_terms(channel, sensors, readings)):
             terms[..., column] = term
-        unsure = self.unsure()
-        terms[unsure, FLEETING:] = self.error_terms(channel, sensors, np.nonzero(unsure))
+        terms[self.unsure, FLEETING:] = self.error_terms(channel[row], sensors[row])
         return terms
 
     def value_terms(self, channel: Ints, sensors: Ints, readings: int) -> list[NDArray[Any]]:
@@ -104,20 +121,15 @@ class Samples:
         each = [np.broadcast_to(term, known.shape) for term in (1, sensors)]
         return [*each, weight, exact, self.count, self.version, self.suspect, mean * weight]
 
-    def unsure(self) -> Bools:
-        """Which results have an error. Most are exact, so only these are worked on."""
-        widest = self.offsets[..., -1]
-        return np.isfinite(self.mean) & ((widest[..., 0] > 0) | (widest[..., 1] > 0) | (self.fleeting_sd > 0))
-
-    def error_terms(self, channel: Ints, sensors: Ints, at: tuple[Ints, ...]) -> Floats:
-        """The terms from `FLEETING` on, with a row for each of the results that `at` indexes."""
-        leq, weight = is_leq(channel[at[-1]]), sensors[at[-1]]
-        fleeting = np.where(leq, 0.0, self.fleeting_sd[at]).astype(np.float64)
-        offsets = self.offsets[at].astype(np.float64)
+    def error_terms(self, channel: Ints, sensors: Ints) -> Floats:
+        """The terms from `FLEETING` on. The arguments and the answer have an entry for each unsure result."""
+        leq = is_leq(channel)
+        fleeting = np.where(leq, 0.0, self.fleeting_sd).astype(np.float64)
+        offsets = self.offsets.astype(np.float64)
         lasting = np.sqrt(np.maximum(offsets**2 - (fleeting[:, None, None] * KNOT_Z) ** 2, 0.0))
-        lasting[leq] = _energy_offsets(_energy(self.mean[at][leq].astype(np.float64)), lasting[leq])
-        fleeting *= weight
-        return np.column_stack([fleeting, fleeting**2, lasting.reshape(-1, 2 * KNOTS) * weight[:, None]])
+        lasting[leq] = _energy_offsets(_energy(self.mean[self.unsure][leq].astype(np.float64)), lasting[leq])
+        fleeting *= sensors
+        return np.column_stack([fleeting, fleeting**2, lasting.reshape(-1, 2 * KNOTS) * sensors[:, None]])
 
     def extremes(self) -> Floats:
         """(..., rows, 2): minus the mean, and the mean, so a maximum finds both ends. -inf if unknown."""
@@ -177,10 +189,10 @@ class Tally:
         for column, count in enumerate(counts):
             tally.limbs[0, :, column] = count.sum(0)
         tally.limbs[:, :, TOTAL] = _limbs(total).sum(1)
-        row, window = np.nonzero(samples.unsure().T)
-        if len(row):
-            errors, starts = samples.error_terms(channel, sensors, (window, row)), _starts(row)
-            tally.limbs[:, row[starts], FLEETING:] = np.add.reduceat(_limbs(errors), starts, 1)
+        if len(row := np.nonzero(samples.unsure)[1]):
+            errors, order = samples.error_terms(channel[row], sensors[row]), np.argsort(row, kind="stable")
+            starts = _starts(row := row[order])
+            tally.limbs[:, row[starts], FLEETING:] = np.add.reduceat(_limbs(errors[order]), starts, 1)
         ends = np.column_stack([-np.fmin.reduce(samples.mean), np.fmax.reduce(samples.mean)])
         tally.extremes[:, :2] = np.where(np.isfinite(ends), ends, -np.inf)
         tally.extremes[:, 2:] = np.inf if limits is None else limits[channel] * SIDES
@@ -205,7 +217,7 @@ class Tally:
 
     @staticmethod
     def merge(tallies: Sequence["Tally"]) -> "Tally":
-        """Of the same rows, over windows that do not overlap."""
+        """Adds up tallies of the same rows, over windows that do not overlap."""
         limbs, extremes = tallies[0].limbs.copy(), tallies[0].extremes.copy()
         for tally in tallies[1:]:
             limbs += tally.limbs
@@ -257,7 +269,7 @@ def roll(
     readings: int,
     gap_share_max: float = GAP_SHARE_MAX,
 ) -> Rolled:
-    """From summed `Samples.terms`, (rows, TERMS), and the maximum of `Samples.extremes`."""
+    """Makes results of summed `Samples.terms`, (rows, TERMS), and the maximum of `Samples.extremes`."""
     sensors = np.maximum(sums[:, SENSORS], 1) * windows / np.maximum(sums[:, WINDOWS], 1)
     gap_share = 1 - sums[:, KNOWN] / sensors
     mean = sums[:, TOTAL] / np.where(gap_share <= gap_share_max, sums[:, KNOWN], np.nan)
@@ -297,6 +309,10 @@ def gap_offsets(level: Floats, extremes: Floats, channel: Ints) -> Floats:
     seen = np.clip(extremes - level[:, None] * SIDES, 0.0, GAP_SEEN_MAX[channel])
     sd = seen + GAP_REACH[channel] + GAP_REACH_SHARE[channel] * np.abs(level)[:, None]
     return np.asarray(sd[:, :, None] * KNOT_Z)
+
+
+def _means(block: Rows, rows: Ints | slice) -> Floats:
+    return np.where(block.reason[rows] == Reason.KNOWN, block.mean[rows], np.nan)
 
 
 def _limbs(terms: Floats) -> Floats:

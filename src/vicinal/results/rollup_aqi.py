@@ -30,11 +30,11 @@ def aqi(concentration: float) -> tuple[int, str]:
 
 
 def nowcast(hours: Sequence[Rolled]) -> Rolled:
-    """From up to 12 hourly results of the same PM2.5 rows, newest first. Not truncated: `aqi` does that.
+    """The NowCast of up to 12 hourly results of the same PM2.5 rows, newest first. `aqi` truncates it.
 
     The mean is the EPA's: known hours weighted by max(min / max, 0.5) ** hours_ago, given two of the latest
-    three. The bound allows for each hour's error, for the weight that those errors could give, and for
-    the hours that are unknown.
+    three. The bound allows for each hour's error, for the weight that those errors could give, and for the
+    hours that are unknown.
     """
     hours = hours[:NOWCAST_HOURS]
     mean = np.full((NOWCAST_HOURS, len(hours[0].mean)), np.nan)

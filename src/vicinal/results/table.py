@@ -3,15 +3,17 @@
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from enum import IntEnum
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
+from numpy.typing import NDArray
 
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.channels import is_leq, kind_of
 from vicinal.core.configuration import CellConfiguration
 from vicinal.core.estimates import Reason
-from vicinal.core.kinds import CODES
+from vicinal.core.kinds import CHANNELS, CODES
 from vicinal.core.layout import Layout
 from vicinal.core.spread import offsets_at
 from vicinal.results.block import Block, DistrictRows, Rows, SensorRows, Summary
@@ -28,6 +30,7 @@ SCOPES = ("sensor", "district")
 STATS = ("avg", "sum", "leq")
 REASONS = tuple(reason.name.lower() for reason in Reason)
 PLAIN = STATS[:2]
+SLICE_ROWS = 1000
 
 LABEL = pa.dictionary(pa.int8(), pa.string())
 SCHEMA = pa.schema(
@@ -77,13 +80,14 @@ def sensor_values(
     layout: Layout, sensors: SensorRows, confidence: float, rows: Ints | None = None, taken: bool = False
 ) -> Values:
     """`rows` are the layout's sensor rows, by default all. With `taken`, `sensors` holds just those."""
-    pick = slice(None) if rows is None else rows
+    pick = _sliced(rows)
     held = slice(None) if taken else pick
-    widths = offsets_at(sensors.curves, confidence).take(sensors.shape[held], axis=0)
+    shape, sd = sensors.shape[held].astype(np.intp), sensors.sd[held]
+    down, up = (side.take(shape) * sd for side in offsets_at(sensors.curves, confidence).T)
     owner = layout.row_sensor[pick]
     readings = np.full(len(owner), layout.timing.readings)
     about = ("sensor", confidence, owner, layout.row_channel[pick], readings)
-    return _values(about, sensors, held, widths * sensors.sd[held, None])
+    return _values(about, sensors, held, down, up)
 
 
 def district_values(
@@ -94,21 +98,21 @@ def district_values(
     held = slice(None) if taken else pick
     readings = layout.total_size[pick] * layout.timing.readings
     about = ("district", confidence, layout.total_district[pick], layout.total_channel[pick], readings)
-    return _values(about, districts, held, offsets_at(districts.offsets[held], confidence))
+    return _values(about, districts, held, *offsets_at(districts.offsets[held], confidence).T)
 
 
 def _values(
-    about: tuple[str, float, Ints, Ints, Ints], rows: Rows, pick: slice | Ints, offsets: Floats
+    about: tuple[str, float, Ints, Ints, Ints], rows: Rows, pick: slice | Ints, down: Floats, up: Floats
 ) -> Values:
     readings, count, reason = about[-1], rows.count[pick], rows.reason[pick]
     unknown = reason != Reason.KNOWN
     status = (count < readings).astype(np.int8) + unknown
     mean = np.where(unknown, np.nan, rows.mean[pick].astype(np.float64))
-    low, high = mean - offsets[:, 0], mean + offsets[:, 1]
+    low, high = mean - down, mean + up
     if rows.limits is not None:
-        channel = about[3]
-        low = np.maximum(low, np.minimum(mean, rows.limits[:, 0].take(channel)))
-        high = np.minimum(high, np.maximum(mean, rows.limits[:, 1].take(channel)))
+        channel, (least, most) = about[3].astype(np.intp), rows.limits.T.astype(np.float64)
+        low = np.maximum(low, np.minimum(mean, least.take(channel)))
+        high = np.minimum(high, np.maximum(mean, most.take(channel)))
     version, suspect = rows.version[pick], rows.suspect[pick]
     return Values(*about, status, mean, low, high, count / readings, version, suspect, reason)
 
@@ -124,6 +128,12 @@ def raw_values(values: Values, configuration: CellConfiguration, windows: list[i
     return replace(values, mean=mean, lo=lo, hi=hi)
 
 
+def places_of(values: Values, stats: Sequence[str]) -> list[Ints]:
+    """For each statistic, the values that have it."""
+    leq = is_leq(values.channel)
+    return [np.flatnonzero(leq == (stat == "leq")) for stat in stats]
+
+
 class ResultTable:
     """Makes Arrow tables of `SCHEMA` for one layout. Keep one, since it holds the ids as Arrow."""
 
@@ -134,8 +144,10 @@ class ResultTable:
             "district": pa.array(layout.city.district_ids, pa.string()),
         }
         specs = layout.kinds.specs
-        self._place = np.zeros(CODES, np.int8)
-        self._place[[spec.code for spec in specs]] = np.arange(len(specs))
+        place = np.zeros(CODES, np.int8)
+        place[[spec.code for spec in specs]] = np.arange(len(specs))
+        self._place = place[kind_of(np.arange(CHANNELS))]
+        """Of each channel's kind."""
         self._kinds = pa.array([spec.name for spec in specs])
         units = pa.array([spec.unit for spec in specs]).dictionary_encode()
         self._unit, self._units = units.indices.to_numpy(), units.dictionary
@@ -154,31 +166,37 @@ class ResultTable:
 
     def arrow(self, window: int | Ints, values: Values, stats: Sequence[str] = PLAIN) -> pa.Table:
         """A row for each value and each of `stats` that it has. `window` may have an entry for each value."""
-        chosen = [np.flatnonzero(is_leq(values.channel) == (stat == "leq")) for stat in stats]
-        pick = np.concatenate(chosen)
-        stat = np.repeat([STATS.index(stat) for stat in stats], [len(each) for each in chosen])
-        scale = np.where(stat == STATS.index("sum"), values.readings[pick], 1)
-        status = values.status[pick]
+        chosen = places_of(values, stats)
+        parts, sizes = list(map(_sliced, chosen)), list(map(len, chosen))
+        size, window_ms = sum(sizes), self.layout.timing.window_s * 1000
+
+        def pick(column: NDArray[Any], summed: bool = False) -> NDArray[Any]:
+            pieces = [
+                column[part] * values.readings[part] if summed and stat == "sum" else column[part]
+                for stat, part in zip(stats, parts, strict=True)
+            ]
+            return pieces[0] if len(pieces) == 1 else np.concatenate(pieces)
+
+        status, kind = pick(values.status), self._place.take(pick(values.channel))
         unknown = status == Status.UNKNOWN
-        start_ms = np.broadcast_to(window, values.mean.shape)[pick].astype(np.int64)
-        start_ms *= self.layout.timing.window_s * 1000
-        owner = values.owner[pick].astype(np.int32)
-        kind = self._place[kind_of(values.channel[pick])]
+        start_ms = pick(np.broadcast_to(np.asarray(window, np.int64) * window_ms, values.mean.shape))
         columns = [
-            start_ms,
-            start_ms + self.layout.timing.window_s * 1000,
-            _labels(np.full(len(pick), SCOPES.index(values.scope), np.int8), _SCOPES),
-            pa.DictionaryArray.from_arrays(owner, self._ids[values.scope], safe=False),
+            np.ascontiguousarray(start_ms),
+            start_ms + window_ms,
+            _labels(np.full(size, SCOPES.index(values.scope), np.int8), _SCOPES),
+            pa.DictionaryArray.from_arrays(
+                pick(values.owner).astype(np.int32), self._ids[values.scope], safe=False
+            ),
             _labels(kind, self._kinds),
-            _labels(stat, _STATS),
-            _labels(self._unit[kind], self._units),
+            _labels(np.array(list(map(STATS.index, stats)), np.int8).repeat(sizes), _STATS),
+            _labels(self._unit.take(kind), self._units),
             _labels(status, _STATUSES),
-            *(pa.array(each[pick] * scale, mask=unknown) for each in (values.mean, values.lo, values.hi)),
-            np.full(len(pick), values.confidence),
-            values.observed[pick],
-            values.version[pick].astype(np.int64),
-            values.suspect[pick],
-            _labels(values.reason[pick], _REASONS, ~unknown),
+            *(_array(pick(each, summed=True), ~unknown) for each in (values.mean, values.lo, values.hi)),
+            np.full(size, values.confidence),
+            pick(values.observed),
+            pick(values.version).astype(np.int64),
+            pick(values.suspect),
+            _labels(pick(values.reason), _REASONS, unknown),
         ]
         return pa.Table.from_arrays(columns, schema=SCHEMA)
 
@@ -186,5 +204,20 @@ class ResultTable:
 _SCOPES, _STATS, _STATUSES, _REASONS = map(pa.array, (SCOPES, STATS, STATUSES, REASONS))
 
 
-def _labels(codes: Ints, names: pa.Array, null: Bools | None = None) -> pa.Array:
-    return pa.DictionaryArray.from_arrays(pa.array(codes.astype(np.int8), mask=null), names, safe=False)
+def _labels(codes: Ints, names: pa.Array, valid: Bools | None = None) -> pa.Array:
+    return pa.DictionaryArray.from_arrays(_array(codes.astype(np.int8), valid), names, safe=False)
+
+
+def _array(column: NDArray[Any], valid: Bools | None) -> pa.Array:
+    """Wraps a column without a copy, where `pa.array` with a mask would go through each entry."""
+    bitmap = None if valid is None or valid.all() else pa.py_buffer(np.packbits(valid, bitorder="little"))
+    data = pa.py_buffer(np.ascontiguousarray(column))
+    return pa.Array.from_buffers(pa.from_numpy_dtype(column.dtype), len(column), [bitmap, data])
+
+
+def _sliced(rows: Ints | None) -> slice | Ints:
+    """Many rows that follow one another are quicker to take as a slice."""
+    if rows is None:
+        return slice(None)
+    unbroken = len(rows) > SLICE_ROWS and rows[-1] - rows[0] == len(rows) - 1 and (np.diff(rows) == 1).all()
+    return slice(rows[0], rows[-1] + 1) if unbroken else rows

@@ -1,6 +1,6 @@
 """Accepts connections no faster than the event loop can shake hands with them.
 
-A TLS handshake costs a hundred times as much as a refusal. So connections wait in a queue, and each
+A TLS handshake costs twenty times as much as a refusal. So connections wait in a queue, and each
 turn of the loop takes up only a few, which leaves time for those that are open. The newest go first, since
 in a storm the oldest are those whose clients are about to give up. The rest are reset, unread.
 """
@@ -15,17 +15,17 @@ from collections.abc import Callable
 from contextlib import suppress
 from itertools import islice
 
-BACKLOG = 512
-"""The kernel's queue is oldest first, so it must be short. What overflows it costs this process nothing."""
+from vicinal.rpc.tls import TlsLayer
+
+BACKLOG, STORM_BACKLOG = 512, 96
+"""The kernel's queue is oldest first, so it is short, and in a storm shorter. Its overflow costs nothing."""
 WAITING_MAX = 4096
 WAIT_S = 5.0
 """Waiting costs nothing, so a burst that the node can get through is not refused."""
 SHAKING_MAX = 1024
 HANDSHAKE_S = 10.0
 ACCEPTS_A_TURN = 64
-REFUSALS_A_TURN = 8
-"""Once the queue is full, each connection that is accepted pushes one out."""
-HANDSHAKES_A_TURN = 2
+HANDSHAKES_A_TURN, HANDSHAKES_A_TURN_MAX = 2, 10
 HANDSHAKES_PER_S_MIN = 100
 """When turns are long, each takes up more, so that open connections cannot shut out new ones."""
 NO_FILES_PAUSE_S = 0.1
@@ -55,6 +55,9 @@ class Acceptor:
         self._shaking: dict[asyncio.Task[None], None] = {}
         """Oldest first."""
         self._turn: asyncio.Handle | None = None
+        self._backlog = BACKLOG
+        self._room = HANDSHAKES_A_TURN
+        """How many the last turn could take up."""
         self._sockets: list[socket.socket] = []
         try:
             for family, *_, address in set(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)):
@@ -84,7 +87,8 @@ class Acceptor:
 
     def _accept(self, listening: socket.socket) -> None:
         now_s = self._loop.time()
-        for _ in range(min(max(WAITING_MAX - len(self._waiting), REFUSALS_A_TURN), ACCEPTS_A_TURN)):
+        # Once the queue is full, any more than can be served only push others out.
+        for _ in range(min(max(WAITING_MAX - len(self._waiting), self._room + 1), ACCEPTS_A_TURN)):
             try:
                 self._waiting.append((listening.accept()[0], now_s))
             except OSError as error:
@@ -99,7 +103,8 @@ class Acceptor:
         waiting, now_s = self._waiting, self._loop.time()
         while waiting and (len(waiting) > WAITING_MAX or waiting[0][1] < now_s - WAIT_S):
             self._refuse(waiting.popleft()[0])
-        room = HANDSHAKES_A_TURN + min(int((now_s - last_s) * HANDSHAKES_PER_S_MIN), REFUSALS_A_TURN)
+        due = HANDSHAKES_A_TURN + int((now_s - last_s) * HANDSHAKES_PER_S_MIN)
+        room = self._room = min(due, HANDSHAKES_A_TURN_MAX)
         while waiting and room:
             client = waiting.pop()[0]
             if self._context and has_left(client):
@@ -111,14 +116,27 @@ class Acceptor:
             task = self._loop.create_task(self._shake_hands(client))
             self._shaking[task] = None
             task.add_done_callback(self._shaking.pop)
+        if (backlog := STORM_BACKLOG if len(waiting) > WAITING_MAX // 2 else BACKLOG) != self._backlog:
+            self._backlog = backlog
+            for listening in self._sockets:
+                listening.listen(backlog)
         self._turn = self._loop.call_soon(self._take_turn, now_s) if waiting else None
 
     async def _shake_hands(self, client: socket.socket) -> None:
-        timeout_s = HANDSHAKE_S if self._context else None
+        layer = self._context and TlsLayer(self._context, self._protocol)
         with suppress(OSError):
-            await self._loop.connect_accepted_socket(
-                self._protocol, client, ssl=self._context, ssl_handshake_timeout=timeout_s
+            transport, _ = await self._loop.connect_accepted_socket(
+                (lambda: layer) if layer else self._protocol, client
             )
+            if layer:
+                timer = self._loop.call_later(HANDSHAKE_S, transport.abort)
+                try:
+                    await layer.shaken
+                except asyncio.CancelledError:
+                    transport.abort()
+                    raise
+                finally:
+                    timer.cancel()
 
     def _refuse(self, client: socket.socket) -> None:
         self._on_refusal()
@@ -127,7 +145,7 @@ class Acceptor:
 
 
 def has_left(client: socket.socket) -> bool:
-    """Only Linux can tell without reading. A client that has closed its side cannot finish a handshake."""
+    """Whether the client has closed its side, and so cannot finish a handshake. Only Linux can tell."""
     return hasattr(socket, "TCP_INFO") and (
         client.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) != _ESTABLISHED
     )

@@ -7,7 +7,7 @@ import signal
 import socket
 import subprocess
 import sys
-from collections.abc import AsyncIterator, Callable, Coroutine
+from collections.abc import AsyncIterator, Callable, Coroutine, Mapping, Sequence
 from contextlib import asynccontextmanager, suppress
 from typing import Any
 
@@ -17,24 +17,42 @@ from vicinal.core.errors import VicinalError
 from vicinal.rpc.connection import RpcConnection
 
 log = logging.getLogger(__name__)
+BUFFER_BYTES = 1 << 20
+"""Room for a cell's reports or its block, so that passing one does not take several turns of a busy loop."""
 
 
 @asynccontextmanager
 async def child(
-    module: str, arguments: list[str], channel: RpcConnection, niceness: int = 0
+    module: str,
+    arguments: list[str],
+    connection: RpcConnection,
+    niceness: int = 0,
+    shared: Sequence[int] = (),
+    environment: Mapping[str, str] | None = None,
 ) -> AsyncIterator[None]:
-    """Runs `python -m module arguments`, connected to `channel`, and ends it on the way out."""
+    """Runs `python -m module arguments`, connected to `connection`, and ends it on the way out.
+
+    The child inherits the descriptors that are `shared`. This process's own variables win over `environment`.
+    """
     ours, theirs = socket.socketpair()
     with theirs:
+        for end in ours, theirs:
+            with suppress(OSError):
+                end.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, BUFFER_BYTES)
         command = [sys.executable, "-m", module, str(theirs.fileno()), *arguments]
-        process = subprocess.Popen(command, pass_fds=[theirs.fileno()], stdin=subprocess.DEVNULL)
+        process = subprocess.Popen(
+            command,
+            pass_fds=[theirs.fileno(), *shared],
+            stdin=subprocess.DEVNULL,
+            env={**(environment or {}), **os.environ},
+        )
     try:
         with suppress(OSError):  # From here, so that it covers the child's imports too.
             os.setpriority(os.PRIO_PROCESS, process.pid, os.nice(0) + niceness)
-        await asyncio.get_running_loop().create_unix_connection(lambda: channel, sock=ours)
+        await asyncio.get_running_loop().create_unix_connection(lambda: connection, sock=ours)
         yield
     finally:
-        channel.close()
+        connection.close()
         process.kill()
         await asyncio.to_thread(process.wait)
 
@@ -50,8 +68,8 @@ def run_child(main: Callable[..., Coroutine[Any, Any, None]]) -> None:
         sys.exit(2)
 
 
-async def join_parent(link: socket.socket, channel: RpcConnection) -> None:
-    """Never returns. A child keeps nothing that needs saving, so it goes as soon as its parent does."""
-    await asyncio.get_running_loop().create_unix_connection(lambda: channel, sock=link)
-    await channel.closed.wait()
+async def join_parent(link: socket.socket, connection: RpcConnection) -> None:
+    """Serves the parent, and exits the process as soon as it goes. A child keeps nothing to save."""
+    await asyncio.get_running_loop().create_unix_connection(lambda: connection, sock=link)
+    await connection.closed.wait()
     os._exit(0)

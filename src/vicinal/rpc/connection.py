@@ -43,13 +43,18 @@ class RpcConnection(asyncio.Protocol):
         incoming: msgspec.msgpack.Decoder[Any],
         handler: Handler | None = None,
         frame_bytes_max: int = FRAME_BYTES_MAX,
+        at_once: Callable[[Any], object] = lambda _: None,
     ) -> None:
+        """`at_once` sees each call first. What it answers costs no task, and None leaves it to `handler`."""
+        self._at_once = at_once
         self._name = name
         self._decode = incoming.decode
         self._handler = handler
         self._frame_bytes_max = frame_bytes_max
         self._buffer = bytearray()
         self._unsent: list[bytes] = []
+        self._flushing = False
+        """A `_write` is on its way."""
         self._calls: dict[int, asyncio.Future[Any]] = {}
         self._cancellable: dict[int, asyncio.Task[None]] = {}
         self._number = 0
@@ -59,19 +64,19 @@ class RpcConnection(asyncio.Protocol):
         self.closed = asyncio.Event()
 
     async def call(self, message: object, timeout_s: float, cancellable: bool = False) -> Any:
-        """If a `cancellable` call ends with no answer, or its connection does, its handler is cancelled."""
-        self._number += 1
+        """Sends a request and returns its answer.
+
+        If a `cancellable` call ends with no answer, or its connection does, its handler is cancelled.
+        """
+        reply = self._request(_Kind.CANCELLABLE_CALL if cancellable else _Kind.CALL, message)
         number = self._number
-        self._send(number, _Kind.CANCELLABLE_CALL if cancellable else _Kind.CALL, message)
-        loop = asyncio.get_running_loop()
-        reply = self._calls[number] = loop.create_future()
-        timer = loop.call_later(timeout_s, self._resolve, number, None)
+        timer = asyncio.get_running_loop().call_later(timeout_s, self._resolve, number, None)
         answer = None
         try:
             answer = await reply
         finally:
             timer.cancel()
-            del self._calls[number]
+            self._calls.pop(number, None)
             if cancellable and answer is None:
                 with suppress(Unavailable):
                     self._send(number, _Kind.CANCEL, None)
@@ -80,6 +85,14 @@ class RpcConnection(asyncio.Protocol):
         if isinstance(answer, Unavailable):
             raise answer
         return answer
+
+    def ask_now(self, message: object) -> "asyncio.Future[Any]":
+        """The reply, or an `Unavailable` as the result. It has no timeout, and costs no task or timer."""
+        self._flushing = True
+        try:
+            return self._request(_Kind.CALL, message)
+        finally:
+            self._write()
 
     def tell(self, message: object) -> None:
         """A call whose answer nobody waits for."""
@@ -97,7 +110,7 @@ class RpcConnection(asyncio.Protocol):
         self.closed.set()
         for task in self._cancellable.values():
             task.cancel()
-        for number in self._calls:
+        for number in list(self._calls):
             self._resolve(number, Unavailable(f"the connection to {self._name} was lost"))
 
     def data_received(self, data: bytes) -> None:
@@ -123,7 +136,17 @@ class RpcConnection(asyncio.Protocol):
 
     def _receive(self, number: int, kind: int, payload: bytearray) -> None:
         if kind == _Kind.CALL:
-            self._background.spawn(self._answer(number, self._decode(payload)))
+            request = self._decode(payload)
+            try:
+                answer = self._at_once(request)
+            except VicinalError:
+                answer = None
+            if answer is None:
+                self._background.spawn(self._answer(number, request))
+            else:
+                self._flushing = True
+                self._reply(number, _Kind.REPLY, answer)
+                self._write()
         elif kind == _Kind.REPLY:
             self._resolve(number, self._decode(payload))
         elif kind == _Kind.CANCELLABLE_CALL:
@@ -135,8 +158,14 @@ class RpcConnection(asyncio.Protocol):
         else:
             self._resolve(number, Unavailable(msgspec.msgpack.decode(payload, type=str)))
 
+    def _request(self, kind: _Kind, message: object) -> "asyncio.Future[Any]":
+        self._number += 1
+        self._send(self._number, kind, message)
+        reply = self._calls[self._number] = asyncio.Future()
+        return reply
+
     def _resolve(self, number: int, answer: object) -> None:
-        reply = self._calls.get(number)
+        reply = self._calls.pop(number, None)
         if reply is not None and not reply.done():
             reply.set_result(answer)
 
@@ -150,6 +179,9 @@ class RpcConnection(asyncio.Protocol):
         except Exception as error:
             log.exception("a call from %s failed", self._name)
             kind, message = _Kind.REFUSAL, f"internal error: {error!r}"
+        self._reply(number, kind, message)
+
+    def _reply(self, number: int, kind: _Kind, message: object) -> None:
         try:
             self._send(number, kind, message)
         except Unavailable as error:
@@ -165,12 +197,13 @@ class RpcConnection(asyncio.Protocol):
         payload = _encode(message)
         if len(payload) > FRAME_BYTES_MAX:
             raise Unavailable(f"a message of {len(payload)} bytes is too large to send to {self._name}")
-        if not self._unsent:
-            asyncio.get_running_loop().call_soon(self._write, transport)
+        if not self._flushing:
+            self._flushing = True
+            asyncio.get_running_loop().call_soon(self._write)
         self._unsent += _HEADER.pack(len(payload), number, kind), payload
 
-    def _write(self, transport: asyncio.Transport) -> None:
+    def _write(self) -> None:
         """The frames of one turn of the loop share a system call."""
-        frames, self._unsent = self._unsent, []
-        if not transport.is_closing():
+        frames, self._unsent, self._flushing = self._unsent, [], False
+        if frames and (transport := self._transport) and not transport.is_closing():
             transport.write(b"".join(frames))

@@ -7,7 +7,7 @@ from vicinal.core.kinds import KindSpec
 
 
 class CellInfo(msgspec.Struct):
-    """It holds the windows [first_window, end_window). Window w starts at w * window_s in Unix seconds."""
+    """A cell, which holds the windows [first_window, end_window). Window w starts at w * window_s."""
 
     id: str
     first_window: int

@@ -2,24 +2,23 @@
 
 import math
 from collections.abc import Sequence
-from datetime import UTC, datetime
-from functools import lru_cache
+from datetime import datetime
 from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
 from vicinal.core.errors import InputError
 
-TIME_S_MAX = 32_503_680_000
-"""The year 3000. A larger number is in milliseconds."""
+YEAR_3000_S = 32_503_680_000
+"""The latest time that a reader may name. A larger number is in milliseconds."""
 
 
 def some_of(name: str, text: str, allowed: Sequence[str]) -> tuple[str, ...]:
-    """In the order of `allowed`."""
+    """Parses choices separated by commas, and returns them in the order of `allowed`."""
     chosen = {one_of(name, part.strip(), allowed) for part in text.split(",")}
     return tuple(value for value in allowed if value in chosen)
 
 
 def one_of(name: str, text: str | None, allowed: Sequence[str]) -> str:
-    """The first that is allowed is the default."""
+    """Checks a choice. The first that is allowed is the default."""
     if text is not None and text not in allowed:
         raise InputError(f"{name} must be one of {', '.join(allowed)}, not {text!r}")
     return allowed[0] if text is None else text
@@ -38,30 +37,26 @@ def time_s(text: str, name: str = "a time", zone: ZoneInfo | None = None) -> flo
     """Unix seconds, from RFC 3339 or Unix seconds or milliseconds. Without a `zone`, it needs an offset."""
     try:
         value = float(text)
-        value /= 1000 if value >= TIME_S_MAX else 1
+        value /= 1000 if value >= YEAR_3000_S else 1
     except ValueError:
         try:
             moment = datetime.fromisoformat(text)
         except ValueError:
             moment = None
         if moment is None or (moment.tzinfo or zone) is None:
-            hint = "" if zone else " with its offset (in a URL, write + as %2B)"
+            hint = "" if zone else " with its offset"
+            hint += "" if zone or name.startswith("--") else " (in a URL, write + as %2B)"
             raise InputError(
                 f"{name} must be a Unix time, or like 2027-01-05T13:50:00Z{hint}, not {text!r}"
             ) from None
         value = moment.replace(tzinfo=moment.tzinfo or zone).timestamp()
-    if not 0 <= value < TIME_S_MAX:
+    if not 0 <= value < YEAR_3000_S:
         raise InputError(f"{name} must lie between the years 1970 and 3000, not {text!r}")
     return value
 
 
-@lru_cache(maxsize=4096)
-def time_text(seconds: int) -> str:
-    return datetime.fromtimestamp(seconds, UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
-
-
-def zone_of(name: str) -> ZoneInfo:
+def zone_of(text: str, name: str = "tz") -> ZoneInfo:
     try:
-        return ZoneInfo(name)
+        return ZoneInfo(text)
     except (ZoneInfoNotFoundError, ValueError, OSError):
-        raise InputError(f"tz must be an IANA time zone, such as Europe/Dublin, not {name!r}") from None
+        raise InputError(f"{name} must be an IANA time zone, such as Europe/Dublin, not {text!r}") from None

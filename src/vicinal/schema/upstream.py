@@ -59,7 +59,7 @@ class NodeStatus(msgspec.Struct, frozen=True):
     counters: dict[str, int]
     """Totals since the start, such as `reports_stored`."""
     clock_agreed: bool = True
-    """False if no other clock has vouched for the time yet. `now_s` is then this machine's."""
+    """False if no other clock has confirmed the time yet. `now_s` is then this machine's."""
     warnings: list[str] = []
     """What will become a problem unless someone acts."""
     receivers: list[ReceiverStatus] = []
@@ -76,10 +76,11 @@ class Upstream(Protocol):
         the newest, end the range at `FOREVER`. Raises `Unavailable` if there is no majority.
         """
 
-    async def check(self, node: str, claims: list[Claim], timeout_s: float) -> list[bool]:
-        """For each claim, whether one node's replica is trusted with that range and holds exactly that.
+    def check(self, node: str, claims: list[Claim], then: Callable[[list[bool]], None]) -> None:
+        """Asks, of each claim, whether one node's replica is trusted with that range and holds exactly that.
 
         The node may be this one. It answers from memory, and refuses while its cells may have ended.
+        `then` gets the answers, now or later, or none after a refusal. A silent node never calls it.
         """
 
     async def trusted_from(self) -> dict[str, list[int]]:

@@ -16,8 +16,6 @@ from dataclasses import dataclass
 from functools import cached_property
 
 import numpy as np
-from scipy.sparse import coo_array
-from scipy.sparse.csgraph import connected_components
 
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.kinds import KindSpec
@@ -91,7 +89,7 @@ class BuddyCheck:
         score, cause = np.zeros(len(x), np.float32), np.full(len(x), Cause.APART, np.uint8)
         if len(heard) < 3:
             return Scores(score + np.nan, cause, score > 0, score > 0)
-        usual = float(np.median(x[heard[:: len(heard) // (3 * SAMPLE) + 1]]))
+        usual = _median(x[heard[:: len(heard) // (3 * SAMPLE) + 1]])
         margin = self._window_margin(x, heard[:: len(heard) // SAMPLE + 1])
         # Only a sensor that is far from the network, or beside one that is raised, can score `RELEASE`.
         excess = (x - usual) / margin
@@ -113,6 +111,8 @@ class BuddyCheck:
                 (Cause.PATCH, (far[judged], patch[judged])),
                 (Cause.GATEWAY, self._gateways(x, far[~believed], wanted)),
             ):
+                if not len(members):
+                    continue
                 border = self._border(x, members, label)
                 if why == Cause.GATEWAY:
                     border = self._widened(x, border, label[(dead | (excess > 0))[members]])
@@ -123,16 +123,16 @@ class BuddyCheck:
         return Scores(score, cause, excess > 1, reviewed)
 
     def _window_margin(self, x: Floats, sample: Ints) -> float:
-        around = x[self.neighbours.of(sample)]
+        around = x.take(self.neighbours.of(sample))
         spread = self._echoed(around, *_testimony(*_ranked_rows(around)))
         spread = spread[spread == spread]
-        rough = ROUGH * float(np.median(spread)) if len(spread) else 0.0
+        rough = ROUGH * _median(spread) if len(spread) else 0.0
         if self._learned:
             return max(2 * rough, self._margin)
         return min(max(rough, self._margin), 2 * self._margin)
 
     def _single_scores(self, x: Floats, sensors: Ints, usual: float, margin: float) -> Floats:
-        own, around = x[sensors], x[self.neighbours.of(sensors)]
+        own, around = x[sensors], x.take(self.neighbours.of(sensors))
         ranked, start, count = _ranked_rows(around)
         middle, spread = _testimony(ranked, start, count)
         spread = self._echoed(around, middle, spread)
@@ -177,12 +177,11 @@ class BuddyCheck:
         place = np.full(len(x), -1, np.int32)
         place[far] = np.arange(len(far))
         links = self.neighbours.of(far)
-        own, around = x[far], x[links]
-        joined = (place[links] >= 0) & (np.abs(around - own[:, None]) < ALIKE * margin)
-        ends = np.nonzero(joined)[0], place[links[joined]]
-        graph = coo_array((np.ones(len(ends[0])), ends), (len(far), len(far)))
-        patches, label = connected_components(graph, directed=False)
+        own, around, linked = x[far], x.take(links), place.take(links)
+        joined = (linked >= 0) & (np.abs(around - own[:, None]) < ALIKE * margin)
+        label = _components(len(far), np.nonzero(joined)[0], linked[joined])
         size = np.bincount(label)
+        patches = len(size)
         gateways = np.bincount(np.unique(self._gateway[far].astype(np.int64) * patches + label) % patches)
 
         def count(marks: Bools) -> Ints:
@@ -231,8 +230,6 @@ def _group_scores(
 
     `value` and `label` have an entry for each member, and `group` and `witness` one for each witness.
     """
-    if not len(value):
-        return np.zeros(0)
     groups = int(label.max()) + 1
     middle, spread = _testimony(*_ranked_groups(group, witness, groups))
     inside, start, count = _ranked_groups(label, value, groups)
@@ -247,6 +244,23 @@ def _group_scores(
     return np.asarray(
         gap / np.where(gap > tolerance[label], np.maximum(margin, ECHO * spread)[label], tolerance[label])
     )
+
+
+def _median(values: Floats) -> float:
+    ranked = np.sort(values)
+    return float((ranked[(len(ranked) - 1) // 2] + ranked[len(ranked) // 2]) / 2)
+
+
+def _components(size: int, first: Ints, second: Ints) -> Ints:
+    """Numbers the connected parts of a graph with these edges, in the order of their lowest nodes."""
+    root = np.arange(size)
+    while len(first):
+        np.minimum.at(root, np.maximum(first, second), np.minimum(first, second))
+        while ((above := root.take(root)) != root).any():
+            root = above
+        first, second = root.take(first), root.take(second)
+        first, second = first[apart := first != second], second[apart]
+    return np.asarray(np.cumsum(root == np.arange(size)) - 1).take(root)
 
 
 def _testimony(ranked: Floats, start: Ints, count: Ints) -> tuple[Floats, Floats]:

@@ -96,7 +96,7 @@ def first_steps(kinds: Kinds) -> Floats:
 def _keys(layout: Layout) -> Ints:
     """A hash of each sensor's id, kind and position."""
     city = layout.city
-    keys = np.fromiter((zlib.crc32(name.encode()) for name in city.sensor_ids), np.uint64, len(city))
+    keys = np.fromiter(map(zlib.crc32, map(str.encode, city.sensor_ids)), np.uint64, len(city))
     for part in (city.kind, city.lat, city.lon):
         keys = keys * np.uint64(0x9E3779B97F4A7C15) + part.astype(np.float64).view(np.uint64)
     return keys

@@ -13,7 +13,7 @@ ISLAND = 4.0
 
 
 class Neighbours:
-    """They are looked up when first wanted, since most sensors never are, and a cold start must be quick."""
+    """Each sensor's nearest others. They are looked up on first use, so that a cold start is quick."""
 
     def __init__(self, xy_m: Floats) -> None:
         self.width = min(WITNESSES, len(xy_m) - 1)

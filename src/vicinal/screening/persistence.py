@@ -29,7 +29,7 @@ def next_habit(habit: Floats, ended_run: Ints) -> Floats:
 
 
 def saturated(values: Floats, sensors: Ints, neighbours: Neighbours) -> Bools:
-    """At a ceiling or floor: passed by no sensor, or shared by a witness and passed by none."""
+    """Which sensors are at a ceiling or floor: passed by none, or shared by a witness and passed by none."""
     if not len(sensors):
         return np.zeros(0, bool)
     own, around = values[sensors, None], values[neighbours.of(sensors)]

@@ -107,19 +107,18 @@ class Screen:
         coded = sentinels(values)
         values[coded] = np.nan
         for sensors, check in self._checks:
-            own = values[sensors]
-            if not (wanted := judged[sensors] & (own == own)).any():
+            own = values.take(sensors)
+            if not (wanted := judged.take(sensors) & (own == own)).any():
                 continue
-            repeating = np.flatnonzero(same[sensors] & wanted)
-            found = check.scores(own, wanted, suspect[sensors], stopped[sensors])
-            at = sensors[repeating]
-            peers = np.count_nonzero(memory.repeats[sensors] > 0) / np.count_nonzero(own == own)
-            stuck = improbable(memory.repeats[at] + 1, memory.habit[at], peers) | (
-                memory.cause[at] == Cause.STUCK
-            )
-            stuck = repeating[stuck & ~found.raised[repeating] & ~(found.score[repeating] > GROSS)]
-            stuck = stuck[~saturated(own, stuck, check.neighbours)]
-            found.score[stuck], found.cause[stuck] = np.inf, Cause.STUCK
+            found = check.scores(own, wanted, suspect.take(sensors), stopped.take(sensors))
+            if len(repeating := np.flatnonzero(same.take(sensors) & wanted)):
+                at = sensors[repeating]
+                peers = np.count_nonzero(memory.repeats.take(sensors) > 0) / np.count_nonzero(own == own)
+                too_long = improbable(memory.repeats[at] + 1, memory.habit[at], peers)
+                too_long |= memory.cause[at] == Cause.STUCK
+                stuck = repeating[too_long & ~found.raised[repeating] & ~(found.score[repeating] > GROSS)]
+                stuck = stuck[~saturated(own, stuck, check.neighbours)]
+                found.score[stuck], found.cause[stuck] = np.inf, Cause.STUCK
             odd = np.flatnonzero((found.score != 0) | found.raised | found.reviewed)
             for name, column in vars(scores).items():
                 column[sensors[odd]] = getattr(found, name)[odd]

@@ -28,6 +28,6 @@ def absurd_errors(
     swing = np.fmin(3 * move, np.abs(mean)) + 10 * first_steps(layout.kinds)[kind]
     wide = (sd > TOO_WIDE * own) & (sd > swing) | (leq_sd > LEQ_SD_MAX_DB)
     # One sensor may rightly be sure of itself. All of a gateway's, when all of them move, may not.
-    group = np.unique(city.gateway[sensors].astype(np.int64) * 256 + kind, return_inverse=True)[1]
+    group = city.gateway[sensors].astype(np.int64) * (int(kind.max(initial=0)) + 1) + kind
     least = TOO_NARROW * missed * np.fmin(step, np.nan_to_num(move)) / np.sqrt(readings)
     return wide | (np.bincount(group, sd) < np.bincount(group, least))[group], own

@@ -54,14 +54,17 @@ class AlertSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     @property
     def rules_in_force(self) -> tuple[Rule, ...]:
-        """The listed rules add to the defaults, and one of the same name replaces its default."""
+        """The default rules and the listed ones. A listed rule replaces a default of the same name."""
         kept = self.default_rules
         defaults = [rule for rule in DEFAULT_RULES if (kept if isinstance(kept, bool) else rule.name in kept)]
         return tuple({rule.name: rule for rule in (*defaults, *self.rules)}.values())
 
 
 def load(site_path: Path, kinds: Kinds | None = None) -> AlertSettings:
-    """The defaults if the site has no such file. With `kinds`, the listed rules are checked against them."""
+    """Reads `alerts.toml`, or gives the defaults if there is none.
+
+    With `kinds`, it checks the rules' kinds.
+    """
     path = Path(site_path) / paths.ALERTS
     try:
         settings = msgspec.convert(tomllib.loads(path.read_text("utf-8-sig")), AlertSettings)
@@ -75,7 +78,7 @@ def load(site_path: Path, kinds: Kinds | None = None) -> AlertSettings:
 
 
 def load_kept(site_path: Path, data_dir: Path) -> AlertSettings:
-    """What the node goes by, whatever has happened to the site's file since."""
+    """Reads the node's last valid copy, which a later mistake in the site's file cannot spoil."""
     return load(data_dir / KEPT if (data_dir / KEPT / paths.ALERTS).exists() else site_path)
 
 
@@ -91,7 +94,7 @@ def keep(site_path: Path, data_dir: Path) -> AlertSettings:
 
 
 def _check_url(url: str, name: str) -> None:
-    """The message leaves out the address, which may hold a password."""
+    """Raises unless it is an HTTP address. The message leaves the address out, as it may hold a password."""
     try:
         parts = urlsplit(url)
         if parts.scheme in ("http", "https") and parts.hostname and parts.port != 0:

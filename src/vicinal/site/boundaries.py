@@ -33,7 +33,7 @@ class _Collection(msgspec.Struct):
 def read_districts(
     path: Path, id_property: str | None = None, name_property: str | None = None
 ) -> dict[str, District]:
-    """By id. Features with the same id are parts of one district."""
+    """Reads the districts, by id. Features with the same id are parts of one district."""
     try:
         features = msgspec.json.decode(path.read_text("utf-8-sig"), type=_Collection).features
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
@@ -57,7 +57,7 @@ def read_districts(
 
 
 def _text(properties: dict[str, Any], names: Collection[str]) -> str:
-    """GIS tools write the id 7 as 7, 7.0 or "7"."""
+    """The first of these properties that is set, as text. GIS tools write the id 7 as 7, 7.0 or "7"."""
     value = next((properties[n.lower()] for n in names if properties.get(n.lower()) is not None), "")
     return str(int(value) if isinstance(value, float) and value.is_integer() else value).strip()
 

@@ -8,7 +8,7 @@ from itertools import cycle
 import msgspec
 import numpy as np
 
-from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.core.arrays import Bools, Floats, Ints, group_means
 from vicinal.core.city import City
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
@@ -35,7 +35,7 @@ def cut_cells(
         raise InputError("a cell must be allowed at least one sensor")
     sizes = np.bincount(city.district)
     count = min(_cell_count(len(city), sensors_max, nodes), len(sizes))
-    groups = _bisect(np.arange(len(sizes)), _centres(city, city.district), sizes, count)
+    groups = _bisect(np.arange(len(sizes)), group_means(city.xy_m, city.district), sizes, count)
     cells = []
     for index, districts in enumerate(groups):
         replicas = tuple(node_names[at] for at in _placement(index, count, nodes))
@@ -46,15 +46,18 @@ def cut_cells(
 
 
 def _placement(index: int, cells: int, nodes: int) -> list[int]:
-    """A cell's nodes, in the order of their turns. A node's cells fall to two others in equal shares.
+    """A cell's nodes, in order of rank. When a node fails, two others share its cells equally.
 
     Where they can, nodes form groups of three that hold neighbouring cells, so few halos cross the network.
+    A group's nodes lead its cells in rotation, so that they share the work of a wide outage.
     """
     first = index * nodes // cells
     if nodes == 1:
         return [first]
     ring, start = (REPLICAS, first - first % REPLICAS) if nodes % REPLICAS == 0 else (nodes, 0)
     earlier = sum(each * nodes // cells == first for each in range(index))
+    if ring == REPLICAS and cells > nodes:
+        earlier, first = divmod(sum(each * nodes // cells >= start for each in range(index)), ring)
     return [start + (first + step) % ring for step in ((0, 2, 1) if earlier % 2 else (0, 1, 2))]
 
 
@@ -73,7 +76,7 @@ def edited_cells(as_cut: Sequence[Cell], old: Configuration, city: City, sensors
         for sensor, district in zip(city.sensor_ids, _names(city.district_ids, city.district), strict=True):
             if sensor in was_in and home.setdefault(district, home[was_in[sensor]]) != home[was_in[sensor]]:
                 raise NeedsRecut(f"sensor {sensor!r} goes to a district of another cell")
-    centres = _centres(city, city.district)
+    centres = group_means(city.xy_m, city.district)
     settled = _places(city.district_index, list(home))
     for at, district in enumerate(city.district_ids):
         if district not in home:
@@ -117,7 +120,7 @@ def _owned(city: City, cell: Cell) -> Bools:
 
 
 def layout_of(city: City, cell: Cell, timing: Timing, kinds: Kinds) -> Layout:
-    """Owned sensors come first, and both parts keep the city's order."""
+    """A cell's layout: its own sensors, and then its halo's, each in the city's order."""
     owned = _owned(city, cell)
     if owned.all():
         return Layout(city, len(city), timing, kinds)
@@ -149,9 +152,9 @@ def gateway_replicas(city: City, cells: Sequence[Cell]) -> list[tuple[str, ...]]
     for cell in cells:
         for gateway in cell.gateways:
             others[gateway] += cell.replicas
-    turns = {cell.id: cycle(_orders(cell.replicas)) for cell in cells}
+    orders = {cell.id: cycle(_orders(cell.replicas)) for cell in cells}
     return [
-        tuple(dict.fromkeys([*next(turns[cell.id]), *others[gateway]]))
+        tuple(dict.fromkeys([*next(orders[cell.id]), *others[gateway]]))
         for gateway, cell in zip(city.gateway_ids, home_cells(city, cells), strict=True)
     ]
 
@@ -162,19 +165,13 @@ def _orders(nodes: tuple[str, ...]) -> list[tuple[str, ...]]:
 
 
 def _cell_count(sensors: int, sensors_max: int, nodes: int) -> int:
-    """Once most nodes would have a first turn, all get the same number."""
+    """How many cells to cut. Once most nodes would lead one, it is a multiple of the nodes."""
     needed = math.ceil(sensors / sensors_max)
     return math.ceil(needed / nodes) * nodes if 2 * needed > nodes else needed
 
 
-def _centres(city: City, group: Ints) -> Floats:
-    """(groups, 2): the mean position of each group's sensors."""
-    sums = np.column_stack([np.bincount(group, weights=axis) for axis in city.xy_m.T])
-    return np.asarray(sums / np.bincount(group)[:, None])
-
-
 def _bisect(districts: Ints, centres: Floats, sizes: Ints, count: int) -> list[Ints]:
-    """Cuts across the longer side, so that each part has its share of the sensors."""
+    """Splits districts into `count` compact groups of equal size, by cutting across the longer side."""
     if count == 1:
         return [districts]
     along = centres[districts, np.ptp(centres[districts], axis=0).argmax()]
@@ -186,10 +183,10 @@ def _bisect(districts: Ints, centres: Floats, sizes: Ints, count: int) -> list[I
 
 
 def _nearest_gateways(city: City) -> Ints:
-    """(gateways, neighbours)"""
+    """(gateways, neighbours): each gateway's nearest ones, with itself first."""
     from scipy.spatial import cKDTree
 
-    centres = _centres(city, city.gateway)
+    centres = group_means(city.xy_m, city.gateway)
     ranks = range(1, min(HALO_NEIGHBOURS + 1, len(centres)) + 1)
     return np.asarray(cKDTree(centres).query(centres, k=list(ranks))[1])
 

@@ -52,13 +52,13 @@ def make_folder(path: Path) -> None:
 
 
 def write_new(path: Path, data: bytes, mode: int = PUBLIC) -> None:
-    """Not synced. A secret is never readable by others, even for a moment."""
+    """Creates a file with its final mode, so a secret is never readable by others. It does not sync."""
     with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb") as file:
         file.write(data)
 
 
 def write_atomic(path: Path, data: bytes, mode: int = PUBLIC) -> None:
-    """After a crash the file holds the old bytes or the new ones."""
+    """Replaces a file. After a crash, it holds the old bytes or the new ones."""
     draft = _draft_of(path)
     try:
         write_new(draft, data, mode)
@@ -101,7 +101,7 @@ def _sync_tree(folder: Path) -> None:
 
 
 def _sync_file_system(folder: Path) -> bool:
-    """Only Linux can, and Python has no name for the call."""
+    """Calls Linux's `syncfs`, which Python lacks. Returns whether that worked."""
     import ctypes
 
     syncfs = getattr(ctypes.CDLL(None), "syncfs", None)
@@ -123,17 +123,18 @@ def _draft_of(path: Path) -> Path:
 
 
 def version_of(path: Path) -> tuple[int, int, int]:
-    """Changes whenever the file is replaced or edited, or its owner or mode changes."""
+    """A value that changes whenever the file is replaced or edited, or its owner or mode changes."""
     status = path.stat()
     return status.st_ino, status.st_ctime_ns, status.st_size
 
 
 def wrap(magic: bytes, format_: int, body: bytes) -> bytes:
+    """Puts a header with the file's type, format and checksum before the body."""
     return _ENVELOPE.pack(magic, format_, _checksum(magic, format_, body)) + body
 
 
 def unwrap(magic: bytes, format_: int, data: bytes, source: Path) -> memoryview:
-    """The body. Raises `Damaged`, or `InputError` if a newer release wrote it."""
+    """Checks what `wrap` made, and returns the body. Raises `Damaged`, or `InputError` if it is too new."""
     body = memoryview(data)[_ENVELOPE.size :]
     if len(data) < _ENVELOPE.size:
         raise Damaged(f"{source} is cut short")

@@ -20,6 +20,8 @@ FORMAT = 2
 
 
 class Link(msgspec.Struct, frozen=True):
+    """A node, as a gateway reaches it."""
+
     name: str
     """The node's name. Verify its certificate against this, as `server_hostname`, and not the host."""
     host: str
@@ -45,6 +47,8 @@ class _Format(msgspec.Struct):
 
 
 class GatewayFile(msgspec.Struct, frozen=True, omit_defaults=True):
+    """A gateway's sensors, token and nodes, as `gateways/ID.json` stores them."""
+
     format: int
     site: str
     plan: int
@@ -64,7 +68,7 @@ class GatewayFile(msgspec.Struct, frozen=True, omit_defaults=True):
     previous: Roster | None = None
     """The roster before that."""
     proof: bytes = b""
-    """Of `plan`."""
+    """The signature of configuration `plan`. See `vicinal.site.auth.signatures`."""
     kinds: Kinds | None = None
     """The site's table, where it is more than the shipped one with `ranges`."""
 
@@ -74,7 +78,10 @@ class GatewayFile(msgspec.Struct, frozen=True, omit_defaults=True):
 
     @classmethod
     def load(cls, site_path: Path | str, gateway_id: str, settings: Settings | None = None) -> "GatewayFile":
-        """Where the folder has a `site.toml`, its addresses and limits win. Pass it to load many quickly."""
+        """Reads a gateway's file, and applies the folder's `site.toml` if there is one.
+
+        To load many quickly, pass `settings`.
+        """
         site_path = Path(site_path)
         stored = cls.read(site_path, gateway_id)
         if settings is None and (site_path / paths.SETTINGS).exists():
@@ -83,7 +90,7 @@ class GatewayFile(msgspec.Struct, frozen=True, omit_defaults=True):
 
     @classmethod
     def read(cls, site_path: Path, gateway_id: str) -> "GatewayFile":
-        """As it is stored."""
+        """Reads a gateway's file, without applying `site.toml`."""
         path = paths.gateway_file(site_path, gateway_id)
         try:
             data = path.read_bytes()
@@ -98,6 +105,7 @@ class GatewayFile(msgspec.Struct, frozen=True, omit_defaults=True):
         return stored
 
     def under(self, settings: Settings) -> "GatewayFile":
+        """A copy with the addresses, kinds and limits of these settings."""
         current = {node.name: Link(node.name, node.host, node.link_port) for node in settings.nodes}
         return msgspec.structs.replace(
             self.with_kinds(settings.kinds_after(self.kind_table)),
@@ -106,7 +114,7 @@ class GatewayFile(msgspec.Struct, frozen=True, omit_defaults=True):
         )
 
     def with_kinds(self, kinds: Kinds) -> "GatewayFile":
-        """It holds the whole table only if `ranges` do not say all that this gateway's sensors need."""
+        """A copy for this table of kinds. It stores the whole table only if `ranges` are not enough."""
         ranges = Ranges(*(kinds.of(code) for code in Kind))
         plain = ranges.applied_to(DEFAULT_KINDS)
         needed = any(
@@ -118,7 +126,7 @@ class GatewayFile(msgspec.Struct, frozen=True, omit_defaults=True):
     def assigned(
         self, plan: int, proof: bytes, first_window: int, roster: Roster, links: tuple[Link, ...]
     ) -> "GatewayFile":
-        """The file under a later plan."""
+        """A copy for a later configuration. If the roster changes, the old one becomes `previous`."""
         file = msgspec.structs.replace(self, plan=plan, proof=proof, links=links)
         if roster == self.roster:
             return file
@@ -129,5 +137,5 @@ class GatewayFile(msgspec.Struct, frozen=True, omit_defaults=True):
         return msgspec.json.encode(msgspec.structs.replace(self, format=2 if self.kinds else needed)) + b"\n"
 
     def ssl_context(self) -> ssl.SSLContext:
-        """Trusts this site's nodes alone. One context can serve every gateway of a site."""
+        """A TLS context that trusts only this site's nodes. All gateways of a site can share one."""
         return trusting(self.ca_pem)

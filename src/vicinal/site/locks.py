@@ -12,7 +12,7 @@ PATIENCE_S = 2.0
 
 
 def lock_folder(folder: Path) -> BinaryIO:
-    """Held until the result is closed."""
+    """Locks the folder until the result is closed. Raises `InputError` if another process holds it."""
     lock = (folder / "lock").open("ab")
     deadline_s = time.monotonic() + PATIENCE_S
     while True:

@@ -46,11 +46,11 @@ class Cell(msgspec.Struct, frozen=True):
     id: str
     """Unique across plans, and safe as a file name."""
     districts: tuple[str, ...]
-    """All that it has had, including any that edits have left without sensors."""
+    """Every district that it has had, including any that edits have left without sensors."""
     replicas: tuple[str, ...]
-    """Node names, in the order of their turns. Three, or one on a site with a single node."""
+    """Node names, in order of rank. Three, or one on a site with a single node."""
     gateways: tuple[str, ...]
-    """Those that have sensors in its districts."""
+    """The gateways that have sensors in its districts."""
     halo: tuple[str, ...]
     """Other gateways, near enough to be evidence."""
     sensors: int = 0
@@ -69,14 +69,14 @@ class Header(msgspec.Struct, frozen=True):
     """Those that cells may be placed on. An address in `site.toml` wins over one here."""
     sensors_max: int | None = None
     proof: bytes = b""
-    """See `vicinal.site.auth.signatures`."""
+    """The authority's signature. See `vicinal.site.auth.signatures`."""
     edit: bool = False
     settings: SharedSettings | None = None
-    """None until the first `apply`. Until then a site goes by the files that it first started with."""
+    """The shared settings. None before the first `apply`, when nodes go by their own files."""
     kinds: Kinds | None = None
-    """Without `settings`, this fixes the codes of the kinds that the site was made with."""
+    """The kinds that the site was made with, which fixes their codes while `settings` is None."""
     handed_over: dict[str, tuple[str, ...]] = {}
-    """New replicas for cells of earlier plans. Each has one heir, in the seat of a retired node."""
+    """New replicas for cells of earlier plans. In each, one node takes a retired node's place."""
     parts: dict[str, bytes] = {}
     """The digest of each part that it replaces."""
 
@@ -117,7 +117,10 @@ _TYPES = dict(zip(PARTS, (City, dict[str, str], tuple[Correction, ...], dict[str
 
 @dataclass(frozen=True, eq=False)
 class Configuration:
-    """It is due from `first_window`, but each block names the one that it was really built under."""
+    """One link of the chain, whose large parts are read on first use.
+
+    It is due from `first_window`, but each block names the one that it was really built under.
+    """
 
     number: int
     first_window: int
@@ -129,7 +132,7 @@ class Configuration:
     proof: bytes
     edit: bool
     signed_settings: SharedSettings | None
-    """See `Site.shared_settings`."""
+    """`Header.settings`. Use `Site.shared_settings`, which is never None."""
     kinds: Kinds | None
     handed_over: dict[str, tuple[str, ...]]
     name: Name
@@ -146,7 +149,7 @@ class Configuration:
         return cls(**fields, name=(header.number, hashlib.sha256(data).digest()[:NAME_BYTES]), path=path)
 
     def packed(self) -> bytes:
-        """Its own files, checked, to send to another machine."""
+        """Its header and its own parts as one message, to send to another machine."""
         return _pack(self.checked_files())
 
     def checked_files(self) -> list[bytes]:
@@ -159,7 +162,7 @@ class Configuration:
 
     @property
     def city(self) -> City:
-        """Read on first use."""
+        """Its list of sensors."""
         city: City = self.parts["city"].value
         return city
 
@@ -169,7 +172,7 @@ class Configuration:
         return int(self.parts["city"].path.stem)
 
     def read_city(self) -> City:
-        """A copy that does not stay in memory."""
+        """Reads the list of sensors without keeping it in memory."""
         city: City = self.parts["city"].read()
         return city
 
@@ -190,7 +193,7 @@ class Configuration:
         return self.parts["districts"].value if "districts" in self.parts else {}
 
     def district_of(self, sensor: str) -> str | None:
-        """From an index of 12 bytes a sensor, so that old plans can be searched without their lists."""
+        """A sensor's district. It uses an index of 12 bytes a sensor, so old lists need not stay loaded."""
         hashes, districts, names = self._district_index
         at = hashes.searchsorted(wanted := hash(sensor))
         return names[districts.item(at)] if at < len(hashes) and hashes.item(at) == wanted else None
@@ -207,16 +210,16 @@ Plan = Configuration
 """A configuration that is a recut."""
 
 
-def read_plans(site_path: Path) -> list[Configuration]:
-    """Edits too, oldest first."""
+def read_configurations(site_path: Path) -> list[Configuration]:
+    """Reads the chain in a site's folder, oldest first."""
     chain: list[Configuration] = []
     for path in sorted((site_path / paths.PLANS).glob("[0-9]*.plan")):
         chain.append(Configuration.read(path, chain[-1] if chain else None))
     return chain
 
 
-def read_learned_plans(data_dir: Path, after: Configuration) -> list[Configuration]:
-    """A node's own copies. One that is missing or damaged ends the list, and is fetched again."""
+def read_learned(data_dir: Path, after: Configuration) -> list[Configuration]:
+    """Reads the later configurations in a node's data, up to the first missing or damaged one."""
     chain = [after]
     while (path := _path(data_dir / paths.LEARNED, chain[-1].number + 1)).exists():
         try:
@@ -230,16 +233,21 @@ def read_learned_plans(data_dir: Path, after: Configuration) -> list[Configurati
     return chain[1:]
 
 
-def write_plan(site_path: Path, header: Header, contents: City | Contents, sign: Sign | None = None) -> None:
+def write_configuration(
+    site_path: Path, header: Header, contents: City | Contents, sign: Sign | None = None
+) -> None:
     _write(site_path, _encode(header, contents, sign))
 
 
-def pack_plan(header: Header, contents: City | Contents, sign: Sign | None) -> bytes:
+def pack_configuration(header: Header, contents: City | Contents, sign: Sign | None) -> bytes:
     return _pack(_encode(header, contents, sign))
 
 
 def checked_header(packed: bytes, previous: Configuration, site_path: Path) -> Header:
-    """Raises `InputError` unless the site's authority signed it, and it follows `previous`."""
+    """The header of a packed configuration.
+
+    Raises `InputError` unless the site's authority signed it, and it follows `previous`.
+    """
     source = Path("a plan that was sent")
     try:
         wrapped, *parts = _unpack(packed)
@@ -256,20 +264,20 @@ def checked_header(packed: bytes, previous: Configuration, site_path: Path) -> H
     return header
 
 
-def write_packed_plan(site_path: Path, packed: bytes) -> Path:
-    """Only for one that the nodes have decided on. Check one from elsewhere with `checked_header`."""
+def write_packed(site_path: Path, packed: bytes) -> Path:
+    """Stores a packed configuration that is decided, and has passed `checked_header`."""
     return _write(site_path, _unpack(packed))
 
 
-def keep_plans(chain: list[Configuration], data_dir: Path) -> None:
-    """Copies all but the first beside a node's data, which can then be read with a bundle of any age."""
+def keep_configurations(chain: list[Configuration], data_dir: Path) -> None:
+    """Copies all but the first to a node's data, which can then be read with a bundle of any age."""
     for each in chain[1:]:
         if not _path(data_dir / paths.LEARNED, each.number).exists():
             _write(data_dir / paths.LEARNED, each.checked_files())
 
 
-def copy_learned_plans(source: Path, data_dir: Path) -> list[Path]:
-    """Copies those that `data_dir` lacks as they are, for the node to mend. Returns the damaged files."""
+def copy_learned(source: Path, data_dir: Path) -> list[Path]:
+    """Copies a backup's configurations to `data_dir`. Returns the damaged files, for the node to mend."""
     damaged, folder = [], data_dir / paths.LEARNED / paths.PLANS
     for path in sorted((source / paths.LEARNED / paths.PLANS).glob("[0-9]*")):
         if not (folder / path.name).exists():
@@ -308,7 +316,7 @@ def _unpack(packed: bytes) -> list[bytes]:
 
 
 def _digest(header: bytes | memoryview, parts: list[bytes]) -> bytes:
-    """It covers the fields that the header was written with, which a later release may add to."""
+    """Hashes the header's fields as they were written, since a later release may add more, and the parts."""
     fields = msgspec.msgpack.decode(header) | {"proof": b""}
     return hashlib.sha256(b"".join([msgspec.msgpack.encode(fields), *parts])).digest()
 
@@ -334,7 +342,7 @@ def _encode_part(value: Any) -> bytes:
 
 
 def _write(site_path: Path, files: list[bytes]) -> Path:
-    """The parts first, since a configuration exists once its header does."""
+    """Writes the parts and then the header, since a configuration exists once its header does."""
     header = _header(files[0], site_path)
     path = _path(site_path, header.number)
     make_folder(path.parent)

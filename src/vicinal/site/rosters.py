@@ -11,7 +11,7 @@ ROSTERS_KEPT = 4096
 
 
 class Rosters:
-    """A search may read sensor lists, so keep it off an event loop."""
+    """Searches a site's sensor lists. That may read files, so keep it off an event loop."""
 
     def __init__(self, site: Site) -> None:
         self._site = site
@@ -19,7 +19,7 @@ class Rosters:
         self._roster = lru_cache(ROSTERS_KEPT)(self._read)
 
     def search(self, gateway: str, digest: int, window: int) -> Roster | None:
-        """It begins at the list that is due in the report's window, and works back, and then forward."""
+        """The gateway's roster with this digest. It tries the window's list, then older ones, then newer."""
         lists = [each for each in self._site.configurations if each.listed_in == each.number]
         due = sum(each.first_window <= window for each in lists)
         for configuration in [*reversed(lists[:due]), *lists[due:]]:

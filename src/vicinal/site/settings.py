@@ -22,12 +22,14 @@ _HOST_NAME = re.compile(r"[A-Za-z0-9_][A-Za-z0-9_.-]{0,252}")
 
 
 class Node(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A central node's name and addresses."""
+
     name: str
     host: str
     port: int
-    """For readers."""
+    """The port for readers."""
     link_port: int
-    """For gateways and peers, always with TLS. Its own process keeps readers from crowding them out."""
+    """The TLS port for gateways and peers. Another process serves it, so readers cannot crowd it."""
 
     def __post_init__(self) -> None:
         if not _NODE_NAME.fullmatch(self.name):
@@ -41,7 +43,7 @@ class Node(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     @property
     def listen_host(self) -> str:
-        """A loopback node stays on loopback. Any other may be behind NAT, so it takes every address."""
+        """The address to bind: loopback for a loopback node, or else all, since it may be behind NAT."""
         if is_loopback(self.host):
             return self.host
         return "::" if ":" in self.host else "0.0.0.0"
@@ -164,7 +166,7 @@ def write_settings(site_path: Path, settings: Settings) -> None:
 
 
 def append_nodes(site_path: Path, nodes: list[Node]) -> None:
-    """Keeps the rest of the file as the operator wrote it."""
+    """Adds nodes to `site.toml`, and keeps the rest of the file as the operator wrote it."""
     path = site_path / paths.SETTINGS
     write_atomic(path, path.read_bytes() + "\n".join([*_node_lines(nodes), ""]).encode())
 

@@ -20,10 +20,12 @@ _MAGIC = b"VICISETS"
 
 
 class Started(msgspec.Struct, frozen=True):
+    """The settings that a node started with."""
+
     settings: Settings
     """`site.toml` at the node's last start."""
     founding: SharedSettings
-    """The files at its first."""
+    """The shared settings in its files at its first start."""
 
 
 def wanted_settings(site_path: Path, settings: Settings, old: SharedSettings) -> SharedSettings:

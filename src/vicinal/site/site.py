@@ -1,42 +1,30 @@
-"""A site's folder: making one, and reading one."""
+"""Reads a site's folder, and says which configuration holds for a cell, a window or a block."""
 
-import secrets
 from bisect import bisect_right
-from collections.abc import Sequence
 from functools import cached_property
 from itertools import takewhile
 from pathlib import Path
 from weakref import WeakValueDictionary
 
 import msgspec
-import numpy as np
 
-from vicinal.core.city import City
 from vicinal.core.configuration import CellConfiguration, Name, SharedSettings
 from vicinal.core.errors import InputError, Unavailable
-from vicinal.core.kinds import DEFAULT_KINDS, Kinds, KindSettings, Ranges
+from vicinal.core.kinds import DEFAULT_KINDS, Kinds, KindSettings
 from vicinal.core.layout import Layout
-from vicinal.core.report import check_gateway_size
-from vicinal.core.roster import Roster
 from vicinal.core.rules import check_districts
-from vicinal.core.timing import FOREVER, Timing
-from vicinal.site import gateway_file, paths, port_allocation
+from vicinal.core.timing import FOREVER
+from vicinal.site import paths
 from vicinal.site.auth.signatures import naming_recut
-from vicinal.site.auth.tokens import Grant, Role, new_token, write_grants
-from vicinal.site.cells import CELL_SENSORS, REPLICAS, cut_cells, gateway_replicas, layout_of
-from vicinal.site.files import SECRET, new_folder, write_new
-from vicinal.site.gateway_file import GatewayFile
+from vicinal.site.cells import layout_of
 from vicinal.site.plan import (
     Cell,
     Configuration,
-    Contents,
-    Header,
     Plan,
-    read_learned_plans,
-    read_plans,
-    write_plan,
+    read_configurations,
+    read_learned,
 )
-from vicinal.site.settings import Node, Settings, is_loopback, read_settings, write_settings
+from vicinal.site.settings import Node, Settings, read_settings
 from vicinal.site.shared import Started, keep_started, read_started, wanted_settings
 
 OLD_LAYOUTS_LOADED = 3
@@ -58,11 +46,11 @@ class Site:
     ) -> None:
         self.path = path
         self.settings = settings
-        """Those that each node may have its own of. For the others, see `shared`."""
+        """`site.toml`. Each node may have its own; `shared` has the settings that must agree."""
         self.configurations: list[Configuration] = []
         """Recuts and edits, oldest first. Number `n` is at place `n - 1`."""
         self.plans: list[Plan] = []
-        """The recuts alone. Their sensors and cells are as they were before any edit."""
+        """The configurations that are recuts, as they were before any edit."""
         self.id = configurations[0].site
         self.gone: set[str] = set()
         """Nodes that have handed their history over. Their names and addresses stay taken."""
@@ -87,7 +75,7 @@ class Site:
 
     @classmethod
     def start(cls, path: Path, data_dir: Path) -> "Site":
-        """As `open`, for a node that is starting: it reads `site.toml` again."""
+        """Opens the site for a node that is starting, which reads `site.toml` again."""
         started = read_started(data_dir)
         return cls._open(path, read_settings(path), started.founding if started else None, data_dir)
 
@@ -95,7 +83,7 @@ class Site:
     def _open(
         cls, path: Path, settings: Settings, founding: SharedSettings | None, data_dir: Path | None
     ) -> "Site":
-        chain = read_plans(path)
+        chain = read_configurations(path)
         if not chain or [each.number for each in chain] != list(range(1, len(chain) + 1)):
             raise InputError(f"{path / paths.PLANS} lacks a plan; copy it again with `vicinal bundle`")
         if settings.timing != chain[0].timing:
@@ -112,15 +100,15 @@ class Site:
         return site
 
     def keep_settings(self, data_dir: Path) -> None:
-        """For `open` to find. Call it once the settings are known to be sound."""
+        """Saves the settings in the node's data folder, where `open` finds them. Check them first."""
         keep_started(data_dir, Started(self.settings, self.founding))
 
     def unread(self) -> list[Configuration]:
-        """Those in the node's data folder that follow the newest one here."""
-        return read_learned_plans(self._data_dir, self.newest) if self._data_dir else []
+        """The configurations in the node's data folder that are newer than `newest`."""
+        return read_learned(self._data_dir, self.newest) if self._data_dir else []
 
     def extend(self, configurations: list[Configuration]) -> None:
-        """Takes up those that are new to it, with the nodes that they add."""
+        """Appends the configurations that it lacks, and the nodes that they add."""
         later = [each for each in configurations if each.number > len(self.configurations)]
         if not later:
             return
@@ -154,7 +142,7 @@ class Site:
 
     @property
     def newest(self) -> Configuration:
-        """It may not be due yet."""
+        """The last configuration, which may not be due yet."""
         return self.configurations[-1]
 
     @property
@@ -179,16 +167,17 @@ class Site:
         return wanted
 
     def shared_settings(self, configuration: Configuration) -> SharedSettings:
+        """The shared settings that hold under a configuration."""
         return configuration.signed_settings or self.founding
 
     @property
     def shared(self) -> SharedSettings:
-        """The newest configuration's. Whatever goes into a block comes from `of_cell` instead."""
+        """The newest shared settings. A block must use those of `of_cell` instead."""
         return self.shared_settings(self.newest)
 
     @cached_property
     def listing(self) -> Configuration:
-        """The newest configuration that gateways need to hear of: it changed the sensors or the kinds."""
+        """The newest configuration that changed the sensors or the kinds, which is all that gateways need."""
         chain = self.configurations
         at = len(chain) - 1
         while at and self._layout_key(chain[at]) == self._layout_key(chain[at - 1]):
@@ -197,7 +186,7 @@ class Site:
 
     @cached_property
     def widest_kinds(self) -> Kinds:
-        """The newest table, with ranges that take in all earlier ones, which a gateway may still go by."""
+        """The newest table of kinds, with ranges widened to take in earlier ones that a gateway may use."""
         tables, wanted = {self.shared_settings(each).kinds for each in self.configurations}, {}
         for name in self.shared.kinds.by_name:
             specs = [table.by_name[name] for table in tables if name in table.by_name]
@@ -205,7 +194,7 @@ class Site:
         return self.shared.kinds.changed(wanted)
 
     def gateway_proof(self) -> bytes:
-        """What a gateway that knows `listing` shows to the nodes."""
+        """The proof that a gateway's file carries for `listing`."""
         plan = self.plans[-1]
         return naming_recut(plan.number, plan.proof) if self.listing.edit else plan.proof
 
@@ -217,7 +206,7 @@ class Site:
         return self.plans[bisect_right(self.plans, window, lo=1, key=lambda plan: plan.first_window) - 1]
 
     def due(self, window: int) -> Configuration:
-        """What a first block of the window is built under, as far as this process knows."""
+        """The configuration that a window's first block is built under, as far as this process knows."""
         chain = self.configurations
         return chain[bisect_right(chain, window, lo=1, key=lambda each: each.first_window) - 1]
 
@@ -257,11 +246,11 @@ class Site:
         return self.plans[index].first_window, end
 
     def cell(self, cell_id: str) -> Cell:
-        """As its newest edit left it."""
+        """A cell, as its newest edit left it."""
         return self._cells[cell_id][1]
 
     def cells_of(self, node: str) -> list[Cell]:
-        """Those of which the node is a replica, in every plan."""
+        """The cells of every plan that have a replica on the node."""
         return [cell for _, cell in self._cells.values() if node in cell.replicas]
 
     def is_alone(self, node: str) -> bool:
@@ -273,7 +262,7 @@ class Site:
         return self.of_cell(cell_id, name).layout
 
     def of_cell(self, cell_id: str, name: Name | None) -> CellConfiguration:
-        """All that a block of this cell is built under, given its `Summary.configuration`."""
+        """The layout and settings of a block of this cell, given its `Summary.configuration`."""
         configuration = self.named(cell_id, name)
         key = (cell_id, configuration.number)
         if (found := self._of_cells.get(key)) is None:
@@ -285,13 +274,14 @@ class Site:
         return found
 
     def has_loaded(self, cell_id: str, name: Name | None) -> bool:
+        """Whether `of_cell` can answer without reading a sensor list."""
         return (cell_id, self.named(cell_id, name).number) in self._of_cells
 
     def _layout_key(self, configuration: Configuration) -> tuple[int, Kinds]:
         return configuration.listed_in, self.shared_settings(configuration).kinds
 
     def _layout(self, cell_id: str, configuration: Configuration) -> Layout:
-        """One that is still in use, if the edits between have left the cell as it was."""
+        """A cell's layout. Configurations that leave the cell unchanged share one object."""
         listed_in, kinds = self._layout_key(configuration)
         if (layout := self._layouts.get((cell_id, listed_in, kinds))) is None:
             cell = next(cell for cell in configuration.cells if cell.id == cell_id)
@@ -302,7 +292,7 @@ class Site:
         return layout
 
     def _forget_old_layouts(self) -> None:
-        """Memory must not grow with the number of configurations. Those that were loaded last stay."""
+        """Drops all but the last few old layouts, so that memory does not grow with each edit."""
         chain = self.configurations
         loaded = dict.fromkeys(number for _, number in reversed(list(self._of_cells)))
         old = [number for number in loaded if number < len(chain) - 1][OLD_LAYOUTS_LOADED:]
@@ -312,7 +302,7 @@ class Site:
             chain[number - 1].forget_city()
 
     def prepared(self, configurations: list[Configuration]) -> "Site":
-        """This site with later configurations, whose sensors are loaded. The two share what is loaded."""
+        """A copy of this site with later configurations added, and their sensors already loaded."""
         site = Site(self.path, self.settings, self.configurations, self._founding, self._data_dir)
         site.extend(configurations)
         site._layouts, site._of_cells = self._layouts, self._of_cells
@@ -336,140 +326,3 @@ class Site:
 
     def reader_urls(self) -> list[str]:
         return self.settings.reader_urls()
-
-
-def create_site(
-    path: Path | str,
-    contents: City | Contents,
-    nodes: Sequence[str] | None = None,
-    *,
-    sensors_max: int = CELL_SENSORS,
-    timing: Timing | None = None,
-    ranges: Ranges | None = None,
-    kinds: dict[str, KindSettings] | None = None,
-    simulated: bool = False,
-) -> Site:
-    """Writes the whole site or nothing. `nodes` are HOST:PORT, by default three on this machine."""
-    from vicinal.site.auth.ca import Authority
-
-    contents = Contents(contents) if isinstance(contents, City) else contents
-    city = contents.city
-    assert city is not None
-    check_city(city, sensors_max)
-    named = port_allocation.name_nodes(
-        port_allocation.loopback_addresses(REPLICAS) if nodes is None else nodes
-    )
-    local = is_local(named)
-    settings = Settings(
-        named,
-        timing=timing or Timing(),
-        ranges=ranges or Ranges(),
-        reader_tls=not local,
-        public_reads=local,
-        simulated=simulated,
-        kinds=kinds or {},
-    )
-    check_contents(contents, settings.kind_table)
-    with new_folder(Path(path)) as draft:
-        cells = cut_cells(city, [node.name for node in named], 1, sensors_max)
-        header = Header(
-            secrets.token_hex(8),
-            settings.timing,
-            1,
-            0,
-            cells,
-            tuple(named),
-            sensors_max,
-            kinds=settings.kind_table if kinds else None,
-        )
-        for secret in (paths.NODES, paths.GATEWAYS, paths.READERS):
-            (draft / secret).mkdir(0o700)
-        issuer = Authority.create(draft, header.site)
-        write_plan(draft, header, contents, issuer.sign)
-        token, grant = new_token(Role.READER, paths.DEFAULT_READER)
-        write_new(paths.reader_file(draft, paths.DEFAULT_READER), f"{token}\n".encode(), SECRET)
-        grants = [grant, *_write_gateways(draft, header, city, settings, issuer.pem)]
-        for node in named:
-            pem, serial = issuer.issue(node)
-            write_new(paths.node_key(draft, node.name), pem, SECRET)
-            token, grant = new_token(Role.NODE, node.name)
-            write_new(paths.node_token(draft, node.name), f"{token}\n".encode(), SECRET)
-            grants += [grant, Grant(Role.NODE, node.name, serial)]
-        write_grants(draft, grants)
-        write_settings(draft, settings)
-    return Site.open(path)
-
-
-def check_city(city: City, sensors_max: int) -> None:
-    if not len(city):
-        raise InputError("a site needs at least one sensor")
-    for gateway in range(len(city.gateway_ids)):
-        check_gateway_size(city.gateway_ids[gateway], city.kind[city.members[gateway]].tolist())
-    sizes, limit = np.bincount(city.district), max(sensors_max, CELL_SENSORS)
-    if sizes.max() > limit:
-        raise InputError(
-            f"district {city.district_ids[sizes.argmax()]!r} has {sizes.max():,} sensors, but a district "
-            f"must fit in one cell of {limit:,}; split it"
-        )
-
-
-def check_contents(contents: Contents, kinds: Kinds) -> None:
-    for each in contents.corrections or ():
-        if each.gain != 1 and kinds[each.kind].has_leq:
-            raise InputError(
-                f"sensor {each.sensor!r} reads decibels, which take an offset but no gain, as their Leq "
-                "cannot be scaled"
-            )
-    if (
-        contents.city
-        and contents.districts
-        and contents.districts.keys().isdisjoint(contents.city.district_ids)
-    ):
-        raise InputError(
-            f"the boundaries have ids such as {min(contents.districts)!r}, and the sensor list has districts "
-            f"such as {contents.city.district_ids[0]!r}; name the property with --district-id-property"
-        )
-
-
-def _write_gateways(folder: Path, plan: Header, city: City, settings: Settings, ca_pem: str) -> list[Grant]:
-    udp_ports = port_allocation.radio_ports(len(city.gateway_ids), is_local(settings.nodes))
-    grants = []
-    for gateway, replicas in enumerate(gateway_replicas(city, plan.cells)):
-        file, grant = new_gateway(plan, city.roster(gateway), replicas, udp_ports[gateway], settings, ca_pem)
-        write_new(
-            paths.gateway_file(folder, grant.name), file.with_kinds(settings.kind_table).encode(), SECRET
-        )
-        grants.append(grant)
-    return grants
-
-
-def new_gateway(
-    plan: Header | Plan,
-    roster: Roster,
-    replicas: Sequence[str],
-    udp_port: int,
-    settings: Settings,
-    ca_pem: str,
-) -> tuple[GatewayFile, Grant]:
-    token, grant = new_token(Role.GATEWAY, roster.gateway)
-    file = GatewayFile(
-        format=gateway_file.FORMAT,
-        site=plan.site,
-        plan=plan.number,
-        roster=roster,
-        token=token,
-        ca_pem=ca_pem,
-        links=gateway_file.links_to(replicas, settings),
-        udp_host=port_allocation.LOOPBACK,
-        udp_port=udp_port,
-        timing=settings.timing,
-        ranges=settings.ranges,
-        lateness_days=settings.lateness_days,
-        first_window=plan.first_window,
-        proof=plan.proof,
-    )
-    return file, grant
-
-
-def is_local(nodes: Sequence[Node]) -> bool:
-    return all(is_loopback(node.host) for node in nodes)

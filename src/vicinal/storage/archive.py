@@ -1,6 +1,7 @@
 """Reads a cell's committed blocks from another process, while its replica writes them."""
 
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -15,10 +16,10 @@ T = TypeVar("T")
 
 
 class Archive:
-    """Blocking, read-only, and for one thread at a time. A folder that does not exist yet reads as empty.
+    """A read-only view of a cell's history. It blocks, and is for one thread at a time.
 
-    It sees every commit that has returned. It raises `Damaged` or `Unavailable`, and repairs nothing:
-    have the replica scrub the window.
+    It sees every commit that has returned, and a folder that does not exist yet reads as empty. It raises
+    `Damaged` or `Unavailable`, and repairs nothing: have the replica scrub the window.
     """
 
     def __init__(self, data_dir: Path, cell_id: str) -> None:
@@ -27,7 +28,15 @@ class Archive:
         self._index: Database | None = None
         self._totals: tuple[int, dict[int, tuple[int, int]]] | None = None
 
-    def value(self, window: int) -> Value | None:
+    def value(self, window: int, listed: int | None = None) -> Value | None:
+        """Reads a window's block.
+
+        Passing the serial that `serials` has `listed` saves a look at the index.
+        """
+        if listed:
+            with suppress(Damaged, Unavailable):
+                return self._history.value(window, listed)
+
         def read() -> Value | None:
             serial = serials_of(self._over(window, window + 1), window, window + 1).get(window)
             return self._history.value(window, serial) if serial else None
@@ -63,7 +72,7 @@ class Archive:
         self._index = self._totals = None
 
     def _patiently(self, read: Callable[[], T]) -> T:
-        """A file that was being replaced looks damaged, and cached pages may be, so it looks twice."""
+        """Tries a read twice, since a file that is being replaced, or a cached page, can look damaged."""
         try:
             return read()
         except (Damaged, Unavailable):

@@ -14,7 +14,7 @@ log = logging.getLogger(__name__)
 
 
 def save(data_dir: Path, cell_id: str, state: bytes) -> None:
-    """Raises `Unavailable` if the disk refuses, and leaves the last checkpoint whole."""
+    """Stores the state. Raises `Unavailable` if the disk refuses, and then leaves the last one whole."""
     path = CellFiles(data_dir, cell_id).checkpoint
     try:
         make_folder(path.parent)

@@ -36,7 +36,7 @@ log = logging.getLogger(__name__)
 
 
 def create(file: File, cell_folder: Path) -> None:
-    """For a file that does not exist. A log that was left behind must not be paired with the new one."""
+    """Makes a new file. A log that an earlier file left behind is set aside, never paired with it."""
     with explained(file.path):
         make_folder(file.path.parent)
         if file.wal.exists() and file.wal.stat().st_size:
@@ -49,9 +49,9 @@ def create(file: File, cell_folder: Path) -> None:
 def remake(
     file: File, cell_folder: Path, reason: str, keep: Keep = lambda _table, _row: True, into: str = FOLDER
 ) -> None:
-    """No writable connection to the file may be open.
+    """Rebuilds a file from the rows that pass their checksums. No writable connection to it may be open.
 
-    Rows that pass their checksums were all once written, so the result is like an old copy of the disk.
+    Those rows were all once written, so the result is like an old copy of the disk.
     """
     with explained(file.path):
         make_folder(file.path.parent)
@@ -69,6 +69,7 @@ def remake(
 
 
 def set_aside(folder: Path, parts: list[Path], reason: str, into: str = FOLDER) -> None:
+    """Moves files into a new folder under `into`, with a note of the reason."""
     when = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime(time.time()))
     kept = folder / into / f"{when}-{secrets.token_hex(3)}"
     make_folder(kept)

@@ -10,14 +10,15 @@ import zlib
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
 from typing import Any
 
 from vicinal.core.errors import Damaged, InputError, Unavailable
 from vicinal.site.files import check_format, sync
 
-FORMAT = 2
-"""A file of format 1 is the same, but its label does not name the site."""
+FORMAT = 3
+"""In format 2 a row of reports holds only one. In format 1, the label does not name the site either."""
 SQLITE_MIN = (3, 32)
 """The first that takes more than 999 values in one statement."""
 BUSY_S_MAX = 5.0
@@ -51,7 +52,7 @@ class FileDamaged(Damaged):
 
 
 class ForeignFile(FileDamaged):
-    """It is whole, but belongs elsewhere, so none of its rows may be kept."""
+    """A file that is whole but belongs elsewhere, so that none of its rows may be kept."""
 
 
 @dataclass(frozen=True)
@@ -60,6 +61,8 @@ class Schema:
     """For each table, its columns after `crc`."""
     shrinks: bool = False
     """Whether the file can hand free pages back to the file system."""
+    page_bytes: int = 4096
+    """Of a new file. Each page of a blob costs three system calls to write."""
     tidy: tuple[str, ...] = ()
     """Statements that make a salvaged file consistent again."""
 
@@ -70,20 +73,22 @@ class Schema:
 
 @dataclass(frozen=True)
 class File:
+    """Where a database is, and what it must say about itself."""
+
     path: Path
     cell: str
     schema: Schema
     site: str = ""
-    """Empty where the folder does not say, as in a backup."""
+    """The site's id. Empty where the folder does not say, as in a backup."""
     labelled: bool = False
     """Whether it must name the site. A file of format 1 does not."""
 
     @property
     def label(self) -> bytes:
-        """Stored inside, so that a file that was put in another's place is noticed."""
+        """The name that is stored inside, so that a file that was put in another's place is noticed."""
         return f"{self.site} {self.cell}/{self.path.name}".encode()
 
-    @property
+    @cached_property
     def wal(self) -> Path:
         return self.path.with_name(f"{self.path.name}-wal")
 
@@ -160,15 +165,21 @@ def drafting(file: File) -> Iterator[tuple[sqlite3.Connection, Path]]:
     connection = connect(draft, "rwc")
     try:
         connection.executescript("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF")
+        connection.execute(f"PRAGMA page_size = {file.schema.page_bytes}")
         connection.execute(f"PRAGMA auto_vacuum = {'INCREMENTAL' if file.schema.shrinks else 'NONE'}")
         connection.execute("BEGIN")
         for statement in file.schema.statements():
             connection.execute(statement)
-        insert(connection, "label", [(FORMAT, file.label)], "ABORT")
+        _write_label(connection, file.label)
         yield connection, draft
     finally:
         connection.close()
         draft.unlink(missing_ok=True)
+
+
+def _write_label(connection: sqlite3.Connection, name: bytes) -> None:
+    connection.execute("DELETE FROM label")
+    insert(connection, "label", [(FORMAT, name)], "ABORT")
 
 
 def finish_draft(connection: sqlite3.Connection, draft: Path) -> None:
@@ -184,6 +195,7 @@ class Database:
     def __init__(self, file: File, writable: bool = False) -> None:
         self.file = file
         self._synced: bool | None = None
+        self._format = FORMAT
         with explained(file.path):
             self._seen = self._look()
             if self._seen is None:
@@ -216,7 +228,7 @@ class Database:
         return fields
 
     def verify(self) -> None:
-        """Reads the whole file."""
+        """Checks the file's structure and every row."""
         self.verify_structure()
         for table in self.file.schema.tables:
             for _ in self.scan(table):
@@ -247,8 +259,11 @@ class Database:
                 self._synced = synced
             try:
                 self.connection.execute("BEGIN IMMEDIATE")
+                if self._format < FORMAT:
+                    _write_label(self.connection, self.select("label")[0][1])
                 yield self.connection
                 self.connection.execute("COMMIT")
+                self._format = FORMAT
             finally:
                 self.connection.rollback()
                 self._check_in_place(may_shrink=True)
@@ -261,12 +276,11 @@ class Database:
             return not self.connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()[0][0]
 
     def names_its_site(self) -> bool:
-        return self.select("label") == [(FORMAT, self.file.label)]
+        return bool(self.select("label")[0][1] == self.file.label)
 
     def relabel(self) -> None:
         with self.writing() as connection:
-            connection.execute("DELETE FROM label")
-            insert(connection, "label", [(FORMAT, self.file.label)], "ABORT")
+            _write_label(connection, self.file.label)
 
     def is_replaced(self) -> bool:
         with explained(self.file.path):
@@ -278,6 +292,7 @@ class Database:
         if len(labels) != 1:
             raise FileDamaged(self.file.path, "it has no label")
         check_format(labels[0][0], FORMAT, self.file.path)
+        self._format = labels[0][0]
         site, _, name = labels[0][1].decode().rpartition(" ")
         if name != self.file.label.decode().rpartition(" ")[2]:
             raise ForeignFile(self.file.path, f"it is really {name}")
@@ -292,6 +307,9 @@ class Database:
         if self.connection.execute("PRAGMA journal_mode").fetchall() != [(b"wal",)]:
             raise FileDamaged(self.file.path, "its header is wrong")
         self.connection.execute(f"PRAGMA journal_size_limit = {WAL_BYTES_KEPT}")
+        self.connection.execute(
+            f"PRAGMA wal_autocheckpoint = {WAL_BYTES_KEPT // 2 // self.file.schema.page_bytes}"
+        )
         self.connection.execute("PRAGMA secure_delete = OFF")  # Some builds overwrite every freed page.
         self.connection.execute("PRAGMA cell_size_check = ON")
         self.connection.execute("PRAGMA fullfsync = ON")

@@ -20,6 +20,8 @@ _MAGIC = b"VICIDATA"
 
 
 class Stamp(msgspec.Struct, frozen=True, omit_defaults=True):
+    """Whose data a folder holds."""
+
     site: str
     node: str
     labelled: bool = False
@@ -65,7 +67,7 @@ def read_stamp(data_dir: Path) -> Stamp | None:
 
 
 def owner_of(data_dir: Path) -> Stamp:
-    """With empty names if the folder does not say."""
+    """The folder's stamp, with empty names if it is missing or damaged."""
     with suppress(Damaged, OSError):
         if stamp := read_stamp(data_dir):
             return stamp

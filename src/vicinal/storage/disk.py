@@ -1,8 +1,8 @@
 """Everything that writes to a cell's files. Blocking, and for one thread at a time.
 
 The history files are the truth, and the index only spares reading them all at start-up. An index row is
-trusted if its *seal*, the size and time of the closed file, still matches. A seal is broken, durably,
-before its file is written, so a crash at any point leaves at worst a file to be surveyed again.
+trusted if its *fingerprint*, the size and time of the closed file, still matches. A fingerprint is cleared,
+durably, before its file is written, so a crash at any point leaves at worst a file to be surveyed again.
 """
 
 from collections import Counter, defaultdict
@@ -19,19 +19,19 @@ from vicinal.storage.files import CellFiles
 from vicinal.storage.serials import Span
 
 OPEN_FILES_MAX = 4
-UNSEALED = b""
+NO_FINGERPRINT = b""
 
 
 class Disk:
     def __init__(self, files: CellFiles) -> None:
-        """Repairs what it finds damaged."""
+        """Opens and locks a cell's files, and repairs those that it finds damaged."""
         self.files = files
         self.spans: dict[int, Span] = {}
-        self._seals: dict[int, bytes] = {}
+        self._fingerprints: dict[int, bytes] = {}
         self._unindexed: set[int] = set()
         self._changed: set[int] = set()
         self._open: dict[int, Database] = {}
-        self._fixtures: list[Database] = []
+        self._always_open: list[Database] = []
         with explained(files.folder):
             make_folder(files.folder)
             self._lock = lock_folder(files.folder)
@@ -56,16 +56,16 @@ class Disk:
         for value in sorted(values, key=lambda value: -value.serial):
             by_span[value.window // SPAN].setdefault(value.window, value)
         for number, best in sorted(by_span.items()):
-            if self._news(number, best):
+            if self._newer(number, best):
                 space.require(self.files.folder)
                 file = self._history(number)
-                news = self._news(number, best)
-                history.write(file, news)
-                self._note(self.spans[number].raised({value.window: value.serial for value in news}))
+                newer = self._newer(number, best)
+                history.write(file, newer)
+                self._note(self.spans[number].raised({value.window: value.serial for value in newer}))
         self._write_index()
 
     def prune(self, before_window: int) -> None:
-        """Files go before their index rows, so that it works on a full disk."""
+        """Deletes old spans. Files go before their index rows, so that it works on a full disk."""
         with explained(self.files.folder):
             for number in sorted(number for number in self.spans if number < before_window // SPAN):
                 if number in self._open:
@@ -82,7 +82,7 @@ class Disk:
         return [self.spans.get(number) or Span.empty(number) for number in changed]
 
     def repair(self, found: FileDamaged) -> None:
-        """Leaves every file closed, with the lock still held. `mend` is enough for a history file."""
+        """Remakes a damaged file. It leaves every file closed, but keeps the lock."""
         self._close_files()
         known = [self.files.hot, self.files.index, *map(self.files.history, self.spans)]
         for file in known:
@@ -101,7 +101,7 @@ class Disk:
             with suppress(FileDamaged):  # Several reads may have met the same damage.
                 history.verify(file, known)
                 return {}
-        self._seals[number] = UNSEALED
+        self._fingerprints[number] = NO_FINGERPRINT
         self._unindexed.add(number)
         self._write_index(synced=True)
         if number in self._open:
@@ -109,7 +109,7 @@ class Disk:
         damage.remake(file, self.files.folder, reason, lambda _, row: row[0] not in wrong)
         self.spans[number] = Span.empty(number)
         self._attach(number)
-        self._seal(number)
+        self._close_span(number)
         self._write_index()
         kept = self.spans[number]
         return {window: serial for window, serial in known.serials().items() if kept.serial(window) < serial}
@@ -118,8 +118,8 @@ class Disk:
         try:
             with suppress(VicinalError):
                 for number in list(self._open):
-                    self._seal(number)
-                if self._fixtures:
+                    self._close_span(number)
+                if self._always_open:
                     self._write_index()
         finally:
             self._release()
@@ -129,12 +129,12 @@ class Disk:
         self._lock.close()
 
     def _close_files(self) -> None:
-        for database in [*self._open.values(), *self._fixtures]:
+        for database in [*self._open.values(), *self._always_open]:
             database.close()
-        self._open, self._fixtures = {}, []
+        self._open, self._always_open = {}, []
 
     def _open_whole(self, file: File, expected: bool) -> Database:
-        """For the files that are small enough to check in full."""
+        """Opens a file that is small enough to check in full, and remakes it if it is damaged."""
         if not expected and not file.path.exists():
             damage.create(file, self.files.folder)
         try:
@@ -146,16 +146,16 @@ class Disk:
                 self.files.checkpoint.unlink(missing_ok=True)
             damage.remake(file, self.files.folder, found.reason)
             database = Database(file, writable=True)
-        self._fixtures.append(database)
+        self._always_open.append(database)
         return database
 
     def _reconcile(self) -> None:
         indexed = {row[0]: (Span(*row[:4]), row[4]) for row in self._index.scan("spans")}
         for number in sorted({*indexed, *self.files.history_spans()}):
-            span, seal = indexed.get(number) or (Span.empty(number), UNSEALED)
-            self.spans[number], self._seals[number] = span, seal
+            span, fingerprint = indexed.get(number) or (Span.empty(number), NO_FINGERPRINT)
+            self.spans[number], self._fingerprints[number] = span, fingerprint
             self._changed.add(number)
-            if seal == UNSEALED or seal != self._seal_of(number):
+            if fingerprint == NO_FINGERPRINT or fingerprint != self._fingerprint_of(number):
                 self._resurvey(number)
         for draft in self.files.folder.glob("history/*.draft"):
             draft.unlink()
@@ -166,14 +166,14 @@ class Disk:
         file = self.files.history(number)
         try:
             self._attach(number)
-            self._seal(number)
+            self._close_span(number)
         except FileDamaged as found:
             damage.remake(file, self.files.folder, found.reason)
             self.spans[number] = Span.empty(number)
             self._attach(number)
-            self._seal(number)
+            self._close_span(number)
 
-    def _news(self, number: int, best: dict[int, Value]) -> list[Value]:
+    def _newer(self, number: int, best: dict[int, Value]) -> list[Value]:
         span = self.spans.get(number)
         return [
             best[window] for window in sorted(best) if not span or best[window].serial > span.serial(window)
@@ -183,13 +183,13 @@ class Disk:
         if number not in self._open:
             if len(self._open) >= OPEN_FILES_MAX:
                 newest = max(self._open)
-                self._seal(next(other for other in self._open if other != newest))
+                self._close_span(next(other for other in self._open if other != newest))
             if number not in self.spans:
                 if not self.files.history(number).path.exists():
                     damage.create(self.files.history(number), self.files.folder)
                 self.spans[number] = Span.empty(number)
             else:
-                self._seals[number] = UNSEALED
+                self._fingerprints[number] = NO_FINGERPRINT
                 self._unindexed.add(number)
                 self._write_index(synced=True)
             self._attach(number)
@@ -204,26 +204,26 @@ class Disk:
             found = known if history.lists_exactly(trial, known) else history.survey(trial, number)
             history.require(file, found.serials(), known.serials())
             self._open[number] = Database(file, writable=True)
-        self._seals[number] = UNSEALED
+        self._fingerprints[number] = NO_FINGERPRINT
         self._note(found)
 
-    def _seal(self, number: int) -> None:
+    def _close_span(self, number: int) -> None:
         with closing(self._open.pop(number)) as file:
             try:
                 folded = file.fold_log()
             except Unavailable:
                 folded = False
         if folded:
-            self._seals[number] = self._seal_of(number)
+            self._fingerprints[number] = self._fingerprint_of(number)
             self._unindexed.add(number)
 
-    def _seal_of(self, number: int) -> bytes:
+    def _fingerprint_of(self, number: int) -> bytes:
         file = self.files.history(number)
         with explained(file.path), suppress(FileNotFoundError):
             status = file.path.stat()
             if not file.wal.exists() or not file.wal.stat().st_size:
                 return b"%d %d" % (status.st_size, status.st_mtime_ns)
-        return UNSEALED
+        return NO_FINGERPRINT
 
     def _note(self, span: Span) -> None:
         self.spans[span.number] = span
@@ -232,7 +232,7 @@ class Disk:
 
     def _forget(self, number: int) -> None:
         del self.spans[number]
-        self._seals.pop(number, None)
+        self._fingerprints.pop(number, None)
         self._unindexed.add(number)
         self._changed.add(number)
 
@@ -242,7 +242,13 @@ class Disk:
         with self._index.writing(synced) as connection:
             for number in self._unindexed:
                 if span := self.spans.get(number):
-                    row = (number, span.count, span.digest, span.packed, self._seals.get(number, UNSEALED))
+                    row = (
+                        number,
+                        span.count,
+                        span.digest,
+                        span.packed,
+                        self._fingerprints.get(number, NO_FINGERPRINT),
+                    )
                     insert(connection, "spans", [row], "REPLACE")
                 else:
                     connection.execute("DELETE FROM spans WHERE span = ?", (number,))

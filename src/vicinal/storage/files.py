@@ -13,6 +13,7 @@ _HOT = Schema(
         "votes": "window INTEGER, serial INTEGER, vote BLOB, UNIQUE (window, serial)",
     },
     shrinks=True,
+    page_bytes=16384,
 )
 _HISTORY = Schema(
     {
@@ -39,7 +40,7 @@ class CellFiles:
     def _file(self, path: Path, schema: Schema) -> File:
         return File(path, self.cell, schema, self._owner.site, self._owner.labelled)
 
-    @property
+    @cached_property
     def folder(self) -> Path:
         return self.data_dir / CELLS / self.cell
 
@@ -63,7 +64,7 @@ class CellFiles:
         return self.folder / "scrubbed"
 
     def span_of(self, path: Path) -> int | None:
-        """None unless it is a history file."""
+        """The span of a history file, or None for any other file."""
         return int(path.stem) if path.parent == self.folder / "history" else None
 
     def history(self, span: int) -> File:

@@ -24,7 +24,7 @@ def survey(history: Database, number: int) -> Span:
 
 
 def lists_exactly(history: Database, span: Span) -> bool:
-    """Much quicker than a survey, since it is one row and reads no summary."""
+    """Whether the file has just these serials. Unlike `survey`, it reads no summary."""
     with explained(history.file.path):
         query = "SELECT group_concat(printf('%d:%d', window, serial)) FROM summaries"
         listed = history.connection.execute(query).fetchall()[0][0] or b""
@@ -39,13 +39,14 @@ def checksums(file: File) -> dict[int, tuple[int, int]]:
 
 
 def require(file: File, found: Mapping[int, int], expected: Mapping[int, int]) -> None:
+    """Raises `FileDamaged` if a window is missing, or has a lower serial than expected."""
     lost = [window for window, serial in expected.items() if found.get(window, 0) < serial]
     if lost:
         raise FileDamaged(file.path, f"it has lost {len(lost)} windows, from window {min(lost)}")
 
 
 def verify(file: File, expected: Span) -> None:
-    """On a new connection, so that no cached page hides what is in the file."""
+    """Checks a whole file, on a new connection so that no cached page hides what is on disk."""
     with closing(Database(file)) as history, history.snapshot():
         history.verify()
         found = survey(history, expected.number).serials()

@@ -1,21 +1,27 @@
-"""Reports and votes."""
+"""Reports and votes.
+
+A row holds the reports of one window that were written together. Its `id` is their ids, joined. Its `body`
+is a MessagePack list of theirs, or the body itself if there is only one.
+"""
 
 import sqlite3
 from binascii import unhexlify
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
 import msgspec
 
-from vicinal.replication.store import StoredReport, Vote
-from vicinal.storage.database import ROWS_PER_STATEMENT, Database, Row, explained, insert
+from vicinal.replication.store import ID_BYTES, StoredReport, Vote, split_ids
+from vicinal.storage.database import Database, Row, explained, insert
 
-FREE_PAGES_KEPT = 4096
-FREE_PAGES_RETURNED = 512
+REPORTS_A_ROW_MAX = 400
+FREE_PAGES_KEPT = 1024
+FREE_PAGES_RETURNED = 128
 """After a backlog, each drop gives this many pages back to the file system."""
 
 _VOTE = msgspec.msgpack.Decoder(Vote)
+_BODIES = msgspec.msgpack.Decoder(list[bytes])
 
 
 @dataclass(frozen=True)
@@ -45,51 +51,84 @@ Change = Addition | DropReports | DropVotes
 
 
 def apply(hot: Database, changes: Sequence[Change]) -> Counter[int]:
-    """In order, as one transaction. Returns how each window's number of reports changed."""
+    """Makes the changes in order, as one transaction. Returns how each window's number of reports changed."""
     gained: Counter[int] = Counter()
-    arrivals: defaultdict[int, list[Row]] = defaultdict(list)
+    arrivals: list[StoredReport] = []
     synced = any(isinstance(change, Addition) for change in changes)
     with hot.writing(synced) as connection:
         for change in changes:
             match change:
                 case AddReports(reports):
-                    for report in reports:
-                        arrivals[report.window].append((report.window, report.id, report.body))
+                    arrivals += reports
                 case DropReports(window, ids):
-                    gained[window] += insert(connection, "reports", arrivals.pop(window, []), "IGNORE")
-                    gained[window] -= _drop_reports(connection, window, ids)
+                    gained.update(_add_reports(connection, arrivals))
+                    gained[window] -= _drop_reports(hot, window, set(ids))
+                    arrivals = []
                 case SaveVote(vote):
                     row = (vote.window, vote.serial, msgspec.msgpack.encode(vote))
                     insert(connection, "votes", [row], "REPLACE")
                 case DropVotes(window, serial):
                     connection.execute("DELETE FROM votes WHERE window = ? AND serial <= ?", (window, serial))
-        for window, rows in arrivals.items():
-            gained[window] += insert(connection, "reports", rows, "IGNORE")
+        gained.update(_add_reports(connection, arrivals))
     return gained
 
 
-def _drop_reports(connection: sqlite3.Connection, window: int, ids: list[bytes]) -> int:
-    dropped = 0
-    for at in range(0, len(ids), ROWS_PER_STATEMENT):
-        part = ids[at : at + ROWS_PER_STATEMENT]
-        statement = f"DELETE FROM reports WHERE window = ? AND id IN ({','.join('?' * len(part))})"
-        dropped += connection.execute(statement, (window, *part)).rowcount
+def _add_reports(connection: sqlite3.Connection, reports: list[StoredReport]) -> dict[int, int]:
+    """Returns how many of each window's were new."""
+    new: defaultdict[int, dict[bytes, bytes]] = defaultdict(dict)
+    for report in reports:
+        new[report.window][report.id] = report.body
+    for window, joined in _ids_by_row(connection, new):
+        for repeated in new[window].keys() & split_ids(joined):
+            del new[window][repeated]
+    insert(connection, "reports", [row for window in new for row in _rows(window, new[window])], "ABORT")
+    return {window: len(bodies) for window, bodies in new.items()}
+
+
+def _drop_reports(hot: Database, window: int, ids: set[bytes]) -> int:
+    connection, held = hot.connection, b"".join(row[1] for row in _ids_by_row(hot.connection, [window]))
+    if ids.isdisjoint(held_ids := split_ids(held)):
+        return 0
+    kept = {} if ids.issuperset(held_ids) else {r.id: r.body for r in reports(hot, window) if r.id not in ids}
+    connection.execute("DELETE FROM reports WHERE window = ?", (window,))
+    insert(connection, "reports", _rows(window, kept), "ABORT")
     if connection.execute("PRAGMA freelist_count").fetchall()[0][0] > FREE_PAGES_KEPT:
         for _ in range(FREE_PAGES_RETURNED):
             connection.execute("PRAGMA incremental_vacuum(1)").fetchall()
-    return dropped
+    return len(held_ids) - len(kept)
+
+
+def _rows(window: int, bodies_by_id: dict[bytes, bytes]) -> list[Row]:
+    ids, bodies, rows = list(bodies_by_id), list(bodies_by_id.values()), []
+    for at in range(0, len(ids), REPORTS_A_ROW_MAX):
+        part = bodies[at : at + REPORTS_A_ROW_MAX]
+        body = part[0] if len(part) == 1 else msgspec.msgpack.encode(part)
+        rows.append((window, b"".join(ids[at : at + len(part)]), body))
+    return rows
+
+
+def _ids_by_row(connection: sqlite3.Connection, windows: Collection[int]) -> list[tuple[int, bytes]]:
+    where = f"window IN ({','.join(map(str, windows))})"
+    rows = _as_text(connection, "'%d %s', window, hex(id)", where) if windows else []
+    return [(int(window), unhexlify(ids)) for window, ids in rows]
+
+
+def _as_text(connection: sqlite3.Connection, fields: str, where: str) -> list[list[bytes]]:
+    """Selects many rows as one text, since a thread must win back the GIL for each row that it steps to."""
+    query = f"SELECT group_concat(printf({fields})) FROM reports WHERE {where}"
+    text = connection.execute(query).fetchall()[0][0]
+    return [row.split(b" ") for row in text.split(b",")] if text else []
 
 
 def reports(hot: Database, window: int) -> list[StoredReport]:
-    """As a single row of text: a thread must win back the GIL for each row, which a busy loop makes slow."""
-    query = "SELECT group_concat(printf('%d %s %s', crc, hex(id), hex(body))) FROM reports WHERE window = ?"
     with explained(hot.file.path):
-        text = hot.connection.execute(query, (window,)).fetchall()[0][0]
-    rows = (row.split(b" ") for row in text.split(b",")) if text else ()
-    return [
-        StoredReport(*hot.checked("reports", (int(crc), window, unhexlify(id_), unhexlify(body))))
-        for crc, id_, body in rows
-    ]
+        rows = _as_text(hot.connection, "'%d %s %s', crc, hex(id), hex(body)", f"window = {window:d}")
+    found = []
+    for crc, joined, packed in rows:
+        _, ids, body = hot.checked("reports", (int(crc), window, unhexlify(joined), unhexlify(packed)))
+        bodies = [body] if len(ids) == ID_BYTES else _BODIES.decode(body)
+        found += [StoredReport(window, *each) for each in zip(split_ids(ids), bodies, strict=True)]
+    return found
 
 
 def votes(hot: Database) -> list[Vote]:
@@ -98,4 +137,5 @@ def votes(hot: Database) -> list[Vote]:
 
 def pending(hot: Database) -> dict[int, int]:
     with explained(hot.file.path):
-        return dict(hot.connection.execute("SELECT window, count(*) FROM reports GROUP BY window"))
+        query = f"SELECT window, sum(length(id)) / {ID_BYTES} FROM reports GROUP BY window"
+        return dict(hot.connection.execute(query))

@@ -29,7 +29,7 @@ class Span(msgspec.Struct, frozen=True, gc=False):
         return cls(number, 0, 0, zlib.compress(bytes(_SERIALS.size)))
 
     def raised(self, serials: Mapping[int, int]) -> "Span":
-        """With these windows at these serials."""
+        """A copy with these windows at these serials."""
         slots, digest = list(_unpack(self.packed)), self.digest
         for window, serial in serials.items():
             old, slots[window % SPAN] = slots[window % SPAN], serial
@@ -37,7 +37,7 @@ class Span(msgspec.Struct, frozen=True, gc=False):
         return Span(self.number, SPAN - slots.count(0), digest, zlib.compress(_SERIALS.pack(*slots)))
 
     def serial(self, window: int) -> int:
-        """Zero if it is not committed."""
+        """A window's serial, or zero if it is not committed."""
         return _unpack(self.packed)[window % SPAN]
 
     def serials(self, first: int | None = None, end: int | None = None) -> dict[int, int]:
@@ -78,7 +78,7 @@ def extent_of(oldest: Span, newest: Span) -> tuple[int, int]:
 
 
 class Serials:
-    """Holds only spans that have values."""
+    """The spans that have blocks, in order."""
 
     def __init__(self) -> None:
         self._spans: dict[int, Span] = {}

@@ -56,6 +56,7 @@ class SqliteStore:
         self._disk = disk
         self.files = disk.files
         self.lost: dict[int, int] = {}
+        self.on_change: Callable[[], None] = lambda: None
         self._serials = Serials()
         for span in disk.take_changed():
             self._serials.put(span)
@@ -87,6 +88,7 @@ class SqliteStore:
 
     async def close(self) -> None:
         """Finishes the writes that were asked for."""
+        self.on_change()
         self._closing = self._closing or asyncio.create_task(self._close())
         await asyncio.shield(self._closing)
 
@@ -135,7 +137,7 @@ class SqliteStore:
         self._check()
         return serials_of(self._serials.over(first, end), first, end)
 
-    async def digest(self, first: int, end: int) -> int:
+    def digest(self, first: int, end: int) -> int:
         self._check()
         return self._serials.digest(first, end)
 
@@ -195,6 +197,8 @@ class SqliteStore:
             writes, lost = [write for write, _ in group], dict[int, int]()
             performing = self._writer.submit(self._perform, writes, lost)
             gained, spans, error = await asyncio.wrap_future(performing)
+            if spans or lost:
+                self.on_change()
             for span in spans:
                 self._serials.put(span)
             self._note_lost(lost)
@@ -214,7 +218,7 @@ class SqliteStore:
                 done.set_result(None)
 
     def _note_lost(self, lost: dict[int, int]) -> None:
-        """In the same step as the serials fall, so that nobody sees the one without the other."""
+        """Notes the serials that a repair lost, in the same step as they fall, so nobody sees one alone."""
         if lost or self.lost:
             known = {
                 window: max(lost.get(window, 0), self.lost.get(window, 0)) for window in lost | self.lost
@@ -228,7 +232,7 @@ class SqliteStore:
     def _perform(
         self, writes: list[_Write], lost: dict[int, int]
     ) -> tuple[Counter[int], list[Span], Exception | None]:
-        """On the writer's thread. A commit that fails may still have changed some spans."""
+        """Makes the writes, on the writer's thread. A commit that fails may still have changed some spans."""
         gained: Counter[int] = Counter()
         try:
             if changes := [write for write in writes if isinstance(write, hot.Change)]:
@@ -254,7 +258,10 @@ class SqliteStore:
             raise Mended(str(found)) from found
 
     def _mend(self, mend: _Mend, lost: dict[int, int]) -> None:
-        """If it fails, what the file holds is not known, so the whole store must be opened again."""
+        """Remakes a history file.
+
+        If that fails, its contents are unknown, and the store must be opened again.
+        """
         try:
             lost |= self._disk.mend(mend.span, mend.reason, mend.wrong)
         except Unavailable as error:

@@ -40,7 +40,7 @@ TERMS = (
 
 
 class GaussianWorld(World):
-    """The kinds are independent of each other."""
+    """A world in which each kind is an independent Gaussian field."""
 
     def mean(self, kind: int) -> float:
         return MEAN[kind]

@@ -19,7 +19,7 @@ CHUNK_S_MAX = 600
 
 @dataclass(frozen=True, eq=False)
 class Scenario:
-    """Its readings lie in [start_s, end_s), though `world` answers for any time."""
+    """A world with its outages. The readings lie in [start_s, end_s), though `world` answers for any time."""
 
     name: str
     world: World

@@ -49,13 +49,13 @@ class Stage:
     rng: np.random.Generator
 
     def at_s(self, share: float) -> int:
-        """That moment, on a boundary of the 10-second windows."""
+        """The time at this share of the run, on a boundary of the 10-second windows."""
         if share in (0, 1):
             return self.end_s if share else self.start_s
         return round((self.start_s + share * (self.end_s - self.start_s)) / 10) * 10
 
     def phases(self, **begins: float) -> list[Phase]:
-        """Each lasts until the next begins."""
+        """Phases that begin at these shares of the run. Each lasts until the next."""
         spans = pairwise(map(self.at_s, [*begins.values(), 1]))
         return [Phase(name, *span) for name, span in zip(begins, spans, strict=True) if span[0] < span[1]]
 

@@ -54,7 +54,7 @@ async def overview(node: ReadNode, request: web.Request) -> web.StreamResponse:
 
 
 async def _shown_plan(node: ReadNode) -> Plan:
-    """That of the newest confirmed window, since this node's clock may be wrong."""
+    """The plan of the newest confirmed window, since this node's clock may be wrong."""
     if len(node.site.plans) == 1:
         return node.site.plans[0]
     found = await node.reads.newest_entries()
@@ -86,7 +86,10 @@ def _digits(kind: KindSpec) -> int:
 
 
 async def pointer(node: ReadNode, request: web.Request) -> web.StreamResponse:
-    """Each cell has its own, so that one without a majority does not stop the others."""
+    """Names a cell's newest frame.
+
+    Each cell has its own, so one with no majority does not stop the others.
+    """
     if (entry := await node.reads.newest(cell_of(node, request))) is None:
         raise NotPublished("no window has been published yet")
     start_s = node.site.settings.timing.start_s(entry.window)
@@ -162,7 +165,7 @@ async def _send_shared(
     make: Callable[[], Any],
     headers: dict[str, str] | None = None,
 ) -> web.StreamResponse:
-    """Made once, however many pages are open."""
+    """Answers with JSON that is made once, however many pages ask."""
     body = await node.render(key, lambda: asyncio.to_thread(lambda: msgspec.json.encode(make())))
     return await send(request, JSON, [body], headers)
 

@@ -34,7 +34,10 @@ async def page(node: ReadNode, request: web.Request) -> web.StreamResponse:
 
 
 def _source(url: str) -> str:
-    """A policy cannot name an IPv6 address, or a host with an underscore. Then it names the port alone."""
+    """A node's address as the policy names it.
+
+    An IPv6 address or a host with an underscore goes by its port.
+    """
     parts = urlsplit(url)
     return f"{parts.scheme}://*:{parts.port}" if set(parts.netloc) & set("[_") else url
 
@@ -51,7 +54,7 @@ async def file(node: ReadNode, request: web.Request) -> web.StreamResponse:
 
 @cache
 def _files() -> dict[str, Path]:
-    """A request picks from this list, and never names a path."""
+    """The map's files by name. A request picks from these, and never names a path."""
     return {path.name: path for path in STATIC.rglob("*") if path.suffix in MEDIA.keys() - {".html"}}
 
 

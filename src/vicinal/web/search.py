@@ -21,7 +21,7 @@ class Found(msgspec.Struct):
 
 
 def find(layouts: Sequence[Layout], names: Mapping[str, str], text: str, scope: str | None) -> Found | None:
-    """An exact id wins. Without a `scope`, so may a district's name, in any case and with stray spaces."""
+    """Finds an exact id or, without a `scope`, an id or district's name in any case and with stray spaces."""
     spellings: list[Callable[[str], str]] = [str] if scope else [str, _folded]
     for spelling in spellings:
         named = [district for district, name in names.items() if spelling(name) == spelling(text)]

@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 from scipy.spatial import Delaunay, KDTree
 
-from vicinal.core.arrays import Floats, Ints
+from vicinal.core.arrays import Floats, Ints, group_means
 from vicinal.core.configuration import District
 from vicinal.core.layout import Layout
 
@@ -42,7 +42,7 @@ def shapes_of(layout: Layout, given: Mapping[str, District]) -> Shapes:
     points, owner = _seeds((degrees - degrees[0]) * stretch, city.district)
     mesh = Delaunay(points)
     corners = _rounded(points[mesh.simplices].mean(axis=1) / stretch + degrees[0])
-    centres = _centres(degrees, city.district)
+    centres = _rounded(group_means(degrees, city.district))
     districts = []
     for district in np.unique(city.district[: layout.owned]).tolist():
         known = given.get(name := city.district_ids[district]) or District(name)
@@ -50,7 +50,9 @@ def shapes_of(layout: Layout, given: Mapping[str, District]) -> Shapes:
             [corners[t] for t in ring] for ring in _rings(owner[mesh.simplices] == district, mesh.neighbors)
         ]
         districts.append(Outline(name, known.name, centres[district], rings, not known.polygons))
-    return Shapes(districts, dict(zip(city.gateway_ids, _centres(degrees, city.gateway), strict=True)))
+    return Shapes(
+        districts, dict(zip(city.gateway_ids, _rounded(group_means(degrees, city.gateway)), strict=True))
+    )
 
 
 def _seeds(points: Floats, district: Ints) -> tuple[Floats, Ints]:
@@ -84,11 +86,6 @@ def _rings(inside: Ints, neighbours: Ints) -> list[list[int]]:
             here = following.pop(here)
         rings.append(ring)
     return rings
-
-
-def _centres(degrees: Floats, group: Ints) -> list[Point]:
-    sums = np.column_stack([np.bincount(group, axis) for axis in degrees.T])
-    return _rounded(sums / np.bincount(group)[:, None])
 
 
 def _rounded(degrees: Floats) -> list[Point]:

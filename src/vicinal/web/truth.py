@@ -13,7 +13,7 @@ def has_truth(site: Site) -> bool:
 
 
 def of_sensors(site: Site, city: City, owned: int, window: int) -> Floats | None:
-    """NaN for a sensor that the demo's city did not begin with."""
+    """The true averages of a cell's own sensors. NaN for one that the demo's city did not begin with."""
     if not has_truth(site) or not paths.truth_file(site.path, window).exists():
         return None
     index = site.plans[0].city.key_index

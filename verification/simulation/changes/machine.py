@@ -13,7 +13,7 @@ from verification.simulation.world import EPOCH_S, TIMING, true_s
 from vicinal.aio import Background
 from vicinal.core.errors import Unavailable
 from vicinal.node import cell as cell_module
-from vicinal.node.cell import HeldCell, seat_of
+from vicinal.node.cell import HeldCell, replica_config
 from vicinal.node.cluster import config_state
 from vicinal.node.cluster.config_state import ConfigState
 from vicinal.node.rpc.peers import SITE, ToCell
@@ -62,6 +62,7 @@ class FakeWorker:
     """Stands in for `WorkerBuilder`. A block names the list that is due, and no two builds are the same."""
 
     ready = running = True
+    busy = False
     history_windows = 10
     health = None
 
@@ -143,7 +144,7 @@ class Machine:
         """With the chain, and with every cell."""
         whole = self.tasks and self.site.newest.number == self.world.operator.newest.number
         cells = whole and all(cell.status().caught_up for cell in self.cells.values())
-        return bool(cells and self.registry._succession.informed())
+        return bool(cells and self.registry._reconfiguration.has_heard_peers())
 
     def thaw_s(self):
         return 0.0
@@ -182,14 +183,14 @@ class Machine:
 
     def _take_up(self, _):
         for name, cell in list(self.cells.items()):
-            cell.take_up(self._seat(name))
-            if self.name not in cell.seat.replicas:
+            cell.take_up(self._config(name))
+            if self.name not in cell.config.replicas:
                 del self.cells[name]
         for name in [cell.id for cell in self.site.cells_of(self.name) if cell.id not in self.cells]:
             note = lambda _, value, registry=self.registry: registry.note_window(value.window)  # noqa: E731
             self.cells[name] = HeldCell(
                 self.site,
-                self._seat(name),
+                self._config(name),
                 self,
                 self,
                 self,
@@ -200,10 +201,10 @@ class Machine:
             )
             self.tasks.spawn(self.cells[name].run())
 
-    def _seat(self, cell):
-        seat = seat_of(self.site, cell, self.name)
-        seat.admit = self.registry.admit
-        return seat
+    def _config(self, cell):
+        config = replica_config(self.site, cell, self.name)
+        config.admit = self.registry.admit
+        return config
 
 
 def simulated(random):

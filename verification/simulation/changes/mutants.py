@@ -3,9 +3,9 @@
 from unittest.mock import patch
 
 from vicinal.node.cell import HeldCell
-from vicinal.node.cluster import config_state
+from vicinal.node.cluster import plan_check
 from vicinal.node.cluster.config_state import ConfigState
-from vicinal.replication.reconfiguration.succession import Reconfiguration
+from vicinal.replication.reconfiguration.protocol import Reconfiguration
 
 
 async def _nothing(*_):
@@ -13,8 +13,8 @@ async def _nothing(*_):
 
 
 def _fence_edits_too(original=Reconfiguration.propose):
-    async def propose(self, turn, fence, packed):
-        await original(self, turn, fence or self._host._touched + 2, packed)
+    async def propose(self, attempt, fence, packed):
+        await original(self, attempt, fence or self._host._touched + 2, packed)
 
     return patch.object(Reconfiguration, "propose", propose)
 
@@ -27,7 +27,7 @@ MUTANTS = {
         ConfigState, "_check_holds", lambda *_: None
     ),
     "a node stops when gateways know a newer edit": lambda: patch.object(
-        config_state, "recut_named", lambda plan, shown: (plan, shown)
+        plan_check, "recut_named", lambda plan, shown: (plan, shown)
     ),
     "an edit takes fences": _fence_edits_too,
     "a recut takes no fences": lambda: patch.object(Reconfiguration, "_fence_cells", _nothing),

@@ -23,8 +23,9 @@ from vicinal.core.errors import InputError, Unavailable
 from vicinal.node.messages.cluster import Propose
 from vicinal.replication.store import StoredReport
 from vicinal.site.auth.ca import Authority
-from vicinal.site.plan import Configuration, Contents, pack_plan, write_packed_plan
-from vicinal.site.site import Site, create_site
+from vicinal.site.plan import Configuration, Contents, pack_configuration, write_packed
+from vicinal.site.provisioning.create import create_site
+from vicinal.site.site import Site
 from vicinal.synth import make_city
 
 NAMES = ("n1", "n2", "n3", "n4")
@@ -93,7 +94,7 @@ class ChangingWorld(World):
         for host in self.running():
             for theirs in host.site.configurations:
                 if theirs.number > operator.newest.number:
-                    path = write_packed_plan(operator.path, theirs.packed())
+                    path = write_packed(operator.path, theirs.packed())
                     operator.extend([Configuration.read(path, operator.newest)])
                 elif theirs.name != operator.configurations[theirs.number - 1].name:
                     self.fail(f"there are two configurations of number {theirs.number}")
@@ -103,10 +104,12 @@ class ChangingWorld(World):
         site = self.operator
         change = work_out(site, request, site.shared, site.shared)
         first_window = max(TIMING.window_at(true_s()) + lead_windows, site.newest.first_window)
-        packed = pack_plan(change.header(site, first_window), change.contents, Authority.load(site.path).sign)
+        packed = pack_configuration(
+            change.header(site, first_window), change.contents, Authority.load(site.path).sign
+        )
         host = self.hosts[self.random.choice(site.newest.cells[0].replicas)]
-        if host.tasks and (turn := host.registry._succession.notes.turn)[0] == site.newest.number:
-            await asyncio.wait([host.tasks.spawn(host.registry.handle(Propose(turn, packed)))], timeout=5)
+        if host.tasks and (attempt := host.registry._reconfiguration.notes.attempt)[0] == site.newest.number:
+            await asyncio.wait([host.tasks.spawn(host.registry.handle(Propose(attempt, packed)))], timeout=5)
 
     def an_edit(self):
         city = self.operator.configurations[0].city

@@ -39,12 +39,14 @@ class Average:
         self._place = np.full(sampled, -1)
         self._place[rows] = np.arange(len(rows))
         self._chunks: dict[int, _Chunk] = {}
+        self._oldest = 0
+        """Chunks before this one are dropped."""
 
     def note(self, window: int, sample: Sample) -> None:
         """Takes windows and their revisions in any order."""
         index, slot = divmod(window, CHUNK_WINDOWS)
         if index not in self._chunks:
-            oldest = max([index, *self._chunks]) - self.reach // CHUNK_WINDOWS - 2
+            self._oldest = oldest = max([index, *self._chunks]) - self.reach // CHUNK_WINDOWS - 2
             if index < oldest:
                 return
             self._chunks = {other: chunk for other, chunk in self._chunks.items() if other >= oldest}
@@ -56,19 +58,32 @@ class Average:
         chunk.extremes[slot, ours[fresh]] = sample.extremes[theirs[fresh]]
         chunk.whole = None
 
-    def ending_with(self, window: int, sample: Sample | None = None) -> tuple[Floats, Floats]:
-        """The summed terms and the extremes. `sample` stands for the last window, and is not kept."""
+    @property
+    def depth(self) -> int:
+        """How many windows a result depends on, going by those noted. Idle spans need all of `reach`."""
+        idle = any(chunk.terms[:, :, IDLE].any() for chunk in self._chunks.values())
+        return self.reach if idle else self.windows + self._lag
+
+    def remembers(self, window: int) -> bool:
+        return window - self.depth >= self._oldest * CHUNK_WINDOWS
+
+    def ending_with(self, window: int, sample: Sample | None = None) -> list[tuple[Floats, Floats]]:
+        """The summed terms and the extremes. `sample` stands for the last window, and is not kept.
+
+        If some rows' readings keep coming late, a second pair follows, in which their spans end earlier.
+        """
         last = self._terms_of(window) if sample is None else self._spread(sample)[0]
-        sums, extremes = self._span(window, sample)
-        unread = last[:, COUNT] == 0
+        spans, unread = [self._span(window, sample)], last[:, COUNT] == 0
         for earlier in range(window - 1, window - 1 - self._lag, -1):
             if not unread.any():
                 break
             terms = self._terms_of(earlier)
             if (late := unread & (terms[:, COUNT] > 0) & (terms[:, VERSION] > 1)).any():
+                sums, extremes = (each.copy() for each in spans[-1])
                 sums[late], extremes[late] = (each[late] for each in self._span(earlier, None))
+                spans[1:] = [(sums, extremes)]
             unread &= terms[:, COUNT] == 0
-        return sums, extremes
+        return spans
 
     def _span(self, window: int, sample: Sample | None) -> tuple[Floats, Floats]:
         sums, extremes = self._spread(sample)

@@ -5,50 +5,56 @@ verdict, or a later correction. So the outcome does not depend on the order in w
 reviewing twice does no harm. Every replica reviews, and the next live block announces what its builder found.
 """
 
+from collections import deque
 from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
 from dataclasses import dataclass
-from functools import cache
+from functools import cache, partial
 from itertools import groupby, pairwise
+from typing import TypeVar
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from vicinal.alerts.history import History
-from vicinal.alerts.judging.recent import ABSENT
+from vicinal.alerts.judging.recent import ABSENT, Recent
 from vicinal.alerts.judging.verdicts import Judge, windows_in
 from vicinal.alerts.lifecycle import identity
 from vicinal.alerts.state import (
     JUDGED,
     LEVELS,
+    Alert,
     Correction,
+    Event,
     Key,
     Known,
     Level,
     Link,
     State,
+    Terms,
     Track,
     Verdict,
     decode,
 )
 from vicinal.core.arrays import Bools, Ints
+from vicinal.core.errors import Unavailable
 from vicinal.core.layout import Layout
-from vicinal.core.timing import SPAN
+from vicinal.core.timing import FOREVER, SPAN
 from vicinal.results.block import Summary
 
 SETTLE_S = 30
-"""A run is reviewed once no revision has come for this long,"""
+"""Windows are reviewed once no revision has come for them, or just before them, for this long,"""
 WAIT_S_MAX = 600
 """or this long after the first."""
 RUN_WINDOWS_MAX = 8640
 STEP_WINDOWS = 180
 """How many are reviewed between two live windows."""
 _ALERT = LEVELS.index(Level.ALERT)
+_LEVEL_AFTER = {Event.WARNED: LEVELS.index(Level.WARNING), Event.OPENED: _ALERT}
 
-
-def may_differ(summary: Summary, state: State) -> bool:
-    """Whether verdicts that rest on this window may have been made without all of it, or never told."""
-    changed = not state.live or state.missed or bool((summary.districts.version > 1).any())
-    return changed and state.lines is not None
+R = TypeVar("R", Alert, Correction)
+Records = Callable[[int], list[Link]]
+"""Those of a window."""
 
 
 @dataclass
@@ -58,6 +64,10 @@ class _Run:
     since: int
     latest: int
     """The newest window when its first and its latest revision were noticed."""
+    urgent: bool = False
+    """A window of it was filled in with a hazard, which nobody has been told of."""
+    end: int = FOREVER
+    """Windows from this one on are still being revised, so a spell that reaches it must wait."""
 
 
 @dataclass(frozen=True)
@@ -69,45 +79,87 @@ class Finding:
 
 @dataclass(frozen=True)
 class _Table:
-    """A run of windows, judged afresh. The arrays are (windows, lines)."""
+    """A run of windows, judged afresh. The arrays are (windows, series)."""
 
     first: int
     final: NDArray[np.void]
-    told: Ints
-    """The first verdict. `ABSENT` if there is none to correct."""
-    level: Ints
+    verdicts: Ints
+    """As first published. `ABSENT` if there is none to correct."""
+    filled: Bools
     simulated: Bools
     revised: Bools
     """(windows,): whether its average may have changed."""
 
 
+@dataclass(frozen=True)
+class _Told:
+    """What receivers have been told of one series, for each window of a table."""
+
+    verdict: Ints
+    level: Ints
+    corrected: Bools
+    sent: Bools
+    """Whether such a correction was also sent."""
+
+
 class Reviewer:
-    def __init__(self, judge: Judge, history: History, tracks: Mapping[Key, Track]) -> None:
-        """`tracks` are the evaluator's own, which it keeps up to date."""
-        self._judge, self._history, self._tracks = judge, history, tracks
+    def __init__(self, recent: Recent, history: History, tracks: Mapping[Key, Track]) -> None:
+        """`recent` and `tracks` are the evaluator's own, which it keeps up to date."""
+        self._recent, self._history, self._tracks = recent, history, tracks
+        self._judge = judge = recent.judge
+        self._hold = max((windows_in(judge.layout, terms.duration_s) for terms in judge.rules), default=0)
         self._settle, self._wait_max = (windows_in(judge.layout, s) for s in (SETTLE_S, WAIT_S_MAX))
         self._runs: list[_Run] = []
         self._under_way: tuple[_Run, Iterator[None]] | None = None
         self._digests: Mapping[int, int] | None = None
         self._polled = -1
+        self._disturbed = FOREVER
+        """The first window that has been revised since the review that is under way began."""
+        self._touched: dict[int, int] = {}
+        """For each window that was revised lately, the newest window at that time."""
         self.findings: list[Finding] = []
 
     @property
     def unreviewed(self) -> tuple[tuple[int, int], ...]:
-        """For the next block to carry, so that they outlast a restart."""
+        """The runs that await review or telling. The next block carries them, so they outlast a restart."""
         runs = [*self._runs, self._under_way[0]] if self._under_way else self._runs
         spans = {(run.first, run.last) for run in runs}
         return tuple(sorted(spans | {(f.correction.first, f.correction.last) for f in self.findings}))
 
-    def touch(self, first: int, last: int, now: int) -> None:
-        """Has these windows reviewed, once they have settled."""
-        run, near = _Run(first, last, now, now), self._judge.span + 1
-        for other in [each for each in self._runs if each.first - near <= last and first <= each.last + near]:
+    def touch(self, first: int, last: int, now: int, urgent: bool = False) -> None:
+        """Has these windows reviewed, once they have settled or else at once."""
+        self._touched[first], self._disturbed = now, min(self._disturbed, first)
+        self._add(_Run(first, last, now, now, urgent), now)
+
+    def _add(self, run: _Run, now: int) -> None:
+        """Joins it to the runs near it, but for those that are set for a later time."""
+        first, last, near = run.first, run.last, self._judge.span + 1
+        begun = [each for each in self._runs if each.since <= now and each.end == FOREVER]
+        for other in [each for each in begun if each.first - near <= last and first <= each.last + near]:
             self._runs.remove(other)
-            run = _Run(
-                min(run.first, other.first), max(run.last, other.last), min(run.since, other.since), now
-            )
+            run.first, run.last = min(run.first, other.first), max(run.last, other.last)
+            run.since, run.latest = min(run.since, other.since), max(run.latest, other.latest)
+            run.urgent |= other.urgent
         self._runs.append(run)
+
+    def _split_settled(self, newest: int) -> None:
+        """Late data that keeps trickling in for the newest windows must not hold up the older ones."""
+        self._touched = {window: at for window, at in self._touched.items() if newest - at < self._settle}
+        for run in [run for run in self._runs if run.since <= newest and not self._is_due(run, newest)]:
+            end = min((window for window in self._touched if run.first <= window <= run.last), default=-1)
+            if end > run.first:
+                self._runs.append(_Run(run.first, end - 1, run.since, newest - self._settle, end=end))
+                run.first, run.since = end, newest - self._settle
+
+    def _is_due(self, run: _Run, newest: int) -> bool:
+        return run.urgent or newest - run.latest >= self._settle or newest - run.since >= self._wait_max
+
+    def review_urgent(self, newest: int) -> None:
+        """Reviews the urgent runs that need nothing from the disk, for a block that is about to be built."""
+        for run in [run for run in self._runs if run.urgent]:
+            if run in self._runs and self._remembers(run.first - self._hold, newest):
+                self._runs.remove(run)
+                deque(self._review(run, newest), 0)
 
     def note(self, state: State) -> None:
         """Drops the findings that have been announced, and reviews again those that others may overlap."""
@@ -120,6 +172,7 @@ class Reviewer:
     def work(self, newest: int, followed_from: int) -> None:
         """Does a bounded share. It finds the revisions before `followed_from`, which begins a span."""
         if newest - self._polled >= self._settle:
+            self._split_settled(newest)
             self._polled, known, self._digests = newest, self._digests, self._history.digests()
             revisable = range((newest - self._history.lateness_windows) // SPAN, followed_from // SPAN)
             for span, digest in self._digests.items():
@@ -134,9 +187,7 @@ class Reviewer:
             self._under_way, budget = None, budget - 1
 
     def _begin(self, newest: int) -> bool:
-        due = [
-            r for r in self._runs if newest - r.latest >= self._settle or newest - r.since >= self._wait_max
-        ]
+        due = [run for run in self._runs if self._is_due(run, newest)]
         if not due:
             return False
         run = max(due, key=lambda run: run.last)
@@ -144,129 +195,191 @@ class Reviewer:
         if run.last - run.first >= RUN_WINDOWS_MAX:
             self._runs.append(_Run(run.first, run.last - RUN_WINDOWS_MAX, run.since, run.latest))
             run.first = run.last - RUN_WINDOWS_MAX + 1
-        self._under_way = run, self._review(run, newest)
+        self._under_way, self._disturbed = (run, self._review(run, newest, resumable=True)), FOREVER
         return True
 
-    def _review(self, run: _Run, newest: int) -> Iterator[None]:
-        """Yields after each window. A spell may reach a hold time past the windows that changed."""
-        judge = self._judge
-        hold = max((windows_in(judge.layout, terms.duration_s) for terms in judge.rules), default=0)
-        first, end = run.first - hold, min(run.last + judge.reach + hold, newest + 1)
-        table = yield from _judged_afresh(judge, self._history, first, max(first, end))
+    def _review(self, run: _Run, newest: int, resumable: bool = False) -> Iterator[None]:
+        """Yields after each window. A spell may reach a hold time past those that changed."""
+        judge, before = self._judge, run.first - self._hold
+        end = max(run.first + 1, min(run.last + judge.reach + self._hold, newest + 1, run.end))
+        # Most late data changes nothing, and then the windows before it need not be judged.
+        for first in (run.first, before) if self._remembers(run.first, newest) else (before,):
+            table = yield from self._judged_afresh(first, end, newest)
+            if not (chosen := self._candidates(table)):
+                break
+        if resumable and self._disturbed < end:  # What it judged from there on is out of date.
+            run.end = end = max(self._disturbed, first)
+            if run.last >= end:
+                self._add(_Run(max(run.first, end), run.last, newest, newest), newest)
         for finding in [f for f in self.findings if f.correction.first < end and first <= f.correction.last]:
             self.findings.remove(finding)
             if not first <= finding.correction.first <= finding.correction.last < end:
-                self.touch(finding.correction.first, finding.correction.last, newest)
-        records = cache(self._records_in)
-        for line, (terms, district) in enumerate(judge.keys):
-            track = self._tracks.get((terms.name, district)) or Track(terms.name, district)
-            told, corrected = table.told[:, line].copy(), np.zeros(len(table.told), bool)
-            for earlier in reversed(list(_announced(track, first, records))):
-                if earlier.terms.question == terms.question:
-                    windows = slice(max(earlier.first - first, 0), max(earlier.last + 1 - first, 0))
-                    told[windows] = np.where(told[windows] == ABSENT, ABSENT, earlier.now)
-                    corrected[windows] = True
-            for start, stop in _spells(table, line, told, corrected):
-                self.findings.append(self._finding(table, line, slice(start, stop), told, track))
+                self.touch(finding.correction.first, finding.correction.last, newest, run.urgent)
+        self._find(table, chosen, run, newest)
+        self._follow_up(run, newest)
 
-    def _records_in(self, window: int) -> list[Link]:
-        states = (decode(summary.alerts) for summary, _ in self._history.summaries(window, window + 1))
+    def _find(self, table: _Table, chosen: list[int], run: _Run, newest: int) -> None:
+        judge, first = self._judge, table.first
+        records = cache(partial(self._records_in, patient=newest - run.since < self._wait_max))
+        for series in chosen:
+            terms, district = judge.keys[series]
+            track = self._tracks.get((terms.name, district)) or Track(terms.name, district)
+            try:
+                told = _told(table, series, terms, track, records)
+            except Unavailable:
+                self._add(_Run(run.first, run.last, run.since, newest), newest)
+                continue
+            for spell in _spells(table, series, told, windows_in(judge.layout, terms.duration_s)):
+                if first + spell.stop < run.end:
+                    self.findings.append(self._finding(table, series, spell, told, track))
+                elif first + spell.start < run.end:
+                    self._add(
+                        _Run(first + spell.start, run.end - 1, run.since, newest - self._settle), newest
+                    )
+
+    def _follow_up(self, run: _Run, newest: int) -> None:
+        """A spell that reaches the present may go on until its alert opens, so it is looked at again then."""
+        later = [(run.first, run.last)] if run.last > newest else []
+        for each in (finding.correction for finding in self.findings):
+            if each.now == Verdict.OVER and each.last == newest:
+                later.append((each.first, newest + windows_in(self._judge.layout, each.terms.duration_s)))
+        for last in {last for _, last in later}:
+            first = min(first for first, its in later if its == last)
+            self._runs.append(_Run(first, last, last, last - self._settle))
+
+    def _remembers(self, window: int, newest: int) -> bool:
+        return self._judge.remembers(window) and window - self._judge.span > newest + 1 - self._recent.length
+
+    def _judged_afresh(self, first: int, end: int, newest: int) -> Generator[None, None, _Table]:
+        """Judges windows again: from memory if they are recent, and otherwise from the disk."""
+        like, recent = self._judge, self._recent
+        windows: Iterable[int] = range(first - like.reach, end)
+        if not (remembered := self._remembers(first, newest)):
+            recent = Recent(Judge(like.layout, like.rules, like.index), 1, self._history)
+            windows = _noted(recent, self._history.summaries(first - like.reach, end))
+        shape, changed = (end - first, len(like.keys)), -1
+        flags = np.zeros(shape, bool), np.zeros(shape, bool), np.zeros(shape[0], bool)
+        table = _Table(first, np.zeros(shape, JUDGED), np.full(shape, ABSENT, np.uint8), *flags)
+        for window in windows:
+            if first_told := recent.told(window):
+                changed = window if first_told.changed else changed
+                if (at := window - first) >= 0:
+                    table.final[at] = recent.judge.judge(window).judged
+                    table.revised[at] = window < changed + like.reach
+                    table.verdicts[at], table.filled[at], table.simulated[at], _ = first_told
+            if window >= first or not remembered:
+                yield
+        return table
+
+    def _candidates(self, table: _Table) -> list[int]:
+        """The series that may have something to announce."""
+        final, judged = table.final["verdict"], table.verdicts != ABSENT
+        expected = np.where(table.filled, Verdict.UNDER.value, table.verdicts)
+        chosen, over = (judged & (final != expected)).any(0), (judged & (final == Verdict.OVER.value)).any(0)
+        for key, track in self._tracks.items():
+            if (series := self._judge.series_of.get(key)) is not None:
+                raised = table.filled.any() and (track.alert or (track.closed_at or -1) >= table.first)
+                chosen[series] |= bool(raised) or (track.corrected_at or -1) >= table.first
+                over[series] &= not (
+                    track.alert and track.alert.opening and track.alert.raised_at <= table.first
+                )
+        return list(np.flatnonzero(chosen | over).tolist())
+
+    def _records_in(self, window: int, patient: bool) -> list[Link]:
+        """The records in a window's blocks. If it is `patient`, a missing window makes the review wait."""
+        states = [decode(summary.alerts) for summary, _ in self._history.summaries(window, window + 1)]
+        if patient and not states:
+            raise Unavailable("a record has yet to reach this disk")
         return [link for state in states if state for link in state.records]
 
-    def _finding(self, table: _Table, line: int, spell: slice, told: Ints, track: Track) -> Finding:
-        terms, final = self._judge.keys[line][0], table.final[spell, line]
-        now, level = Verdict(final["verdict"][0]), LEVELS[table.level[spell, line].max()]
-        was = Verdict(told[spell].min() if now == Verdict.OVER else told[spell].max())
+    def _finding(self, table: _Table, series: int, spell: slice, told: _Told, track: Track) -> Finding:
+        terms, final = self._judge.keys[series][0], table.final[spell, series]
+        now, level = Verdict(final["verdict"][0]), LEVELS[told.level[spell].max()]
+        was = Verdict(told.verdict[spell].min() if now == Verdict.OVER else told.verdict[spell].max())
         first, last = table.first + spell.start, table.first + spell.stop - 1
         furthest = int(np.nan_to_num(np.abs(final["mean"] - terms.threshold)).argmax())
         name = identity("correction", *track.key, now, first, last, track.corrected_at)
-        known, simulated = Known.of(first + furthest, final[furthest]), table.simulated[spell, line].any()
-        was = Verdict.OVER if level == Level.ALERT else was
+        known, simulated = Known.of(first + furthest, final[furthest]), table.simulated[spell, series].any()
+        was = Verdict.OVER if level == Level.ALERT else Verdict.UNDECIDED if was == now else was
         correction = Correction(name, *track.key, terms, was, now, first, last, known, level, bool(simulated))
-        return Finding(correction, track.corrected_at)
+        return Finding(replace(correction, supersedes=bool(told.sent[spell].any())), track.corrected_at)
 
     def _corrected_at(self, correction: Correction) -> int | None:
         track = self._tracks.get((correction.rule, correction.district))
         return track.corrected_at if track else None
 
 
-def _announced(track: Track, first: int, records: Callable[[int], list[Link]]) -> Iterator[Correction]:
-    """The track's corrections that were issued from that window on, newest first."""
-    window = track.corrected_at
+def _told(table: _Table, series: int, terms: Terms, track: Track, records: Records) -> _Told:
+    """Works out what has been told, from the first verdicts and the track's alerts and corrections."""
+    first, verdict = table.first, table.verdicts[:, series].copy()
+    level, (corrected, sent) = np.zeros(len(verdict), int), np.zeros((2, len(verdict)), bool)
+    for alert in (*_linked(track, track.closed_at, Alert, first, records), *filter(None, [track.alert])):
+        end = None if alert.is_open else max(alert.steps[-1].window - first, 0)
+        for step in (step for step in alert.steps if step.event in _LEVEL_AFTER):
+            stood = slice(max(step.window - first, 0), end)
+            level[stood] = np.maximum(level[stood], _LEVEL_AFTER[step.event])
+    # Nobody was told a filled-in window's verdict. That it was under is news only after a warning.
+    filled, calm = (
+        table.filled[:, series],
+        (table.final["verdict"][:, series] == Verdict.UNDER.value) & (level == 0),
+    )
+    verdict[filled] = np.where(calm, Verdict.UNDER.value, Verdict.UNDECIDED.value)[filled]
+    for earlier in reversed(list(_linked(track, track.corrected_at, Correction, first, records))):
+        if earlier.terms.question == terms.question:
+            windows = slice(max(earlier.first - first, 0), max(earlier.last + 1 - first, 0))
+            verdict[windows] = np.where(verdict[windows] == ABSENT, ABSENT, earlier.now)
+            corrected[windows], sent[windows] = True, earlier.is_news
+    return _Told(verdict, level, corrected, sent)
+
+
+def _linked(track: Track, window: int | None, kind: type[R], first: int, records: Records) -> Iterator[R]:
+    """The track's records of one kind, from that window back to the `first`."""
     while window is not None and window >= first:
         links, window = records(window), None
         for link in links:
-            if isinstance(record := link.record, Correction) and (record.rule, record.district) == track.key:
+            if isinstance(record := link.record, kind) and (record.rule, record.district) == track.key:
                 window = link.previous
                 yield record
 
 
-def _judged_afresh(like: Judge, history: History, first: int, end: int) -> Generator[None, None, _Table]:
-    judge, shape = Judge(like.layout, like.rules, like.lines), (end - first, len(like.keys))
-    final, told = np.zeros(shape, JUDGED), np.full(shape, ABSENT, np.uint8)
-    table = _Table(
-        first, final, told, np.zeros(shape, np.uint8), np.zeros(shape, bool), np.zeros(shape[0], bool)
-    )
-    level, simulated, changed = np.zeros(shape[1], np.uint8), np.zeros(len(judge.rows), bool), -1
-    for window, found in groupby(history.summaries(first - judge.reach, end), lambda each: each[0].window):
-        verdicts, filled = np.full(shape[1], ABSENT, np.uint8), np.zeros(shape[1], bool)
+def _noted(recent: Recent, stored: Iterable[tuple[Summary, Layout]]) -> Iterator[int]:
+    """Yields each window once all its summaries have been noted."""
+    for window, found in groupby(stored, lambda each: each[0].window):
         for summary, layout in found:
-            judge.note(window, sample := judge.sampler.sample(summary, layout))
-            simulated[sample.rows] = sample.simulated
-            if (state := decode(summary.alerts)) is None:
-                continue
-            ours, theirs = judge.match(state, layout)
-            verdicts[ours], filled[ours] = state.judged["verdict"][theirs], not state.live
-            changed = window if may_differ(summary, state) else changed
-            if state.live:
-                level[ours] = 0
-                for track in (track for track in state.tracks if track.alert and track.key in judge.line_of):
-                    level[judge.line_of[track.key]] = LEVELS.index(track.level)
-        if (at := window - first) >= 0:
-            final[at] = judge.judge(window).judged
-            # Nobody was told a filled-in window's verdict. That it was under is news only after a warning.
-            calm = (final[at]["verdict"] == Verdict.UNDER.value) & (level == 0)
-            told[at] = np.where(
-                filled, np.where(calm, Verdict.UNDER.value, Verdict.UNDECIDED.value), verdicts
-            )
-            table.level[at], table.simulated[at] = level, simulated[judge.line_row]
-            table.revised[at] = window < changed + judge.reach
-        yield
-    return table
+            recent.note(summary, layout, decode(summary.alerts))
+        yield window
 
 
-def _spells(table: _Table, line: int, told: Ints, corrected: Bools) -> Iterator[tuple[int, int]]:
+def _spells(table: _Table, series: int, told: _Told, hold: int) -> Iterator[slice]:
     """The runs to announce, each of one final verdict.
 
     A spell that was over is told whole, but for the windows in which an alert was open. A window is called
     undecided only to take back a correction.
     """
-    final, level = table.final["verdict"][:, line].astype(int), table.level[:, line].astype(int)
-    over = (final == Verdict.OVER.value) & ((level != _ALERT) | corrected) & (told != ABSENT)
-    news = (final != told) & (told != ABSENT) & table.revised
-    news &= over | (final == Verdict.UNDER.value) | ((final == Verdict.UNDECIDED.value) & corrected)
-    if not news.any():
-        return
-    kind = np.where(over, 1, np.where(news, 2 + (final * 3 + told) * 3 + level, 0))
+    final, verdict, level = (
+        table.final["verdict"][:, series].astype(int),
+        told.verdict.astype(int),
+        told.level,
+    )
+    judged, was_over = verdict != ABSENT, final == Verdict.OVER.value
+    over = was_over & ((level != _ALERT) | told.corrected) & judged
+    news = (final != verdict) & judged & table.revised
+    news &= over | (final == Verdict.UNDER.value) | ((final == Verdict.UNDECIDED.value) & told.corrected)
+    # A block that was decided too late to count had the right verdict, and yet its alert was never told.
+    news |= over & ~told.corrected & (np.convolve(was_over & judged, np.ones(hold))[: len(over)] == hold)
+    kind = np.where(over, 1, np.where(news, 2 + (final * 3 + verdict) * 3 + level, 0))
     edges = [0, *(np.flatnonzero(np.diff(kind)) + 1).tolist(), len(kind)]
-    yield from ((start, stop) for start, stop in pairwise(edges) if news[start:stop].any())
+    yield from (slice(start, stop) for start, stop in pairwise(edges) if news[start:stop].any())
 
 
-def corrected_verdicts(
-    judge: Judge, state: State, stored: Iterable[tuple[Summary, Layout]]
-) -> dict[Key, tuple[Verdict, Known]]:
-    """The verdicts that now differ from the state's.
-
-    `judge` is a new one, with the state's rules and lines. `stored` are the windows within its `reach`.
-    """
-    for summary, layout in stored:
-        judge.note(summary.window, judge.sampler.sample(summary, layout))
+def corrected_verdicts(judge: Judge, state: State) -> dict[Key, tuple[Verdict, Known]]:
+    """The verdicts that now differ from the state's. `judge` has its rules, and the stored windows."""
     now = judge.judge(state.window)
     return {
         key: (
-            Verdict(now.judged["verdict"][line]),
-            Known.of(state.window, now.judged[line], now.as_read[line]),
+            Verdict(now.judged["verdict"][series]),
+            Known.of(state.window, now.judged[series], now.as_read[series]),
         )
-        for key, line in judge.line_of.items()
-        if now.judged["verdict"][line] != state.judged["verdict"][line]
+        for key, series in judge.series_of.items()
+        if now.judged["verdict"][series] != state.judged["verdict"][series]
     }

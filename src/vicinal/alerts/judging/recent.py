@@ -7,24 +7,29 @@ answer whichever replica built each window and in whatever order they were decid
 from collections.abc import Mapping
 from dataclasses import dataclass
 from enum import IntFlag
+from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
+from vicinal.alerts.history import History
 from vicinal.alerts.judging import samples
 from vicinal.alerts.judging.samples import Sample
 from vicinal.alerts.judging.verdicts import CADENCE_S_MAX, LAG_S, Judge, windows_in
-from vicinal.alerts.merge import LOOK_BACK_WINDOWS
-from vicinal.alerts.state import JUDGED
+from vicinal.alerts.state import State
 from vicinal.core.arrays import Bools, Ints
+from vicinal.core.layout import Layout
+from vicinal.core.timing import FOREVER
 from vicinal.results import rollup
+from vicinal.results.block import Summary
 
 DARK_AFTER_S = 60
 ABSENT = 255
-"""The verdict of a window that has not been noted."""
+"""In place of a verdict: the rule or the district did not exist then."""
+MISSING = 254
+"""In place of a verdict: the window has not been noted."""
 
 
-class Saw(IntFlag):
+class Seen(IntFlag):
     """What a window showed of a district row."""
 
     NOTED = 1
@@ -37,7 +42,7 @@ class Saw(IntFlag):
 
 
 @dataclass(frozen=True)
-class Sight:
+class Visibility:
     """How well the cell sees at the close of a window."""
 
     lacking: Bools
@@ -54,96 +59,132 @@ class Sight:
     """For each district: whether its recent readings were made up, or if it has none, any of the cell's."""
 
 
+class Told(NamedTuple):
+    """What a window's block said of each series when it was first published."""
+
+    verdicts: Ints
+    filled: Bools
+    """Whether it was filled in after later windows, so that nobody was told."""
+    simulated: Bools
+    changed: bool
+    """As `may_differ`."""
+
+
+def may_differ(summary: Summary, state: State) -> bool:
+    """Whether verdicts that rest on this window may have been made without all of it, or never told."""
+    changed = not state.is_checkpoint or bool((summary.districts.version > 1).any())
+    return changed and state.index is not None
+
+
 class Recent:
     """Rings, in which a window's place is its number modulo their length."""
 
-    def __init__(self, judge: Judge, length: int) -> None:
-        self.length = length
+    def __init__(self, judge: Judge, length: int, history: History | None) -> None:
+        self.judge, self.length = judge, length
+        since, self._first_window = (history.since, history.first_window) if history else ({}, 0)
         layout = judge.layout
         self._dark_after, self._lag = windows_in(layout, DARK_AFTER_S), windows_in(layout, LAG_S)
         self._cadence = max(windows_in(layout, CADENCE_S_MAX), 3)
-        self._names = names = judge.sampler.districts
+        names = judge.sampler.districts
         place = {layout.city.district_index[name]: i for i, name in enumerate(names)}
         self._row_district = np.array([place[d] for d in layout.total_district[judge.rows].tolist()], int)
-        self._proposed: dict[int, Ints] = {}
+        self.series_district = self._row_district[judge.series_row]
+        self._since = np.array([since.get(name, 0) for name in names])
+        self.oldest = FOREVER
+        """Of all the windows that were noted. The site may have begun then."""
         self._windows = np.full(length, -1)
         self._verdicts = np.full((length, len(judge.keys)), ABSENT, np.uint8)
-        self._judged = np.zeros((length, len(judge.keys)), JUDGED)
         self._marks = np.zeros((length, len(judge.keys)), np.uint8)
+        self._filled = np.zeros((length, len(judge.keys)), bool)
+        self._changed = np.zeros(length, bool)
         self._rows = np.zeros((length, len(judge.rows)), np.uint8)
         self._held = np.zeros((length, len(names)), bool)
         self._districts = np.zeros((length, len(names)), np.uint8)
 
-    def note_sample(self, window: int, sample: Sample, whole: bool) -> None:
-        """A revision only ever sees more. `whole` says that no other cell shares the window."""
-        if (slot := self._slot(window)) is not None:
-            self._held[slot, slice(None) if whole else sample.districts] = True
-            self._rows[slot, sample.rows] |= _row_flags(sample)
-            self._districts[slot, sample.districts] |= _district_flags(sample)
+    def note(
+        self, summary: Summary, layout: Layout, state: State | None, sample: Sample | None = None
+    ) -> None:
+        """Gives it to the judge too. A revision only ever sees more."""
+        window, judge = summary.window, self.judge
+        judge.note(window, sample := sample or judge.sampler.sample(summary, layout))
+        self.oldest = min(self.oldest, window)
+        if (slot := self._slot(window)) is None:
+            return
+        self._held[slot, sample.districts if window < self._first_window else slice(None)] = True
+        self._rows[slot, sample.rows] |= _row_flags(sample)
+        self._districts[slot, sample.districts] |= _district_flags(sample)
+        if state is None:
+            return
+        ours, theirs = judge.match(state, layout)
+        stayed = self._since[self.series_district[ours]] <= window
+        ours, theirs = ours[stayed], theirs[stayed]
+        self._verdicts[slot, ours] = state.judged["verdict"][theirs]
+        self._marks[slot, ours] = np.frombuffer(state.marks, np.uint8)[theirs] if state.marks else 0
+        self._changed[slot] |= may_differ(summary, state)
+        self._filled[slot, ours] = not state.live
 
-    def note_verdicts(self, window: int, lines: Ints | slice, judged: NDArray[np.void], marks: Ints) -> None:
-        if (slot := self._slot(window)) is not None:
-            self._verdicts[slot, lines], self._marks[slot, lines] = judged["verdict"], marks
-            self._judged[slot, lines] = judged
+    def told(self, window: int) -> Told | None:
+        """What was told of a window, or None if it has not been noted or has been forgotten."""
+        if self._windows[slot := window % self.length] != window:
+            return None
+        simulated = _has(self._rows[slot, self.judge.series_row], Seen.SIMULATED)
+        return Told(self._verdicts[slot], self._filled[slot], simulated, bool(self._changed[slot]))
 
-    def judged(self, window: int, count: int) -> NDArray[np.void]:
-        """`JUDGED` of so many windows before this one, newest first. It is zero where none was noted."""
-        slots, noted = self._back(window, count)
-        judged = self._judged[slots]
-        judged[~noted[:, None] | (self._verdicts[slots] == ABSENT)] = 0
-        return judged
+    def before(self, window: int, proposed: Mapping[int, Ints]) -> tuple[Ints, Ints]:
+        """The verdicts and the marks of the windows before this one, newest first: (windows, series).
 
-    def propose(self, window: int, verdicts: Ints) -> None:
-        """Verdicts that this replica has built. They count toward holds until their window is noted."""
-        kept = {at: each for at, each in self._proposed.items() if abs(at - window) < LOOK_BACK_WINDOWS}
-        self._proposed = kept | {window: verdicts}
-
-    def before(self, window: int) -> tuple[Ints, Ints]:
-        """The verdicts and the marks of the windows before this one, newest first: (windows, lines)."""
+        This replica's own `proposed` verdicts stand in for missing ones, but never count toward an ending.
+        """
         slots, noted = self._back(window, self.length - 1)
         verdicts, marks = self._verdicts[slots], self._marks[slots]
         verdicts[~noted], marks[~noted] = ABSENT, 0
-        for earlier, proposed in self._proposed.items():
+        lacking = self._lacking(window, self.length - 1)[: max(window - self.oldest, 0)]
+        verdicts[: len(lacking)][lacking[:, self.series_district]] = MISSING
+        for earlier, ours in proposed.items():
             if 0 <= (back := window - 1 - earlier) < len(noted) and not noted[back]:
-                verdicts[back] = proposed
+                verdicts[back] = ours
         return verdicts, marks
 
-    def lacks(self, first: int, end: int, since: Mapping[str, int]) -> int:
-        """How many of these windows some district lacks, `since` it began."""
-        slots, noted = self._back(end, end - first)
-        owed = np.arange(end - 1, first - 1, -1)[:, None] >= [since.get(name, 0) for name in self._names]
-        return int((owed & ~(noted[:, None] & self._held[slots])).any(1).sum())
+    def lacks(self, end: int, count: int) -> bool:
+        """Whether some district lacks one of so many windows before `end`."""
+        return bool(self._lacking(end, count).any())
 
-    def sight(self, window: int, sample: Sample) -> Sight:
+    def _lacking(self, end: int, count: int) -> Bools:
+        """(windows, districts), newest first."""
+        slots, noted = self._back(end, count)
+        owed = np.arange(end - 1, end - 1 - count, -1)[:, None] >= self._since
+        return np.asarray(owed & ~(noted[:, None] & self._held[slots]))
+
+    def visibility(self, window: int, sample: Sample) -> Visibility:
         """Silence is counted in windows that were noted, so that a gap alone makes nothing dark."""
         slots, noted = self._back(window, self._cadence)
         rows = np.vstack([_row_flags(sample), self._rows[slots[noted]]])
         districts = np.vstack([_district_flags(sample), self._districts[slots[noted]]])
-        read, reported = _has(rows, Saw.READINGS), _has(districts, Saw.READINGS)
+        read, reported = _has(rows, Seen.READINGS), _has(districts, Seen.READINGS)
         last, known = read.argmax(0), read.any(0)
-        made_up = _has(rows[last, np.arange(len(last))], Saw.SIMULATED)
-        fed = np.asarray(_has(districts, Saw.SIMULATED).any(0))
-        return Sight(
-            *self._visibility(rows, districts),
+        made_up = _has(rows[last, np.arange(len(last))], Seen.SIMULATED)
+        fed = np.asarray(_has(districts, Seen.SIMULATED).any(0))
+        return Visibility(
+            *self._darkness(rows, districts),
             unread=np.where(known, last, self.length),
             simulated=np.where(known, made_up, fed.any()),
             real=known & ~made_up,
             fed=np.where(reported.any(0), fed, fed.any()),
         )
 
-    def _visibility(self, rows: Ints, districts: Ints) -> tuple[Bools, Bools, Bools]:
-        """`Sight.lacking`, `dark` and `bright`, from flags that go back from the present window."""
+    def _darkness(self, rows: Ints, districts: Ints) -> tuple[Bools, Bools, Bools]:
+        """`Visibility.lacking`, `dark` and `bright`, from flags that go back from the present window."""
         minute, lag, district_of = self._dark_after, self._lag, self._row_district
-        reported, seen = _has(districts, Saw.READINGS), _has(rows, Saw.SEEN)
-        rapid = _has(rows, Saw.RAPID).any(0)
+        reported, seen = _has(districts, Seen.READINGS), _has(rows, Seen.SEEN)
+        rapid = _has(rows, Seen.RAPID).any(0)
         patience = np.where(rapid, minute, self._cadence)
         silent, unseen = _since(districts, reported), _since(rows, seen)
         lacking = (silent[district_of] >= lag) | (
-            2 * _since(rows, seen & _has(rows, Saw.READINGS)) >= patience
+            2 * _since(rows, seen & _has(rows, Seen.READINGS)) >= patience
         )
 
         # Where only slow sensors have been heard so far, a district may not have had its turn yet.
-        awaited = ~reported.any(0) & (_has(rows, Saw.READINGS).any() and not rapid.any())
+        awaited = ~reported.any(0) & (_has(rows, Seen.READINGS).any() and not rapid.any())
         dark = silent >= np.where(awaited, self._cadence, minute)
         dark[district_of[unseen >= patience]] = True
         dark &= len(rows) > 1  # A site's first window began before its gateways did.
@@ -151,7 +192,7 @@ class Recent:
         # The newest windows may still be on their way, so sight is judged a little before them.
         lately = slice(lag - 1, lag - 1 + minute)
         bright = reported[lately].all(0) & (silent < lag)
-        patchy = rapid & ~_has(rows[lately], Saw.SEEN | Saw.IDLE).all(0)
+        patchy = rapid & ~_has(rows[lately], Seen.SEEN | Seen.IDLE).all(0)
         bright[district_of[patchy | (2 * unseen >= patience)]] = False
         return lacking, dark, bright
 
@@ -161,10 +202,11 @@ class Recent:
         return slots, self._windows[slots] == windows
 
     def _slot(self, window: int) -> int | None:
-        """None if a later window has it."""
+        """The window's place in the ring, or None if a later window has it."""
         slot = window % self.length
         if self._windows[slot] < window:
-            self._windows[slot], self._verdicts[slot] = window, ABSENT
+            self._windows[slot], self._changed[slot] = window, False
+            self._verdicts[slot], self._filled[slot] = ABSENT, False
             self._marks[slot] = self._rows[slot] = self._districts[slot] = self._held[slot] = 0
         return slot if self._windows[slot] == window else None
 
@@ -172,24 +214,24 @@ class Recent:
 def _row_flags(sample: Sample) -> Ints:
     terms, count = sample.terms, sample.terms[:, rollup.COUNT]
     flags = (
-        Saw.NOTED.value
-        + Saw.SEEN.value * terms[:, samples.SEEN]
-        + Saw.IDLE.value * terms[:, samples.IDLE]
-        + Saw.READINGS.value * (count > 0)
-        + Saw.RAPID.value * sample.rapid
-        + Saw.SIMULATED.value * sample.simulated
+        Seen.NOTED.value
+        + Seen.SEEN.value * terms[:, samples.SEEN]
+        + Seen.IDLE.value * terms[:, samples.IDLE]
+        + Seen.READINGS.value * (count > 0)
+        + Seen.RAPID.value * sample.rapid
+        + Seen.SIMULATED.value * sample.simulated
     )
     return np.asarray(flags, np.uint8)
 
 
 def _district_flags(sample: Sample) -> Ints:
     flags = (
-        Saw.NOTED.value + Saw.READINGS.value * sample.reported + Saw.SIMULATED.value * sample.any_simulated
+        Seen.NOTED.value + Seen.READINGS.value * sample.reported + Seen.SIMULATED.value * sample.any_simulated
     )
     return np.asarray(flags, np.uint8)
 
 
-def _has(flags: Ints, any_of: Saw) -> Bools:
+def _has(flags: Ints, any_of: Seen) -> Bools:
     return flags & any_of.value > 0
 
 

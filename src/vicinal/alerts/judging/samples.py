@@ -4,7 +4,7 @@ A rule goes by the screened value. Where that is unknown it falls back on the me
 heard, with a wide bound, so that smoke is still told of while the estimator is learning or overloaded.
 """
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from weakref import WeakKeyDictionary
 
 import numpy as np
@@ -115,11 +115,7 @@ def _terms(summary: Summary, layout: Layout, rows: Ints, served: Floats) -> tupl
         heard, mean = summary.heard.sensors[rows], summary.heard.mean[rows].astype(np.float64)
         unheard = (1 - heard / size)[:, None, None]
         reach = rollup.gap_offsets(mean, mean[:, None] * rollup.SIDES, channel) * unheard
-        samples = replace(
-            samples,
-            mean=np.where(seen, samples.mean, mean),
-            offsets=np.where(seen[:, None, None], samples.offsets, reach),
-        )
+        samples = rollup.Samples.of_districts(summary.view(View.SCREENED), rows, (mean, reach))
         slow = attended & (samples.count == heard) & (layout.timing.readings > 1)
         seen = seen | ((heard > 0) & (slow | (heard >= HEARD_SHARE_MIN * size)))
     valued = np.isfinite(samples.mean)

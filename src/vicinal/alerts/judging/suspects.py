@@ -12,7 +12,7 @@ from vicinal.core.layout import Layout
 from vicinal.results.block import Cause, Summary
 
 
-class Doubted:
+class SuspectSensors:
     """One window's suspects, by district row."""
 
     def __init__(self, summary: Summary, layout: Layout) -> None:

@@ -14,7 +14,7 @@ from scipy.special import ndtr
 from vicinal.alerts.judging import samples
 from vicinal.alerts.judging.average import Average
 from vicinal.alerts.judging.samples import Sample, Sampler, row_keys, shared_places
-from vicinal.alerts.state import JUDGED, Lines, State, Terms, Verdict
+from vicinal.alerts.state import JUDGED, SeriesIndex, State, Terms, Verdict
 from vicinal.core.arrays import Floats, Ints
 from vicinal.core.channels import is_leq, leq_channel, limits_of
 from vicinal.core.layout import Layout
@@ -28,6 +28,8 @@ GAP_S_MAX = 600
 """A span that lacks more than this, and more than a quarter of itself, has no average."""
 LAG_S = 30
 """Readings may be this late without casting doubt on a verdict."""
+AHEAD_CHANCE = 0.75
+"""But estimates of the windows that are still awaited count, if they make a hazard this likely."""
 CADENCE_S_MAX = 900
 """Slow sensors may be this long between readings."""
 
@@ -35,7 +37,7 @@ _Z_STEPS = np.diff(KNOT_Z, prepend=0.0)
 
 
 def terms_of(rule: Rule, layout: Layout) -> Terms:
-    """A kind in decibels is judged by its energy average."""
+    """A rule's terms for a layout. A kind in decibels is judged by its energy average."""
     spec = layout.kinds.named(rule.kind)
     return Terms(
         rule.name,
@@ -52,8 +54,8 @@ def terms_of(rule: Rule, layout: Layout) -> Terms:
     )
 
 
-def lines_of(layout: Layout, rules: Sequence[Terms], named: Sequence[Sequence[str]] = ()) -> Lines:
-    """Each rule watches the districts that have its kind: all of them, or those in its entry of `named`."""
+def index_of(layout: Layout, rules: Sequence[Terms], named: Sequence[Sequence[str]] = ()) -> SeriesIndex:
+    """Lists the series. A rule watches the districts that have its kind: all, or its entry of `named`."""
     keys = row_keys(layout)
     place = {name: i for i, name in enumerate(dict.fromkeys(name for name, _ in keys))}
     places = (
@@ -62,7 +64,7 @@ def lines_of(layout: Layout, rules: Sequence[Terms], named: Sequence[Sequence[st
         )
         for terms, only in zip(rules, named or [()] * len(rules), strict=True)
     )
-    return Lines(tuple(place), tuple(places))
+    return SeriesIndex(tuple(place), tuple(places))
 
 
 def windows_in(layout: Layout, span_s: int) -> int:
@@ -71,7 +73,7 @@ def windows_in(layout: Layout, span_s: int) -> int:
 
 @dataclass(frozen=True)
 class Judgement:
-    """Each array has an entry for each line."""
+    """One window's verdicts. Each array has an entry for each series."""
 
     judged: NDArray[np.void]
     as_read: Floats
@@ -83,14 +85,14 @@ class Judgement:
 class Judge:
     """Rules that average over the same span share one `Average`."""
 
-    def __init__(self, layout: Layout, rules: tuple[Terms, ...], lines: Lines) -> None:
-        self.layout, self.rules, self.lines = layout, rules, lines
-        self.keys = lines.keys(rules)
-        self.line_of = {(terms.name, name): line for line, (terms, name) in enumerate(self.keys)}
+    def __init__(self, layout: Layout, rules: tuple[Terms, ...], index: SeriesIndex) -> None:
+        self.layout, self.rules, self.index = layout, rules, index
+        self.keys = index.keys(rules)
+        self.series_of = {(terms.name, name): series for series, (terms, name) in enumerate(self.keys)}
         row_of = {key: row for row, key in enumerate(row_keys(layout))}
         rows = np.array([row_of[name, terms.channel] for terms, name in self.keys], dtype=np.int64)
-        self.rows, self.line_row = np.unique(rows, return_inverse=True)
-        """The district rows that are watched, and each line's place among them."""
+        self.rows, self.series_row = np.unique(rows, return_inverse=True)
+        """The district rows that are watched, and each series's place among them."""
         self.sampler = Sampler(layout, self.rows)
         self.threshold = np.array([terms.threshold for terms, _ in self.keys])
         self.chance = np.array([terms.chance or np.nan for terms, _ in self.keys])
@@ -102,7 +104,7 @@ class Judge:
         self._averages: list[tuple[Average, Ints, Ints]] = []
         for span in np.unique(spans).tolist():
             chosen = np.flatnonzero(spans == span)
-            summed, places = np.unique(self.line_row[chosen], return_inverse=True)
+            summed, places = np.unique(self.series_row[chosen], return_inverse=True)
             average = Average(summed, len(self.rows), span, lag, patience)
             self._averages.append((average, chosen, places))
         self.span = int(spans.max(initial=1))
@@ -113,17 +115,37 @@ class Judge:
         for average, _, _ in self._averages:
             average.note(window, sample)
 
+    @property
+    def depth(self) -> int:
+        """As `reach`, but for the windows that it has noted."""
+        return max((average.depth for average, _, _ in self._averages), default=1)
+
+    def remembers(self, window: int) -> bool:
+        """Whether it has kept all that was noted of the windows that this one's verdicts depend on."""
+        return all(average.remembers(window) for average, _, _ in self._averages)
+
     def judge(self, window: int, sample: Sample | None = None) -> Judgement:
-        """From the windows that were noted. `sample` stands for this one, and is not kept."""
+        """Judges a window by those that were noted. `sample` stands for this one, and is not kept."""
+        spans = [average.ending_with(window, sample) for average, _, _ in self._averages]
+        present = self._judgement([each[0] for each in spans]) if any(each[1:] for each in spans) else None
+        arrived = self._judgement([each[-1] for each in spans])
+        if present:
+            chance = present.judged["probability"]
+            ahead = (chance >= AHEAD_CHANCE) & (arrived.judged["verdict"] != Verdict.OVER.value)
+            for name, column in vars(arrived).items():
+                column[ahead] = vars(present)[name][ahead]
+        return arrived
+
+    def _judgement(self, spans: list[tuple[Floats, Floats]]) -> Judgement:
         count = len(self.keys)
         judged, offsets = np.empty(count, JUDGED), np.empty((count, 2, KNOTS))
         mean, as_read, can_be = np.empty(count), np.empty(count), np.empty((count, 2), bool)
-        for average, lines, places in self._averages:
-            rolled = self._roll(average, *average.ending_with(window, sample))
+        for (average, series, places), (sums, extremes) in zip(self._averages, spans, strict=True):
+            rolled = self._roll(average, sums.copy(), extremes)
             for column, values in zip(
                 (mean, offsets, judged["observed"], as_read, can_be), rolled, strict=True
             ):
-                column[lines] = values[places]
+                column[series] = values[places]
         down, up = (offsets * self._weights).sum(-1).T
         judged["mean"], judged["lo"], judged["hi"] = mean, mean - down, mean + up
         # From here on, up is toward the hazard.
@@ -135,17 +157,17 @@ class Judge:
         judged["probability"] = probability_over(excess, offsets)
         return Judgement(judged, as_read, mean + self.side * (offsets * self._clear_weights).sum(-1)[:, 1])
 
-    def excess(self, values: Floats, lines: slice | int = slice(None)) -> Floats:
+    def excess(self, values: Floats, series: slice | int = slice(None)) -> Floats:
         """How far past their thresholds they are. One that equals it may be stored a hair short of it."""
-        threshold = self.threshold[lines]
-        return np.asarray(self.side[lines] * (values - threshold) + 2e-7 * np.abs(threshold))
+        threshold = self.threshold[series]
+        return np.asarray(self.side[series] * (values - threshold) + 2e-7 * np.abs(threshold))
 
-    def match(self, state: State, layout: Layout) -> tuple[Ints | slice, Ints | slice]:
-        """The lines that put the same question as one of the state's, and which that is."""
-        if (state.rules, state.lines) == (self.rules, self.lines):
-            return slice(None), slice(None)
-        keys = (state.lines or lines_of(layout, state.rules)).keys(state.rules)
-        theirs = {(terms.question, name): line for line, (terms, name) in enumerate(keys)}
+    def match(self, state: State, layout: Layout) -> tuple[Ints, Ints]:
+        """The series that put the same question as one of the state's, and which that is."""
+        if (state.rules, state.index) == (self.rules, self.index):
+            return np.arange(len(self.keys)), np.arange(len(self.keys))
+        keys = (state.index or index_of(layout, state.rules)).keys(state.rules)
+        theirs = {(terms.question, name): series for series, (terms, name) in enumerate(keys)}
         return shared_places([theirs.get((terms.question, name), -1) for terms, name in self.keys])
 
     def _roll(self, average: Average, sums: Floats, extremes: Floats) -> tuple[Floats, ...]:

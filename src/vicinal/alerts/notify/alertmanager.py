@@ -7,6 +7,7 @@ watchdog is left to expire.
 """
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Iterator
 from datetime import UTC, datetime
 from typing import Any
@@ -14,10 +15,11 @@ from typing import Any
 import msgspec
 from cachetools import LRUCache
 
-from vicinal.alerts.notify.bulletin import RECENT_MAX, RECENT_S, Bulletin, is_news
-from vicinal.alerts.notify.outbox import Outbox
+from vicinal.alerts.notify.context import SenderContext
 from vicinal.alerts.notify.receiver import About, Receiver, recall, remember
+from vicinal.alerts.notify.snapshot import RECENT_MAX, RECENT_S, Snapshot, is_behind
 from vicinal.alerts.state import Alert, Correction, Level, Link
+from vicinal.alerts.status import Head
 from vicinal.alerts.views import AlertView, NoticeView, WarningView
 from vicinal.core.rules import CORRECTION, WATCHDOG
 
@@ -26,6 +28,9 @@ CORRECTION_SHOWN_S = 3600
 FORGET_S = 30 * RECENT_S
 """What was posted for a district that has moved to other nodes is dropped after this long."""
 LOGGED_MAX = 8 * RECENT_MAX
+
+Due = dict[str | None, Head | None]
+"""The districts to post now. None stands for the watchdog, and for the head of a retired district."""
 
 
 class Post(msgspec.Struct, rename="camel"):
@@ -56,32 +61,34 @@ def post_of(labels: dict[str, str], notes: dict[str, Any], starts_s: float, ends
 
 
 class AlertmanagerSender:
-    def __init__(self, receiver: Receiver, outbox: Outbox) -> None:
-        self.receiver, self._outbox = receiver, outbox
-        self._path = outbox.data_dir / f"alertmanager-{receiver.id}.json"
+    def __init__(self, receiver: Receiver, context: SenderContext) -> None:
+        self.receiver, self._context = receiver, context
+        self._path = context.data_dir / f"alertmanager-{receiver.id}.json"
         self._firing = recall(self._path, dict[str, _Firing]) or {}
         self._posted: dict[str | None, tuple[int, float]] = {}
-        """For each district, the window that was last accepted, and when. None stands for the watchdog."""
+        """For each district, the number of the head that was last accepted, and when."""
         self._logged: LRUCache[str, str | None] = LRUCache(LOGGED_MAX)
         """The outcome of each recent message."""
 
     async def send(self) -> float | None:
         """One round. Returns how soon it wants the next, if it has not failed."""
-        bulletin, pace = await self._outbox.bulletin(), self._outbox.pace
-        due, firing = self._due(bulletin), dict(self._firing)
+        snapshot, intervals = await self._context.snapshot(), self._context.intervals
+        due, firing = await self._unless_behind(self._due(snapshot), snapshot), dict(self._firing)
         posts: dict[str, tuple[Post, About]] = {}
-        for post, about in self._posts(bulletin, due, firing):
+        for post, about in self._posts(snapshot, due, firing):
             posts.setdefault(post.identity, (post, about))
         body = [post for post, _ in posts.values()]
         if None in due:
             summary = "Vicinal is publishing. If this alert stops, silence is not an all-clear."
-            labels = self._labels(bulletin.views.simulated, alertname=WATCHDOG, severity="none")
-            until_s, link = bulletin.publishing_until_s, bulletin.views.link()
-            body.append(post_of(labels, {"summary": summary}, bulletin.now_s - 60, until_s, link))
-        error = await self.receiver.post(self._outbox.session, body) if body else None
+            labels = self._labels(snapshot.views.simulated, alertname=WATCHDOG, severity="none")
+            until_s, link = snapshot.publishing_until_s, snapshot.views.link()
+            body.append(post_of(labels, {"summary": summary}, snapshot.now_s - 60, until_s, link))
+        error = await self.receiver.post(self._context.session, body) if body else None
         for post, about in posts.values():
             if about[0] not in self._logged or (self._logged[about[0]] and not error):
-                self._outbox.log.add(bulletin.now_s, self.receiver, about, post.annotations["summary"], error)
+                self._context.log.add(
+                    snapshot.now_s, self.receiver, about, post.annotations["summary"], error
+                )
                 self._logged[about[0]] = error
         self.receiver.pending = len(body) if error else 0
         if error:
@@ -89,35 +96,52 @@ class AlertmanagerSender:
             await self._keep(self._firing | firing)  # It may yet have arrived.
             return None
         self.receiver.error = None if body else self.receiver.error
-        self._posted |= {district: (window, bulletin.now_s) for district, window in due.items()}
+        self._posted |= {district: (_number(head), snapshot.now_s) for district, head in due.items()}
         await self._keep(firing)
-        return pace.resend_s / 3
+        return intervals.resend_s / 3
 
-    def _due(self, bulletin: Bulletin) -> dict[str | None, int]:
+    def _due(self, snapshot: Snapshot) -> Due:
         """A block that is no longer fresh is posted only once, as it could undo a peer's all-clear."""
-        standing, due = bulletin.standing, dict[str | None, int]()
-        windows: dict[str | None, int] = {track.district: 0 for track in standing.ended}
-        windows |= {name: tip.summary.window for name, tip in standing.tips.items()}
-        windows |= {None: 0} if bulletin.now_s < bulletin.publishing_until_s else {}
-        for name, window in windows.items():
-            last, at_s = self._posted.get(name, (-1, 0.0))
-            again = not 0 <= bulletin.now_s - at_s < self._outbox.pace.resend_s * 2 / 3
-            if name is None or bulletin.is_fresh(name):
-                due |= {name: window} if again or window != last else {}
-            elif window != last and bulletin.is_current(name):
-                due[name] = window
-        return due
+        status, by_head = snapshot.status, defaultdict[Head | None, list[str]](list)
+        for name, head in (dict.fromkeys(track.district for track in status.ended) | status.heads).items():
+            by_head[head].append(name)
+
+        def is_due(name: str | None, head: Head | None) -> bool:
+            if head and snapshot.now_s >= snapshot.views.timing.close_s(head.end):
+                return False  # The next plan's cell speaks for it now.
+            number, at_s = self._posted.get(name, (None, 0.0))
+            again = not 0 <= snapshot.now_s - at_s < self._context.intervals.resend_s * 2 / 3
+            if name is None or snapshot.is_fresh(name):
+                return again or number != _number(head)
+            return number != _number(head) and snapshot.is_current(name)
+
+        due: Due = {None: None} if snapshot.now_s < snapshot.publishing_until_s and is_due(None, None) else {}
+        return due | {
+            name: head for head, names in by_head.items() if is_due(names[0], head) for name in names
+        }
+
+    async def _unless_behind(self, due: Due, snapshot: Snapshot) -> Due:
+        """A node that has been away must not fire again what its peers have resolved."""
+        doubted = {
+            name: head
+            for _, alert in snapshot.status.open
+            if (head := due.get(name := alert.district))
+            and not (name in self._posted and snapshot.is_fresh(name) and head.is_checkpoint)
+        }
+        answers = await self._context.ask_replicas(doubted, self.receiver.id, [])
+        behind = {head for head in doubted.values() if any(is_behind(head, each) for _, each in answers)}
+        return {name: head for name, head in due.items() if head not in behind}
 
     def _posts(
-        self, bulletin: Bulletin, due: dict[str | None, int], firing: dict[str, _Firing]
+        self, snapshot: Snapshot, due: Due, firing: dict[str, _Firing]
     ) -> Iterator[tuple[Post, About]]:
-        """Of two with the same labels, the first stands. Brings `firing` up to date."""
-        now_s, wanted = bulletin.now_s, set()
-        for _, alert in bulletin.standing.open:
-            if alert.district in due:
+        """Yields what to post, and updates `firing`. Of two with the same labels, the first stands."""
+        now_s, wanted = snapshot.now_s, set()
+        for _, alert in snapshot.status.open:
+            if head := due.get(alert.district):
                 # A clock that is far behind must not resolve them.
-                newest_s = bulletin.views.timing.close_s(due[alert.district])
-                post = self._alert(view := bulletin.view(alert), max(now_s, newest_s) + RECENT_S)
+                newest_s = snapshot.views.timing.close_s(head.summary.window)
+                post = self._alert(view := snapshot.view(alert), max(now_s, newest_s) + RECENT_S)
                 wanted.add(post.identity)
                 firing[post.identity] = _Firing(alert.rule, alert.district, alert.level == Level.ALERT, post)
                 yield post, _about(alert, view)
@@ -125,29 +149,31 @@ class AlertmanagerSender:
                     # Whichever node posted the warning may since have died.
                     warning = msgspec.structs.replace(post, labels=post.labels | {"severity": "warning"})
                     yield _resolved(warning, view.warned, view.opened, going_on=True)
-        for link in bulletin.recent:
-            if link.record.district in due and (found := self._past(link, bulletin)):
+        for link in snapshot.recent:
+            if link.record.district in due and (found := self._past(link, snapshot)):
                 yield found
-        for identity, each in list(firing.items()):
+        for identity, each in [item for item in firing.items() if item[0] not in wanted]:
             key, post = (each.rule, each.district), each.post
-            replaced = bulletin.is_fresh(each.district) and bulletin.track(key).level == Level.ALERT
-            over = replaced or (bulletin.is_clear(key) if each.is_alert else bulletin.is_fresh(each.district))
-            if not bulletin.is_current(each.district) and post.ends_at.timestamp() < now_s - FORGET_S:
-                del firing[identity]
-            elif identity not in wanted and over and each.district in due:
+            if each.district not in due:
+                if post.ends_at.timestamp() < now_s - FORGET_S:
+                    del firing[identity]
+                continue
+            replaced = snapshot.is_fresh(each.district) and snapshot.track(key).level == Level.ALERT
+            over = replaced or (snapshot.is_clear(key) if each.is_alert else snapshot.is_fresh(each.district))
+            if over:
                 del firing[identity]
                 ends = max(post.starts_at, datetime.fromtimestamp(now_s - 1, UTC))
-                yield _resolved(post, post.starts_at, ends, going_on=bulletin.track(key).alert is not None)
+                yield _resolved(post, post.starts_at, ends, going_on=snapshot.track(key).alert is not None)
 
-    def _past(self, link: Link, bulletin: Bulletin) -> tuple[Post, About] | None:
-        record, issued_s = link.record, bulletin.views.timing.close_s(link.window)
+    def _past(self, link: Link, snapshot: Snapshot) -> tuple[Post, About] | None:
+        record, issued_s = link.record, snapshot.views.timing.close_s(link.window)
         key = (record.rule, record.district)
         if isinstance(record, Correction):
-            if bulletin.now_s > issued_s + CORRECTION_SHOWN_S or not is_news(record):
+            if snapshot.now_s > issued_s + CORRECTION_SHOWN_S or not record.is_news:
                 return None
-            if self._logged.get(record.id, "") is None and bulletin.now_s > issued_s + RESOLVED_RESEND_S:
+            if self._logged.get(record.id, "") is None and snapshot.now_s > issued_s + RESOLVED_RESEND_S:
                 return None
-            told = bulletin.views.correction(record, link.window)
+            told = snapshot.views.correction(record, link.window)
             labels = self._labels(
                 told.simulated, alertname=CORRECTION, rule=told.rule, district=told.district
             )
@@ -155,10 +181,10 @@ class AlertmanagerSender:
             post = post_of(labels, {"summary": told.text}, issued_s, issued_s + CORRECTION_SHOWN_S, told.link)
             return post, (record.id, CORRECTION, *key)
         accepted = self._logged.get(f"{record.id}.{record.steps[-1].event}", "") is None
-        true = bulletin.is_clear(key) if record.opening else bulletin.is_quiet(key)
-        if not true or (accepted and bulletin.now_s > issued_s + RESOLVED_RESEND_S):
+        true = snapshot.is_clear(key) if record.opening else snapshot.is_quiet(key)
+        if not true or (accepted and snapshot.now_s > issued_s + RESOLVED_RESEND_S):
             return None
-        return self._alert(view := bulletin.view(record), issued_s), _about(record, view)
+        return self._alert(view := snapshot.view(record), issued_s), _about(record, view)
 
     def _alert(self, view: AlertView, ends_s: float) -> Post:
         labels = self._labels(
@@ -177,13 +203,17 @@ class AlertmanagerSender:
 
     def _labels(self, simulated: bool, **labels: str) -> dict[str, str]:
         return (
-            labels | {"sender": self._outbox.settings.sender} | ({"simulated": "true"} if simulated else {})
+            labels | {"sender": self._context.settings.sender} | ({"simulated": "true"} if simulated else {})
         )
 
     async def _keep(self, firing: dict[str, _Firing]) -> None:
         changed, self._firing = firing.keys() != self._firing.keys(), firing
         if changed:
             await asyncio.to_thread(remember, self._path, msgspec.json.encode(firing))
+
+
+def _number(head: Head | None) -> int:
+    return head.number if head else -1
 
 
 def _resolved(post: Post, starts: datetime, ends: datetime, going_on: bool) -> tuple[Post, About]:

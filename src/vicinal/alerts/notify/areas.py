@@ -64,5 +64,5 @@ def _cut(ring: Floats, side: int) -> Floats:
 
 
 def _unwrapped(lon: Floats) -> Floats:
-    """Each within 180 degrees of the first."""
+    """The longitudes, each shifted to within 180 degrees of the first."""
     return np.asarray(lon - 360 * np.round((lon - lon[0]) / 360))

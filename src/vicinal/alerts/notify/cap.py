@@ -30,7 +30,7 @@ def link_of(alert: Alert) -> Link:
 
 
 def is_public(link: Link) -> bool:
-    """A notice is for the operator alone."""
+    """Whether the record goes into the feed. A notice is for the operator alone."""
     return not (isinstance(link.record, Alert) and link.record.is_notice)
 
 
@@ -56,7 +56,7 @@ class Writer:
         return _document(feed)
 
     def _message(self, link: Link) -> Element:
-        """A later step is an Update. An all-clear is one too, since Cancel says that the alert was void."""
+        """A record as CAP. Later steps are Updates, even an all-clear, as Cancel means the alert was void."""
         record = link.record
         steps, dropped = (record.steps, record.dropped) if isinstance(record, Alert) else ((), ())
         event = steps[-1].event if steps else None
@@ -131,7 +131,7 @@ class Writer:
 
 
 def _certainty(terms: Terms | None, known: Known, event: Event | None) -> str:
-    """Of the hazard. An estimate is never Observed."""
+    """CAP's certainty of the hazard. An estimate is never Observed."""
     if terms is None and event != Event.WITHDRAWN:
         return "Unlikely" if event == Event.CLEARED else "Observed"
     if known.probability is None:

@@ -11,18 +11,19 @@ from pathlib import Path
 import aiohttp
 
 from vicinal.alerts.notify.alertmanager import AlertmanagerSender
-from vicinal.alerts.notify.bulletin import RECENT_MAX, RECENT_S, Bulletin
-from vicinal.alerts.notify.outbox import Outbox, Pace
+from vicinal.alerts.notify.context import Intervals, Progress, SenderContext
 from vicinal.alerts.notify.receiver import DeliveryLog, Receiver, receivers_of
+from vicinal.alerts.notify.snapshot import RECENT_MAX, RECENT_S, Snapshot
 from vicinal.alerts.notify.webhook import WebhookSender
-from vicinal.alerts.past import Past
-from vicinal.alerts.standing import STALE_AFTER_S, Follower, Reads, Standing
+from vicinal.alerts.records import RecordReader
 from vicinal.alerts.state import Link
+from vicinal.alerts.status import STALE_AFTER_S, Reads, Status, StatusReader
 from vicinal.alerts.views import Views, map_url
 from vicinal.site.alerts_file import AlertSettings
 from vicinal.site.site import Site
 
 log = logging.getLogger(__name__)
+GATHER_S_A_CELL, GATHER_S_MAX = 0.1, 1.0
 
 
 @dataclass(frozen=True)
@@ -35,64 +36,65 @@ class Host:
     reads: Reads
     """The blocks on this node's disk. A cell that it does not hold has none."""
     now_s: Callable[[], float]
-    ask: Callable[[str, str, list[str]], Awaitable[list[str]]]
-    """As `Outbox.ask`."""
+    ask: Callable[[str, str, list[str]], Awaitable[Progress]]
+    """As `SenderContext.ask`."""
     newest: Callable[[], Mapping[str, int]]
     """The newest window of each cell, as far as this node has heard."""
 
 
 class Dispatcher:
-    def __init__(self, host: Host, settings: AlertSettings, pace: Pace | None = None) -> None:
+    def __init__(self, host: Host, settings: AlertSettings, intervals: Intervals | None = None) -> None:
         self.receivers, self.log = receivers_of(settings), DeliveryLog(host.data_dir)
-        self._host, self._settings, self._pace = host, settings, pace or Pace()
-        self._follower = Follower(lambda: host.site, host.reads)
-        self._past = Past(lambda: host.site, host.reads)
+        self._host, self._settings, self._intervals = host, settings, intervals or Intervals()
+        self._statuses = StatusReader(lambda: host.site, host.reads)
+        self._past = RecordReader(lambda: host.site, host.reads)
         self._webhooks: dict[str, WebhookSender] = {}
         self._wakers = [asyncio.Event() for _ in self.receivers]
         self._reading = asyncio.Lock()
-        self._bulletin: Bulletin | None = None
-        self._changed = True
+        self._snapshot: Snapshot | None = None
+        self._changes = self._read_at = 0
         self._recent: tuple[object, list[Link]] = (None, [])
 
     def wake(self) -> None:
-        """Call when a block has been committed."""
-        self._changed = True
+        """Wakes the senders, since a block has been committed."""
+        self._changes += 1
         for waker in self._wakers:
             waker.set()
 
-    def delivered(self, receiver: str, keys: list[str]) -> list[str]:
+    def progress(self, receiver: str, keys: list[str]) -> Progress:
         """Answers a peer."""
-        return self._webhooks[receiver].delivered(keys) if receiver in self._webhooks else []
+        webhook, snapshot = self._webhooks.get(receiver), self._snapshot
+        return webhook.delivered(keys) if webhook else [], snapshot.checkpoints if snapshot else {}
 
     async def run(self) -> None:
-        """Until cancelled."""
-        host, timeout = self._host, aiohttp.ClientTimeout(self._pace.post_s_max)
+        """Sends to every receiver until it is cancelled."""
+        host, timeout = self._host, aiohttp.ClientTimeout(self._intervals.post_s_max)
         connector = aiohttp.TCPConnector(limit=0)
         async with (
             aiohttp.ClientSession(connector=connector, timeout=timeout) as session,
             asyncio.TaskGroup() as tasks,
         ):
-            outbox = Outbox(
+            context = SenderContext(
                 host.name,
                 self._settings,
                 host.data_dir,
                 self.log,
                 session,
-                self._pace,
+                self._intervals,
                 self._read,
                 self._replicas,
                 host.ask,
             )
             for receiver, waker in zip(self.receivers, self._wakers, strict=True):
                 if receiver.kind == "webhook":
-                    self._webhooks[receiver.id] = WebhookSender(receiver, outbox)
-                sender = self._webhooks.get(receiver.id) or AlertmanagerSender(receiver, outbox)
+                    self._webhooks[receiver.id] = WebhookSender(receiver, context)
+                sender = self._webhooks.get(receiver.id) or AlertmanagerSender(receiver, context)
                 tasks.create_task(self._repeat(sender.send, receiver, waker))
 
     async def _repeat(
         self, send: Callable[[], Awaitable[float | None]], to: Receiver, waker: asyncio.Event
     ) -> None:
-        retry_s = self._pace.retry_s
+        retry_s = self._intervals.retry_s
         while True:
             waker.clear()
             try:
@@ -103,40 +105,40 @@ class Dispatcher:
                 to.error, wait_s = reason, None
             if wait_s is None:
                 await asyncio.sleep(retry_s)
-                retry_s = min(2 * retry_s, self._pace.retry_s_max)
+                retry_s = min(2 * retry_s, self._intervals.retry_s_max)
                 continue
-            retry_s = self._pace.retry_s
+            retry_s = self._intervals.retry_s
             with suppress(TimeoutError):
                 await asyncio.wait_for(waker.wait(), max(wait_s, 0.01))
+            if wait_s > 0:  # A window's blocks come one cell at a time, and a round looks at all of them.
+                await asyncio.sleep(min(GATHER_S_A_CELL * (len(self._host.newest()) - 1), GATHER_S_MAX))
 
-    async def _read(self) -> Bulletin:
+    async def _read(self) -> Snapshot:
         site, now_s = self._host.site, self._host.now_s()
         async with self._reading:
-            if self._bulletin is None or self._changed:
-                self._bulletin, self._changed = None, False
-                standing = await self._follower.standing(now_s)
+            if self._snapshot is None or self._changes != self._read_at:
+                changes, status = self._changes, await self._statuses.status(now_s)
                 views = Views(
                     site.settings.timing,
                     map_url(site, self._settings, self._host.name),
                     site.shared.simulated,
                 )
-                self._bulletin = Bulletin(
-                    now_s, standing, await self._read_recent(standing, now_s), views, 0.0
-                )
-            return replace(self._bulletin, now_s=now_s, publishing_until_s=self._publishing_until_s())
+                self._snapshot = Snapshot(now_s, status, await self._read_recent(status, now_s), views, 0.0)
+                self._read_at = changes
+            return replace(self._snapshot, now_s=now_s, publishing_until_s=self._publishing_until_s())
 
-    async def _read_recent(self, standing: Standing, now_s: float) -> list[Link]:
+    async def _read_recent(self, status: Status, now_s: float) -> list[Link]:
         """A record that cannot be read is left out, and looked for again with the next block."""
         first = self._host.site.settings.timing.window_at(now_s // 3600 * 3600 - RECENT_S)
-        tracks = (*standing.tracks.values(), *standing.ended)
-        heads = (
+        tracks = (*status.tracks.values(), *status.ended)
+        starts = (
             first,
             {(track.key, track.closed_at, track.corrected_at) for track in tracks},
-            len(standing.orphans),
+            len(status.orphans),
         )
-        if heads != self._recent[0]:
-            page = await self._past.page(standing, lambda rule, district: True, first, None, RECENT_MAX)
-            self._recent = (None if page.unread else heads), page.links
+        if starts != self._recent[0]:
+            page = await self._past.page(status, lambda rule, district: True, first, None, RECENT_MAX)
+            self._recent = (None if page.unread else starts), page.links
         return self._recent[1]
 
     def _publishing_until_s(self) -> float:
@@ -151,5 +153,5 @@ class Dispatcher:
         site = self._host.site
         if district is None:
             return site.plan_at(max(self._host.newest().values(), default=0)).cells[0].replicas
-        tip = self._bulletin.standing.tips.get(district) if self._bulletin else None
-        return site.cell(tip.cell if tip else site.homes("district", district)[0]).replicas
+        head = self._snapshot.status.heads.get(district) if self._snapshot else None
+        return site.cell(head.cell if head else site.homes("district", district)[0]).replicas

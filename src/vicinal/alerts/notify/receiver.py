@@ -98,7 +98,7 @@ class DeliveryLog:
             self.error = f"the log of deliveries cannot be written: {failure}"
 
     def read(self, first_s: float, end_s: float) -> Iterator[Delivery]:
-        """Oldest first."""
+        """The deliveries in a period, oldest first."""
         for path in sorted(self._folder.glob("deliveries-????-??-??.jsonl")):
             day_s = (
                 datetime.fromisoformat(path.stem.removeprefix("deliveries-")).replace(tzinfo=UTC).timestamp()

@@ -44,7 +44,7 @@ class Snapshot(msgspec.Struct, array_like=True, frozen=True):
 
 
 class Position(msgspec.Struct, array_like=True, frozen=True):
-    """The reader has nothing from `reached` on. It has all of `had`, and the swept part of `goal`."""
+    """What a reader has of a cell: all of `had`, the swept part of `goal`, and nothing from `reached` on."""
 
     reached: Window
     had: Snapshot
@@ -75,7 +75,7 @@ class Place(msgspec.Struct, array_like=True, frozen=True):
 
 
 def ranges(edge: int, reach_spans: int) -> list[tuple[int, int]]:
-    """Newest first. Those in the span of window `edge - 1` come first, and the rest are whole spans."""
+    """Cuts history into ranges, newest first: short ones in the span of `edge - 1`, and then whole spans."""
     top = (edge - 1) // SPAN
     near = (max(edge - back, top * SPAN) for back in (0, *NEAR_WINDOWS, SPAN))
     far = ((top - min(1 << power, reach_spans)) * SPAN for power in range(reach_spans.bit_length() + 1))
@@ -97,7 +97,7 @@ def states_at(edge: int, reach_spans: int, top: Mapping[int, int], spans: Mappin
 
 
 def merged(parts: Iterable[State]) -> State:
-    """Of ranges that do not overlap."""
+    """The state of the union of ranges that do not overlap."""
     count = digest = 0
     for part in parts:
         count, digest = count + part[0], digest ^ part[1]

@@ -21,11 +21,12 @@ from vicinal.api.routes.excerpts import Excerpt, excerpt_fragment
 from vicinal.api.routes.latest import owner_fragment
 from vicinal.api.rows import joined
 from vicinal.core.errors import InputError, Unavailable
+from vicinal.core.timing import time_text
 from vicinal.replication.store import FOREVER, SPAN
 from vicinal.results.selection import Selection
 from vicinal.schema.errors import NotFound, refusal_of
 from vicinal.schema.limits import IDS_MAX
-from vicinal.schema.text import one_of, time_s, time_text
+from vicinal.schema.text import one_of, time_s
 from vicinal.site.site import Site
 
 EVENTS = "text/event-stream"

@@ -145,7 +145,10 @@ class Subscription:
         return owed.cell, owed.first
 
     def advance(self, serial: int | None = None) -> None:
-        """Call it after `begin` and after each `next`, once that window is as good as sent at `serial`."""
+        """Moves the cursor on.
+
+        Call it after `begin`, and after each `next` once its window is sent at `serial`.
+        """
         sent, self._sending = self._sending, None
         if sent and serial is not None:
             self._positions[sent.cell] = self._positions[sent.cell].with_new(sent.first, serial)

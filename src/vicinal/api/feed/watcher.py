@@ -138,7 +138,7 @@ class Watcher:
 
 
 class Watchers:
-    """A cell has a watcher only while someone listens."""
+    """Keeps a watcher for each cell while someone listens to it."""
 
     def __init__(self, reads: Coordinator, catalog: Catalog) -> None:
         self._reads = reads

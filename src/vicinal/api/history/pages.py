@@ -37,6 +37,8 @@ class Query:
     floor_s: int
     """Periods that begin before it cannot be confirmed."""
     raw: bool
+    arrow: bool
+    """Whether pages are Arrow fragments, in place of JSON. Only for the step `window`."""
 
 
 async def subject_of(node: ReadNode, scope: str, names: Iterable[str], selection: Selection) -> Subject:
@@ -51,7 +53,7 @@ async def subject_of(node: ReadNode, scope: str, names: Iterable[str], selection
 async def published_until(node: ReadNode, subject: Subject) -> int:
     """The close of the newest window, or 0. It stands in for the clock, which may be wrong."""
     for _, cells in itertools.groupby(subject.homes, node.site.span):
-        if windows := [entry.window for entry in await gather(map(node.reads.newest, cells)) if entry]:
+        if windows := [entry.window for entry in await node.reads.newest_of(list(cells)) if entry]:
             return node.site.settings.timing.close_s(max(windows))
     return 0
 
@@ -64,7 +66,7 @@ def periods_from(node: ReadNode, step: str, zone: ZoneInfo, start_s: float) -> I
 
 
 async def page(node: ReadNode, query: Query) -> tuple[bytes, int | None]:
-    """The first rows of the range as a JSON fragment, and where the rest begins."""
+    """The first rows of the range as a fragment, and where the rest begins."""
     subject, step, start_s = query.subject, query.step, query.start_s
     if start_s >= query.end_s:
         return b"", None
@@ -78,16 +80,16 @@ async def page(node: ReadNode, query: Query) -> tuple[bytes, int | None]:
         itertools.islice(itertools.takewhile(lambda period: period[0] < until_s, coming), length + 1)
     )
     rest_s = chosen.pop()[0] if len(chosen) > length else None
-    read = partial(_windows, query.raw) if step == "window" else period_rows
+    read = partial(_windows, query) if step == "window" else period_rows
     parts = itertools.groupby(chosen, lambda period: 0 < query.floor_s > period[0])
     rows = [
         await _unless_refused(read(node, subject, list(part), final), b"", final) for final, part in parts
     ]
-    return joined(rows), rest_s
+    return (b"".join if query.arrow else joined)(rows), rest_s
 
 
 async def _unless_refused(reading: Awaitable[T], nothing: T, final: bool) -> T:
-    """If no replica has caught up, no old row is final. That must not keep the new ones from a reader."""
+    """Awaits a read, but gives `nothing` if old rows are refused, so that a reader still gets the new."""
     try:
         return await reading
     except Unavailable as error:
@@ -108,14 +110,16 @@ async def _skip_empty(node: ReadNode, subject: Subject, start_s: float, final: b
     return start_s
 
 
-async def _windows(raw: bool, node: ReadNode, subject: Subject, chosen: list[Period], final: bool) -> bytes:
+async def _windows(
+    query: Query, node: ReadNode, subject: Subject, chosen: list[Period], final: bool
+) -> bytes:
     fragments, whole = [], periods.windows_of(node.site.settings.timing, (chosen[0][0], chosen[-1][1]))
     for cell, first, end in node.catalog.cells_over(*whole):
         if ids := tuple(subject.homes.get(cell, {}).values()):
             fragments += await node.reads.ask(
-                cell, Series(first, end, subject.scope, ids, subject.selection, final, raw)
+                cell, Series(first, end, subject.scope, ids, subject.selection, final, query.raw, query.arrow)
             )
-    return joined(fragments)
+    return (b"".join if query.arrow else joined)(fragments)
 
 
 async def period_rows(node: ReadNode, subject: Subject, chosen: list[Period], final: bool) -> bytes:

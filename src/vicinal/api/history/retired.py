@@ -13,7 +13,7 @@ STEP = 30
 async def last_window(
     catalog: Catalog, reads: Coordinator, newest: Entry, scope: str, name: str
 ) -> int | None:
-    """None if it has yet to appear.
+    """The last window that has a retired sensor or district, or None if it has yet to appear.
 
     It left with some edit. A replica that lacked the edit may have gone on publishing it for a few windows,
     so the search goes forwards from the edit's first window before it goes back.

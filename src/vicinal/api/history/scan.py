@@ -1,7 +1,7 @@
 """Reads a few rows from each of many stored blocks. Runs in a worker."""
 
 import itertools
-from collections.abc import Callable, Hashable, Iterator
+from collections.abc import Callable, Hashable, Iterable, Iterator
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
@@ -59,15 +59,21 @@ def scan(
     """`windows` must be in order. Those that are not on this disk are left out. No `choose` takes all."""
     blocks = _blocks(catalog, cell, scope, view, windows, keep=choose is not None)
     for (name, _), run in itertools.groupby(blocks, lambda block: (block.configuration, block.format)):
-        index = catalog.index(cell, name)
-        rows, opened = choose(index) if choose else np.arange(len(index.owner[scope])), list(run)
-        packed = [block.rows for block in opened]
+        index, serials = catalog.index(cell, name), dict[int, int]()
+        rows, packed = choose(index) if choose else np.arange(len(index.owner[scope])), _noted(run, serials)
         part = (
             PackedSensors.decode_many(packed, rows if choose else None, view)
             if scope == "sensor"
-            else PackedDistricts.decode_many(packed, rows)
+            else PackedDistricts.decode_many(list(packed), rows)
         )
-        yield Run(name, index, rows, {block.window: block.serial for block in opened}, part)
+        yield Run(name, index, rows, serials, part)
+
+
+def _noted(blocks: Iterable[_Opened], serials: dict[int, int]) -> Iterator[Any]:
+    """One at a time, so that each is picked from while it is in the processor's cache."""
+    for block in blocks:
+        serials[block.window] = block.serial
+        yield block.rows
 
 
 def _blocks(
@@ -88,7 +94,7 @@ def _blocks(
                 _, serial, summary = summaries[window]
                 districts = PackedDistricts(summary, view)
                 block = _Opened(window, serial, districts.configuration, summary[0], districts)
-            elif kind is None and (value := archive.value(window)):
+            elif kind is None and (value := archive.value(window, serials[window])):
                 name = decode_configuration(value.summary)
                 block = _Opened(window, value.serial, name, value.summary[0], PackedSensors(value.detail))
             else:

@@ -1,22 +1,25 @@
 """The rows of some sensors or districts, window by window. Runs in a worker."""
 
 import itertools
+from collections.abc import Iterator
 
 import numpy as np
+import pyarrow.compute as pc
 
-from vicinal.api.history.scan import scan
+from vicinal.api.history.scan import Run, scan
 from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.requests import Series
-from vicinal.api.rows import items, results_of
+from vicinal.api.rows import items, results_of, table_of_values
 from vicinal.core.arrays import Ints
 from vicinal.results.block import SensorRows
 from vicinal.results.index import Index
-from vicinal.results.table import district_values, raw_values, sensor_values
+from vicinal.results.table import Values, district_values, places_of, raw_values, sensor_values
+from vicinal.schema.arrow import arrow_fragment
 
 
 def load(catalog: Catalog, cell: str, request: Series, windows: list[int]) -> dict[int, tuple[int, bytes]]:
-    """The serial and the JSON fragment of each of the windows, which must be in order."""
-    scope, selection, loaded = request.scope, request.selection, {}
+    """The serial and the fragment of each of the windows, which must be in order."""
+    scope, selection, loaded = request.scope, request.selection, dict[int, tuple[int, bytes]]()
 
     def choose(index: Index) -> Ints:
         return index.rows_named(scope, request.ids, selection)
@@ -29,12 +32,31 @@ def load(catalog: Catalog, cell: str, request: Series, windows: list[int]) -> di
                 values = raw_values(values, catalog.site.of_cell(cell, run.configuration), list(run.serials))
         else:
             values = district_values(layout, run.part, selection.confidence, rows, taken=True)
-        periods = [
-            (layout.timing.start_s(w), layout.timing.close_s(w)) for w in run.serials for _ in run.rows
-        ]
-        results = results_of(run.index.ids[scope], layout.kinds, periods, values, selection.stats)
-        each, remaining = len(results) // len(run.serials), iter(results)
-        for window, serial in run.serials.items():
-            own = itertools.islice(remaining, each)
-            loaded[window] = serial, items([row for row in own if row.status == "exact" or not request.final])
+        fragments = (_as_arrow if request.arrow else _as_json)(run, values, request)
+        loaded.update(zip(run.serials, zip(run.serials.values(), fragments, strict=True), strict=True))
     return loaded
+
+
+def _as_json(run: Run, values: Values, request: Series) -> Iterator[bytes]:
+    timing, kinds = run.index.layout.timing, run.index.layout.kinds
+    periods = [(timing.start_s(window), timing.close_s(window)) for window in run.serials for _ in run.rows]
+    results = results_of(run.index.ids[request.scope], kinds, periods, values, request.selection.stats)
+    each, remaining = len(results) // len(run.serials), iter(results)
+    for _ in run.serials:
+        own = itertools.islice(remaining, each)
+        yield items([row for row in own if row.status == "exact" or not request.final])
+
+
+def _as_arrow(run: Run, values: Values, request: Series) -> Iterator[bytes]:
+    """Encodes each window's rows in the order of the JSON, where a value's statistics follow one another."""
+    stats, windows = request.selection.stats, np.repeat(list(run.serials), len(run.rows))
+    places = np.concatenate(places_of(values, stats))
+    table = table_of_values(run.index, windows, values, stats).take(np.argsort(places, kind="stable"))
+    each = len(table) // len(run.serials)
+    for at in range(len(run.serials)):
+        own = table.slice(at * each, each)
+        yield (
+            arrow_fragment(own.filter(pc.equal(own["status"], "exact")) if request.final else own)
+            if each
+            else b""
+        )

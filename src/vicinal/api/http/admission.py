@@ -54,7 +54,7 @@ class Gate:
 
     @contextmanager
     def stepped_out(self) -> Iterator[None]:
-        """For a request that is inside, while it waits at another gate."""
+        """Frees a request's place while it waits at another gate."""
         self.inside -= 1
         try:
             yield

@@ -9,14 +9,18 @@ import itertools
 import re
 import time
 from collections import OrderedDict
-from typing import cast
+from functools import partial
+from typing import Any, cast
 
 from aiohttp import web
 from aiohttp.abc import AbstractAccessLogger
 
 from vicinal.api.http import admission, fastpath
+from vicinal.api.http.poller import Poller
 from vicinal.api.node import ReadNode
+from vicinal.api.query.entry import Entry
 from vicinal.core.errors import InputError
+from vicinal.rpc.tls import TlsLayer
 
 SWEEP_S = 2.0
 WRITE_BYTES = 64 << 10
@@ -35,6 +39,7 @@ class Connections:
     def __init__(self, node: ReadNode, server: web.Server) -> None:
         self.node = node
         self.server = server
+        self.poller = Poller(node.reads.quorum)
         self.open: OrderedDict[Connection, None] = OrderedDict()
         """The one that was last heard from is at the end."""
         self.stalled: dict[Connection, float] = {}
@@ -52,6 +57,7 @@ class Connections:
     def close(self) -> None:
         for connection in list(self.open):
             connection.hang_up()
+        self.poller.close()
 
     def add(self, connection: "Connection") -> None:
         """Past the limit it closes the one that has been idle longest, or else the new one."""
@@ -75,11 +81,13 @@ class Connection(asyncio.Protocol):
         """A request is being answered."""
         self._port = port
         self._aiohttp: web.RequestHandler | None = None
-        self._reading: asyncio.Task[None] | None = None
+        self._reading: asyncio.Future[Any] | None = None
         """The fast path's."""
         self._buffer = b""
         self._body_left = 0
-        self._last = self._ended = False
+        self._polled: int | None = None
+        """The socket's descriptor, while the `Poller` reads it in place of the transport."""
+        self._last = self._ended = self._paused = False
         self._heard_s = self._answered_s = self._began_s = time.monotonic()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -124,20 +132,21 @@ class Connection(asyncio.Protocol):
             if port.buffered > admission.BUFFERED_BYTES_MAX:
                 self.hang_up()
             elif self.busy or self in port.stalled:
+                self._stop_polling()
+                self._paused = True
                 self._transport.pause_reading()
 
     def eof_received(self) -> bool:
-        """Whether to stay open for writing. With TLS, asyncio cannot."""
+        """Whether to stay open for writing."""
         self._ended = True
         self._take_next()
-        secure = self._transport.get_extra_info("sslcontext") is not None
-        return not secure and not self._body_left and time.monotonic() - self._heard_s < HALF_CLOSE_S
+        return not self._body_left and time.monotonic() - self._heard_s < HALF_CLOSE_S
 
     def answered(self) -> None:
         self.busy, self._answered_s = False, time.monotonic()
         if self._last:
             self._transport.close()
-        else:
+        elif self._buffer or self._ended or self._paused:
             self._began_s = self._answered_s
             self._take_next()
 
@@ -155,7 +164,26 @@ class Connection(asyncio.Protocol):
         self._forget()
         self._transport.abort()
 
+    def _start_polling(self) -> None:
+        transport = self._transport
+        transport.pause_reading()
+        self._polled = descriptor = transport.get_extra_info("socket").fileno()
+        first = transport if isinstance(transport, TlsLayer) else self
+        self._port.poller.add(descriptor, first.data_received, self._resume_reading)
+
+    def _stop_polling(self) -> None:
+        if self._polled is not None:
+            self._port.poller.remove(self._polled)
+            self._polled = None
+
+    def _resume_reading(self) -> None:
+        self._stop_polling()
+        self._paused = False
+        if not self._transport.is_closing():
+            self._transport.resume_reading()
+
     def _forget(self) -> None:
+        self._stop_polling()
         self._port.open.pop(self, None)
         self._port.stalled.pop(self, None)
         self._keep(b"")
@@ -181,15 +209,19 @@ class Connection(asyncio.Protocol):
             self.answered()
         elif self._ended:
             self._transport.close()
-        else:
-            self._transport.resume_reading()
+        elif self._paused:
+            self._resume_reading()
 
     def _take(self, head: bytes) -> None:
         self.busy = True
         if read := fastpath.parse(head):
             self._last = read.last
+            if self._polled is None and not (self._last or self._paused or self._ended):
+                self._start_polling()
             self._begin_read(read)
             return
+        if self._polled is not None:
+            self._resume_reading()
         if framing := [b"".join(field) for field in _FRAMING.findall(head)]:
             length = _LENGTH.fullmatch(b"".join(framing))
             self._body_left = int(length[1]) if length else 2 * admission.BODY_BYTES_MAX
@@ -199,7 +231,7 @@ class Connection(asyncio.Protocol):
             self._aiohttp.connection_made(self._transport)
         self._aiohttp.data_received(head)
         if self._body_left:
-            self._transport.resume_reading()
+            self._resume_reading()
             self._pass_body()
 
     def _pass_body(self) -> None:
@@ -210,15 +242,35 @@ class Connection(asyncio.Protocol):
             self._aiohttp.data_received(body)
 
     def _begin_read(self, read: fastpath.Read) -> None:
-        """A refusal is sent at once, so that it costs far less than an answer."""
-        if refusal := fastpath.admit(self._port.node, read, self._remote):
+        """Admits a read and starts it.
+
+        A refusal is sent at once, so that it costs far less than an answer.
+        """
+        node = self._port.node
+        if refusal := fastpath.admit(node, read, self._remote):
             self._transport.write(refusal)
             asyncio.get_running_loop().call_soon(self.answered)
+        elif likely := fastpath.guess(node, read):
+            self._reading = node.reads.quorum.confirm(likely[0].is_newest)
+            self._reading.add_done_callback(partial(self._confirmed, read, *likely))
         else:
             self._reading = asyncio.create_task(self._read(read))
 
+    def _confirmed(
+        self, read: fastpath.Read, entry: Entry, body: bytes, holds: "asyncio.Future[bool]"
+    ) -> None:
+        if self._reading is not holds:
+            return
+        if holds.result():
+            self._send(fastpath.success(self._port.node, read, body, self._began_s))
+        else:
+            self._port.node.reads.doubt(entry)
+            self._reading = asyncio.create_task(self._read(read))
+
     async def _read(self, read: fastpath.Read) -> None:
-        answer = await fastpath.answer(self._port.node, read, self._began_s)
+        self._send(await fastpath.answer(self._port.node, read, self._began_s))
+
+    def _send(self, answer: bytes) -> None:
         self._end_read()
         if not self._transport.is_closing():
             self._transport.write(answer)

@@ -17,7 +17,8 @@ from vicinal.api.http import middleware
 from vicinal.api.http.params import parse_selection
 from vicinal.api.http.routing import JSON
 from vicinal.api.node import ReadNode
-from vicinal.api.routes.latest import newest_body
+from vicinal.api.query.entry import Entry
+from vicinal.api.routes.latest import likely_body, newest_body
 from vicinal.core.errors import VicinalError
 
 REQUEST_BYTES_MAX = 4096
@@ -63,12 +64,24 @@ async def answer(node: ReadNode, read: Read, began_s: float) -> bytes:
         body = await newest_body(node, read.scope, read.name, selection)
     except Exception as error:
         return _refuse(node, read, error, time.monotonic() - began_s)
+    return success(node, read, body, began_s)
+
+
+def guess(node: ReadNode, read: Read) -> tuple[Entry, bytes] | None:
+    """The likely body, and the entry that must be confirmed first. With None, or if it is not, `answer`."""
+    try:
+        return likely_body(node, read.scope, read.name, parse_selection(node.catalog.kinds, *read.query))
+    except Exception:  # `answer` meets it again, and reports it.
+        return None
+
+
+def success(node: ReadNode, read: Read, body: bytes, began_s: float) -> bytes:
     node.traffic.count(ROUTES[read.scope], 200, time.monotonic() - began_s)
     return _response(b"200 OK", FIXED, body, read.last)
 
 
 def refusal(error: VicinalError) -> bytes:
-    """For a request that cannot be parsed. It ends the connection."""
+    """The answer to a request that cannot be parsed. It ends the connection."""
     return _response(*_refusal_parts(error)[1:], True)
 
 
@@ -102,7 +115,7 @@ def _refusal_parts(error: Exception) -> tuple[int, bytes, bytes, bytes]:
     return response.status, status.encode(), headers.encode(), cast(bytes, response.body)
 
 
-@lru_cache(maxsize=1024)
+@lru_cache(maxsize=4096)
 def _parse(head: bytes) -> Read | None:
     if not (match := REQUEST.fullmatch(head)) or not (headers := _headers(match[4])):
         return None

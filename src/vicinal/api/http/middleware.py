@@ -102,7 +102,7 @@ PREFLIGHT = {
 
 
 async def add_headers(request: web.Request, response: web.StreamResponse) -> None:
-    """A page from one node may read from the others."""
+    """Adds the standard headers, and those that let a page from one node read from the others."""
     headers = response.headers
     for name, value in HEADERS.items():
         headers.setdefault(name, value)

@@ -20,7 +20,7 @@ from vicinal.api.http.streaming import LIMITS
 from vicinal.api.node import ReadNode
 from vicinal.api.rollups import builder
 from vicinal.api.routes import alerts, cells, history, immutable, latest, metrics, rolling, status, windows
-from vicinal.core.errors import InputError
+from vicinal.core.errors import InputError, VicinalError
 from vicinal.rpc.acceptor import Acceptor
 from vicinal.schema.upstream import Upstream
 from vicinal.site.auth.tls import reader_server_context
@@ -32,10 +32,11 @@ NEVER_S = 1e9
 RESTART_S = 1.0
 STOP_S = 2.0
 """For cancelled handlers to end. If one ends just as this runs out, aiohttp logs an `InvalidStateError`."""
-GC_S = 20.0
+GC_S, GC_SKIPS_MAX, GC_BUSY_SHARE = 20.0, 14, 0.2
+"""A full collection stops a busy process for 40 ms, so it is put off while the event loop is that busy."""
 SWITCH_S = 0.0005
 """How long the event loop may wait for a thread to give up the interpreter lock."""
-GC_OBJECTS = 30_000
+GC_OBJECTS = 5000
 """Above what the reads that wait for one confirm hold, or the collector would walk them at every round."""
 WORKER_DELAY_S = 10.0
 """A node that has just started needs its processor for catching up."""
@@ -65,6 +66,7 @@ async def serve(
     assert runner.server is not None
     connections, acceptor = Connections(node, runner.server), None
     try:
+        await asyncio.to_thread(_load_sensors, node)
         try:
             connection, host = partial(Connection, connections), address.listen_host
             acceptor = Acceptor(
@@ -78,7 +80,7 @@ async def serve(
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(node.limits.watch_lag())
             tasks.create_task(connections.sweep())
-            for job in (_warm_up, _pass_on_commits, builder.keep_built):
+            for job in (_look_after, _pass_on_commits, builder.keep_built):
                 tasks.create_task(_keep_running(job, node))
     finally:
         if acceptor:
@@ -128,7 +130,7 @@ async def _no_route(request: web.Request) -> web.StreamResponse:
 
 
 async def _keep_running(job: Callable[[ReadNode], Awaitable[None]], node: ReadNode) -> None:
-    """A failure in the background must not stop reads."""
+    """Runs a background job again after each failure, which must not stop reads."""
     pause_s = RESTART_S
     while True:
         try:
@@ -146,23 +148,28 @@ async def _pass_on_commits(node: ReadNode) -> None:
             node.reads.note_commit(cell, window, serial)
 
 
-async def _warm_up(node: ReadNode) -> None:
-    """So that no reader waits for a list of sensors to load, and the collector never walks one."""
-
-    def load() -> None:
-        newest = node.site.newest
+def _load_sensors(node: ReadNode) -> None:
+    """Readers who are refused meanwhile go to another node, where those who were let in would wait."""
+    newest = node.site.newest
+    try:
         newest.district_of("")
-        for cell in sorted(newest.cells, key=lambda cell: node.name not in cell.replicas):
+        for cell in newest.cells:
             node.catalog.index(cell.id, newest.name).rows_of("sensor", "")
-        newest.forget_city()
+    except (VicinalError, OSError) as error:
+        log.warning("the sensors will be loaded when they are first read: %s", error)
+    newest.forget_city()
 
-    await asyncio.to_thread(load)
+
+async def _look_after(node: ReadNode) -> None:
+    """Tunes the interpreter, so that the collector never walks the sensors, and starts a worker."""
     sys.setswitchinterval(SWITCH_S)
     gc.freeze()
-    gc.set_threshold(GC_OBJECTS)
+    gc.set_threshold(GC_OBJECTS, 2, 100)
     await asyncio.sleep(WORKER_DELAY_S)
     node.workers.ready_one()
     while True:
-        # So high a threshold is seldom reached, and a dead cycle may hold a large buffer.
-        await asyncio.sleep(GC_S)
-        gc.collect()
+        for _ in range(GC_SKIPS_MAX + 1):
+            await asyncio.sleep(GC_S)
+            if node.limits.busy_share < GC_BUSY_SHARE:
+                break
+        gc.collect()  # A dead cycle may hold a large buffer.

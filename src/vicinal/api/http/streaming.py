@@ -1,7 +1,7 @@
 """Sends large answers in pieces, so that neither their size nor a slow reader holds up anyone else."""
 
 import asyncio
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 
 from aiohttp import web
 
@@ -29,15 +29,29 @@ async def send(
 
 
 async def write(request: web.Request, response: web.StreamResponse, parts: Sequence[bytes]) -> None:
-    """Raises `ConnectionError` if the reader has gone, or was dropped for taking nothing."""
+    """Sends the parts. Raises `ConnectionError` if the reader has gone, or was dropped for taking nothing."""
     await response.prepare(request)
     if sum(map(len, parts)) <= PIECE_BYTES:
         return await response.write(b"".join(parts))
     shared = request.app[LIMITS]
     with shared.sending(parts):
-        for part in parts:
-            for at in range(0, len(part), PIECE_BYTES):
-                async with shared.pieces:
-                    await asyncio.sleep(0)
-                await response.write(memoryview(part)[at : at + PIECE_BYTES])
+        for piece in _pieces(parts):
+            async with shared.pieces:
+                await asyncio.sleep(0)
+            await response.write(piece)
     return None
+
+
+def _pieces(parts: Sequence[bytes]) -> Iterator[bytes | memoryview]:
+    """Cuts the parts into writes. Small parts are joined, and large ones are cut without a copy."""
+    small: list[bytes | memoryview] = []
+    room = PIECE_BYTES
+    for part in parts:
+        rest = memoryview(part)
+        while len(rest) >= room:
+            yield b"".join([*small, rest[:room]]) if small else rest[:room]
+            small, rest, room = [], rest[room:], PIECE_BYTES
+        if rest:
+            small.append(rest)
+            room -= len(rest)
+    yield b"".join(small)

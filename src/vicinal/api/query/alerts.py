@@ -2,16 +2,17 @@
 
 import asyncio
 import time
+from collections.abc import Sequence
 from contextlib import suppress
 from weakref import WeakKeyDictionary
 
 from vicinal.alerts.judging.corrections import corrected_verdicts
-from vicinal.alerts.judging.suspects import Doubted
-from vicinal.alerts.judging.verdicts import Judge, lines_of
+from vicinal.alerts.judging.suspects import SuspectSensors
+from vicinal.alerts.judging.verdicts import Judge, index_of
 from vicinal.alerts.notify import cap
-from vicinal.alerts.past import Past
-from vicinal.alerts.standing import Follower, Standing, Tip
+from vicinal.alerts.records import RecordReader
 from vicinal.alerts.state import Alert, Key, Known, Terms, Track, Verdict, decode
+from vicinal.alerts.status import Entry, Head, Status, StatusReader
 from vicinal.alerts.views import AlertView, Verdicts, Views, map_url
 from vicinal.api.node import ReadNode
 from vicinal.api.query.coordinator import gather
@@ -32,70 +33,76 @@ class AlertReader:
     def __init__(self, node: ReadNode) -> None:
         catalog = node.catalog
         self._catalog, self._reads, self._data_dir = catalog, node.reads, node.data_dir
-        self._follower = Follower(lambda: catalog.site, node.reads)
-        self.past = Past(lambda: catalog.site, node.reads)
-        self._verdicts: WeakKeyDictionary[Tip, Verdicts] = WeakKeyDictionary()
+        self._statuses = StatusReader(lambda: catalog.site, node.reads)
+        self.past = RecordReader(lambda: catalog.site, node.reads)
+        self._verdicts: WeakKeyDictionary[Head, Verdicts] = WeakKeyDictionary()
         self._settings, self._loaded_s = AlertSettings(), float("-inf")
 
-    async def standing(self) -> Standing:
-        return await self._follower.standing(time.time())
+    async def status(self) -> Status:
+        return await self._statuses.status(time.time())
 
-    async def standing_at(self, window: int) -> Standing:
-        """As that window's blocks alone tell it."""
-        site, standing = self._catalog.site, Standing(as_of=window)
+    async def status_at(self, window: int) -> Status:
+        """The alerts' status, as that window's blocks alone tell it."""
+        site, status = self._catalog.site, Status(as_of=window)
         cells = [site.cell(cell.id) for cell in site.plan_at(window).cells]
         for cell, entry in zip(
             cells, await gather(self._reads.window(c.id, window) for c in cells), strict=True
         ):
             if entry and (state := decode(entry.summary.alerts)):
-                tip = Tip(cell.id, entry.summary, state, {track.key: track for track in state.tracks}, True)
-                standing.tips |= dict.fromkeys(cell.districts, tip)
-                standing.tracks |= tip.tracks
+                head = Head(cell.id, entry.summary, state, [state])
+                status.heads |= dict.fromkeys(cell.districts, head)
+                status.sources |= {head.number}
+                status.tracks |= {track.key: track for track in state.tracks}
             else:
-                standing.stale |= set(cell.districts)
-        return standing
+                status.stale |= set(cell.districts)
+        return status
 
-    def verdicts(self, tip: Tip) -> Verdicts | None:
-        """None for a block that was published without alerts."""
-        if tip.state is not None and tip not in self._verdicts:
-            layout = self._layout(tip.cell, tip.summary)
-            doubted = Doubted(tip.summary, layout)
+    def verdicts(self, head: Head) -> Verdicts | None:
+        """A block's verdicts, or None if it was published without alerts."""
+        if head.state is not None and head not in self._verdicts:
+            layout = self._layout(head.cell, head.summary)
+            sensors = SuspectSensors(head.summary, layout)
 
             def suspects(terms: Terms, district: str) -> tuple[str, ...]:
-                return doubted.in_district(district, terms.channel)
+                return sensors.in_district(district, terms.channel)
 
-            lines = tip.state.lines or lines_of(layout, tip.state.rules)
-            self._verdicts[tip] = Verdicts(tip.state, lines, suspects if doubted else None)
-        return self._verdicts.get(tip)
+            index = head.state.index or index_of(layout, head.state.rules)
+            self._verdicts[head] = Verdicts(head.state, index, suspects if sensors else None)
+        return self._verdicts.get(head)
 
-    def view(self, views: Views, standing: Standing, track: Track, alert: Alert) -> AlertView:
-        """Of an alert that is open."""
-        tip = standing.tips[alert.district]
-        unseen = alert.district in standing.stale or alert.district in standing.unavailable
-        view = views.present(alert, track, self.verdicts(tip), unseen)
-        view.provisional = tip.is_provisional(alert)
+    def view(self, views: Views, status: Status, track: Track, alert: Alert) -> AlertView:
+        """An open alert, as readers see it."""
+        head = status.heads[alert.district]
+        unseen = alert.district in status.stale or alert.district in status.unavailable
+        view = views.present(alert, track, self.verdicts(head), unseen)
+        view.provisional = head.is_provisional(alert)
         return view
 
-    async def corrected(self, tip: Tip) -> Corrected:
+    async def corrected(self, head: Head) -> Corrected:
         """The verdicts that the stored results now give otherwise."""
-        site, state = self._catalog.site, tip.state
+        site, state = self._catalog.site, head.state
         if state is None:
             return {}
-        if state.lines is None:
+        if state.index is None:
             return {(change.rule, change.district): (change.now, change.known) for change in state.changes}
-        judge = Judge(self._layout(tip.cell, tip.summary), state.rules, state.lines)
-        stored = []
-        for cell, first, end in self._catalog.cells_over(
-            max(0, state.window + 1 - judge.reach), state.window + 1
-        ):
-            if not set(site.cell(cell).districts).isdisjoint(state.lines.districts):
-                for start in range(first, end, SPAN):
-                    stored += [
-                        (cell, entry)
-                        for entry in await self._reads.windows(cell, start, min(start + SPAN, end))
-                    ]
-        summaries = ((entry.summary, self._layout(cell, entry.summary)) for cell, entry in stored)
-        return await asyncio.to_thread(corrected_verdicts, judge, state, summaries)
+        judge = Judge(self._layout(head.cell, head.summary), state.rules, state.index)
+        end = state.window + 1
+        while end > (first := max(0, state.window + 1 - judge.depth)):
+            for cell, *windows in self._catalog.cells_over(first, end):
+                if not set(site.cell(cell).districts).isdisjoint(state.index.districts):
+                    await self._note(judge, cell, *windows)
+            end = first
+        return corrected_verdicts(judge, state)
+
+    async def _note(self, judge: Judge, cell: str, first: int, end: int) -> None:
+        def note(entries: Sequence[Entry]) -> None:
+            for entry in entries:
+                judge.note(
+                    entry.window, judge.sampler.sample(entry.summary, self._layout(cell, entry.summary))
+                )
+
+        for start in range(first, end, SPAN):
+            await asyncio.to_thread(note, await self._reads.windows(cell, start, min(start + SPAN, end)))
 
     def views(self) -> Views:
         site = self._catalog.site

@@ -19,9 +19,9 @@ HOMES_KEPT = 4096
 class LocatingArchive(Archive):
     """Says which window is damaged, so that the replica can repair it."""
 
-    def value(self, window: int) -> Value | None:
+    def value(self, window: int, listed: int | None = None) -> Value | None:
         try:
-            return super().value(window)
+            return super().value(window, listed)
         except Damaged as damage:
             raise DamagedWindow(str(damage), window) from damage
 
@@ -47,13 +47,13 @@ class Catalog:
         return self.site.shared.kinds
 
     def archive(self, cell: str) -> Archive:
-        """For one thread."""
+        """A cell's archive, which only one thread may use."""
         if cell not in self._archives:
             self._archives[cell] = LocatingArchive(self.data_dir, cell)
         return self._archives[cell]
 
     def index(self, cell: str, configuration: Name | None) -> Index:
-        """For the blocks of the cell that name this configuration. Their rows are its positions."""
+        """The index of the cell's blocks that name this configuration."""
         if (index := self._indexes.get((cell, configuration))) is None:
             layout = self.site.layout(cell, configuration)
             kept = {key: each for key, each in list(self._indexes.items()) if self.site.has_loaded(*key)}
@@ -66,7 +66,7 @@ class Catalog:
         return self._homes(len(self.site.configurations), scope, name)
 
     def last_name(self, cell: str) -> Name:
-        """Of the newest configuration that has the cell. It may not be due yet."""
+        """The name of the newest configuration that has the cell. It may not be due yet."""
         return self.site.last_of(self.site.named(cell, None)).name
 
     def reaches_into(self, cell: str, box: Box) -> bool:
@@ -76,7 +76,10 @@ class Catalog:
         return edited or bool(len(self.index(cell, plan.name).sensors_in(box)))
 
     def knows(self, cell: str) -> bool:
-        return any(known.id == cell for plan in self.site.plans for known in plan.cells)
+        try:
+            return bool(self.site.cell(cell))
+        except KeyError:
+            return False
 
     def cells_over(self, first: int, end: int) -> list[tuple[str, int, int]]:
         """Each cell that has a part in the windows [first, end), with that part. Oldest first."""

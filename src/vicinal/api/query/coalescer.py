@@ -3,6 +3,8 @@
 import asyncio
 import math
 from collections.abc import Awaitable, Callable, Hashable, Sequence
+from functools import partial
+from itertools import filterfalse
 from typing import Generic, TypeVar
 
 from vicinal.core.errors import VicinalError
@@ -21,17 +23,19 @@ ALONE_S = 1.0
 class Coalescer(Generic[Key, Result]):
     """Runs `call` on batches of distinct keys. A result always comes from a call that began after `join`.
 
-    Calls begin `gather_s` apart. They begin sooner for a lone reader, or for readers that are taking turns
-    with the calls, as waiting would then gather nobody.
+    Calls begin at most `gather_s` apart. They begin sooner for a lone reader, or for readers that are taking
+    turns with the calls, as waiting would then gather nobody.
     """
 
     def __init__(
         self, call: Callable[[list[Key]], Awaitable[Sequence[Result]]], gather_s: float = GAP_S
     ) -> None:
+        self.on_gathered: Callable[[], None] = lambda: None
+        """Called when several readers have waited out the gathering."""
         self._call = call
-        self._gather_s = gather_s
+        self.gather_s = gather_s
         self._waiting: dict[Key, list[asyncio.Future[Result]]] = {}
-        self._running: set[asyncio.Task[None]] = set()
+        self._running: set[asyncio.Future[Sequence[Result]]] = set()
         self._planned: asyncio.Handle | None = None
         self._planned_s = math.inf
         self._began_s = self._ended_s = self._overlap_s = -math.inf
@@ -40,60 +44,68 @@ class Coalescer(Generic[Key, Result]):
     def join(self, key: Key) -> "asyncio.Future[Result]":
         loop = asyncio.get_running_loop()
         future: asyncio.Future[Result] = loop.create_future()
+        now_s = loop.time()
         if self._joined or self._running:
-            self._overlap_s = loop.time()
+            self._overlap_s = now_s
         self._waiting.setdefault(key, []).append(future)
         self._joined += 1
         if self._joined in (1, self._served):
-            self._plan(returned=self._joined == self._served)
+            back = self._joined == self._served and not self._running and now_s - self._ended_s < RETURN_S
+            self._plan(loop, now_s, hurried=back)
         return future
+
+    def flush(self) -> None:
+        """Begins at once the call that is planned."""
+        if self._planned:
+            self._planned.cancel()
+            self._begin(asyncio.get_running_loop(), gathered=False)
 
     def close(self) -> None:
         self._waiting.clear()
-        for task in self._running:
-            task.cancel()
+        for call in self._running:
+            call.cancel()
 
-    def _plan(self, returned: bool = False) -> None:
-        if not self._waiting or len(self._running) >= RUNNING_MAX:
-            return
-        loop, gap_s = asyncio.get_running_loop(), self._gather_s
-        now_s = loop.time()
-        looping = returned and not self._running and now_s - self._ended_s < RETURN_S
-        if looping or now_s - self._overlap_s > ALONE_S:
-            gap_s = GAP_S
-        if (due_s := max(self._began_s + gap_s, now_s)) < self._planned_s:
+    def _plan(self, loop: asyncio.AbstractEventLoop, now_s: float, hurried: bool = False) -> None:
+        gap_s = GAP_S if hurried or now_s - self._overlap_s > ALONE_S else self.gather_s
+        due_s = max(self._began_s + gap_s, now_s)
+        if due_s < self._planned_s and len(self._running) < RUNNING_MAX:
             if self._planned:
                 self._planned.cancel()
-            self._planned, self._planned_s = loop.call_later(due_s - now_s, self._begin), due_s
+            self._planned = loop.call_later(due_s - now_s, self._begin, loop, gap_s > GAP_S)
+            self._planned_s = due_s
 
-    def _begin(self) -> None:
+    def _begin(self, loop: asyncio.AbstractEventLoop, gathered: bool) -> None:
         waiting, self._waiting, self._planned, self._planned_s = self._waiting, {}, None, math.inf
         self._served, self._joined = self._joined, 0
-        wanted = {key: futures for key, futures in waiting.items() if not all(f.done() for f in futures)}
-        if wanted:
-            self._began_s = asyncio.get_running_loop().time()
-            self._running.add(asyncio.create_task(self._run(wanted)))
+        if gathered and self._served > 1:
+            self.on_gathered()
+        if wanted := {key: futures for key, futures in waiting.items() if not all(map(_is_done, futures))}:
+            self._began_s = loop.time()
+            self._running.add(call := asyncio.ensure_future(self._call(list(wanted))))
+            call.add_done_callback(partial(self._end, wanted))
 
-    async def _run(self, waiting: "dict[Key, list[asyncio.Future[Result]]]") -> None:
-        try:
-            results = await self._call(list(waiting))
-        except Exception as error:
-            for futures in waiting.values():
-                for future in futures:
-                    if not future.done():
-                        # A copy each, as a shared exception's traceback would grow with every waiter.
-                        future.set_exception(_copy(error))
-                        future.exception()
-        else:
-            for futures, result in zip(waiting.values(), results, strict=True):
-                for future in futures:
-                    if not future.done():
-                        future.set_result(result)
-        finally:
-            self._running.discard(asyncio.current_task())
-            self._ended_s = asyncio.get_running_loop().time()
-            self._plan()
+    def _end(
+        self, waiting: "dict[Key, list[asyncio.Future[Result]]]", call: "asyncio.Future[Sequence[Result]]"
+    ) -> None:
+        self._running.discard(call)
+        if call.cancelled():
+            return
+        error = call.exception()
+        for place, futures in enumerate(waiting.values()):
+            for future in filterfalse(_is_done, futures):
+                if error:
+                    # A copy each, as a shared exception's traceback would grow with every waiter.
+                    future.set_exception(_copy(error))
+                    future.exception()
+                else:
+                    future.set_result(call.result()[place])
+        self._ended_s = call.get_loop().time()
+        if self._waiting:
+            self._plan(call.get_loop(), self._ended_s)
 
 
-def _copy(error: Exception) -> Exception:
+_is_done = asyncio.Future.done
+
+
+def _copy(error: BaseException) -> BaseException:
     return type(error)(*error.args) if isinstance(error, VicinalError) else error

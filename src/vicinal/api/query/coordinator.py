@@ -15,7 +15,7 @@ from vicinal.api.query import remote
 from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.coalescer import Coalescer
 from vicinal.api.query.entry import Entry
-from vicinal.api.query.local_replica import LocalReplica
+from vicinal.api.query.local_replica import LocalReplica, floor_of
 from vicinal.api.query.pace import Pace
 from vicinal.api.query.quorum import Quorum
 from vicinal.api.query.requests import (
@@ -31,6 +31,7 @@ from vicinal.api.query.requests import (
     Stored,
 )
 from vicinal.core.errors import Unavailable
+from vicinal.replication.store import Claim
 from vicinal.schema.errors import NotFound
 from vicinal.schema.upstream import Upstream
 
@@ -71,11 +72,14 @@ class Coordinator:
         self._first_choice: dict[str, tuple[str, float]] = {}
         self._rounds: LRUCache[tuple[str, int | None], Coalescer[bool, Entry | None]] = LRUCache(1024)
         self._newest: dict[tuple[str, bool], Entry] = {}
-        self._likely: dict[tuple[str, bool], Entry] = {}
-        """Those of `_newest` that nothing is known to have overtaken."""
+        self.likely: dict[tuple[str, bool], Entry] = {}
+        """Those of `_newest` that nothing is known to have overtaken. Confirm one before serving it."""
         self._newest_windows: dict[str, int] = {}
+        self._hinted: dict[str, Mark] = {}
+        """The newest commit that each cell is said to have."""
         self._entries: LRUCache[tuple[str, int, bool], Entry] = LRUCache(ENTRY_BYTES_MAX, _size_of)
         self._whole_s: dict[str, float] = {}
+        self._whole_cells: Coalescer[None, list[str]] = Coalescer(self._find_whole_cells)
         self._changes: dict[str, asyncio.Future[bool]] = {}
         self._followers: dict[str, asyncio.Task[None]] = {}
         self._followed_s: dict[str, float] = {}
@@ -95,27 +99,56 @@ class Coordinator:
             self._catalog.site.named(entry.cell, entry.summary.configuration)
 
     async def newest(self, cell: str, detail: bool = False) -> Entry | None:
-        if likely := self._likely.get((cell, detail)):
+        if likely := self.likely.get((cell, detail)):
             if await self.quorum.confirm(likely.is_newest):
                 return likely
-            if self._likely.get((cell, detail)) is likely:
-                del self._likely[cell, detail]
+            self.doubt(likely)
         return await self._join(cell, None, detail)
 
-    def window(self, cell: str, window: int, detail: bool = False) -> Awaitable[Entry | None]:
-        return self._join(cell, window, detail)
+    async def newest_of(self, cells: list[str], detail: bool = False) -> list[Entry | None]:
+        """The `newest` of each cell. Those that have not changed cost no task."""
+        entries: list[Entry | None] = [self.likely.get((cell, detail)) for cell in cells]
+        verdicts = [self.quorum.confirm(entry.is_newest) if entry else None for entry in entries]
+        try:
+            changed = [at for at, holds in enumerate(verdicts) if holds is None or not await holds]
+        finally:
+            for holds in filter(None, verdicts):
+                holds.cancel()
+        for at in changed:
+            if entry := entries[at]:
+                self.doubt(entry)
+        for at, entry in zip(
+            changed, await gather(self.newest(cells[at], detail) for at in changed), strict=True
+        ):
+            entries[at] = entry
+        return entries
+
+    def doubt(self, entry: Entry) -> None:
+        """Drops an entry from `likely`, since the quorum has not confirmed it."""
+        for key in ((entry.cell, False), (entry.cell, True)):
+            if self.likely.get(key) is entry:
+                del self.likely[key]
+
+    async def window(self, cell: str, window: int, detail: bool = False) -> Entry | None:
+        """Readers that wait for a window share the rounds which confirm that it has yet to come."""
+        to_come = window > self._newest_windows.get(cell, window)
+        if to_come and await self.quorum.confirm(Claim(cell, window, window + 1, 0)):
+            return None
+        return await self._join(cell, window, detail)
 
     def remembered(self, cell: str, window: int, detail: bool) -> Entry | None:
         """An entry that was confirmed earlier. It may have been revised since."""
         return self._entries.get((cell, window, True)) or self._entries.get((cell, window, detail))
 
     async def final(self, cell: str, window: int, detail: bool) -> Entry:
-        """For a window below the `floor`. Only its exact rows may be served."""
+        """Reads a window below the `floor`, of which only the exact rows may be served."""
         return Entry(self._catalog, cell, await self.ask(cell, Fetch(window, detail, final=True)))
 
     async def floor(self, cell: str) -> int:
         """The first window that can be confirmed. Zero, unless too few replicas have caught up."""
         if self._whole_s.get(cell, -FLOOR_S) > time.monotonic() - FLOOR_S:
+            return 0
+        if self._sources(cell)[0] == self._name and cell in await self._whole_cells.join(None):
             return 0
         floor: int = await self.ask(cell, Floor())
         if not floor:
@@ -130,7 +163,7 @@ class Coordinator:
         found: list[tuple[Entry, set[str]]] = []
         done: set[str] = set()
         for plan in reversed(self._catalog.site.plans):
-            entries = await gather(self.newest(cell.id) for cell in plan.cells)
+            entries = await self.newest_of([cell.id for cell in plan.cells])
             for cell, entry in zip(plan.cells, entries, strict=True):
                 if entry and (districts := set(self._catalog.site.cell(cell.id).districts) - done):
                     found.append((entry, districts))
@@ -160,14 +193,16 @@ class Coordinator:
             timer = loop.call_later(QUIET_S - loop.time() % QUIET_S, self._wake, cell, False)
             future.add_done_callback(lambda _: timer.cancel())
         self._followed_s[cell] = time.monotonic()
-        if cell not in self._followers:
+        if cell not in self._followers and self._sources(cell)[0] != self._name:
             self._followers[cell] = asyncio.create_task(self._follow(cell))
         return asyncio.shield(self._changes[cell])
 
     def note_commit(self, cell: str, window: int, serial: int) -> None:
         for key in ((cell, False), (cell, True)):
-            if (likely := self._likely.get(key)) and (likely.window, likely.serial) < (window, serial):
-                del self._likely[key]
+            if (likely := self.likely.get(key)) and (likely.window, likely.serial) < (window, serial):
+                del self.likely[key]
+        self._hinted[cell] = max((window, serial), self._hinted.get(cell, (0, 0)))
+        self._newest_windows[cell] = max(window, self._newest_windows.get(cell, 0))
         self._wake(cell, True)
 
     async def ask(self, cell: str, request: AnyRequest, turn: int = 0) -> Any:
@@ -207,8 +242,19 @@ class Coordinator:
 
     def close(self) -> None:
         self.quorum.close()
+        self._whole_cells.close()
         for follower in self._followers.values():
             follower.cancel()
+
+    async def _find_whole_cells(self, _: list[None]) -> list[list[str]]:
+        """Those of this node's cells that have no floor, by one question to its replicas."""
+        whole = []
+        with contextlib.suppress(Unavailable, TimeoutError):
+            trust = await asyncio.wait_for(self._upstream.trusted_from(), Floor.patience_s)
+            known = filter(self._catalog.knows, trust)
+            whole = [cell for cell in known if floor_of(self._catalog, cell, trust[cell]) == 0]
+        self._whole_s |= dict.fromkeys(whole, time.monotonic())
+        return [whole]
 
     def _wake(self, cell: str, committed: bool) -> None:
         if future := self._changes.pop(cell, None):
@@ -243,30 +289,31 @@ class Coordinator:
         if stored is None:
             return None
         if held is None or (stored.window, stored.serial) != have:
-            self._newest_windows[cell] = max(newest, stored.window)
+            self._newest_windows[cell] = max(stored.window, self._newest_windows.get(cell, 0))
             key = (cell, stored.window, detail)
             held = self._entries.get(key)
             if held is None or held.serial != stored.serial:
                 held = self._entries[key] = Entry(self._catalog, cell, stored)
-        if window is None:
-            self._newest[cell, detail] = self._likely[cell, detail] = held
+        if window is None or (held.window, held.serial) == self._hinted.get(cell):
+            self._newest[cell, detail] = self.likely[cell, detail] = held
             if detail:
-                self._newest[cell, False] = self._likely[cell, False] = held
+                self._newest[cell, False] = self.likely[cell, False] = held
         return held
 
     async def _follow(self, cell: str) -> None:
         """Listens for another node's commits, while someone waits on a cell that is not served from here."""
         seen: Mark = (0, 0)
         try:
-            while time.monotonic() - self._followed_s[cell] < FOLLOW_S:
-                if self._sources(cell)[0] != self._name:
-                    with contextlib.suppress(Unavailable):
-                        if (last := await self.ask(cell, Pulse(seen))) != seen:
-                            seen = last
-                            self.note_commit(cell, *last)
-                        await asyncio.sleep(0.01)
-                        continue
-                await asyncio.sleep(QUIET_S / 2)
+            while (
+                time.monotonic() - self._followed_s[cell] < FOLLOW_S and self._sources(cell)[0] != self._name
+            ):
+                try:
+                    if (last := await self.ask(cell, Pulse(seen))) != seen:
+                        seen = last
+                        self.note_commit(cell, *last)
+                    await asyncio.sleep(0.01)
+                except Unavailable:
+                    await asyncio.sleep(QUIET_S / 2)
         finally:
             del self._followers[cell]
 

@@ -49,7 +49,7 @@ class Entry:
         return f"{self.window}-{self.serial}-{digest.hexdigest()}"
 
     def values(self, scope: str, selection: Selection, rows: Ints | None = None) -> Values:
-        """Of these rows, by default all."""
+        """The values of these rows, by default all."""
         layout, view = self.index.layout, selection.view
         if scope == "district":
             return district_values(layout, self.summary.view(view), selection.confidence, rows)

@@ -155,8 +155,8 @@ class LocalReplica:
             raise Unavailable("that window cannot be confirmed until more replicas have caught up")
         first, end = (0, FOREVER) if window is None else (window, window + 1)
         stored = Stored(*have) if have else None
-        # The common read needs no disk: what the asker has is probably still the newest.
-        reload = have is None or window is not None or have < self._newest
+        # The common read needs no disk: what the asker has probably still stands.
+        reload = have is None or (window is None and have < self._newest)
         async for _ in self.attempts():
             if reload:
                 stored = await self._reload(request, stored)

@@ -111,6 +111,8 @@ class Series(Heavy, frozen=True, tag="Series"):
     final: bool = False
     raw: bool = False
     """Whether to undo each sensor's gain and offset."""
+    arrow: bool = False
+    """Whether to give Arrow's messages in place of JSON."""
 
 
 class Tallied(msgspec.Struct, array_like=True, frozen=True):

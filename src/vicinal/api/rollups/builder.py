@@ -1,4 +1,4 @@
-"""Builds the hourly cache in the background, districts before sensors and newest spans first."""
+"""Builds the hourly cache in the background, the spans that readers are likeliest to want first."""
 
 import asyncio
 import logging
@@ -17,6 +17,8 @@ CHECK_S = 30.0
 RETRY_S = 900.0
 """Before a span is built a third time with the same digest, as when the disk refuses it."""
 NICENESS = 19
+USUAL_SPANS = dict(zip(cache.TABLES, (170, 13, 26), strict=True))
+"""How far back each table is mostly read: a district's week, the NowCast's hours, a sensor's day."""
 
 Spans = dict[int, tuple[int, int]]
 Job = tuple[str, cache.Key]
@@ -34,7 +36,8 @@ async def keep_built(node: ReadNode) -> None:
             until_s = time.monotonic() + CHECK_S
             tries = {job: times for job, times in tries.items() if times[-1] > until_s - RETRY_S}
             jobs = [job for job in await _wanted(node, seen) if len(tries.get(job, ())) < 2]
-            for cell, key in sorted(jobs, key=lambda job: (job[1].scope, job[1].view, -job[1].span)):
+            newest = max((key.span for _, key in jobs), default=0)
+            for cell, key in sorted(jobs, key=lambda job: _urgency(job[1], newest)):
                 tries.setdefault((cell, key), []).append(time.monotonic())
                 try:
                     await worker.run(cache.build, cell, key.scope, key.view, key.span)
@@ -49,8 +52,13 @@ async def keep_built(node: ReadNode) -> None:
         await worker.stop()
 
 
+def _urgency(key: cache.Key, newest: int) -> tuple[object, ...]:
+    age = newest - key.span
+    return age // USUAL_SPANS[key.scope, key.view], key.scope, age
+
+
 async def _wanted(node: ReadNode, seen: dict[str, Spans]) -> list[Job]:
-    """A span waits until it has stood still between two checks, so a draining backlog wastes no work.
+    """The spans to cache: those that stood still between two checks, so that a backlog wastes no work.
 
     The newest is left out, as it is still growing.
     """

@@ -36,7 +36,7 @@ PARTS = ((0, SPAN), (0, SPAN // 2), (SPAN // 2, SPAN))
 """The pieces of a span that are kept. Its halves serve the time zones whose days begin at half past."""
 TABLES = (("district", View.READ), ("district", View.SCREENED), ("sensor", View.READ))
 CHUNK_ROWS = 128
-BUILD_ROWS = 300_000
+BUILD_ROWS = 500_000
 """Rows times windows that are tallied in one step."""
 _PREFIX = struct.Struct("<II")
 """The length and checksum of the contents."""
@@ -138,14 +138,13 @@ def build(catalog: Catalog, cell: str, scope: str, view: View, span: int) -> Non
 
 
 def tally_of(run: Run, scope: str) -> Tally:
-    """With a row for each of the run's rows."""
-    every, layout = np.arange(len(run.part.mean)), run.index.layout
+    """Sums a run of windows, with a row for each of its rows."""
+    every, layout = slice(None), run.index.layout
     if isinstance(run.part, SensorRows):
         flat, sizes = Samples.of_sensors(run.part, every), np.ones_like(run.rows)
     else:
         flat, sizes = Samples.of_districts(run.part, every), layout.total_size[run.rows]
-    shape = len(run.serials), len(run.rows)
-    samples = Samples(*(column.reshape(*shape, *column.shape[1:]) for column in vars(flat).values()))
+    samples = flat.cut(len(run.serials))
     return Tally.of(
         samples, run.index.channel[scope][run.rows], sizes, layout.timing.readings, run.part.limits
     )

@@ -33,7 +33,7 @@ Period = tuple[int, int]
 
 
 def hours_from(start_s: float) -> Iterator[Period]:
-    """From the one that holds `start_s`."""
+    """The hours from the one that holds `start_s` on."""
     return itertools.pairwise(itertools.count(int(start_s // HOUR_S) * HOUR_S, HOUR_S))
 
 
@@ -51,12 +51,15 @@ def windows_of(timing: Timing, period: Period) -> Piece:
 
 
 async def _oldest_s(node: ReadNode) -> float:
-    """Once retention has cut into a period, its version would fall, so it is dropped a little before."""
+    """The oldest time to serve.
+
+    A period goes a little before retention cuts it and its version would fall.
+    """
     if not (days := node.site.shared.retention_days):
         return -math.inf
     status = await node.replica_status()
     if not status.clock_agreed:
-        raise Unavailable(f"no peer has vouched for the clock of {node.name}")
+        raise Unavailable(f"no peer has confirmed the clock of {node.name}")
     return status.now_s - days * DAY_S + HOUR_S
 
 
@@ -108,7 +111,7 @@ async def collect(
 
 
 async def _ask(node: ReadNode, cell: str, request: Tallies) -> list[Tallied | None]:
-    """From a replica that has the hours in its cache. If none has, they share the work."""
+    """Asks a replica that has the hours in its cache. If none has, they share the work."""
     if sum(map(len, request.groups)) <= UNCACHED_MAX:
         return list(await node.reads.ask(cell, request))
     try:

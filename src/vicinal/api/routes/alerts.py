@@ -12,11 +12,11 @@ from aiohttp import web
 from msgspec.json import encode
 
 from vicinal.alerts.notify import cap
-from vicinal.alerts.notify.bulletin import RECENT_S, Bulletin
 from vicinal.alerts.notify.receiver import Delivery, DeliveryLog
-from vicinal.alerts.past import Page
-from vicinal.alerts.standing import Standing, Tip
+from vicinal.alerts.notify.snapshot import RECENT_S, Snapshot
+from vicinal.alerts.records import Page
 from vicinal.alerts.state import Alert, Event, Key, Level, Link, Track, public_rule
+from vicinal.alerts.status import Head, Status
 from vicinal.alerts.views import (
     AlertView,
     CorrectionView,
@@ -79,25 +79,23 @@ class Deliveries(msgspec.Struct):
 async def alerts(node: ReadNode, request: web.Request) -> web.Response:
     reader, state = reader_of(node), one_of("state", request.query.get("state"), STATES)
     first, end = _closing_from(node, request, "from") or 0, _closing_from(node, request, "to")
-    limit, standing, page = _limit(request), await reader.standing(), Page()
-    chosen = _Chosen.of(node, request, standing)
+    limit, status, page = _limit(request), await reader.status(), Page()
+    chosen = _Chosen.of(node, request, status)
     if state != "open":
-        page = await reader.past.page(standing, chosen.has, first, end, limit)
+        page = await reader.past.page(status, chosen.has, first, end, limit)
         if page.unread and (state == "past" or end is not None):
             raise Unavailable(f"some past alerts of district {min(page.unread)} cannot be confirmed")
-    key = ("alerts", standing.edition, chosen, state, first, end, limit, frozenset(page.unread))
-    return _shared(node, key, JSON, lambda: encode(_alerts(reader, standing, chosen, page, state != "past")))
+    key = ("alerts", status.edition, chosen, state, first, end, limit, frozenset(page.unread))
+    return _shared(node, key, JSON, lambda: encode(_alerts(reader, status, chosen, page, state != "past")))
 
 
-def _alerts(
-    reader: AlertReader, standing: Standing, chosen: "_Chosen", page: Page, with_open: bool
-) -> Alerts:
-    views, undecided = reader.views(), _undecided(reader, standing, chosen)
-    present = [(track, alert) for track, alert in standing.open if chosen.has(*track.key)]
-    listed = [reader.view(views, standing, *each) for each in present] if with_open else []
-    doubts = (chosen.has(None, name) for name in standing.stale | standing.unavailable | standing.doubtful)
+def _alerts(reader: AlertReader, status: Status, chosen: "_Chosen", page: Page, with_open: bool) -> Alerts:
+    views, undecided = reader.views(), _undecided(reader, status, chosen)
+    present = [(track, alert) for track, alert in status.open if chosen.has(*track.key)]
+    listed = [reader.view(views, status, *each) for each in present] if with_open else []
+    doubts = (chosen.has(None, name) for name in status.stale | status.unavailable | status.doubtful)
     return Alerts(
-        *_freshness(reader, standing, standing.doubtful | page.unread),
+        *_freshness(reader, status, status.doubtful | page.unread),
         clear=not (present or undecided or any(doubts)),
         undecided=undecided,
         open=[view for view in listed if type(view) is AlertView],
@@ -111,61 +109,59 @@ def _alerts(
 async def verdicts(node: ReadNode, request: web.Request) -> web.Response:
     reader = reader_of(node)
     if (at := request.query.get("at")) is None:
-        standing = await reader.standing()
+        status = await reader.status()
     else:
         window = node.site.settings.timing.window_at(time_s(at, "at")) - 1
-        if not (standing := await reader.standing_at(window)).tips:
+        if not (status := await reader.status_at(window)).heads:
             raise NotPublished(f"no verdicts were published at {reader.views().time(window).isoformat()}")
-    chosen, corrected = _Chosen.of(node, request, standing), Corrected()
-    for tip in () if at is None else _tips(standing, chosen):
-        corrected |= await reader.corrected(tip)
-    key = ("verdicts", standing.edition, chosen)
-    return _shared(node, key, JSON, lambda: encode(_verdicts(reader, standing, chosen, corrected)))
+    chosen, corrected = _Chosen.of(node, request, status), Corrected()
+    for head in () if at is None else _heads(status, chosen):
+        corrected |= await reader.corrected(head)
+    key = ("verdicts", status.edition, chosen)
+    return _shared(node, key, JSON, lambda: encode(_verdicts(reader, status, chosen, corrected)))
 
 
-def _verdicts(
-    reader: AlertReader, standing: Standing, chosen: "_Chosen", corrected: Corrected
-) -> VerdictList:
+def _verdicts(reader: AlertReader, status: Status, chosen: "_Chosen", corrected: Corrected) -> VerdictList:
     views, rules, found = reader.views(), dict[str, RuleView](), list[VerdictView]()
-    for judged, line, key in _lines(reader, standing, chosen):
+    for judged, series, key in _series(reader, status, chosen):
         if key[0] not in rules:
-            rules[key[0]] = rule_view(judged.keys[line][0])
-        if key[1] not in standing.unavailable:
-            found.append(views.verdict(judged, line, standing.tracks.get(key)))
+            rules[key[0]] = rule_view(judged.keys[series][0])
+        if key[1] not in status.unavailable:
+            found.append(views.verdict(judged, series, status.tracks.get(key)))
             found[-1].corrected = views.bare_verdict(key, *corrected[key]) if key in corrected else None
-    return VerdictList(*_freshness(reader, standing, set()), rules, found)
+    return VerdictList(*_freshness(reader, status, set()), rules, found)
 
 
 async def cap_feed(node: ReadNode, request: web.Request) -> web.Response:
     reader, now_s = reader_of(node), time.time()
-    standing, views = await reader.standing(), reader.views()
-    if standing.unavailable:
+    status, views = await reader.status(), reader.views()
+    if status.unavailable:
         raise Unavailable("a cell cannot be confirmed, and a feed that lacked its alerts would mislead")
     first = views.timing.window_at(now_s - RECENT_S)
     page = await reader.past.page(
-        standing, lambda rule, _: public_rule(rule or "") != SUSPECT, first, None, LIMIT_MAX
+        status, lambda rule, _: public_rule(rule or "") != SUSPECT, first, None, LIMIT_MAX
     )
     # A confirmed block is the newest there is, whatever this machine's clock says.
-    judged_s = 0 if standing.as_of is None else views.timing.close_s(standing.as_of)
-    bulletin = Bulletin(judged_s, standing, page.links, views, 0.0)
-    past = [link for link in page.links if not _misleads(link, bulletin)][:LIMIT_DEFAULT]
-    links = [*(cap.link_of(alert) for _, alert in standing.open), *past]
+    judged_s = 0 if status.as_of is None else views.timing.close_s(status.as_of)
+    snapshot = Snapshot(judged_s, status, page.links, views, 0.0)
+    past = [link for link in page.links if not _misleads(link, snapshot)][:LIMIT_DEFAULT]
+    links = [*(cap.link_of(alert) for _, alert in status.open), *past]
     public, updated = list(filter(cap.is_public, links)), datetime.fromtimestamp(judged_s, UTC)
-    key = ("cap", standing.edition, frozenset(page.unread))
+    key = ("cap", status.edition, frozenset(page.unread))
     return _shared(node, key, ATOM, lambda: reader.cap_writer().feed(public, updated))
 
 
 async def cap_message(node: ReadNode, request: web.Request) -> web.Response:
     reader, wanted = reader_of(node), request.match_info["identifier"]
-    window, standing = wanted.rpartition(".")[2], await reader.standing()
-    links = [*standing.orphans, *(cap.link_of(alert) for _, alert in standing.open)]
+    window, status = wanted.rpartition(".")[2], await reader.status()
+    links = [*status.orphans, *(cap.link_of(alert) for _, alert in status.open)]
     if window.isascii() and window.isdigit() and len(window) <= 12:
         for state in (await reader.past.states_at(int(window))).values():
             links += [*state.records, *(cap.link_of(track.alert) for track in state.tracks if track.alert)]
     for link in filter(cap.is_public, links):
         if cap.identifier(link) == wanted:
             return web.Response(body=reader.cap_writer().message(link), content_type=CAP, charset="utf-8")
-    if standing.unavailable or standing.unread:
+    if status.unavailable or status.unread:
         raise Unavailable("a cell cannot be confirmed, and may have that message")
     raise NotFound(f"there is no CAP message {wanted!r}")
 
@@ -199,17 +195,17 @@ class _Chosen:
     district: str | None
 
     @classmethod
-    def of(cls, node: ReadNode, request: web.Request, standing: Standing) -> "_Chosen":
+    def of(cls, node: ReadNode, request: web.Request, status: Status) -> "_Chosen":
         """A name that is unknown, or a pair that no rule watches, must not read as an all-clear."""
         confidence_of(request)
         site, chosen = node.site, cls(request.query.get("rule"), request.query.get("district"))
         if chosen.district is not None and not site.homes("district", chosen.district):
             raise NotFound(f"there is no district {chosen.district!r}")
         if chosen.rule is not None:
-            states = (tip.state for tip in set(standing.tips.values()) if tip.state)
+            states = (head.state for head in set(status.heads.values()) if head.state)
             known = {DARK, SUSPECT, *(rule.name for rule in site.shared.rules)}
             known |= {terms.name for state in states for terms in state.rules}
-            known |= {public_rule(track.rule) for track in (*standing.tracks.values(), *standing.ended)}
+            known |= {public_rule(track.rule) for track in (*status.tracks.values(), *status.ended)}
             if chosen.rule not in known:
                 raise NotFound(f"there is no rule {chosen.rule!r}; there are {', '.join(sorted(known))}")
         return chosen
@@ -218,25 +214,26 @@ class _Chosen:
         return (rule is None or self.rule in (None, public_rule(rule))) and self.district in (None, district)
 
 
-def _tips(standing: Standing, chosen: _Chosen) -> list[Tip]:
-    return list(dict.fromkeys(tip for district, tip in standing.tips.items() if chosen.has(None, district)))
+def _heads(status: Status, chosen: _Chosen) -> list[Head]:
+    heads = {head for district, head in status.heads.items() if chosen.has(None, district)}
+    return sorted(heads, key=lambda head: head.cell)
 
 
-def _lines(reader: AlertReader, standing: Standing, chosen: _Chosen) -> Iterator[tuple[Verdicts, int, Key]]:
-    for tip in _tips(standing, chosen):
-        if judged := reader.verdicts(tip):
-            for line, (terms, district) in enumerate(judged.keys):
-                if chosen.has(terms.name, district) and standing.tips.get(district) is tip:
-                    yield judged, line, (terms.name, district)
+def _series(reader: AlertReader, status: Status, chosen: _Chosen) -> Iterator[tuple[Verdicts, int, Key]]:
+    for head in _heads(status, chosen):
+        if judged := reader.verdicts(head):
+            for series, (terms, district) in enumerate(judged.keys):
+                if chosen.has(terms.name, district) and status.heads.get(district) is head:
+                    yield judged, series, (terms.name, district)
 
 
-def _undecided(reader: AlertReader, standing: Standing, chosen: _Chosen) -> list[str]:
+def _undecided(reader: AlertReader, status: Status, chosen: _Chosen) -> list[str]:
     """A district that was asked about, and that none of the chosen rules watches, is undecided too."""
-    found = {name for name, tip in standing.tips.items() if tip.state is None and chosen.has(None, name)}
+    found = {name for name, head in status.heads.items() if head.state is None and chosen.has(None, name)}
     unwatched = set() if chosen.district is None or chosen.rule in (DARK, SUSPECT) else {chosen.district}
-    for judged, line, key in _lines(reader, standing, chosen):
+    for judged, series, key in _series(reader, status, chosen):
         unwatched.clear()
-        if not judged.is_under(line) and standing.tracks.get(key, Track(*key)).level != Level.ALERT:
+        if not judged.is_under(series) and status.tracks.get(key, Track(*key)).level != Level.ALERT:
             found.add(key[1])
     return sorted(found | unwatched)
 
@@ -247,12 +244,12 @@ def _shared(node: ReadNode, key: Hashable, media: str, make: Callable[[], bytes]
     return web.Response(body=body, content_type=media, charset=None if media == JSON else "utf-8")
 
 
-def _misleads(link: Link, bulletin: Bulletin) -> bool:
-    """An all-clear is left out of the feed while its district is not clear."""
+def _misleads(link: Link, snapshot: Snapshot) -> bool:
+    """Whether it is an all-clear for a district that is not clear now, which the feed leaves out."""
     record = link.record
     cleared = isinstance(record, Alert) and record.steps[-1].event == Event.CLEARED
-    stale = record.district in bulletin.standing.stale
-    return cleared and (stale or not bulletin.is_clear((record.rule, record.district)))
+    stale = record.district in snapshot.status.stale
+    return cleared and (stale or not snapshot.is_clear((record.rule, record.district)))
 
 
 def _limit(request: web.Request) -> int:
@@ -270,10 +267,10 @@ def _closing_from(node: ReadNode, request: web.Request, name: str) -> int | None
 
 
 def _freshness(
-    reader: AlertReader, standing: Standing, unsure: set[str]
+    reader: AlertReader, status: Status, unsure: set[str]
 ) -> tuple[datetime | None, list[str], list[str]]:
-    as_of = None if standing.as_of is None else reader.views().time(standing.as_of)
-    return as_of, sorted(standing.stale), sorted(standing.unavailable | unsure)
+    as_of = None if status.as_of is None else reader.views().time(status.as_of)
+    return as_of, sorted(status.stale), sorted(status.unavailable | unsure)
 
 
 CHOICE = (Param("district", "Only this district"), Param("rule", "Only this rule, `dark` or `suspect`"))

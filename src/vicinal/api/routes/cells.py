@@ -4,6 +4,7 @@ import asyncio
 import itertools
 
 import msgspec
+import numpy as np
 from aiohttp import web
 
 from vicinal.api.http.params import flag_of
@@ -39,9 +40,14 @@ async def cell_sensors(node: ReadNode, request: web.Request) -> web.StreamRespon
     cell = cell_of(node, request)
     configuration = await configuration_of(node, request, cell)
 
+    names = tuple(request.query.getall("id", ()))
+
     def make() -> bytes:
-        layout = node.catalog.index(cell, configuration.name).layout
-        city, owned = layout.city, layout.owned
+        index = node.catalog.index(cell, configuration.name)
+        layout, city, owned = index.layout, index.layout.city, index.layout.owned
+        if names:
+            rows = {row for name in names for row in index.rows_of("sensor", name) if row < owned}
+            city, owned = city.take(np.array(sorted(rows), np.intp)), len(rows)
         sensors = Sensors(
             city.sensor_ids[:owned],
             [city.gateway_ids[gateway] for gateway in city.gateway[:owned].tolist()],
@@ -56,7 +62,7 @@ async def cell_sensors(node: ReadNode, request: web.Request) -> web.StreamRespon
             CellSensors(cell, sensors, configuration.number, list(layout.kinds), corrections)
         )
 
-    body = await node.render((cell, configuration.number), lambda: asyncio.to_thread(make))
+    body = await node.render((cell, configuration.number, names), lambda: asyncio.to_thread(make))
     return await send(request, JSON, [body])
 
 
@@ -108,7 +114,7 @@ ROUTES = [
         "/v1/cells/{cell}",
         cell_sensors,
         "A cell's sensors, in the order of its rows",
-        (CONFIGURATION,),
+        (CONFIGURATION, Param("id", "Only these sensors", {"type": "array", "items": {"type": "string"}})),
         answer=CellSensors,
     ),
     Route(

@@ -64,14 +64,14 @@ def assemble(form: str, fragments: Iterable[bytes]) -> tuple[str, list[bytes]]:
 
 
 def check_final(entry: Entry, scope: str, excerpt: Excerpt) -> None:
-    """For an entry that could not be confirmed. Screening may change even a result that is exact."""
+    """Raises unless an unconfirmed entry's rows are final. Screening may change even an exact result."""
     status = entry.values(scope, excerpt.selection, excerpt.rows(entry.index, scope)).status
     if excerpt.selection.view == View.SCREENED or (status != Status.EXACT).any():
         raise Unavailable("until more replicas have caught up, only exact results of that window can be read")
 
 
 async def excerpt_fragment(node: ReadNode, entry: Entry, scope: str, excerpt: Excerpt) -> bytes:
-    """A few rows are made here, and many in a worker. Tables are all array work, so a thread will do."""
+    """Encodes an excerpt: a few rows here, many in a worker, and a table in a thread."""
     key = (entry.key, scope, excerpt, node.site.newest.number if excerpt.form == "geojson" else 0)
     if (made := node.rendered.get(key)) is not None:
         return made

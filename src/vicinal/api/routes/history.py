@@ -17,15 +17,17 @@ from vicinal.api.rollups.periods import HOUR_S
 from vicinal.api.routes.excerpts import FORMS, assemble, format_param
 from vicinal.api.rows import Results
 from vicinal.core.errors import InputError, Unavailable
-from vicinal.core.timing import DAY_S
+from vicinal.core.timing import DAY_S, time_text
 from vicinal.results.block import View
-from vicinal.schema.arrow import arrow_fragment, table_of_json
+from vicinal.schema.arrow import arrow_fragment, table_of_fragment, table_of_json
 from vicinal.schema.csv import csv_rows
 from vicinal.schema.limits import FINAL_BEFORE, IDS_MAX
-from vicinal.schema.text import one_of, time_s, time_text, zone_of
+from vicinal.schema.text import one_of, time_s, zone_of
 
 STEPS = {"window": HOUR_S, "hour": DAY_S, "day": 30 * DAY_S}
 """With how far back `from` lies by default."""
+ARROW_IDS = 16
+"""With fewer, a window's rows are smaller than the head of an Arrow message, so they are gathered as JSON."""
 SCOPES = ("district", "sensor")
 
 
@@ -37,8 +39,9 @@ class Page(Results):
 
 
 async def history(scope: str | None, node: ReadNode, request: web.Request) -> web.StreamResponse:
-    """Without a `scope`, the parameters name it and the ids."""
-    form, query = format_of(request, ("json", "arrow", "csv")), await _query_of(node, request, scope)
+    """Serves a page of history. Without a `scope`, the parameters name it and the ids."""
+    form = format_of(request, ("json", "arrow", "csv"))
+    query = await _query_of(node, request, scope, form)
     final_before = time_text(query.floor_s) if query.start_s < query.floor_s else None
     if final_before and (form == "csv" or query.subject.selection.view == View.SCREENED):
         raise Unavailable(
@@ -54,10 +57,10 @@ async def history(scope: str | None, node: ReadNode, request: web.Request) -> we
         more = msgspec.json.encode({"next": rest} | ({"final_before": final_before} if final_before else {}))
         return await send(request, JSON, [b'{"results":[', rows, b"]," + more[1:]], headers)
     headers |= {"Link": f'<{rest}>; rel="next"'} if rest else {}
-    return await send(request, *assemble(form, [await node.workers.run(converted, rows, form)]), headers)
+    return await send(request, *assemble(form, [await _in_form(node, query, rows, form)]), headers)
 
 
-async def _query_of(node: ReadNode, request: web.Request, scope: str | None) -> Query:
+async def _query_of(node: ReadNode, request: web.Request, scope: str | None, form: str) -> Query:
     query, timing = request.query, node.site.settings.timing
     step, zone = one_of("step", query.get("step"), list(STEPS)), zone_of(query.get("tz", "UTC"))
     start_s, end_s = (time_s(query[side], side, zone) if side in query else None for side in ("from", "to"))
@@ -80,7 +83,8 @@ async def _query_of(node: ReadNode, request: web.Request, scope: str | None) -> 
     floor_s = timing.start_s(max([await node.reads.floor(cell) for cell in cells], default=0))
     if (raw := flag_of(request, "raw")) and (scope, step) != ("sensor", "window"):
         raise InputError("raw is for sensors, with step=window")
-    return Query(subject, step, zone, max(start_s, 0), end_s, published_s, floor_s, raw)
+    arrow = form != "json" and step == "window" and len(subject.ids) >= ARROW_IDS
+    return Query(subject, step, zone, max(start_s, 0), end_s, published_s, floor_s, raw, arrow)
 
 
 async def _stream_csv(
@@ -88,18 +92,27 @@ async def _stream_csv(
 ) -> web.StreamResponse:
     """A spreadsheet follows no link, so every page goes into one answer. A failure breaks it off."""
     response = web.StreamResponse(headers={"Content-Type": content_type(CSV)})
-    lines = [FORMS["csv"].head, await node.workers.run(converted, rows, "csv")]
+    lines = [FORMS["csv"].head, await _in_form(node, query, rows, "csv")]
     while request.method != "HEAD":
         await write(request, response, lines)
         if rest_s is None:
             break
         rows, rest_s = await page(node, replace(query, start_s=rest_s))
-        lines = [await node.workers.run(converted, rows, "csv")]
+        lines = [await _in_form(node, query, rows, "csv")]
     return response
 
 
-def converted(_: Catalog, rows: bytes, form: str) -> bytes:
-    return (arrow_fragment if form == "arrow" else csv_rows)(table_of_json(rows))
+async def _in_form(node: ReadNode, query: Query, rows: bytes, form: str) -> bytes:
+    return (
+        rows
+        if query.arrow and form == "arrow"
+        else await node.workers.run(converted, rows, form, query.arrow)
+    )
+
+
+def converted(_: Catalog, rows: bytes, form: str, from_arrow: bool = False) -> bytes:
+    table = table_of_fragment(rows) if from_arrow else table_of_json(rows)
+    return (arrow_fragment if form == "arrow" else csv_rows)(table)
 
 
 HISTORY = (

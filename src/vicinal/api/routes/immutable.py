@@ -13,13 +13,13 @@ from vicinal.api.http.params import SELECTION, scopes_of, selection_of
 from vicinal.api.http.routing import JSON, Param, Route, cacheable, choice
 from vicinal.api.http.streaming import send
 from vicinal.api.node import ReadNode
-from vicinal.api.query.coordinator import gather
 from vicinal.api.query.entry import Entry
 from vicinal.api.routes.excerpts import FORMS, Excerpt, assemble, excerpt_fragment
 from vicinal.api.rows import Results
+from vicinal.core.timing import time_text
 from vicinal.schema.errors import NotFound, NotPublished, Superseded
 from vicinal.schema.pointer import Newest, Pointer
-from vicinal.schema.text import one_of, time_text
+from vicinal.schema.text import one_of
 
 POINTER_LIFETIME = "max-age=1"
 FOR_EVER = "max-age=31536000, immutable"
@@ -39,7 +39,7 @@ async def pointer(node: ReadNode, request: web.Request) -> web.StreamResponse:
 
 
 async def block(node: ReadNode, request: web.Request) -> web.StreamResponse:
-    """It ignores the Accept header, so that the URL alone decides the answer."""
+    """Serves a named block. It ignores the Accept header, so that the URL alone decides the answer."""
     form, scopes = (
         one_of("format", request.query.get("format"), LASTING_FORMS),
         scopes_of(request, "district"),
@@ -53,9 +53,9 @@ async def block(node: ReadNode, request: web.Request) -> web.StreamResponse:
 
 
 async def _newest_of_one_plan(node: ReadNode) -> list[Entry]:
-    """Of the last plan whose cells have all published."""
+    """The newest entries of the last plan whose cells have all published."""
     for plan in reversed(node.site.plans):
-        if all(entries := await gather(node.reads.newest(cell.id) for cell in plan.cells)):
+        if all(entries := await node.reads.newest_of([cell.id for cell in plan.cells])):
             return list(filter(None, entries))
     raise NotPublished("no window has been published yet")
 

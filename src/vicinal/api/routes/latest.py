@@ -15,13 +15,14 @@ from vicinal.api.http.streaming import send
 from vicinal.api.node import ReadNode
 from vicinal.api.query.entry import Entry
 from vicinal.api.routes.excerpts import FORMS, Excerpt, assemble, check_final, excerpt_fragment, format_param
-from vicinal.core.arrays import Ints
+from vicinal.core.timing import time_text
 from vicinal.results.block import Cause
 from vicinal.results.selection import Selection
 from vicinal.results.table import Values
 from vicinal.schema.errors import NotPublished
-from vicinal.schema.text import time_s, time_text
+from vicinal.schema.text import time_s
 
+OWNERS_KEPT = 8192
 ROWS_AN_ASK = 500
 """Working out this many rows together costs as much as one alone."""
 AT = Param("at", "Answers for the window that holds this time, in place of the newest")
@@ -100,6 +101,15 @@ async def newest_body(node: ReadNode, scope: str, name: str, selection: Selectio
     return b'{"results":[%b]}' % owner_fragment(node, entry, scope, name, selection)
 
 
+def likely_body(node: ReadNode, scope: str, name: str, selection: Selection) -> tuple[Entry, bytes] | None:
+    """What `newest_body` would give if the entry is still the newest of its cell."""
+    homes = node.catalog.homes(scope, name)
+    entry = node.reads.likely.get((homes[0], scope == "sensor")) if homes else None
+    if entry and (fragment := owner_fragment(node, entry, scope, name, selection)):
+        return entry, b'{"results":[%b]}' % fragment
+    return None
+
+
 async def entry_of(
     node: ReadNode, scope: str, name: str, selection: Selection, at: str | None = None
 ) -> Entry:
@@ -126,11 +136,11 @@ async def entry_of(
 
 def owner_fragment(node: ReadNode, entry: Entry, scope: str, name: str, selection: Selection) -> bytes:
     key = (entry.key, selection, scope, name)
-    if (made := node.rendered.get(key)) is None:
-        chosen = np.array(entry.index.rows_of(scope, name, selection), np.intp)
-        made = node.remember(
-            key, rows.fragment(entry, _values(node, entry, scope, selection, chosen), selection.stats)
-        )
+    if (made := node.owner_rows.get(key)) is None:
+        if len(node.owner_rows) >= OWNERS_KEPT:
+            node.owner_rows.clear()
+        values = _values(node, entry, scope, selection, entry.index.rows_of(scope, name, selection))
+        made = node.owner_rows[key] = rows.fragment(entry, values, selection.stats)
     return made
 
 
@@ -140,9 +150,12 @@ async def _newest_entries(node: ReadNode) -> list[tuple[Entry, set[str]]]:
     raise NotPublished("no window has been published yet")
 
 
-def _values(node: ReadNode, entry: Entry, scope: str, selection: Selection, chosen: Ints) -> Values:
-    """Once a block has been asked often in one way, all its rows are worked out at once."""
-    key = (entry.key, scope, selection.confidence, selection.view)
+def _values(node: ReadNode, entry: Entry, scope: str, selection: Selection, places: list[int]) -> Values:
+    """A few rows' values.
+
+    Once a block has been asked often in one way, all its rows are worked out at once.
+    """
+    key, chosen = (entry.key, scope, selection.confidence, selection.view), np.array(places, np.intp)
     known = node.values.get(key) or 0
     if isinstance(known, int):
         if known < len(entry.index.owner[scope]) // ROWS_AN_ASK:

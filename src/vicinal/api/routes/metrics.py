@@ -1,14 +1,14 @@
 """`/metrics`: this node's health, and the newest results of its districts. Sensors would be too many."""
 
+import asyncio
 import contextlib
 import math
 import re
-from collections.abc import Iterable
+from functools import lru_cache
 
 import msgspec
 from aiohttp import web
 from prometheus_client import CollectorRegistry, ProcessCollector, generate_latest
-from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
 from vicinal.alerts.state import LEVELS, decode
 from vicinal.api.http.routing import TEXT, Route
@@ -23,38 +23,43 @@ from vicinal.schema.health import coverage_of
 from vicinal.schema.upstream import CellStatus, NodeStatus
 
 DISTRICT_ROWS = Selection(stats=("avg", "leq"))
+ESCAPES = str.maketrans({"\\": r"\\", "\n": r"\n", '"': r"\""})
 UNIT_NAMES = {"°C": "_celsius", "µg/m³": "_micrograms_per_cubic_meter", "dB": "_decibels", "%": "_percent"}
 
 
 class Scrape:
-    """The samples of one request."""
+    """The samples of one request. The library takes 20 µs over each, and a large city has 50,000."""
 
     def __init__(self) -> None:
-        self._families: dict[str, GaugeMetricFamily | CounterMetricFamily] = {}
+        self._families: dict[str, list[str]] = {}
 
     def add(self, name: str, meaning: str, value: float | None, **labels: str) -> None:
         """A name that ends in `_total` is a counter. A value that is not known has no sample."""
         if value is not None and math.isfinite(value):
             if name not in self._families:
-                kind = CounterMetricFamily if name.endswith("_total") else GaugeMetricFamily
-                self._families[name] = kind(f"vicinal_{name}", meaning, labels=list(labels))
-            self._families[name].add_metric(list(labels.values()), value)
+                kind = "counter" if name.endswith("_total") else "gauge"
+                self._families[name] = [f"# HELP vicinal_{name} {meaning}\n# TYPE vicinal_{name} {kind}\n"]
+            pairs = ",".join(map(_label, sorted(labels.items())))
+            self._families[name].append(f"vicinal_{name}{pairs and '{' + pairs + '}'} {float(value)}\n")
 
-    def collect(self) -> Iterable[Metric]:
-        return self._families.values()
+    def text(self) -> bytes:
+        return "".join(map("".join, self._families.values())).encode()
+
+
+@lru_cache(maxsize=8192)
+def _label(pair: tuple[str, str]) -> str:
+    return f'{pair[0]}="{pair[1].translate(ESCAPES)}"'
 
 
 async def metrics(node: ReadNode, request: web.Request) -> web.StreamResponse:
     """Answers without a majority too, as that is when it is needed."""
 
-    async def add_results(cell: str) -> None:
+    async def read(cell: str) -> Entry | None:
         entry, confirmed = None, False
         with contextlib.suppress(Unavailable):
             entry, confirmed = await node.reads.newest(cell), True
         scrape.add("readable", "Whether a read of the cell succeeds here", confirmed, cell=cell)
-        if entry:
-            _add_results(scrape, node, entry)
-            _add_verdicts(scrape, entry)
+        return entry
 
     scrape, registry, status = Scrape(), CollectorRegistry(), None
     with contextlib.suppress(Unavailable):
@@ -64,16 +69,18 @@ async def metrics(node: ReadNode, request: web.Request) -> web.StreamResponse:
         _add_node(scrape, status)
         for cell in status.cells:
             _add_cell(scrape, node, status, cell)
-    await gather(map(add_results, node.current_cells(status)))
+    for entry in filter(None, await gather(map(read, node.current_cells(status)))):
+        _add_results(scrape, node, entry)
+        _add_verdicts(scrape, entry)
+        await asyncio.sleep(0)
     scrape.add("subscribers", "Open streams of changes", node.limits.subscribers.inside)
     scrape.add("read_lag_seconds", "How long a read waits for its turn", max(node.limits.lag_s, 0.0))
     scrape.add("heavy_reads_waiting", "Reads that wait for a worker", node.workers.queued)
     scrape.add("connections_shed_total", "Reset before their handshake", node.limits.shed)
     scrape.add("borrowed_answers_total", "Answers fetched from other nodes", node.reads.borrowed)
-    registry.register(scrape)
     registry.register(node.traffic)
     ProcessCollector(registry=registry)
-    body = generate_latest(registry)
+    body = scrape.text() + generate_latest(registry)
     return web.Response(body=body, headers={"Content-Type": f"{TEXT}; version=0.0.4; charset=utf-8"})
 
 
@@ -143,17 +150,17 @@ def _add_results(scrape: Scrape, node: ReadNode, entry: Entry) -> None:
 
 
 def _add_verdicts(scrape: Scrape, entry: Entry) -> None:
-    if (state := decode(entry.summary.alerts)) is None or state.lines is None:
+    if (state := decode(entry.summary.alerts)) is None or state.index is None:
         return
     levels = {track.key: LEVELS.index(track.level) for track in state.tracks}
     meaning = "0 for none, 1 for a warning and 2 for an alert"
-    for (terms, district), judged in zip(state.lines.keys(state.rules), state.judged.tolist(), strict=True):
+    for (terms, district), judged in zip(state.index.keys(state.rules), state.judged.tolist(), strict=True):
         labels, (verdict, mean, _, _, probability, _) = {"rule": terms.name, "district": district}, judged
         scrape.add("alert_level", meaning, levels.get((terms.name, district), 0), **labels)
         scrape.add("alert_verdict", "0 for under, 1 for undecided and 2 for over", verdict, **labels)
         scrape.add("alert_probability", "The chance that the average is over", probability, **labels)
         scrape.add("alert_average", "The screened average that the rule judges", mean, **labels)
-    for district in state.lines.districts:
+    for district in state.index.districts:
         scrape.add("alert_level", meaning, levels.get((DARK, district), 0), rule=DARK, district=district)
 
 

@@ -19,14 +19,14 @@ from vicinal.api.rollups.periods import HOUR_S, Period, Subject
 from vicinal.api.routes.excerpts import assemble, format_param
 from vicinal.api.routes.history import converted
 from vicinal.api.rows import Results
-from vicinal.core.timing import DAY_S
+from vicinal.core.timing import DAY_S, time_text
 from vicinal.results.block import View
 from vicinal.results.rollup import Tally
 from vicinal.results.rollup_aqi import NOWCAST_HOURS, PM25, aqi, nowcast
 from vicinal.results.selection import Selection
 from vicinal.results.table import SCOPES
 from vicinal.schema.errors import NotPublished
-from vicinal.schema.text import one_of, time_s, time_text
+from vicinal.schema.text import one_of, time_s
 
 ROLLING = {"hour": HOUR_S, "day": DAY_S}
 NOWCAST_VIEWS = tuple(sorted(VIEWS, key=lambda view: view != View.SCREENED))

@@ -13,8 +13,8 @@ from vicinal.api.query.coordinator import gather
 from vicinal.api.query.requests import Fetch
 from vicinal.core.errors import Unavailable, VicinalError
 from vicinal.core.report import CONTENT_TYPE, content_type
+from vicinal.core.timing import time_text
 from vicinal.schema.health import SilentGateway, Status
-from vicinal.schema.text import time_text
 from vicinal.site.auth.tokens import Role
 
 SILENCE_WAIT_S = 5.0

@@ -16,10 +16,10 @@ from vicinal.api.query.entry import Entry
 from vicinal.api.routes.excerpts import FORMS, Excerpt, assemble, check_final, excerpt_fragment, format_param
 from vicinal.api.rows import Results
 from vicinal.core.errors import InputError
-from vicinal.core.timing import SPAN
+from vicinal.core.timing import SPAN, time_text
 from vicinal.schema.errors import NotFound, NotPublished
 from vicinal.schema.limits import WAIT_S_MAX
-from vicinal.schema.text import number, time_s, time_text
+from vicinal.schema.text import number, time_s
 from vicinal.site.plan import Plan
 
 
@@ -78,7 +78,7 @@ async def _latest(
     """The newest window that all the chosen cells of a plan have, and each one's newest entry."""
     for plan in reversed(node.site.plans):
         cells = cells_of(plan)
-        newest = await gather(node.reads.newest(cell, detail) for cell in cells)
+        newest = await node.reads.newest_of(cells, detail)
         if cells and len(entries := list(filter(None, newest))) == len(cells):
             least = min(entry.window for entry in entries)
             ahead = [entry.cell for entry in entries if entry.window > least]
@@ -90,7 +90,7 @@ async def _latest(
 
 
 async def _newest_shared(node: ReadNode, cells: list[str]) -> int | None:
-    """After an outage, a cell that is ahead may have yet to fill its gap."""
+    """The newest window that all these cells have. After an outage, one may have yet to fill its gap."""
     spans = await gather(map(node.reads.spans, cells))
     for span in sorted(set(spans[0]).intersection(*spans), reverse=True):
         held = await gather(node.reads.serials(cell, span * SPAN, (span + 1) * SPAN) for cell in cells)

@@ -43,7 +43,7 @@ class _Known:
         self.open = {a.id: a for a in (*self.open.values(), *answer.open) if a.id not in self.closed}
 
     def objections(self, answer: _Answer) -> list[str]:
-        """An unavailable district's alerts are as the node last saw them, and `as_of` leaves it out."""
+        """How an answer goes back on earlier ones. Unavailable districts are left out, as in `as_of`."""
         vouched = [alert for alert in answer.open if alert.district not in answer.unavailable]
         found = [f"{alert.id} is open again" for alert in vouched if alert.id in self.closed]
         if self.as_of and answer.as_of and answer.as_of < self.as_of:
@@ -54,8 +54,13 @@ class _Known:
         return found
 
 
-def alerts_tell_one_story(answers: Iterable[tuple[Read, bytes]], findings: Findings) -> None:
-    """The answers come in the order in which they were asked for."""
+def alerts_tell_one_story(
+    answers: Iterable[tuple[Read, bytes]], findings: Findings, in_turn: bool = True
+) -> None:
+    """The answers come in the order in which they were asked for.
+
+    Unless live windows are decided `in_turn`, a provisional alert's opening may move.
+    """
     known, running = _Known(), list[tuple[float, int, _Answer]]()
     firsts: dict[object, Alert] = {}
     for number, (read, body) in enumerate(answers):
@@ -67,18 +72,15 @@ def alerts_tell_one_story(answers: Iterable[tuple[Read, bytes]], findings: Findi
         while running and running[0][0] < read.asked_s:
             known.learn(heapq.heappop(running)[2])
         heapq.heappush(running, (read.done_s, number, answer))
-        for objection in known.objections(answer) + _contradictions(answer, firsts):
+        for objection in known.objections(answer) + _contradictions(answer, firsts, in_turn):
             findings.broke(Promise.ALERTS, f"{read}: {objection}")
     findings.evidence["alerts"] = len({alert.id for alert in firsts.values()})
 
 
-def _contradictions(answer: _Answer, firsts: dict[object, Alert]) -> list[str]:
-    """An id stands for one opening, and an opening has one id and one end.
-
-    An opening that says it is provisional is held only to its id, and must not be listed as past.
-    """
+def _contradictions(answer: _Answer, firsts: dict[object, Alert], in_turn: bool) -> list[str]:
+    """An id stands for one opening, and an opening has one id and one end."""
     found = [f"{alert} has ended, yet is provisional" for alert in answer.past if alert.provisional]
-    for alert in (alert for alert in answer.open + answer.past if not alert.provisional):
+    for alert in (alert for alert in answer.open + answer.past if in_turn or not alert.provisional):
         opening = (alert.rule, alert.district, alert.opened)
         for key in (alert.id, opening, *([(alert.id, "closed")] if alert.closed else [])):
             first = firsts.setdefault(key, alert) if alert.type == "alert" else alert

@@ -5,16 +5,18 @@ from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import pairwise
 from pathlib import Path
 
 import msgspec
 import numpy as np
 
 from vicinal.chaos import history as record
+from vicinal.chaos import liars
 from vicinal.chaos.checkers import reads as check_reads
 from vicinal.chaos.checkers.alerts import alerts_tell_one_story
-from vicinal.chaos.checkers.deliveries import Bound, alerts_reach_the_receiver
-from vicinal.chaos.checkers.estimates import live_sensors_are_heard, prompt_gateways
+from vicinal.chaos.checkers.deliveries import Bound, alerts_reach_the_receivers, corrections_take_s
+from vicinal.chaos.checkers.estimates import bounds_hold, live_sensors_are_heard, prompt_gateways
 from vicinal.chaos.checkers.observations import LEQ, ROW, UNKNOWN, Rows, Things
 from vicinal.chaos.checkers.pages import no_alert_vanishes
 from vicinal.chaos.checkers.parts import Held, parts_of
@@ -30,7 +32,7 @@ from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kind
 from vicinal.core.report import Outcome
 from vicinal.live.readers.log import Ask, Read, load_body, load_reads
-from vicinal.live.scenario import Scene, Story
+from vicinal.live.scenario import Story
 from vicinal.site.site import Site
 
 ABSORB_S = 5.0
@@ -63,8 +65,11 @@ class History:
     joined_s: Mapping[str, float] = field(default_factory=dict)
     rules: Sequence[Rule] = ()
     received: Sequence[Received] = ()
+    alertmanagers: Sequence[str] = ()
     spares: Sequence[str] = ()
     """The sensors that edits may have retired."""
+    additions_s: Sequence[float] = ()
+    """The times from which edits brought them back."""
 
     @property
     def final_s(self) -> float:
@@ -83,11 +88,12 @@ def load(site_path: Path, folders: Sequence[Path], faults: Path, ended: Sequence
         raise InputError(f"exactly one folder must hold a finished record of reads, and {len(finished)} do")
     site, folder = Site.open(site_path), finished[0]
     city, story = site.plans[0].city, Story.load(folder)
+    alert_file = record.load_alert_file(site_path)
     history = History(
         city,
         story,
         [node.name for node in site.settings.nodes],
-        Scene(story, city, 0, 0).truth,
+        liars.LyingScene(story, city, 0, 0, liars.load(site_path)).truth,
         record.load_sent(folders),
         load_reads(folder),
         partial(load_body, folder),
@@ -96,9 +102,15 @@ def load(site_path: Path, folders: Sequence[Path], faults: Path, ended: Sequence
         ended,
         parts=parts_of(site),
         joined_s=record.load_joined(folder),
-        rules=record.load_alert_file(site_path).rules,
+        rules=alert_file.rules,
+        alertmanagers=alert_file.alertmanagers,
         received=record.load_received(folder),
         spares=spare_sensors(story, city),
+        additions_s=[
+            story.timing.start_s(new.first_window)
+            for old, new in pairwise(site.configurations)
+            if len(new.city) > len(old.city)
+        ],
     )
     if silent := set(city.gateway_ids) - set(story.dark) - {each.gateway for each in history.sent}:
         raise InputError(f"the record lacks what {len(silent)} gateways sent, such as {min(silent)}")
@@ -122,7 +134,15 @@ def check(history: History) -> Verdict:
     times.check_degraded(reads, findings)
     times.check_deliveries(history.sent, findings)
     live_sensors_are_heard(results.missed, times, findings)
-    alerts_reach_the_receiver(history.rules, results.levels, history.received, times, story.timing, findings)
+    coverage = bounds_hold(findings)
+    settled_s = max((each.settled_s for each in history.sent if each.window in story.measured), default=0)
+    corrected = history.watch.listened_s >= settled_s + corrections_take_s(story.timing)
+    first, final, clearing = results.levels, results.final_levels, results.clearing_levels
+    alerts_reach_the_receivers(
+        history.rules, first, final, history.received, times, findings, clearing, corrected
+    )
+    if history.alertmanagers and not any(each.alertmanager for each in history.received):
+        findings.broke(Promise.TOLD, "nothing was posted to Alertmanager")
     for ending in history.ended:
         findings.broke(Promise.RECOVERS, ending)
     findings.doubts += (f"the record has no {name}" for name in NEEDED if not findings.evidence[name])
@@ -141,6 +161,7 @@ def check(history: History) -> Verdict:
         stall_s_max=round(history.watch.stall_s_max, 3),
         sync_s_max=round(history.watch.sync_s_max, 3),
         alert_delay_max_s=round(max(findings.alert_delays_s), 3) if findings.alert_delays_s else None,
+        coverage=coverage,
         broken=[Broken(name, count, findings.examples[name]) for name, count in findings.counts.items()],
         doubts=findings.doubts,
         kinds=dict(times.kinds),
@@ -164,13 +185,18 @@ class _Results:
     def __init__(self, history: History, parts: Mapping[str, int], findings: Findings) -> None:
         self._history, self._findings, self._timing = history, findings, history.story.timing
         self._things = Things(history.city, history.spares)
-        self._checks = RowChecks(self._things, history.reads, findings)
+        self._checks = RowChecks(self._things, history.reads, findings, history.additions_s)
         of_districts = np.array([parts[district] for district in history.city.district_ids])
         self._part = np.concatenate([of_districts[history.city.district], of_districts.repeat(len(Kind))])
         self._held: dict[int, dict[int, set[int]]] = {}
         self._parsed: dict[tuple[int, int], Rows] = {}
         self._settled_s = history.final_s - ABSORB_S
         self.levels: dict[str, dict[int, Bound]] = defaultdict(dict)
+        self.clearing_levels: dict[str, dict[int, Bound]] = defaultdict(dict)
+        self.final_levels: dict[str, dict[int, Bound]] = defaultdict(dict)
+        self._last = np.array(
+            [r.ask is Ask.WINDOW and r.asked_s >= self._settled_s + ABSORB_S for r in history.reads], bool
+        )
         self.missed: dict[int, tuple[int, int]] = {}
 
     def check(self) -> Held:
@@ -219,7 +245,7 @@ class _Results:
     def _count_missed(
         self, window: int, wholes: list[Rows], sent: Sequence[Sent], before: Sequence[Sent]
     ) -> None:
-        """A prompt gateway's sensor has a second version only if its first lacked the report."""
+        """Counts prompt gateways' sensors that were first estimated, which their second version shows."""
         city, names = self._history.city, prompt_gateways(sent, before, self._timing.close_s(window))
         if wholes and names:
             prompt = np.flatnonzero(np.isin(city.gateway, [city.gateway_index[name] for name in names]))
@@ -229,13 +255,17 @@ class _Results:
     def _note_levels(self, window: int, rows: Rows) -> None:
         """Alerts go by the screened value, which differs from that served where a sensor is suspect."""
         city = self._history.city
-        first = (rows["thing"] >= len(city)) & (rows["stat"] == LEQ) & (rows["version"] == 1)
-        rows = rows[
-            first & (rows["confidence"].round(3) == 0.95) & (rows["status"] != UNKNOWN) & ~rows["suspect"]
-        ]
-        for row in rows[np.unique(rows["thing"], return_index=True)[1]]:
-            district = city.district_ids[(row["thing"] - len(city)) // len(Kind)]
-            self.levels[district][window] = Bound(*(float(row[name]) for name in Bound._fields))
+        rows = rows[(rows["thing"] >= len(city)) & (rows["stat"] == LEQ) & (rows["status"] != UNKNOWN)]
+        rows = rows[~rows["suspect"]]
+        first, confidence = rows["version"] == 1, rows["confidence"].round(3)
+        for levels, chosen in (
+            (self.levels, rows[first & (confidence == 0.95)]),
+            (self.clearing_levels, rows[first & (confidence == 0.99)]),
+            (self.final_levels, rows[self._last[rows["read"]] & (confidence == 0.95)]),
+        ):
+            for row in chosen[np.unique(chosen["thing"], return_index=True)[1]]:
+                district = city.district_ids[(row["thing"] - len(city)) // len(Kind)]
+                levels[district][window] = Bound(*(float(row[name]) for name in Bound._fields))
 
     def _gather(self) -> tuple[Rows, dict[int, list[int]]]:
         """The rows of the small answers, and the places of each window's large ones."""
@@ -278,6 +308,7 @@ class _Results:
         if window not in self._history.story.measured:
             return
         self._note_levels(window, rows)
+        self._checks.count_bounds(known, expected)
         self._checks.feed_is_complete(rows)
         everything, lacking = np.flatnonzero(expected.readings), set(self._history.nodes)
         for answer in filter(len, answers[1:]):

@@ -1,20 +1,21 @@
-"""Checks what the webhook got against the rules, run here on the districts' results as first published.
+"""Checks what the receivers got against the rules, which are run here on the districts' results.
 
-Each rule of a run averages one window, so a verdict can be read from one row. A row that is too near the
-threshold to call, or whose first version no reader saw, makes nothing due.
+Results as first published say what was due, and the final ones what the record must say in the end. A
+result that is too near the threshold to call, or that no reader saw, makes nothing due.
 """
 
 import itertools
 import math
-from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
-from datetime import datetime
 from typing import NamedTuple
 
-import msgspec
+import numpy as np
 
-from vicinal.chaos.checkers.times import Times
+from vicinal.chaos import liars
+from vicinal.chaos.checkers import messages
+from vicinal.chaos.checkers.messages import CLEARED, OPENED, WARNED, Told
+from vicinal.chaos.checkers.times import DEADLINE_S, Times
 from vicinal.chaos.checkers.verdict import Findings, Promise
 from vicinal.chaos.history import Received, Rule
 from vicinal.core.timing import Timing
@@ -23,8 +24,8 @@ MARGIN = 0.01
 """In the kind's unit. A bound must clear the threshold by this and by half its own width."""
 STALE_S = 25.0
 """An all-clear is out of date if its district has been over for this long. A paused sender may take less."""
-WARNED, OPENED = "warned", "opened"
-ENDINGS = ("cleared", "warning_ended", "withdrawn")
+SETTLE_S = 30.0
+"""A correction is made once late data has stopped for this long."""
 
 
 class Bound(NamedTuple):
@@ -42,101 +43,83 @@ class Bound(NamedTuple):
 
 
 Levels = Mapping[str, Mapping[int, Bound]]
-"""By district and window: the first version of its noise level."""
+"""By district and window: its noise level."""
 
 
-class _Alert(msgspec.Struct):
-    id: str
-    rule: str
-    district: str
-    provisional: bool = False
+def corrections_take_s(timing: Timing) -> float:
+    """The time from the last late report until every correction must have come."""
+    return SETTLE_S + timing.window_s + DEADLINE_S
 
 
-class _Message(msgspec.Struct):
-    key: str
-    event: str
-    time: datetime
-    alert: _Alert | None = None
-
-
-@dataclass
-class _Step:
-    time_s: float
-    """The close of the window that it is about."""
-    got_s: float
-    provisional: bool
-
-
-@dataclass
-class _Episode:
-    """What the webhook was told under one id."""
-
-    name: str
-    steps: dict[str, _Step]
-    end_s: float = math.inf
-
-    def told_s(self, events: Sequence[str], close_s: float, has_gap: bool) -> float:
-        """When the webhook first knew that one of these held in the window.
-
-        One that was decided over a gap may name a later window.
-        """
-        steps = (step for event, step in self.steps.items() if event in events and close_s < self.end_s)
-        return min(
-            (s.got_s for s in steps if s.time_s <= close_s or s.provisional or has_gap), default=math.inf
-        )
-
-
-def alerts_reach_the_receiver(
+def alerts_reach_the_receivers(
     rules: Sequence[Rule],
-    levels: Levels,
-    received: Iterable[Received],
+    first: Levels,
+    final: Levels,
+    received: Sequence[Received],
     times: Times,
-    timing: Timing,
     findings: Findings,
+    clearing: Levels | None = None,
+    corrected: bool = True,
 ) -> None:
-    episodes = _episodes(received, findings)
-    by_name = {rule.name: rule for rule in rules}
-    for name, district in sorted({*itertools.product(by_name, levels), *episodes}):
+    """`corrected` says whether the receivers waited for the last corrections.
+
+    `clearing` has the first results at the 99% confidence that an all-clear needs, if they differ.
+    """
+    webhook = messages.webhook_knowledge(received, findings)
+    alertmanager = messages.alertmanager_knowledge(received, findings)
+    by_name, has_alertmanager = {rule.name: rule for rule in rules}, bool(alertmanager)
+    if by_name.pop(liars.RULE, None):
+        _check_liars(webhook, findings)
+    for key in sorted({*itertools.product(by_name, first), *webhook}):
+        name, district = key
         rule = by_name.get(name, Rule(name, math.nan, 0))  # of a built-in rule, only the times are checked
-        series = _Series(rule, district, levels.get(district, {}), episodes[name, district], timing, findings)
-        series.check_due(times)
-        series.check_told(times)
+        span, last = _windows_in(rule.average_s, times.timing), final.get(district, {})
+        bounds = _averages(first.get(district, {}), last, span, times.was_live)
+        series = _Series(rule, district, bounds, times, findings)
+        series.check_due("the webhook", webhook[key], times.measured)
+        series.check_told(webhook[key])
+        bounds = _averages((clearing or first).get(district, {}), last, span, times.was_live)
+        calm = _Series(rule, district, bounds, times, findings)
+        calm.check_ends("the webhook", webhook[key])
+        if has_alertmanager:
+            series.check_due("Alertmanager", alertmanager[key], list(filter(times.was_live, times.measured)))
+            calm.check_ends("Alertmanager", alertmanager[key])
+        bounds = _averages(last, last, span, lambda _: True)
+        if corrected:
+            _Series(rule, district, bounds, times, findings).check_record(webhook[key])
 
 
-def _messages(received: Iterable[Received], findings: Findings) -> Iterator[tuple[float, _Message]]:
-    """Each with the time that it came. Repeats of a key are dropped, as receivers are told to."""
-    keys = set[str]()
-    for each in received:
-        try:
-            message = msgspec.json.decode(each.body, type=_Message)
-        except msgspec.DecodeError as error:
-            findings.broke(Promise.WELL_FORMED, f"the message that came at {each.time_s:.3f}: {error}")
-            continue
-        findings.evidence["messages"] += 1
-        if message.key not in keys:
-            keys.add(message.key)
-            yield each.time_s, message
+def _check_liars(webhook: messages.Knowledge, findings: Findings) -> None:
+    """Checks that the operator heard of the broken sensors, and that nobody heard of a hazard."""
+    for told in (told for (rule, _), told in webhook.items() if rule == liars.RULE):
+        for hazard in (*told.episodes, *(each for each in told.corrections if each.now == "over")):
+            findings.broke(Promise.SCREENED, str(hazard))
+    if not any(rule == "suspect" for rule, _ in webhook):
+        findings.broke(Promise.SCREENED, "the operator got no notice")
 
 
-def _episodes(received: Iterable[Received], findings: Findings) -> dict[tuple[str, str], list[_Episode]]:
-    """Only an opening that says it is provisional may use an id that has ended."""
-    by_id, by_series = dict[str, _Episode](), defaultdict[tuple[str, str], list[_Episode]](list)
-    for got_s, message in _messages(received, findings):
-        if not (alert := message.alert):
-            continue
-        episode, time_s = by_id.get(alert.id), message.time.timestamp()
-        if episode and message.event in (WARNED, OPENED) and time_s > episode.end_s:
-            if not alert.provisional:
-                what = f"{alert.id} ended at {episode.end_s:.0f}, and was {message.event} at {time_s:.0f}"
-                findings.broke(Promise.ALERTS, what)
-            episode = None
-        if episode is None:
-            episode = by_id[alert.id] = _Episode(alert.id, {})
-            by_series[alert.rule, alert.district].append(episode)
-        episode.steps.setdefault(message.event, _Step(time_s, got_s, alert.provisional))
-        if message.event in ENDINGS:
-            episode.end_s = time_s
-    return by_series
+def _windows_in(time_s: float, timing: Timing) -> int:
+    return max(1, math.ceil(time_s / timing.window_s))
+
+
+def _averages(
+    bounds: Mapping[int, Bound], revised: Mapping[int, Bound], span: int, known: Callable[[int], bool]
+) -> Mapping[int, Bound]:
+    """The energy average of the `span` windows up to each, if the nodes knew them all when they judged it.
+
+    The earlier ones may have been `revised` by then, so either version must give the same verdict.
+    """
+    if span == 1:
+        return bounds
+    averages = {}
+    for window in bounds:
+        earlier = range(window - span + 1, window)
+        if known(window) and all(each in bounds and known(each) for each in earlier):
+            pairs = ((bounds[each], revised.get(each, bounds[each])) for each in earlier)
+            either = [(min(a.lo, b.lo), min(a.mean, b.mean), max(a.hi, b.hi)) for a, b in pairs]
+            energies = 10 ** (np.array([bounds[window], *either]) / 10)
+            averages[window] = Bound(*(10 * np.log10(energies.mean(axis=0))).tolist())
+    return averages
 
 
 @dataclass
@@ -146,62 +129,122 @@ class _Series:
     rule: Rule
     district: str
     bounds: Mapping[int, Bound]
-    episodes: list[_Episode]
-    timing: Timing
+    times: Times
     findings: Findings
 
     @property
     def _hold(self) -> int:
-        return max(1, math.ceil(self.rule.duration_s / self.timing.window_s))
+        return _windows_in(self.rule.duration_s, self.times.timing)
 
-    def check_due(self, times: Times) -> None:
-        """While a rule holds, the webhook must know of a warning or alert that covers the window."""
-        hold, before = self._hold, ""
-        for window in times.measured:
-            bound, level = self.bounds.get(window), ""
-            if bound and (due_s := times.alert_due_s(window)):
-                spell = range(window - hold + 1, window + 1)
-                held = all(self._side(earlier) > 0 for earlier in spell)
-                level = "alert" if held else "warning" if bound.likely_over(self.rule.threshold) else ""
-                if level:
-                    # A hold may count a window that was filled in later, and then be completed later.
-                    has_gap = held and not all(map(times.alert_due_s, spell))
-                    if has_gap:
-                        self._check_level("warning", window, due_s, has_gap, new=False)
-                        due_s = times.alert_due_s(window, hold) or due_s
-                    self._check_level(level, window, due_s, has_gap, new=level != before)
+    def check_due(self, receiver: str, told: Told, windows: Sequence[int]) -> None:
+        """While a rule holds, the receiver must know of a warning or alert that covers the window.
+
+        For a window that was missed, only an alert is due, and a correction may tell of it.
+        """
+        times, before = self.times, ""
+        for window in windows:
+            bound, live = self.bounds.get(window), times.was_live(window)
+            warns = live and bound and bound.likely_over(self.rule.threshold)
+            level = "alert" if self._is_held(window) else "warning" if warns else ""
+            if level:
+                self.findings.evidence[f"{level}s due at {receiver}"] += level != before
+            if warns:
+                self._check_level(receiver, told, "warning", window)
+            if level == "alert":
+                self._check_level(receiver, told, "alert", window)
             before = level
 
-    def _check_level(self, level: str, window: int, due_s: float, has_gap: bool, new: bool) -> None:
-        close_s, events = self.timing.close_s(window), [OPENED] if level == "alert" else [WARNED, OPENED]
-        told_s = min(
-            (episode.told_s(events, close_s, has_gap) for episode in self.episodes), default=math.inf
-        )
-        self.findings.evidence[f"due {level}s"] += new
+    def _check_level(self, receiver: str, told: Told, level: str, window: int) -> None:
+        """A step that was decided over a gap may name a later window, but may not come later."""
+        times, events = self.times, [OPENED] if level == "alert" else [WARNED, OPENED]
+        close_s = times.close_s(window)
+        has_gap = not all(map(times.was_live, range(window - self._hold + 1, window + 1)))
+        arrivals_s = [
+            step.got_s
+            for episode in told.episodes
+            for event, step in episode.steps.items()
+            if event in events and close_s < episode.end_s
+            if step.time_s <= close_s or has_gap
+        ]
+        if not times.was_live(window):
+            arrivals_s += (
+                c.got_s for c in told.corrections if c.now == "over" and c.start_s < close_s <= c.end_s
+            )
+        told_s, due_s = min(arrivals_s, default=math.inf), times.alert_due_s(window)
         if told_s > due_s:
             came = "never came" if math.isinf(told_s) else f"came after {told_s - close_s:.1f} s"
-            what = f"{self.rule.name} in {self.district}: the {level} for the close at {close_s} {came}"
-            self.findings.broke(Promise.TOLD, f"{what}; {self.bounds[window]}, {self.rule.threshold}")
+            sort = "live" if times.was_live(window) else "missed"
+            what = f"{self.rule.name} in {self.district}: the {level} for the {sort} close at {close_s}"
+            facts = f"{self.bounds[window]}, {self.rule.threshold}"
+            self.findings.broke(
+                Promise.TOLD if times.was_live(window) else Promise.TOLD_AFTER,
+                f"{what}, due at {receiver} in {due_s - close_s:.1f} s, {came}; {facts}",
+            )
 
-    def check_told(self, times: Times) -> None:
+    def check_ends(self, receiver: str, told: Told) -> None:
+        """An alert must end once its district has been under for long enough to make up for any gap."""
+        times, calm = self.times, 0
+        leeway, wait = (_windows_in(time_s, times.timing) for time_s in (DEADLINE_S, SETTLE_S))
+        for window in times.measured:
+            calm = calm + 1 if self._side(window) < 0 and times.was_live(window) else 0
+            if calm <= wait + leeway:
+                continue
+            self.findings.evidence[f"calm windows at {receiver}"] += 1
+            close_s, due_s = times.close_s(window - leeway), times.alert_due_s(window - leeway)
+            for each in told.episodes:
+                if OPENED in each.steps and each.steps[OPENED].time_s < close_s and each.ended_s > due_s:
+                    what = f"{each.name} in {self.district} stood at {receiver} until {each.ended_s:.1f}"
+                    self.findings.broke(Promise.TOLD_TRULY, f"{what}, though it was clear by {close_s}")
+
+    def check_told(self, told: Told) -> None:
         """Whatever was told must be on time, and agree with the results."""
-        for episode in self.episodes:
+        times = self.times
+        for episode in told.episodes:
             for event, step in episode.steps.items():
-                window = self.timing.window_at(step.time_s) - 1
+                window = times.timing.window_at(step.time_s) - 1
                 what = f"{episode.name} {event} at {step.time_s:.0f}, received at {step.got_s:.3f}"
-                hold = self._hold if event == OPENED else 1
-                if event in (WARNED, OPENED) and (due_s := times.alert_due_s(window, hold)):
+                if event in (WARNED, OPENED) and times.was_live(window):
                     self.findings.alert_delays_s.append(step.got_s - step.time_s)
-                    if step.got_s > due_s:
+                    if step.got_s > times.alert_due_s(window):
                         self.findings.broke(Promise.TOLD, what)
-                if self._side(window) == {WARNED: -1, OPENED: -1, "cleared": 1}.get(event):
+                if self._side(window) == {WARNED: -1, OPENED: -1, CLEARED: 1}.get(event):
                     self.findings.broke(Promise.TOLD_TRULY, f"{what}, against {self.bounds[window]}")
-                elif event == "cleared" and self._over_since(step.got_s - STALE_S, step.got_s, times):
+                elif event == OPENED and self._is_broken(window):
+                    self.findings.broke(Promise.TOLD_TRULY, f"{what}, before its hold was complete")
+                elif event == CLEARED and self._over_since(step.got_s - STALE_S, step.got_s):
                     self.findings.broke(Promise.TOLD_TRULY, f"{what}, when the district was over again")
 
-    def _over_since(self, from_s: float, to_s: float, times: Times) -> bool:
-        windows = range(self.timing.window_at(from_s) - 1, self.timing.window_at(to_s))
-        return all(self._side(window) > 0 and times.alert_due_s(window) for window in windows)
+    def check_record(self, told: Told) -> None:
+        """The last correction of a window must be true. One without any must lie in an alert, if it held."""
+        corrections = sorted(told.corrections, key=lambda each: each.issued_s)
+        self.findings.evidence["corrections"] += len(corrections) * bool(self.bounds)
+        for window, bound in self.bounds.items():
+            close_s, side = self.times.close_s(window), self._side(window)
+            said = [each.now for each in corrections if each.start_s < close_s <= each.end_s][-1:]
+            self.findings.evidence["final verdicts"] += abs(side)
+            if said:
+                wrong = side != 0 and said != ["over" if side > 0 else "under"]
+            else:
+                wrong = self._is_held(window) and not any(
+                    e.opened_s <= close_s < e.end_s for e in told.episodes
+                )
+            if wrong:
+                what = f"{self.rule.name} in {self.district}: the close at {close_s} was left as"
+                self.findings.broke(
+                    Promise.CORRECTED, f"{what} {said or 'no alert'}; {bound}, {self.rule.threshold}"
+                )
+
+    def _is_held(self, window: int) -> bool:
+        return all(self._side(window - back) > 0 for back in range(self._hold))
+
+    def _is_broken(self, window: int) -> bool:
+        """Whether a window of this hold was under. One that was missed may be presumed to be over."""
+        spell = range(window - self._hold + 1, window)
+        return any(self._side(each) < 0 and self.times.was_live(each) for each in spell)
+
+    def _over_since(self, from_s: float, to_s: float) -> bool:
+        windows = range(self.times.timing.window_at(from_s) - 1, self.times.timing.window_at(to_s))
+        return all(self._side(window) > 0 and self.times.was_live(window) for window in windows)
 
     def _side(self, window: int) -> int:
         return self.bounds[window].side(self.rule.threshold) if window in self.bounds else 0

@@ -1,4 +1,4 @@
-"""Checks that sensors were estimated only when their readings could not have been there."""
+"""Checks that sensors were estimated only when their readings could not have been there, and soundly."""
 
 from collections import Counter
 from collections.abc import Mapping, Sequence
@@ -10,6 +10,7 @@ from vicinal.chaos.history import Sent
 PROMPT_S = 0.3
 """A report is prompt if its gateway posted it within this long of the close."""
 NEEDLESS_SHARE_MAX = 0.001
+COVERAGE_MIN = 0.95 - 0.02
 SLOW_KINDS = {"slow-node", "slow-disk", "slow-links"}
 
 
@@ -42,3 +43,11 @@ def live_sensors_are_heard(missed: Mapping[int, tuple[int, int]], times: Times, 
             worst = sorted(windows, key=windows.__getitem__, reverse=True)[:4]
             cases = (f"{windows[w][0]:,} at {times.close_s(w)} {times.kinds_in_force(w)}" for w in worst)
             findings.broke(Promise.HEARD, f"{count:,} of {prompt:,} {name}: {', '.join(cases)}")
+
+
+def bounds_hold(findings: Findings) -> float | None:
+    """Returns their coverage, over the estimates that the checks on rows have counted."""
+    count, held = (findings.evidence[name] for name in ("bounds", "bounds that held"))
+    if held < COVERAGE_MIN * count:
+        findings.broke(Promise.BOUNDS, f"{held:,} of {count:,} bounds at 0.95 held the truth")
+    return round(held / count, 4) if count else None

@@ -72,6 +72,9 @@ class Things:
             np.arange(self.count), [*np.flatnonzero(self.spare), *self.district_of[self.spare]]
         )
         """The things that change with the list."""
+        sizes = np.bincount(self.district_of, minlength=self.count)
+        self.spare_share = np.bincount(self.district_of, self.spare, self.count) / np.maximum(sizes, 1)
+        """Of each district's sensors of a kind."""
         self._ids = pa.array(city.sensor_ids), pa.array(city.district_ids)
         self._labels = {name: pa.array(labels) for name, labels in _LABELS.items()}
 
@@ -89,7 +92,7 @@ class Things:
         )
 
     def parse(self, body: bytes) -> Rows:
-        """Raises `ValueError` if it is not a well-formed answer about this city."""
+        """Parses an answer. Raises `ValueError` unless it is well formed, and about this city."""
         try:
             return self._from_json(body) if body[:1] == b"{" else self._from_arrow(body)
         except (KeyError, OSError, msgspec.DecodeError, pa.ArrowException) as error:

@@ -14,13 +14,19 @@ RELATIVE_ERROR = 2e-6
 """Of an exact mean, which is a float32. Near zero the error is relative to `TYPICAL` instead."""
 TYPICAL = 10.0
 READING_ERROR = 0.01
+PUBLISHED_S = 45.0
+"""This long after its end, a period awaits no more windows."""
 
 
 class RowChecks:
-    """Each method takes every sighting of the periods that it is given."""
+    """Checks rows against the promises. Each method takes every sighting of its periods."""
 
-    def __init__(self, things: Things, reads: Sequence[Read], findings: Findings) -> None:
+    def __init__(
+        self, things: Things, reads: Sequence[Read], findings: Findings, additions_s: Sequence[float]
+    ) -> None:
+        """`additions_s` are the times from which edits added sensors."""
         self._things, self._reads, self._findings = things, reads, findings
+        self._additions_s = np.array(additions_s)
         self._first = np.array([read.ask is Ask.FIRST for read in reads], bool)
         self._asked_s = np.where(self._first, -np.inf, [read.asked_s for read in reads])
         self._done_s = np.array([read.done_s for read in reads])
@@ -61,8 +67,11 @@ class RowChecks:
         # A longer period also gains a version from a window in which nothing was heard.
         window = after["end_s"] - after["start_s"] < 3600
         gain = after["observed"] - before["observed"]
-        # While it is incomplete, an edit changes how many readings it awaits.
-        falls = (gain < -1e-12) & ~(self._things.edited[after["thing"]] & (before["status"] != EXACT))
+        # A period in which sensors were added awaits more readings, by at most their share.
+        added_s, until_s = self._additions_s[:, None], np.minimum(after["end_s"], self._done_s[after["read"]])
+        grew = ((after["start_s"] < added_s) & (added_s < until_s)).any(axis=0)
+        grew &= self._asked_s[before["read"]] < after["end_s"] + PUBLISHED_S
+        falls = gain < -1e-12 - grew * self._things.spare_share[after["thing"]] * before["observed"]
         self._report(Promise.STAYS_EXACT, after, revised & np.where(window, gain <= 0, falls), before)
         self._findings.evidence["revisions"] += int(revised.sum())
         self._findings.evidence["estimates read twice"] += int((repeat & (after["lo"] < after["hi"])).sum())
@@ -70,7 +79,7 @@ class RowChecks:
     def _never_back(
         self, rows: Rows, result: Ints, done_s: Floats, asked_s: Floats, promise: Promise
     ) -> None:
-        """The rows are sorted by result and version, so the last place has the highest version."""
+        """Checks that no version went back. The rows are sorted by result and version."""
         if not len(rows):
             return
         versions, starts = rows["version"], np.flatnonzero(np.diff(result, prepend=-1))
@@ -105,8 +114,21 @@ class RowChecks:
         self._report(Promise.TRUE, rows, exact & ~right, truth=truth)
         self._findings.evidence["exact rows"] += int(exact.sum())
 
+    def count_bounds(self, rows: Rows, expected: Expected) -> None:
+        """Counts one window's bounds that held, once for each version. `expected` is by thing."""
+        rows = rows[(rows["stat"] == AVG) & (rows["status"] != EXACT) & (rows["confidence"].round(3) == 0.95)]
+        rows = rows[expected.readings[rows["thing"]] > 0]
+        rows = rows[np.unique(rows["version"] * self._things.count + rows["thing"], return_index=True)[1]]
+        truth = expected.total[rows["thing"]] / expected.readings[rows["thing"]]
+        unknown = int((rows["status"] == UNKNOWN).sum())
+        self._findings.evidence["unknown results"] += unknown
+        self._findings.evidence["bounds"] += len(rows) - unknown
+        self._findings.evidence["bounds that held"] += int(
+            ((rows["lo"] <= truth) & (truth <= rows["hi"])).sum()
+        )
+
     def feed_is_complete(self, rows: Rows) -> None:
-        """Of one window: the feed has given each district the version that it ended with."""
+        """Checks that the feed gave each district the version that one window ended with."""
         rows = rows[(rows["thing"] >= len(self._things.city)) & (rows["stat"] == AVG)]
         fed, highest = rows[self._fed[rows["read"]]], np.zeros(self._things.count, np.int64)
         np.maximum.at(highest, fed["thing"], fed["version"])

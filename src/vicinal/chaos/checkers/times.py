@@ -33,28 +33,39 @@ class Times:
         for node in nodes:
             for window, time_s in wholly_seen_s(first_seen_s(reads, held, parts, node)).items():
                 self._served_s[window][node] = time_s
+        self._missed: dict[int, list[Fault]] = {}
         self.kinds: dict[str, KindResult] = defaultdict(KindResult)
-        self.measured, self.close_s = story.measured, story.timing.close_s
+        self.measured, self.timing, self.close_s = story.measured, story.timing, story.timing.close_s
 
-    def alert_due_s(self, window: int, hold: int = 1) -> float | None:
-        """When its alerts must have been received. None for a window that had no deadline itself.
+    def alert_due_s(self, window: int) -> float:
+        """When its alerts must have been received: 15 s after its close, or 30 s after a majority returns.
 
-        If the majority is lost before then, they are due once it has been back for a while. A `hold` of
-        several windows is not complete until those of them that were missed have been published, which
-        must be by the time that every node is back.
+        A window that was missed must first be published. Nodes that have restarted can do that only once the
+        last of them is back.
         """
-        if window not in self.measured or not self._had_majority(window):
-            return None
         close_s = self.close_s(window)
         due_s = close_s + DEADLINE_S
         for fault in self._faults:
             if not fault.majority and _began_s(fault) < due_s and close_s < fault.end_s + RESUME_S:
                 due_s = max(due_s, fault.end_s + RESUME_S)
-        for earlier in range(window - hold + 1, window):
-            if earlier in self.measured and not self._had_majority(earlier):
-                recovered_s = max(map(_recovered_s, self._during(earlier)), default=close_s)
-                due_s = max(due_s, min(*self._served_s[earlier].values(), recovered_s) + DEADLINE_S)
+        for fault in self._missed_in(window):
+            served_s = min(self._served_s[window].values())
+            due_s = max(due_s, min(served_s + DEADLINE_S, (fault.undone_s or fault.end_s) + RESUME_S))
         return due_s
+
+    def was_live(self, window: int) -> bool:
+        """Whether it is of the run, and was not missed for want of a majority."""
+        return window in self.measured and not self._missed_in(window)
+
+    def _missed_in(self, window: int) -> list[Fault]:
+        if window not in self._missed:
+            lost = (f for f in self._faults if not f.majority and _began_s(f) < self._first_served_s(window))
+            self._missed[window] = [
+                f
+                for f in lost
+                if self.close_s(window) < self._resumed_s(f) and window < self._first_new(f)[1]
+            ]
+        return self._missed[window]
 
     def could_hear_all(self, window: int) -> bool:
         """Whether every gateway could reach a majority while the window was being published."""

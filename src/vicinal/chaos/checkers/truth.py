@@ -12,7 +12,7 @@ from vicinal.core.report import Outcome, decode_report
 
 
 class Expected(NamedTuple):
-    """Each array has an entry for every thing, and adds up over windows."""
+    """What each thing's result should be. The arrays add up over windows."""
 
     readings: Floats
     """How many make it exact."""

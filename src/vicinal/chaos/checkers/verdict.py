@@ -27,7 +27,11 @@ class Promise(StrEnum):
     FEED = "the change feed delivers every version's window, in order"
     ALERTS = "an alert keeps its identity and never goes back"
     TOLD = "every due alert and warning reaches the receiver within 15 s"
+    TOLD_AFTER = "an alert for a missed window is told within 30 s of the nodes' return"
     TOLD_TRULY = "no message contradicts the results, and no all-clear is out of date"
+    CORRECTED = "alerts and their corrections agree with the final results"
+    SCREENED = "broken sensors raise a notice, and no warning or alert"
+    BOUNDS = "bounds hold the truth at their confidence, minus 2 points"
     HEARD = "at most 0.1% of sensors that reported on time are estimated"
     FIRST = "the first version of a revised result is kept"
     CLOSED = "no window is published before it closes"
@@ -87,6 +91,8 @@ class Verdict(msgspec.Struct, frozen=True):
     """The longest that the recorder waited for its disk, which on one machine the nodes share."""
     alert_delay_max_s: float | None = None
     """From a window's close until the receiver had its alert or warning."""
+    coverage: float | None = None
+    """The share of the 95% bounds that held the truth."""
 
     @property
     def exit_code(self) -> int:

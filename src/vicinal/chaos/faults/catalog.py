@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable
 
 import psutil
+from msgspec.structs import replace
 
 from vicinal.chaos import fault_shim
 from vicinal.chaos.cluster import SIDES, between
@@ -85,7 +86,7 @@ def empty_disk(s: Nemesis) -> Fault:
 
 
 def old_disk(s: Nemesis) -> Fault:
-    """As it was the last time this fault struck the node, or before the run."""
+    """A node returns with its disk as it was when this fault last struck it, or before the run."""
     s.cluster.kill_node(s.node)
     old, s.copies[s.node] = s.copies.get(s.node), s.cluster.copy_disk(s.node)
     s.cluster.replace_disk(s.node, old)
@@ -157,7 +158,7 @@ def _fill(s: Nemesis, nodes: list[str], majority: bool = True) -> Fault:
 
 
 def lose_two(s: Nemesis) -> Fault:
-    """Each is killed or paused."""
+    """Two nodes are each killed or paused."""
     lost = s.cluster.others(s.node)
     for node in lost:
         s.random.choice((s.cluster.kill_node, s.cluster.pause_node))(node)
@@ -176,7 +177,7 @@ def blackout(s: Nemesis) -> Fault:
         s.cluster.start_node(node)
     asyncio.run(helpers.await_publishing(s.cluster, s.cluster.others(s.node), fault.end_s))
     s.cluster.start_node(s.node)
-    return fault
+    return replace(fault, undone_s=time.time())
 
 
 def kill_in_catch_up(s: Nemesis) -> Fault:

@@ -3,6 +3,8 @@
 import asyncio
 import time
 
+from msgspec.structs import replace
+
 from vicinal.chaos import fault_shim
 from vicinal.chaos.cluster import FEW, MOST, SIDES, between
 from vicinal.chaos.faults import helpers
@@ -17,7 +19,7 @@ UNHEARD_S = 35.0
 
 
 def node_clock(s: Nemesis) -> Fault:
-    """It jumps, and jumps back. One wrong clock is promised to change nothing, so no node is excused."""
+    """A node's clock jumps, and jumps back. That must change nothing, so no node is excused."""
     s.cluster.dials[s.node][fault_shim.CLOCK_S] = error_s = s.clock_error_s()
     fault = s.last([], at_least_s=s.window_s, note=f"{s.node} by {error_s:+} s")
     s.cluster.dials[s.node][fault_shim.CLOCK_S] = 0
@@ -25,7 +27,7 @@ def node_clock(s: Nemesis) -> Fault:
 
 
 def boot_with_wrong_clock(s: Nemesis) -> Fault:
-    """On an empty disk, where the clock matters most."""
+    """A node starts with a wrong clock on an empty disk, where the clock matters most."""
     s.cluster.kill_node(s.node)
     s.cluster.replace_disk(s.node, None)
     s.cluster.dials[s.node][fault_shim.CLOCK_S] = error_s = s.clock_error_s()
@@ -110,4 +112,4 @@ def fast_clock_one_down(s: Nemesis) -> Fault:
     time.sleep(2 * s.window_s)
     cluster.dials[fast][fault_shim.CLOCK_S] = 0
     cluster.start_node(down)
-    return fault
+    return replace(fault, undone_s=time.time())

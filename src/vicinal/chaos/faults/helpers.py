@@ -83,7 +83,7 @@ async def _read_history(cluster: Cluster, node: str, sensor: str) -> None:
 
 
 async def await_publishing(cluster: Cluster, nodes: Sequence[str], since_s: float) -> None:
-    """Until one of them serves a window that closed after `since_s`."""
+    """Waits until one of them serves a window that closed after `since_s`."""
     timing, urls = cluster.story.timing, node_urls(cluster.site)
     async with open_session(cluster.site, 0) as session:
         while time.time() < since_s + PATIENCE_S:
@@ -99,7 +99,7 @@ async def await_publishing(cluster: Cluster, nodes: Sequence[str], since_s: floa
 
 
 async def await_catching_up(cluster: Cluster, node: str) -> None:
-    """Until a node that was started on an empty disk has made its first history file, or says it is done."""
+    """Waits until a node on an empty disk has made its first history file, or says it is done."""
     until_s = time.time() + PATIENCE_S
     async with open_session(cluster.site, 0) as session:
         while time.time() < until_s and not any(cluster.node_data(node).glob("cells/*/history/*")):

@@ -12,7 +12,7 @@ from vicinal.chaos.network import Condition, Way
 
 
 def _impair(s: Nemesis, ways: list[Way], condition: Condition, nodes: Sequence[str], **facts: Any) -> Fault:
-    """While some node goes round the proxies, none is surely alone or without a majority."""
+    """Impairs links for a time. While some node goes round the proxies, none is surely cut off."""
     if s.cluster.unproxied and facts.pop("alone", None):
         facts["may_acknowledge"] = True
     s.cluster.network.impair(ways, condition)
@@ -28,7 +28,7 @@ def partition(s: Nemesis) -> Fault:
 
 
 def isolate(s: Nemesis) -> Fault:
-    """From its peers. Every gateway still reaches it."""
+    """A node is cut off from its peers, but every gateway still reaches it."""
     return _impair(s, between([s.node], s.cluster.nodes), Condition(cut=True), [s.node], alone=(s.node,))
 
 

@@ -23,7 +23,7 @@ STORM_PATIENCE_S = 1.0
 
 
 def slow_node(s: Nemesis) -> Fault:
-    """For a few windows its disk is slow, or it gets a twentieth of the time to run, or its links crawl."""
+    """A node's disk is slow, or it gets a twentieth of the time to run, or its links crawl."""
     cluster, part, start_s = s.cluster, s.random.choice(("disk", "processor", "network")), time.time()
     if part == "disk":
         cluster.dials[s.node][fault_shim.SYNC_S] = SLOW_COMMIT_S
@@ -53,19 +53,22 @@ def stall(s: Nemesis) -> Fault:
 
 
 def storm(s: Nemesis) -> Fault:
-    """Far more callers than a node can greet come to its port for readers, or to that for gateways."""
+    """Far more callers than a node can greet come to its port for readers, or to that for gateways.
+
+    It is not excused, since readers that it already knows must still be served.
+    """
     node, readers = s.cluster.site.node(s.node), s.random.random() < 0.7
     s.cluster.start(
         "storm", f"{__name__}:call_in_crowds", node.host, node.port if readers else node.link_port
     )
-    fault = s.last([s.node], at_least_s=2 * s.window_s, note="readers" if readers else "gateways")
+    fault = s.last([], at_least_s=2 * s.window_s, note=f"{s.node}, {'readers' if readers else 'gateways'}")
     s.cluster.check_jobs(["storm"])
     s.cluster.kill_jobs(["storm"])
     return fault
 
 
 def call_in_crowds(host: str, port: int) -> None:
-    """Until it is killed. Each caller begins a TLS handshake, and hangs up after a second."""
+    """Begins TLS handshakes, and hangs up on each after a second, until it is killed."""
     outgoing = ssl.MemoryBIO()
     with contextlib.suppress(ssl.SSLWantReadError):
         ssl.create_default_context().wrap_bio(ssl.MemoryBIO(), outgoing, server_hostname=host).do_handshake()

@@ -24,7 +24,7 @@ from vicinal.live.schedule import sleep_until
 from vicinal.recording.sensors import write_sensors
 from vicinal.site import paths
 from vicinal.site.cells import REPLICAS
-from vicinal.site.port_allocation import loopback_addresses
+from vicinal.site.provisioning.port_allocation import loopback_addresses
 
 AHEAD_S = 15
 """A change returns at once, so the next fault or two strike around its first window."""
@@ -32,7 +32,7 @@ METRE_DEGREES = 1e-5
 
 
 def _run(*arguments: object) -> str:
-    """Its complaint, if it failed."""
+    """Runs a command, and returns its complaint if it failed."""
     done = subprocess.run([*VICINAL, *map(str, arguments)], capture_output=True, text=True)
     return f"vicinal {arguments[0]}: {' '.join(done.stderr.split())}" if done.returncode else ""
 
@@ -95,7 +95,7 @@ def add_nodes(s: Nemesis) -> Fault:
 
 
 def retire_node(s: Nemesis) -> Fault:
-    """It keeps running, and being read and struck."""
+    """A node is retired. It keeps running, and is still read and struck by faults."""
     if len(placed := _placed(s)) <= REPLICAS:
         return Fault("", time.time(), time.time())
     start_s = _await_plan(s)
@@ -162,6 +162,7 @@ def blackout_in_edit(s: Nemesis) -> Fault:
             cluster.start_node(node)
         asyncio.run(helpers.await_publishing(cluster, cluster.others(s.node), fault.end_s))
         cluster.start_node(s.node)
+        fault = replace(fault, undone_s=time.time())
     cluster.wait_ready(cluster.nodes)
     failure = _apply(s)
     cluster.follow_site()

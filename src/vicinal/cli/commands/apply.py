@@ -7,10 +7,11 @@ from typing import Annotated
 import typer
 
 from vicinal.cli import listing
+from vicinal.cli.holder import SiteArgument
 
 
 def command(
-    site: Annotated[Path, typer.Argument(help="The folder that `vicinal init` wrote.")],
+    site: SiteArgument,
     sensors: Annotated[
         Path | None, typer.Option(help="The whole new list. A sensor that it lacks is retired.")
     ] = None,

@@ -1,10 +1,11 @@
 """`vicinal backup`"""
 
-from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Annotated
 
 import typer
+
+from vicinal.cli.progress import track
 
 
 def command(
@@ -18,18 +19,10 @@ def command(
 ) -> None:
     """Copy and check a node's data, while it runs."""
     from vicinal.site.site import Site
-    from vicinal.storage.backup import back_up
+    from vicinal.storage.maintenance.backup import back_up
 
     data = data or Site.open(site).data_dir(node)
-    manifest = back_up(Site.open(site, data), node, data, out, link_to, progress_bar)
+    manifest = back_up(Site.open(site, data), node, data, out, link_to, track)
     for cell, saved in manifest.cells.items():
         print(f"Cell {cell}: {saved.windows:,} windows.")
     print(f"Wrote {out}. It is of use only with the site's folder, so keep a copy of that too.")
-
-
-def progress_bar(spans: Sequence[int], cell: str) -> Iterable[int]:
-    from rich.console import Console
-    from rich.progress import track
-
-    console = Console(stderr=True)
-    return track(spans, cell, console=console, transient=True) if console.is_terminal else spans

@@ -5,12 +5,12 @@ from typing import Annotated
 
 import typer
 
-from vicinal.cli.holder import GatewayOption, NodeOption, ReaderOption, one_holder
+from vicinal.cli.holder import GatewayOption, NodeOption, ReaderOption, SiteArgument, one_holder
 from vicinal.core.errors import InputError
 
 
 def command(
-    site: Annotated[Path, typer.Argument(metavar="SITE", help="The folder that `vicinal init` wrote.")],
+    site: SiteArgument,
     out: Annotated[Path, typer.Option(metavar="DIR", help="A new or empty folder.")],
     node: NodeOption = None,
     gateway: GatewayOption = None,
@@ -20,7 +20,7 @@ def command(
     ] = False,
 ) -> None:
     """Gather only the files that one node, gateway or reader needs."""
-    from vicinal.site.bundle import bundle, bundle_gateways
+    from vicinal.site.provisioning.bundle import bundle, bundle_gateways
     from vicinal.site.site import Site
 
     if not all_gateways:

@@ -1,3 +1,5 @@
+"""`vicinal central`"""
+
 from pathlib import Path
 from typing import Annotated
 

@@ -1,30 +1,26 @@
 """`vicinal credentials`"""
 
-from datetime import UTC, datetime
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
-from vicinal.cli.holder import GatewayOption, NodeOption, ReaderOption, one_holder
+from vicinal.cli.holder import GatewayOption, NodeOption, ReaderOption, SiteArgument, one_holder
 
 command = typer.Typer(no_args_is_help=True, help="List, add, rotate and revoke credentials.")
-
-SiteArgument = Annotated[Path, typer.Argument(metavar="SITE", help="The folder that `vicinal init` wrote.")]
 
 
 @command.command("list")
 def list_(site: SiteArgument) -> None:
     """Show who holds a credential, and when an old one ends."""
+    from vicinal.core.timing import time_text
     from vicinal.site.auth.tokens import read_grants
     from vicinal.site.settings import read_settings
 
     read_settings(site)
     grants = [grant for grant in read_grants(site) if grant.holds()]
     for role, name, until_s in sorted({(grant.role, grant.name, grant.until_s or 0) for grant in grants}):
-        state = (
-            f"old, until {datetime.fromtimestamp(until_s, UTC):%Y-%m-%dT%H:%M:%SZ}" if until_s else "current"
-        )
+        state = f"old, until {time_text(until_s)}" if until_s else "current"
         print(f"{role}\t{name if name.isprintable() else repr(name)}\t{state}")
 
 
@@ -54,7 +50,8 @@ def rotate(
 
     role, name = one_holder(gateway, reader, node)
     written = credentials.rotate(Site.open(site), role, name, overlap_hours * 3600)
-    print(f"Wrote {' and '.join(map(str, written))}. An old credential ends in {overlap_hours:g} hours.")
+    ends = f"ends in {overlap_hours:g} hours" if overlap_hours else "ends now"
+    print(f"Wrote {' and '.join(map(str, written))}. Any old credential {ends}.")
     _send(site)
     print(f"Then give the {role} its new bundle.")
 

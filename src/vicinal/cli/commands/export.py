@@ -6,9 +6,12 @@ from typing import Annotated, cast, get_args
 
 import typer
 
+from vicinal.cli.progress import progress_bars
 from vicinal.core.errors import InputError
 
 TIME_HELP = "A date, a time such as 2027-01-05T13:50, or a Unix time."
+START_S, OUTAGE_S = 10, 30
+"""How long to wait for any node to answer: at the start, and once there is work to lose."""
 
 
 def command(
@@ -41,22 +44,21 @@ def command(
     ] = False,
 ) -> None:
     """Write every result in a period, as Parquet or CSV."""
-    from rich.console import Console
-    from rich.progress import Progress
 
     from vicinal.client import Client
     from vicinal.client.client import Step
     from vicinal.client.export import Choice, Export, write_csv
     from vicinal.core.spread import check_confidence
+    from vicinal.core.timing import time_text
     from vicinal.results.block import View
     from vicinal.results.parquet import write_results
     from vicinal.results.selection import Selection
     from vicinal.results.table import SCOPES, STATS
-    from vicinal.schema.text import one_of, some_of, time_s, time_text, zone_of
+    from vicinal.schema.text import one_of, some_of, time_s, zone_of
 
     if out.suffix.lower() not in (".parquet", ".csv") or out.is_dir() or not out.parent.is_dir():
         raise InputError(f"--out must name a .parquet or .csv file in a folder that exists, not {out}")
-    zone = zone_of(tz)
+    zone = zone_of(tz, "--tz")
     start_s = None if start is None else time_s(start, "--from", zone)
     end_s = None if end is None else time_s(end, "--to", zone)
     if start_s is not None and end_s is not None and start_s >= end_s:
@@ -69,13 +71,13 @@ def command(
     if raw and ("district" in scopes or stepped != "window"):
         raise InputError("--raw is for sensors, with --step window")
     choice = Choice(scopes, selection, ids or (), stepped, tz, coordinates, raw)
-    console = Console(stderr=True)
 
     with (
-        Client.for_site(site, timeout_s=30) as client,
-        Progress(console=console, transient=True, disable=not console.is_terminal) as progress,
+        Client.for_site(site, timeout_s=START_S) as client,
+        progress_bars() as progress,
     ):
         export = Export(client, start_s, end_s, choice)
+        client.transport.timeout_s = OUTAGE_S
         task = progress.add_task("Exporting", total=export.steps)
         tables = export.tables(lambda: progress.advance(task))
         if (first := next(tables, None)) is None:

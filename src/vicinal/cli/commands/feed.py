@@ -14,10 +14,10 @@ def command(
     recording: Annotated[Path, typer.Argument(metavar="DIR", help="A recording of the same sensors.")],
 ) -> None:
     """Play a recording to the gateways in real time, shifted to start now, outages included."""
-    from vicinal.live.feeder import Feeder, from_now
+    from vicinal.live.field.feeder import Feeder, from_now
     from vicinal.live.signals import interrupt_on_termination
     from vicinal.recording.folder import Recording
-    from vicinal.recording.times import format_time
+    from vicinal.recording.tables.times import format_time
     from vicinal.site.paths import gateway_data
 
     interrupt_on_termination()

@@ -1,12 +1,13 @@
 """`vicinal import`"""
 
 import re
-from datetime import UTC, tzinfo
+from datetime import UTC
 from pathlib import Path
 from typing import Annotated, Any
 
 import typer
 
+from vicinal.cli.progress import progress_bars
 from vicinal.core.errors import InputError
 
 
@@ -57,11 +58,9 @@ def command(
     """Turn a publisher's files of readings into a recording."""
     import shlex
 
-    from rich.console import Console
-    from rich.progress import Progress
-
     from vicinal.core.kinds import DEFAULT_KINDS
     from vicinal.recording.importer import Dialect, import_files, read_positions
+    from vicinal.schema.text import zone_of
 
     named = (temperature, pm25, noise, humidity, pm10, no2, ozone)
     values = {kind.code: name for kind, name in zip(DEFAULT_KINDS, named, strict=True) if name}
@@ -87,13 +86,12 @@ def command(
         position=(position.partition(",")[0], position.partition(",")[2]) if position else None,
         positions=read_positions(positions) if positions else {},
         fahrenheit=fahrenheit,
-        zone=_zone(timezone),
+        zone=UTC if timezone.upper() == "UTC" else zone_of(timezone, "--timezone"),
         time_pattern=time_format,
         shift_s=shift,
         where={name.strip(): cell.strip() for name, _, cell in (each.partition("=") for each in where or ())},
     )
-    console = Console(stderr=True)
-    with Progress(console=console, transient=True, disable=not console.is_terminal) as progress:
+    with progress_bars() as progress:
         task = progress.add_task("Importing", total=2 * len(files))
         city, readings, missing, period_s, notices = import_files(
             files, dialect, out, lambda: progress.advance(task)
@@ -113,12 +111,3 @@ def _pattern(text: str) -> re.Pattern[str]:
         return re.compile(text)
     except re.error as error:
         raise InputError(f"--id-in-name {text} is not a regular expression: {error}") from None
-
-
-def _zone(name: str) -> tzinfo:
-    from zoneinfo import ZoneInfo
-
-    try:
-        return UTC if name.upper() == "UTC" else ZoneInfo(name)
-    except (KeyError, ValueError, OSError):
-        raise InputError(f"there is no time zone {name!r}; write it like Europe/London") from None

@@ -50,7 +50,7 @@ def command(
     from vicinal.core.timing import Timing
     from vicinal.site import paths
     from vicinal.site.boundaries import read_districts
-    from vicinal.site.site import create_site
+    from vicinal.site.provisioning.create import create_site
 
     own_kinds = read_kinds(kinds) if kinds else {}
     columns = id_column, gateway, district, kind, lat, lon

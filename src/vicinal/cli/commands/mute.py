@@ -1,17 +1,15 @@
 """`vicinal mute`"""
 
 from functools import partial
-from pathlib import Path
 from typing import Annotated, Literal
 
 import typer
 
-from vicinal.cli.holder import GatewayOption
+from vicinal.cli.holder import GatewayOption, SiteArgument
 from vicinal.core.errors import InputError
 
 command = typer.Typer(no_args_is_help=True, help="Keep sensors out of alerts and estimates for a time.")
 
-SiteArgument = Annotated[Path, typer.Argument(metavar="SITE", help="The folder that `vicinal init` wrote.")]
 SensorOption = Annotated[str | None, typer.Option(metavar="ID", help="A sensor's id.")]
 
 
@@ -54,13 +52,16 @@ def list_(site: SiteArgument) -> None:
     import time
 
     from vicinal.admin.apply import current
-    from vicinal.schema.text import time_text
+    from vicinal.core.timing import time_text
     from vicinal.site.site import Site
 
-    mutes = [mute for mute in current(Site.open(site)).mutes if mute.end_s > time.time()]
+    settings, answered = current(Site.open(site))
+    if not answered:
+        print(f"No node answers, so this is only what {site} knows.")
+    mutes = [mute for mute in settings.mutes if mute.end_s > time.time()]
     for mute in mutes:
         name = mute.id if mute.id.isprintable() else repr(mute.id)
-        print(f"{mute.target}\t{name}\tuntil {time_text(int(mute.end_s))}\t{mute.reason}")
+        print(f"{mute.target}\t{name}\tuntil {time_text(mute.end_s)}\t{mute.reason}")
     if not mutes:
         print("Nothing is muted.")
 

@@ -1,13 +1,14 @@
 """`vicinal release`"""
 
-from pathlib import Path
 from typing import Annotated
 
 import typer
 
+from vicinal.cli.holder import SiteArgument
+
 
 def command(
-    site: Annotated[Path, typer.Argument(metavar="SITE", help="The site's folder, with its `ca.key`.")],
+    site: SiteArgument,
     gateway: Annotated[str, typer.Option(metavar="ID", help="The gateway that withholds reports.")],
 ) -> None:
     """Have a gateway send its withheld reports, on your word that its clock was right."""

@@ -1,11 +1,12 @@
 """`vicinal replay`"""
 
-import os
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Annotated
 
 import typer
+
+from vicinal.cli.progress import progress_bars
 
 CELL_HELP = "Cut the city into cells of about this many sensors. By default, as a site would."
 ALERTS_HELP = "Where to write each rule's level in each district and window. DIR/alerts.toml may hold rules."
@@ -23,10 +24,9 @@ def command(
     alerts: Annotated[Path | None, typer.Option(metavar="FILE.parquet", help=ALERTS_HELP)] = None,
 ) -> None:
     """Run a recording through the gateway and central logic, and write every version of every result."""
-    from rich.console import Console
-    from rich.progress import Progress
 
     from vicinal.core.errors import InputError
+    from vicinal.core.process import core_count
     from vicinal.core.rules import check_districts
     from vicinal.core.spread import check_confidence
     from vicinal.core.timing import Timing
@@ -56,14 +56,14 @@ def command(
     rules = alerts_file.load(folder, kinds_of(recording)).rules_in_force if alerts else ()
     check_districts(rules, recording.city.district_ids)
 
-    cores = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+    cores = core_count()
     workers = min(WORKERS_MAX, cores if cores > 1 else 0, len(recording.city.gateway_ids) // WORKER_GATEWAYS)
     replay = Replay(
         recording, timing, cell_sensors=cell_sensors or CELL_SENSORS, rules=rules, workers=workers
     )
-    windows, console = window_range(recording, timing), Console(stderr=True)
+    windows = window_range(recording, timing)
     with (
-        Progress(console=console, transient=True, disable=not console.is_terminal) as progress,
+        progress_bars() as progress,
         ExitStack() as stack,
     ):
         levels = stack.enter_context(LevelWriter(alerts, timing)) if alerts else None

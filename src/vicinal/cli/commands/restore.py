@@ -1,12 +1,11 @@
 """`vicinal restore`"""
 
-from datetime import UTC, datetime
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
-from vicinal.cli.commands.backup import progress_bar
+from vicinal.cli.progress import track
 
 
 def command(
@@ -18,16 +17,17 @@ def command(
     ] = None,
 ) -> None:
     """Fill a node's empty data folder from a backup."""
+    from vicinal.core.timing import time_text
     from vicinal.site.site import Site
-    from vicinal.storage.backup import restore
+    from vicinal.storage.maintenance.backup import restore
 
     opened = Site.open(site, backup)
     data = data or opened.data_dir(node)
-    restored = restore(opened, node, backup, data, progress_bar)
+    restored = restore(opened, node, backup, data, track)
     for cell in opened.cells_of(node):
         windows = restored.windows.get(cell.id)
         print(f"Cell {cell.id}: " + ("not in this backup." if windows is None else f"{windows:,} windows."))
     for loss in restored.losses:
         print(f"Not restored: {loss}.")
-    taken = restored.taken_s and f" as of {datetime.fromtimestamp(restored.taken_s, UTC):%Y-%m-%dT%H:%M:%SZ}"
+    taken = restored.taken_s and f" as of {time_text(restored.taken_s)}"
     print(f"Restored {data}{taken or ''}. Once started, the node fetches the rest from its peers.")

@@ -1,9 +1,12 @@
 """`vicinal score`"""
 
+import sys
 from pathlib import Path
 from typing import Annotated
 
 import typer
+
+from vicinal.cli.progress import progress_bars
 
 TIMING_HELP = "By default, as the file shows, or else {}."
 SHIFT_HELP = "How much later the results are than the recording, as after `feed`."
@@ -25,16 +28,14 @@ def command(
     import math
 
     import msgspec
-    from rich.console import Console
-    from rich.progress import Progress
 
     from vicinal.core.errors import InputError
     from vicinal.recording.folder import Recording
     from vicinal.recording.source import window_range
-    from vicinal.recording.times import parse_time_s
-    from vicinal.replay.display import describe
-    from vicinal.replay.result_file import read_results, timing_of
+    from vicinal.recording.tables.times import parse_time_s
     from vicinal.replay.scorer import Scorer
+    from vicinal.replay.scoring.display import describe
+    from vicinal.replay.scoring.result_file import read_results, timing_of
 
     timing, recording = timing_of(results, window, period), Recording.open(folder)
     whole = window_range(recording, timing)
@@ -45,8 +46,8 @@ def command(
         raise InputError("--from and --to leave no window of the recording")
 
     scorer = Scorer(recording, timing, windows=windows if start or end else None, partial=partial)
-    console, rows = Console(stderr=True), 0
-    with Progress(console=console, transient=True, disable=not console.is_terminal) as progress:
+    rows = 0
+    with progress_bars() as progress:
         reading = progress.add_task("Reading results", total=None)
         for batch in read_results(results):
             scorer.collect(batch, shift)
@@ -58,6 +59,6 @@ def command(
         report = scorer.check_all(frames)
     print(msgspec.json.encode(report).decode() if as_json else describe(report))
     for notice in recording.notices():
-        console.print(notice, markup=False, highlight=False, soft_wrap=True)
+        print(notice, file=sys.stderr)
     if report.broken:
         raise typer.Exit(1)

@@ -5,6 +5,8 @@ from typing import Annotated
 
 import typer
 
+from vicinal.cli.progress import track
+
 SCENARIO_HELP = (
     "calm, substation, front, scattered, radio, blackout, upwind, inside, faulty, cold, long, unseen, "
     "heat, smoke or gaussian."
@@ -23,16 +25,13 @@ def command(
     """Write a recording of a synthetic city."""
     import shutil
 
-    from rich.console import Console
-    from rich.progress import track
-
     from vicinal.core.errors import InputError
     from vicinal.core.timing import Timing
     from vicinal.recording.source import window_range
     from vicinal.recording.writer import write_recording
     from vicinal.synth.scenarios import build
 
-    source, timing, console = build(scenario, gateways, minutes, seed), Timing(), Console(stderr=True)
+    source, timing = build(scenario, gateways, minutes, seed), Timing()
     size = DISK_BYTES_PER_READING * len(source.city) * (source.end_s - source.start_s)
     free = shutil.disk_usage(next(up for up in (folder, *folder.absolute().parents) if up.exists())).free
     if size > free:
@@ -40,13 +39,6 @@ def command(
             f"this recording needs about {size / 1e9:,.1f} GB and {free / 1e9:,.1f} GB is free; "
             "lower --gateways or --minutes"
         )
-    frames = track(
-        source.windows(timing),
-        f"Writing {scenario}",
-        total=len(window_range(source, timing)),
-        console=console,
-        transient=True,
-        disable=not console.is_terminal,
-    )
+    frames = track(source.windows(timing), f"Writing {scenario}", len(window_range(source, timing)))
     readings, outages = write_recording(source, frames, timing, folder), len(source.outages)
     print(f"Wrote {folder}: {len(source.city):,} sensors, {readings:,} readings, {outages:,} outages")

@@ -12,7 +12,7 @@ def command(
     """Send a marked test alert from this machine to every receiver. Exits 1 if any does not accept it."""
     import asyncio
 
-    from vicinal.alerts.notify.drill import send_test
+    from vicinal.alerts.notify.test_message import send_test
     from vicinal.alerts.views import map_url
     from vicinal.core.errors import InputError
     from vicinal.site import alerts_file, paths

@@ -7,12 +7,12 @@ A *site* is a sensor or the mean of a group. The sensors and then the clusters a
 from dataclasses import dataclass
 
 import numpy as np
-from scipy.sparse import coo_array
+from scipy.sparse import coo_array, csr_array
 from scipy.sparse.csgraph import connected_components
 from scipy.spatial import KDTree
 from scipy.spatial.distance import cdist
 
-from vicinal.core.arrays import Floats, Ints
+from vicinal.core.arrays import Bools, Floats, Ints
 
 UNCLUSTERED_MAX = 128
 """In a network this small, each sensor is a cluster of its own."""
@@ -24,11 +24,13 @@ RANGE_STEP = 2.0
 RANGES_MAX = 12
 BESIDE = 8
 ISLAND_GAP = 4.0
+SAMPLE = 5000
+"""So many sensors tell the spacing and the shape of a larger network."""
 
 
 @dataclass(frozen=True)
 class Sites:
-    """Each is a Gaussian blob, so that the covariance of two means has a closed form."""
+    """Sensors or clusters as Gaussian blobs, so that the covariance of two means has a closed form."""
 
     xy: Floats
     """(n, 2)"""
@@ -78,6 +80,10 @@ class Geometry:
         self.home = np.r_[self.cluster, : len(self.clusters)]
         """Each site's cluster."""
         self.cluster_size = np.bincount(self.cluster)
+        self.membership = csr_array(
+            (np.ones(self.sensors, np.float32), np.array([self.cluster, np.arange(self.sensors)], np.int32))
+        )
+        """(clusters, sensors)"""
         self.cluster_spacing = _spacing(self.clusters.xy)
         self.cluster_tree = KDTree(self.clusters.xy)
         pairs = self.cluster_tree.query_pairs(ISLAND_GAP * self.cluster_spacing, output_type="ndarray")
@@ -91,9 +97,33 @@ class Geometry:
         self.ranges = np.geomspace(0.7, 0.7 * self.span, steps)
         self.terms = len(self.ranges) + 2
         """A site's own noise, each range, and what the whole cell shares."""
+        self.cluster_heights = self.self_correlation(self.clusters)
         self.blur = float(np.median(self.clusters.blur))
         self.peculiar = 1 - self.smooth(np.zeros(1), np.array([2 * self.blur]))[:, 0]
         """The share of each term that sets a sensor apart from its cluster."""
+
+    def members_of(self, clusters: Ints) -> Ints:
+        sizes = self.cluster_size[clusters]
+        shift = self.membership.indptr[clusters] - sizes.cumsum() + sizes
+        return np.asarray(self.membership.indices[np.arange(sizes.sum()) + np.repeat(shift, sizes)], np.int64)
+
+    def by_cluster(self, values: Floats | Bools) -> Floats:
+        """Sums along the last axis, from sensors to clusters."""
+        rows, clusters = values.reshape(-1, self.sensors), len(self.clusters)
+        sums = np.empty((len(rows), clusters), np.result_type(values, np.float32))
+        for row, total in zip(rows, sums, strict=True):
+            if row.dtype == bool:  # Nearly all are usually set.
+                unset = np.bincount(self.cluster.compress(np.logical_not(row)), None, clusters)
+                np.subtract(self.cluster_size, unset, out=total)
+            else:
+                total[:] = self.membership @ row
+        return sums.reshape(*values.shape[:-1], clusters)
+
+    def mostly(self, sensors: Ints) -> Bools:
+        """For each cluster, whether these are most of its sensors."""
+        return np.asarray(
+            2 * np.bincount(self.cluster[sensors], None, len(self.clusters)) > self.cluster_size
+        )
 
     def correlation(self, sites: Sites) -> Floats:
         """(terms, n, n)"""
@@ -125,8 +155,16 @@ class Geometry:
 
 
 def distinct(*numbers: Ints) -> Ints:
-    """The union of some sites' or gateways' numbers, rising. Counting is far quicker than `np.unique`."""
-    return np.flatnonzero(np.bincount(np.concatenate(numbers, axis=None)))
+    """The union of some sites' or gateways' numbers, rising. Marking is far quicker than `np.unique`."""
+    every = np.concatenate(numbers, axis=None)
+    among = np.zeros(every.max(initial=0) + 1, bool)
+    among[every] = True
+    return among.nonzero()[0]
+
+
+def shallow_tree(xy: Floats) -> KDTree:
+    """The quickest to build, for a tree that is asked only once."""
+    return KDTree(xy, 48, balanced_tree=False, compact_nodes=False)
 
 
 def joined(pairs: Ints, count: int) -> Ints:
@@ -136,11 +174,12 @@ def joined(pairs: Ints, count: int) -> Ints:
 
 
 def _spacing(xy: Floats) -> float:
-    places = np.unique(xy, axis=0)
-    if len(places) < 2:
+    place = np.unique(xy @ (1, 1j))
+    if len(place) < 2:
         return 1.0
-    distance = KDTree(places).query(places, min(4, len(places)))[0][:, 1:]
-    return float(np.median(distance.mean(axis=1)))
+    places = np.column_stack([place.real, place.imag])
+    distance = shallow_tree(places).query(places[:: len(places) // SAMPLE + 1], min(4, len(places)))[0]
+    return float(np.median(distance[:, 1:].mean(axis=1)))
 
 
 def _clusters(tree: KDTree, gateway: Ints, by_street: bool) -> Ints:
@@ -151,29 +190,35 @@ def _clusters(tree: KDTree, gateway: Ints, by_street: bool) -> Ints:
     xy, count, small = tree.data, tree.n, tree.n <= UNCLUSTERED_MAX
     members = np.split(np.argsort(gateway, kind="stable"), np.flatnonzero(np.diff(np.sort(gateway))) + 1)
     parts = [part for own in members for part in halve(xy, own, 3 * CLUSTER_SIZE)]
-    by_map = np.arange(count) if small else _labels(halve(xy, np.arange(count), CLUSTER_SIZE), count)
-    if np.median([len(part) for part in parts]) < 4 or (
-        small and not (by_street and len(parts) >= STREETS_MIN)
+    if np.median([len(part) for part in parts]) >= 4 and (
+        not small or (by_street and len(parts) >= STREETS_MIN)
     ):
-        return by_map
-    by_gateway, pairs = _labels(parts, count), gateway[tree.query(xy, 2)[1]]
-    mapped, served = (_blobs(xy, labels) for labels in (by_map, by_gateway))
-    compact = np.median(served.blur / served.size) <= 3 * np.median(mapped.blur / mapped.size)
-    contiguous = np.mean(pairs[:, 0] == pairs[:, 1]) >= CONTIGUOUS
-    return by_gateway if contiguous and (compact or by_street) else by_map
+        step = count // SAMPLE + 1
+        pairs = gateway[tree.query(xy[::step], 2)[1]]
+        regions = halve(xy, np.arange(count), SAMPLE // 8)[::step]
+        mapped = [part for region in regions for part in halve(xy, region, CLUSTER_SIZE)]
+        contiguous = np.mean(pairs[:, 0] == pairs[:, 1]) >= CONTIGUOUS
+        if contiguous and (by_street or _thinness(xy, parts) <= 3 * _thinness(xy, mapped)):
+            return _labels(parts)
+    return np.arange(count) if small else _labels(halve(xy, np.arange(count), CLUSTER_SIZE))
+
+
+def _thinness(xy: Floats, parts: list[Ints]) -> float:
+    blobs = _blobs(xy[np.concatenate(parts)], np.repeat(np.arange(len(parts)), list(map(len, parts))))
+    return float(np.median(blobs.blur / blobs.size))
 
 
 def halve(xy: Floats, members: Ints, size_max: int) -> list[Ints]:
     """Cuts `members` across their longer side until no part is over `size_max`."""
     if len(members) <= size_max:
         return [members]
-    places = xy[members]
-    order = members[np.argsort(places[:, np.ptp(places, axis=0).argmax()], kind="stable")]
+    places = xy.take(members, axis=0).T.copy()
+    order = members[places[(places.max(axis=1) - places.min(axis=1)).argmax()].argsort(kind="stable")]
     middle = len(order) // 2
     return halve(xy, order[:middle], size_max) + halve(xy, order[middle:], size_max)
 
 
-def _labels(parts: list[Ints], count: int) -> Ints:
-    labels = np.empty(count, np.int64)
+def _labels(parts: list[Ints]) -> Ints:
+    labels = np.empty(sum(map(len, parts)), np.int64)
     labels[np.concatenate(parts)] = np.repeat(np.arange(len(parts)), [len(part) for part in parts])
     return labels

@@ -41,13 +41,13 @@ class RootScale(Scale):
         return np.asarray(rooted + np.minimum(value, 0))
 
     def backward(self, scaled: Floats) -> Floats:
-        return np.asarray(KNEE * (self._base(scaled) ** (1 / ROOT) - 1) + np.minimum(scaled, 0))
+        return np.asarray(KNEE * (self._base(scaled) ** (1 / ROOT) - 1) + scaled.clip(-np.inf, 0))
 
     def slope(self, scaled: Floats) -> Floats:
         return self._base(scaled) ** (1 / ROOT - 1)
 
     def _base(self, scaled: Floats) -> Floats:
-        return np.asarray(1 + np.maximum(scaled, 0) * ROOT / KNEE)
+        return np.asarray(1 + scaled.clip(0, np.inf) * (ROOT / KNEE))
 
 
 class EnergyScale(Scale):

@@ -16,6 +16,7 @@ from vicinal.estimator.fit import tiles
 from vicinal.estimator.fit.likelihood import FORM, Likelihood
 from vicinal.estimator.fit.optical_flow import OpticalFlow
 from vicinal.estimator.history import Past
+from vicinal.estimator.stepwise import Stepwise
 
 
 @dataclass(frozen=True)
@@ -64,9 +65,9 @@ class FlowFitter:
         self._geometry, self._optical_flow = geometry, OpticalFlow(geometry)
         finest = min(RANGE_MIN * geometry.cluster_spacing, geometry.ranges[-1])
         self._terms = np.r_[0, 1 + np.flatnonzero(geometry.ranges >= finest)]
-        self._heights = geometry.self_correlation(geometry.clusters).mean(axis=1)
+        self._heights = geometry.cluster_heights.mean(axis=1)
 
-    def fit(self, clusters: Past, matched: Floats, window: int, before: Flow | None) -> Flow:
+    def fit(self, clusters: Past, matched: Floats, window: int, before: Flow | None) -> Stepwise[Flow]:
         """`matched` are the powers that match the energies, (spatial terms, TIME_TERMS)."""
         terms, (edges, values) = self._terms, tiles.intervals(clusters)
         sample = tiles.sample(self._geometry, values, terms, np.random.default_rng(window % (1 << 32)))
@@ -83,7 +84,9 @@ class FlowFitter:
         restraint = stiffness + np.where(of_form, FORM_DAMPING, DAMPING)
         common = COMMON * float(np.nanmax(values**2))
         for left in reversed(range(1 + (len(sample) <= FEW_TILES) if before else STEPS_AFRESH)):
-            slope, curvature, evidence = Likelihood(edges, still, drifts, common).of(sample, judge=not left)
+            slope, curvature, evidence = yield from Likelihood(edges, still, drifts, common).of(
+                sample, not left
+            )
             factor = cho_factor(curvature + np.diag(restraint), check_finite=False)
             step = cho_solve(factor, slope - stiffness * (now - prior), check_finite=False)
             now = now + _tamed(step, of_form)
@@ -149,7 +152,7 @@ def _packed(still: Floats, drifts: list[Drift]) -> Floats:
 
 
 def _unpacked(packed: Floats, still: Floats, drifts: list[Drift]) -> tuple[Floats, list[Drift]]:
-    """In the shapes of `still` and `drifts`."""
+    """Turns a vector of parameters back into the shapes of `still` and `drifts`."""
     first, *parts = np.split(packed, _ends(still, drifts)[:-1])
     return np.exp(first).reshape(still.shape), [
         replace(
@@ -163,6 +166,6 @@ def _unpacked(packed: Floats, still: Floats, drifts: list[Drift]) -> tuple[Float
 
 
 def _tamed(step: Floats, of_form: Bools) -> Floats:
-    """The covariance is linear in a power, so a step up multiplies it by 1 + step, not by exp(step)."""
+    """Limits a step. The covariance is linear in a power, so a step up multiplies that by 1 + step."""
     of_power = np.where(step > 0, np.log1p(np.abs(step)), step).clip(-STEP_MAX, STEP_MAX)
     return np.where(of_form, (FORM_PACE * step).clip(-FORM_STEP_MAX, FORM_STEP_MAX), of_power)

@@ -19,6 +19,7 @@ from scipy.linalg.lapack import dlauum, dtrtri
 
 from vicinal.core.arrays import Floats, Ints
 from vicinal.estimator.covariance.kernel import DRIFT_JITTER, JITTER, MOVING, Drift, passing, time_correlation
+from vicinal.estimator.stepwise import Stepwise
 
 FORM = 3
 """A drift's parameters besides its powers: log `across` (for all its shapes at once), log speed, bearing."""
@@ -37,7 +38,10 @@ class Tile:
 
 
 class Likelihood:
-    """The parameters are the logarithms of `still`, then for each drift those of its powers, and its form."""
+    """The Gaussian likelihood of the clusters' history.
+
+    The parameters are the logarithms of `still`, then for each drift those of its powers, and its form.
+    """
 
     def __init__(self, edges: Ints, still: Floats, drifts: list[Drift], common: float) -> None:
         """`common` is the variance of what all clusters share in an interval."""
@@ -47,11 +51,13 @@ class Likelihood:
         self._drifts = [_Drifting(drift, edges, self._paired) for drift in drifts]
         self._jitter = DRIFT_JITTER * sum(drift.power.sum() for drift in drifts)
 
-    def of(self, tiles: list[Tile], judge: bool = True) -> tuple[Floats, Floats, Floats]:
+    def of(self, tiles: list[Tile], judge: bool = True) -> Stepwise[tuple[Floats, Floats, Floats]]:
         """The slope, the upper triangle of the curvature, and if asked to `judge`, each drift's evidence."""
-        misfits, squares, traces, curvatures, evidence = zip(
-            *(self._of_tile(tile, judge) for tile in tiles), strict=True
-        )
+        found = []
+        for tile in tiles:
+            yield
+            found.append(self._of_tile(tile, judge))
+        misfits, squares, traces, curvatures, evidence = zip(*found, strict=True)
         logs = np.log(misfits)
         weights = np.exp(EVENED * (logs.mean() - logs))
         slope = weights @ squares - np.sum(traces, axis=0)
@@ -72,7 +78,7 @@ class Likelihood:
         return factor, white, misfit, -np.log(factor.diagonal()[~unknown] * np.sqrt(misfit)).sum()
 
     def _of_tile(self, tile: Tile, judge: bool) -> tuple[float, Floats, Floats, Floats, list[float]]:
-        """Its misfit, the slope's two halves, the curvature and the evidence."""
+        """One tile's misfit, the two halves of its slope, its curvature and its evidence."""
         (intervals, count), (p, q) = tile.values.shape, self._pairs
         in_space, shaped = tile.in_space.reshape(-1, count**2), [d.shaped(tile) for d in self._drifts]
         paired = ((self._still @ self._paired).T @ in_space + self._common).reshape(-1, count, count)

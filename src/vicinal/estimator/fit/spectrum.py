@@ -55,7 +55,9 @@ class Spectrum:
         self._triples = place[triples].T
         sizes = [*map(len, octaves), len(clusters), len(clusters)]
         self._member = np.repeat(np.eye(len(sizes), dtype=np.float32), sizes, axis=1)
-        self._response = np.hstack([_response(geometry, triples), *_whole_response(geometry)])
+        self._response = np.hstack(
+            [_response(geometry, triples), *_whole_response(geometry)], dtype=np.float32
+        )
 
     def measure(self, past: Past) -> Energies:
         """`past` has been levelled."""
@@ -86,7 +88,7 @@ class Spectrum:
 
 
 def levelled(past: Past, clusters: int) -> Past:
-    """With the whole cell's course taken from every column, and added as the last one.
+    """The past with the whole cell's course taken from every column, and added as the last one.
 
     Under a trend, a column that missed part of a run would otherwise seem to stand apart from the rest.
     """

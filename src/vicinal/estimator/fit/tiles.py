@@ -30,7 +30,7 @@ def centred(rows: Floats) -> Floats:
 
 
 def sample(geometry: Geometry, values: Floats, terms: Ints, random: np.random.Generator) -> list[Tile]:
-    """The map is cut at a random angle, so that successive fits see different pairs of clusters."""
+    """Draws tiles of clusters. The map is cut at a random angle, so that each fit sees different pairs."""
     place, known = geometry.clusters.xy @ (1, 1j), (~np.isnan(values)).sum(axis=0)
     turned, among = place * np.exp(2j * np.pi * random.random()), np.flatnonzero(known > known.max() / 2)
     parts: list[Ints] = []

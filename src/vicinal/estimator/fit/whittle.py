@@ -13,6 +13,7 @@ from vicinal.estimator.covariance.kernel import RESOLUTION, TIME_TERMS, Flow, Ke
 from vicinal.estimator.fit.advection import FlowFitter
 from vicinal.estimator.fit.spectrum import Spectrum, levelled
 from vicinal.estimator.history import History
+from vicinal.estimator.stepwise import Stepwise
 
 SAMPLES_MIN = 40
 TRUSTED = 500
@@ -38,14 +39,14 @@ class Fitter:
         leak[1:-1, 1:-1] = np.triu(LEAK ** np.abs(ranges - ranges[:, None]))
         confinable = np.r_[False, geometry.ranges < geometry.cluster_spacing, True] & geometry.clustered
         self._leak = block_diag(leak, leak[:, confinable])
-        heights = geometry.self_correlation(geometry.clusters).mean(axis=1)
+        heights = geometry.cluster_heights.mean(axis=1)
         self._as_noise = heights / heights[0]
         """To the flow, whatever is confined is a cluster's own noise."""
 
     def fit(
         self, history: History, window: int, columns: Floats, before: Kernel | None = None
-    ) -> Kernel | None:
-        """From the blocks before `window`, and its own `columns`. None if they hold too little.
+    ) -> Stepwise[Kernel | None]:
+        """Fits a kernel to the blocks before `window` and its own `columns`. None if they hold too little.
 
         A recent kernel, `before`, saves most of the work.
         """
@@ -64,7 +65,7 @@ class Fitter:
         clusters, span = past.first(count), int(past.edges[-1])
         last = before.flow if before and 0 <= window - before.window <= RECENT else None
         try:
-            flow = self._flow.fit(clusters, free, window, last)
+            flow = yield from self._flow.fit(clusters, free, window, last)
         except np.linalg.LinAlgError:
             flow = Flow(free)
         if still[:, :-1].sum() < MOTIONLESS:

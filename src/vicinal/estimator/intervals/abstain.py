@@ -30,8 +30,9 @@ def of_kernel(geometry: Geometry, field: PosteriorField, values: Floats) -> Ints
     as in clean air or fog, they have next to no spread, and it is no yardstick.
     """
     live = ~np.isnan(values)
-    lit = np.bincount(geometry.island[geometry.cluster], live) > 0
-    cut_off = ~lit[geometry.island[geometry.cluster[field.targets]]] & (field.depth > CUT_OFF_DEPTH)
+    if (cut_off := field.depth > CUT_OFF_DEPTH).any():
+        lit = np.bincount(geometry.island, geometry.by_cluster(live)) > 0
+        cut_off &= ~lit[geometry.island[geometry.cluster[field.targets]]]
     spread = np.full(len(field.mean), np.inf)
     if len(heard := values[live]) >= LIVE_MIN and geometry.clustered and not _censored(heard):
         spread = heard.var() + (field.mean - heard.mean()) ** 2 + (10 * RESOLUTION) ** 2

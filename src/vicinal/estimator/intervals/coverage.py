@@ -9,7 +9,9 @@ from vicinal.estimator.covariance.transforms import Scale
 
 MEMORY = 100
 """In scored windows."""
-WINDOWS_MAX = 48
+WINDOWS_MAX, WINDOWS_MIN = 48, 8
+BOUNDS_MAX = 100_000
+"""Fewer windows are kept of an outage so large that they would hold more."""
 
 
 @dataclass
@@ -53,7 +55,7 @@ class CoverageAudit:
     def remember(self, window: int, promised: PublishedBounds) -> None:
         """Keeps a sample of windows, which thins with age, so that a long outage is audited throughout."""
         self.promised[window] = promised
-        if len(self.promised) > WINDOWS_MAX:
+        while len(self.promised) > min(max(BOUNDS_MAX // len(promised.sensors), WINDOWS_MIN), WINDOWS_MAX):
             windows = np.array(sorted(self.promised))
             crowding = (windows[2:] - windows[:-2]) / (windows[-1] - windows[1:-1])
             oldest_is_stale = windows[-1] - windows[0] > 1 << 13

@@ -36,7 +36,7 @@ def choose(geometry: Geometry, live: Bools, age: Floats, random: np.random.Gener
         windows, served = random.choice(DRILL_AGES), int(np.median(geometry.gateways.size))
     size_max = min(SENSORS_MAX, (len(alive) + 1) // 3)
     # What is lost whole is hidden whole, since a sensor's mates tell the most about it.
-    among, small = alive, alive[geometry.gateways.size[geometry.gateway[alive]] <= size_max]
+    among, small = alive, alive[(geometry.gateways.size <= size_max)[geometry.gateway[alive]]]
     if served <= size_max and len(small) >= min(max(size, served), size_max):
         size, unit, sites, among = max(size, served), geometry.gateway, geometry.gateways, small
     elif size >= np.median(geometry.cluster_size) / 2:
@@ -45,9 +45,10 @@ def choose(geometry: Geometry, live: Bools, age: Floats, random: np.random.Gener
         unit, sites = np.arange(geometry.sensors), geometry.sites
     size = int(np.clip(size, 1, size_max))
     holes = int(np.clip(len(alive) // (40 * size), 1, SMALL_HOLES_MAX))
-    xy, hidden = sites.xy[unit[among]], []
-    for centre in xy[random.choice(len(among), holes)]:
-        distance = ((xy - centre) ** 2).sum(axis=1) + 1e-9 * unit[among]
+    place, unit, hidden = sites.xy @ (1, 1j), unit[among], []
+    for centre in place[unit[random.choice(len(among), holes)]]:
+        apart = place - centre
+        distance = (apart.real**2 + apart.imag**2 + 1e-9 * np.arange(len(place))).take(unit)
         hidden.append(among[distance <= np.partition(distance, size - 1)[size - 1]])
     targets = np.unique(np.concatenate(hidden))
     return HoldOut(targets, int(min(windows, 1 << 30))) if len(targets) < len(alive) else None
@@ -56,7 +57,7 @@ def choose(geometry: Geometry, live: Bools, age: Floats, random: np.random.Gener
 def _hole_size(geometry: Geometry, silent: Ints, model: int) -> int:
     """How many silent sensors are joined to `model` by a chain of dark clusters."""
     lost = np.bincount(geometry.cluster[silent], minlength=len(geometry.clusters))
-    dark = np.flatnonzero(2 * lost > geometry.cluster_size)
+    dark = np.flatnonzero(geometry.mostly(silent))
     home = geometry.cluster[model]
     if home not in dark or len(dark) == 1:
         return int(lost[home])

@@ -7,7 +7,7 @@ its bias, and leaves the same quantity to be read off its neighbours.
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.estimator.columnwise import accumulate, sums_over, zeroed
+from vicinal.estimator.columnwise import accumulate, heard_by_row, sums_over, zeroed
 from vicinal.estimator.history import Past
 
 ANCHORS = (0.97, 0.8, 0.6, 0.4, 0.15)
@@ -21,10 +21,11 @@ BEFORE, BEFORE_MIN = (0.1, 0.8), (1, 8)
 """Cuts after and before the moment that the targets fell silent, as shares of their age."""
 
 
-def last_seen(past: Past, columns: Ints) -> Ints:
-    """The newest block that holds each column, or the number of blocks if none does."""
-    held = past.count.take(columns, axis=1) > 0
-    return np.asarray(np.where(held.any(axis=0), held.argmax(axis=0), len(held)))
+def last_seen(past: Past, columns: int) -> Ints:
+    """For the last `columns`: the newest block that holds each, or the number of blocks if none does."""
+    blocks = len(past.fullest)
+    from_oldest = np.arange(blocks, 0, -1, dtype=np.uint8)[:, None] * (past.count[:, -columns:] > 0)
+    return blocks - np.asarray(from_oldest.max(axis=0), np.int64)
 
 
 def cut_intervals(edges: Ints, last: Ints) -> Ints:
@@ -44,24 +45,35 @@ def cut_intervals(edges: Ints, last: Ints) -> Ints:
     return np.unique(np.concatenate([[0, 1, blocks], anchors, cuts]).clip(0, blocks))
 
 
+def _inside(cuts: Ints) -> Floats:
+    """(intervals, blocks)"""
+    return np.repeat(np.eye(len(cuts) - 1, dtype=np.float32), np.diff(cuts), axis=1)
+
+
+def interval_shares(past: Past, cuts: Ints) -> Floats:
+    """The second part of `interval_means` alone."""
+    inside = _inside(cuts)
+    return np.asarray((inside @ past.count).T / np.maximum(inside @ past.fullest, 1))
+
+
 def interval_means(past: Past, cuts: Ints, home: Ints, beside: Ints) -> tuple[Floats, Floats]:
     """(columns, intervals): each column's mean, and the share of the interval that it was there for.
 
     The clusters come first. `home` is each column's cluster, and `beside` each cluster's neighbours. A column
     that missed some of an interval is taken to have moved with those around it, or a trend would bias it.
     """
-    inside = (np.searchsorted(cuts, np.arange(cuts[-1]), "right") == np.arange(1, len(cuts))[:, None]).astype(
-        np.float32
-    )
+    inside = _inside(cuts)
     heard, fullest = inside @ past.count, np.maximum(inside @ past.fullest, 1)[:, None]
-    means = (inside @ past.total).astype(np.float64) / np.maximum(heard, 1)
+    totals = (inside @ past.total).astype(np.float64)
+    means = totals / np.maximum(heard, 1)
     gappy = np.flatnonzero((heard < fullest).any(axis=0))
     if len(gappy):
         homes, place = np.unique(home[gappy], return_inverse=True)
         course = _course(past.first(len(beside)), homes, beside)
-        moved = past.count.take(gappy, axis=1) * course.take(place, axis=1)
+        moved = course.astype(np.float32).take(place, axis=1, mode="wrap")
+        moved *= past.count.take(gappy, axis=1, mode="wrap")
         seen = heard.take(gappy, axis=1)
-        apart = inside @ (past.total.take(gappy, axis=1) - moved) / np.maximum(seen, 1)
+        apart = (totals.take(gappy, axis=1) - inside @ moved) / np.maximum(seen, 1)
         near = NEARER ** -np.abs(np.arange(len(seen))[:, None] - np.arange(len(seen)))
         usual = near @ apart / np.where(seen.any(axis=0), near @ (seen > 0), np.nan)
         along = ((inside * past.fullest) @ course / fullest).take(place, axis=1)
@@ -73,12 +85,10 @@ def _course(clusters: Past, wanted: Ints, beside: Ints) -> Floats:
     """(blocks, wanted): how each moved, with gaps bridged by its neighbours' steps, or else everyone's."""
     means = clusters.values()
     steps = np.diff(means, axis=0)
-    known = ~np.isnan(steps)
-    everyone = zeroed(steps).sum(axis=1, keepdims=True) / known.sum(axis=1, keepdims=True).clip(1)
-    if not known.any(axis=1).all():
-        everyone = np.where(
-            known.any(axis=1, keepdims=True), everyone, np.diff(_block_effects(means))[:, None]
-        )
+    known = heard_by_row(steps)[:, None]
+    everyone = zeroed(steps).sum(axis=1, keepdims=True) / np.maximum(known, 1)
+    if not known.all():
+        everyone = np.where(known > 0, everyone, np.diff(_block_effects(means))[:, None])
     total, present = sums_over(steps, beside[wanted])
     around = (total + 0.1 * everyone) / (present.astype(np.float64) + 0.1)
     course = accumulate(np.vstack([np.zeros(len(wanted)), around]))

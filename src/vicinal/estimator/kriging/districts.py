@@ -6,6 +6,7 @@ from itertools import pairwise
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
+from vicinal.estimator.covariance.geometry import distinct
 from vicinal.estimator.kriging.posterior import PosteriorField
 from vicinal.estimator.members import Members
 
@@ -15,7 +16,7 @@ MUTUAL = 0.95
 
 @dataclass(frozen=True)
 class DistrictTotals:
-    """But for `of_target`, each has an entry for every district that has targets."""
+    """The targets' sums. All but `of_target` have an entry for each district that has targets."""
 
     of_target: Ints
     first: Ints
@@ -62,21 +63,27 @@ def totals(members: Members, field: PosteriorField) -> DistrictTotals:
 def _by_gateway(
     gateway: Ints, field: PosteriorField, district: Ints, weights: Floats
 ) -> tuple[list[Ints], list[Floats]]:
-    """With S each gateway's weight on each cluster: S·C·Sᵀ, plus the common error, plus their own."""
+    """The covariance of gateways' sums: S·C·Sᵀ, for weights S on clusters, plus common and own errors."""
     keys, row = np.unique(district << 32 | gateway, return_inverse=True)
-    homes = len(field.covariance)
-    shares = np.bincount(row * homes + field.home, weights, len(keys) * homes).reshape(-1, homes)
     common, own = np.bincount(row, weights * field.common), np.bincount(row, _own(field, district, weights))
-    left, right = (np.column_stack([each, common]) for each in (shares @ field.covariance, shares))
     runs = [slice(*ends) for ends in pairwise(np.r_[0, np.bincount(keys >> 32).cumsum()].tolist())]
     gateways, own = keys & 0xFFFFFFFF, own.clip(0)
-    return [gateways[run] for run in runs], [left[run] @ right[run].T + np.diag(own[run]) for run in runs]
+    covariances = [common[run, None] * common[run] + np.diag(own[run]) for run in runs]
+    homes = len(field.covariance)
+    shares = np.bincount(row * homes + field.home, weights, len(keys) * homes).reshape(-1, homes)[:, :-1]
+    for number in distinct(district[field.home < homes - 1]).tolist():
+        dark = shares[runs[number]].any(axis=0).nonzero()[0]
+        share = shares[runs[number]].take(dark, axis=1)
+        covariances[number] += share @ field.covariance[dark[:, None], dark] @ share.T
+    return [gateways[run] for run in runs], covariances
 
 
 def _own(field: PosteriorField, district: Ints, weights: Floats) -> Floats:
     """What each target's own error adds to the variance of its district's total."""
     own = weights * field.own
-    if field.mates is not None and field.mutual is not None:
-        together = district[field.mates] == district[:, None]
-        own += MUTUAL * np.einsum("tm,tm->t", field.mutual, weights[field.mates] * together)
+    if field.groups and field.mutual is not None:
+        mates, group, district = field.groups.members, field.groups.of_target, district.astype(np.int32)
+        together = district[mates].take(group, axis=0) == district[:, None]
+        of_mates = weights[mates].astype(np.float32).take(group, axis=0) * together
+        own += MUTUAL * np.einsum("tm,tm->t", field.mutual, of_mates)
     return np.asarray(weights * own)

@@ -6,14 +6,12 @@ import numpy as np
 from scipy.spatial import KDTree
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.estimator.covariance.geometry import Geometry, distinct, halve
+from vicinal.estimator.covariance.geometry import Geometry, distinct, halve, shallow_tree
 
 NEAR_EACH = 5
 CLUSTERS_MAX = 140
 LOOSE_MAX = 36
 """Dark clusters that hardly share neighbours are cheaper in patches of this size."""
-LEAF_SIZE = 48
-"""A tree that is asked only once is best built shallow."""
 
 
 @dataclass(frozen=True)
@@ -28,11 +26,15 @@ class Patch:
         return np.concatenate([self.dark, self.near])
 
 
-def cut_patches(geometry: Geometry, dark: Ints, live: Ints, around: Ints) -> list[Patch]:
-    """`dark` is in rising order, and `around` has each one's nearest live clusters."""
-    xy = geometry.clusters.xy
+def cut_patches(geometry: Geometry, dark: Ints, live: Bools) -> tuple[list[Patch], Floats]:
+    """The patches, and each cluster's distance to a live one. `dark` is in rising order."""
+    xy, depth = geometry.clusters.xy, np.zeros(len(live))
+    if not len(dark):
+        return [], depth
+    distance, around = nearest(geometry.cluster_tree, np.flatnonzero(live), xy[dark], NEAR_EACH)
+    depth[dark] = distance.min(axis=1, initial=geometry.span)
     if len(xy) <= LOOSE_MAX:
-        return [Patch(dark, live)]
+        return [Patch(dark, np.flatnonzero(live))], depth
     patches, pending = [], [dark]
     while pending:
         part = pending.pop()
@@ -42,15 +44,14 @@ def cut_patches(geometry: Geometry, dark: Ints, live: Ints, around: Ints) -> lis
             pending += halve(xy, part, len(part) - 1)
         else:
             patches.append(Patch(part, near))
-    return patches
+    return patches, depth
 
 
-def nearest(tree: KDTree, among: Bools, places: Floats, count: int) -> tuple[Floats, Ints]:
-    """(places, at most count): distances to the nearest points of `tree` that are `among`, and those."""
-    chosen = np.flatnonzero(among)
+def nearest(tree: KDTree, chosen: Ints, places: Floats, count: int) -> tuple[Floats, Ints]:
+    """(places, at most count): distances to the nearest points of `tree` that are `chosen`, and those."""
     if not len(chosen):
         return np.zeros((len(places), 0)), np.zeros((len(places), 0), np.int64)
     if len(chosen) < tree.n:
-        tree = KDTree(tree.data.take(chosen, axis=0), LEAF_SIZE, balanced_tree=False, compact_nodes=False)
+        tree = shallow_tree(tree.data.take(chosen, axis=0))
     distance, index = tree.query(places, range(1, min(count, len(chosen)) + 1))
     return distance, chosen[index]

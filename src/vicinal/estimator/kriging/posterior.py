@@ -1,10 +1,12 @@
 """Estimates a set of one channel's sensors before calibration: first their clusters, then each sensor."""
 
+from collections.abc import Iterator
 from dataclasses import dataclass, replace
 
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.estimator.columnwise import zeroed
 from vicinal.estimator.covariance.geometry import Geometry, distinct
 from vicinal.estimator.covariance.kernel import Kernel, Spans
 from vicinal.estimator.history import History, Past
@@ -14,10 +16,13 @@ from vicinal.estimator.kriging.baselines import (
     common_course,
     cut_intervals,
     interval_means,
+    interval_shares,
     last_seen,
 )
 from vicinal.estimator.kriging.clusters import ClusterPosterior, estimate_clusters
+from vicinal.estimator.kriging.neighbourhoods import cut_patches
 from vicinal.estimator.kriging.sensors import Groups, Predictors, downscale, gather
+from vicinal.estimator.kriging.solver import solvers_for
 from vicinal.estimator.variance import cold_start, local_scale, peers
 
 PRIVATE = 5
@@ -56,10 +61,9 @@ class PosteriorField:
     covariance: Floats
     """Of the dark clusters' errors. The last row, all zeros, stands for the live ones."""
     neighbours: list[Neighbours]
-    mates: Ints | None = None
-    """(targets, n): the places of the targets that it was estimated with."""
+    groups: Groups | None = None
     mutual: Floats | None = None
-    """(targets, n): the covariance of its own error with that of each of its `mates`."""
+    """(targets, n): the covariance of its own error with that of each member of its group."""
     falling: Floats | float = 0.0
     """The part of its variance that is there because its baseline may be too high."""
     change: Floats | float = 0.0
@@ -68,7 +72,9 @@ class PosteriorField:
     """The deviation of a part of its error that all targets share, wherever they are."""
 
     def widened(self, factor: float) -> "PosteriorField":
-        """With every variance times `factor`."""
+        """A copy with every variance times `factor`."""
+        if factor == 1:
+            return self
         return replace(
             self,
             variance=factor * self.variance,
@@ -81,7 +87,7 @@ class PosteriorField:
 
 @dataclass(frozen=True)
 class _Problem:
-    """The columns are the clusters, then the rim, then the targets."""
+    """What one window's kriging needs. The columns are the clusters, then the rim, then the targets."""
 
     targets: Ints
     groups: Groups | None
@@ -121,7 +127,32 @@ def solve(
     field = (
         _to_sensors(geometry, problem, groups, history.zigzag) if groups else _as_clusters(geometry, problem)
     )
-    return replace(field, change=np.nan_to_num(field.mean - problem.past.last_heard(len(targets))))
+    return replace(field, change=zeroed(field.mean - problem.past.last_heard(len(targets))))
+
+
+def prepare(
+    geometry: Geometry, history: History, kernel: Kernel, window: int, targets: Ints
+) -> Iterator[object]:
+    """Builds, one at a time, the solvers that `solve` will need if the window is like the one before."""
+    count = len(geometry.clusters)
+    past = history.before(window, np.r_[geometry.sensors + np.arange(count), targets])
+    past = past.with_newest(present := np.where(past.count[0] > 0, 0, np.nan))
+    if len(dark := _dark(geometry, targets, present[:count])):
+        cuts = cut_intervals(past.edges, last_seen(past, len(targets)))
+        held = _held(interval_shares(past.first(count), cuts))
+        patches, _ = cut_patches(geometry, dark, held[:, 0])
+        yield from solvers_for(geometry, kernel.over(past.edges[cuts]), patches, held)
+
+
+def _dark(geometry: Geometry, targets: Ints, means: Floats) -> Ints:
+    """The targets' clusters that have no mean."""
+    touched = distinct(geometry.cluster[targets])
+    return touched[np.isnan(means[touched])]
+
+
+def _held(share: Floats) -> Bools:
+    """(columns, intervals): the means that are trusted."""
+    return np.asarray((share > 0) & (share >= np.minimum(share.max(axis=1, keepdims=True), SHARE_MIN)))
 
 
 def _pose(
@@ -142,16 +173,16 @@ def _pose(
     rim = distinct(groups.rim, _peers(live[: geometry.sensors])) if groups else targets[:0]
     columns = np.concatenate([geometry.sensors + np.arange(count), rim, targets])
     own = np.arange(count + len(rim), len(columns))
-    touched = distinct(geometry.cluster[targets])
-    dark = touched[~live[geometry.sensors + touched]]
+    dark = _dark(geometry, targets, present[geometry.sensors :])
     past = history.before(window, columns).with_newest(present[columns])
-    past.forget(hidden_for, np.concatenate([dark, own]))
+    if hidden_for:
+        past.forget(hidden_for, np.concatenate([dark, own]))
 
-    last = last_seen(past, own)
+    last = last_seen(past, len(targets))
     cuts = cut_intervals(past.edges, last)
     home = np.r_[:count, geometry.cluster[columns[count:]]]
     means, share = interval_means(past, cuts, home, geometry.beside)
-    held = (share > 0) & (share >= np.minimum(share.max(axis=1, keepdims=True), SHARE_MIN))
+    held = _held(share)
     if not held[:count].any():
         return None
     level = float(means[held].mean())
@@ -178,7 +209,7 @@ def _peers(live: Bools) -> Ints:
 
 
 def _as_clusters(geometry: Geometry, problem: _Problem) -> PosteriorField:
-    """In a small network each sensor is a cluster, so the first stage has done it all."""
+    """The posterior of a small network, where each sensor is a cluster and the first stage does it all."""
     coarse, targets = problem.coarse, problem.targets
     lively = local_scale.measure(geometry, problem.spans.kernel, problem.past, targets)
     home, kept = coarse.place[targets], np.ones(len(coarse.surprise))
@@ -214,11 +245,11 @@ def _to_sensors(geometry: Geometry, problem: _Problem, groups: Groups, zigzag: f
     inputs = _inputs(problem, groups, evidence, typical, lively.sensors)
     fine = downscale(geometry, targets, groups, inputs)
 
-    baseline = -(weights[:, 1:] * np.nan_to_num(problem.means[-len(targets) :, 1:])).sum(axis=1)
+    baseline = -(weights[:, 1:] * zeroed(problem.means[-len(targets) :, 1:])).sum(axis=1)
     # Where a target's past is not its group's, its cluster makes up the difference.
-    baseline += ((weights - typical[group]) * np.nan_to_num(clusters[cluster])).sum(axis=1)
+    baseline += ((weights - typical[group]) * zeroed(clusters).take(cluster, axis=0)).sum(axis=1)
 
-    home, mates, depth = coarse.place[cluster], groups.members[group], groups.depth / geometry.cluster_spacing
+    home, depth = coarse.place[cluster], groups.depth / geometry.cluster_spacing
     confined = inputs.confined.sum(axis=1) / (
         inputs.power[:, :-1].sum(axis=1) + inputs.confined[:, -1] + 1e-300
     )
@@ -227,7 +258,7 @@ def _to_sensors(geometry: Geometry, problem: _Problem, groups: Groups, zigzag: f
     )
     noise = np.minimum(((weights @ problem.spans.still[0]) * weights).sum(axis=1), fine.own)
     own = noise * of_noise + (fine.own - noise) * of_grain
-    stretch = np.sqrt(own / fine.own)
+    stretch = np.sqrt(own / fine.own).astype(np.float32)
     kept = np.ones(len(coarse.surprise))
     together = np.bincount(home, np.sqrt(fine.kept * of_shared))[home] / np.bincount(home)[home]
     kept[home] = together**2 / coarse.surprise[home]
@@ -244,7 +275,7 @@ def _to_sensors(geometry: Geometry, problem: _Problem, groups: Groups, zigzag: f
     common = BRIDGED * bridged[group] * np.sqrt(own)
     own += passing**2 + bridged[group] * zigzag
 
-    sets = [(np.isin(cluster, patch.dark), patch.near) for patch in coarse.patches]
+    sets = [(coarse.patch[cluster] == number, patch.near) for number, patch in enumerate(coarse.patches)]
     if (alone := home == len(kept) - 1).any():
         around = distinct(groups.clusters[group[alone]])
         sets.append((alone, around[coarse.place[around] == len(kept) - 1]))
@@ -259,8 +290,8 @@ def _to_sensors(geometry: Geometry, problem: _Problem, groups: Groups, zigzag: f
         home,
         covariance,
         [Neighbours(targets[mine], distinct(groups.rim[distinct(group[mine])]), used) for mine, used in sets],
-        mates,
-        fine.mutual * stretch[:, None] * stretch[mates],
+        groups,
+        fine.mutual * stretch[:, None] * stretch[groups.members].take(group, axis=0),
         falling=2 * passing**2,
         common=common,
     )

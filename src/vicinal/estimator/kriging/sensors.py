@@ -4,12 +4,15 @@ Targets come in *groups* that share their neighbours, so the systems are small, 
 A dark cluster enters as the coarse stage left it, with its uncertainty, which the live sensors then cut.
 """
 
+from collections.abc import Iterator
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.estimator.covariance.geometry import Geometry
+from vicinal.estimator.columnwise import zeroed
+from vicinal.estimator.covariance.geometry import Geometry, distinct
 from vicinal.estimator.covariance.local import Local
 from vicinal.estimator.kriging.neighbourhoods import nearest
 
@@ -20,6 +23,7 @@ FAIR = 0.7
 """At 0 the rim is the sensors nearest to any target. At 1 it has each target's nearest, however far."""
 SINGLES_MAX = 300
 SURPRISE_PRIOR = 6.0
+BATCH, BATCH_SLACK = 96, 4
 
 
 @dataclass(frozen=True)
@@ -51,24 +55,26 @@ def gather(geometry: Geometry, targets: Ints, live: Bools) -> Groups:
     others = np.take_along_axis(around, np.argsort(around == home[first, None], axis=1, kind="stable"), 1)
 
     heard = live[: geometry.sensors]
-    lit, close = np.bincount(geometry.cluster, heard) > 0, np.zeros(len(geometry.clusters), bool)
-    close[around if lit.all() else nearest(geometry.cluster_tree, lit, middle, CLUSTERS)[1]] = True
+    lit = geometry.by_cluster(heard) > 0
+    close = (
+        around if lit[around].all() else nearest(geometry.cluster_tree, lit.nonzero()[0], middle, CLUSTERS)[1]
+    )
+    close = np.sort(geometry.members_of(distinct(close)))
     size = RIM if len(middle) <= GROUPS_RICH_MAX else RIM_LEAN
-    _, near = nearest(geometry.tree, heard & close[geometry.cluster], middle, 2 * size)
+    _, near = nearest(geometry.tree, close[heard[close]], middle, 2 * size)
     (east, north), (x, y) = (
-        (xy.take(sensors, axis=0) - middle[:, None]).transpose(2, 0, 1).astype(np.float32, order="C")
+        (xy.take(sensors, axis=0) - middle[:, None]).T.astype(np.float32, order="C")
         for sensors in (near, targets[np.where(members < 0, members[:, :1], members)])
     )
-    distance = np.sqrt((x[:, :, None] - east[:, None]) ** 2 + (y[:, :, None] - north[:, None]) ** 2)
-    depth = distance.min(axis=2, initial=geometry.span)
-    rim = np.take_along_axis(near, (distance - FAIR * depth[:, :, None]).min(axis=1).argsort()[:, :size], 1)
+    distance = np.sqrt((x - east[:, None]) ** 2 + (y - north[:, None]) ** 2)
+    depth = distance.min(axis=0, initial=geometry.span)
+    rim = np.take_along_axis(near, (distance - FAIR * depth).min(axis=1).T.argsort()[:, :size], 1)
     clusters = np.column_stack([home[first], others[:, :-1]])
-    return Groups(group, seat, members, clusters, rim, depth[group, seat].astype(np.float64))
+    return Groups(group, seat, members, clusters, rim, depth[seat, group].astype(np.float64))
 
 
-@dataclass(frozen=True)
-class Predictors:
-    """For each group, its clusters and then its rim."""
+class Predictors(NamedTuple):
+    """What each group's targets are predicted from: its clusters, and then its rim."""
 
     change: Floats
     """(groups, n). NaN leaves a predictor out."""
@@ -84,7 +90,7 @@ class Predictors:
 
 @dataclass(frozen=True)
 class Downscaled:
-    """For each target."""
+    """The second stage's result for each target."""
 
     change: Floats
     own: Floats
@@ -100,51 +106,70 @@ class Downscaled:
 
 
 def downscale(geometry: Geometry, targets: Ints, groups: Groups, inputs: Predictors) -> Downscaled:
-    group, seat, count, power = groups.of_target, groups.seat, groups.clusters.shape[1], inputs.power
-    used = ~np.isnan(inputs.change)
-    change = np.where(used, inputs.change, 0)
-    prior, cross, among = _covariances(geometry, targets, groups, inputs)
-    weights = np.linalg.solve(prior, cross)
-    left = (among - cross.mT @ weights)[group, seat]
-    own = np.maximum(left[np.arange(len(seat)), seat], 0.5 * power[group, 0])
-    left[np.arange(len(seat)), seat] = 0
+    count, seats = groups.members.shape
+    by_seat, mutual = np.empty((3, count, seats)), np.zeros((count, seats, seats), np.float32)
+    by_group = np.empty((2, count))
+    for some, size in _batches((groups.members >= 0).sum(axis=1)):
+        members = groups.members[some, :size]
+        columns = np.hstack([geometry.sensors + groups.clusters[some], groups.rim[some], targets[members]])
+        taken = Predictors(*(each[some] for each in inputs))
+        joint = _covariances(geometry, columns, members >= 0, taken)
+        by_seat[:, some, :size], mutual[some, :size, :size], by_group[:, some] = _condition(joint, taken)
+    mutual *= (groups.members >= 0)[:, None]
+    place = groups.of_target * seats + groups.seat
+    change, own, shared = by_seat.reshape(3, -1).take(place, axis=1)
+    surprise, kept = by_group.take(groups.of_target, axis=1)
+    return Downscaled(change, own, mutual.reshape(-1, seats).take(place, axis=0), shared, surprise, kept)
+
+
+def _batches(sizes: Ints) -> Iterator[tuple[Ints, int]]:
+    """Groups of about one size, so that little is padded, with the largest size among them."""
+    order = np.argsort(-sizes, kind="stable")
+    while len(order):
+        size = int(sizes[order[0]])
+        count = np.count_nonzero(sizes[order[:BATCH]] >= size / 2 - BATCH_SLACK)
+        yield order[:count], size
+        order = order[count:]
+
+
+def _condition(joint: Floats, inputs: Predictors) -> tuple[Floats, Floats, Floats]:
+    """Conditions each group on its predictors, eliminating the clusters first, and then the rim.
+
+    It returns change, own and shared by seat, then mutual, and then surprise and kept by group.
+    """
+    count, rim, used = inputs.doubt.shape[1], inputs.lively.shape[1], ~np.isnan(inputs.change)
+    change = zeroed(inputs.change)[:, :, None]
+    toward = np.linalg.solve(joint[:, :count, :count], joint[:, :count, count:])
+    rest = joint[:, count:, count:] - joint[:, :count, count:].mT @ toward
+    on_rim = np.linalg.solve(rest[:, :rim, :rim], rest[:, :rim, rim:])
+    toward, on_clusters = toward[:, :, :rim], toward[:, :, rim:] - toward[:, :, :rim] @ on_rim
+    left = rest[:, rim:, rim:] - rest[:, :rim, rim:].mT @ on_rim
+    diagonal = np.einsum("gii->gi", left)
+    own, diagonal[:] = np.maximum(diagonal, 0.5 * inputs.power[:, :1]), 0
 
     # The rim is also evidence about the dark clusters.
-    toward = np.linalg.solve(prior[:, :count, :count], prior[:, :count, count:])
-    doubted = inputs.doubt @ toward
-    spread = prior[:, count:, count:] + toward.mT @ (doubted - prior[:, :count, count:])
-    news = change[:, count:] - (change[:, None, :count] @ toward)[:, 0]
-    gain = np.linalg.solve(spread, np.concatenate([doubted.mT, news[:, :, None]], axis=2))
-    change[:, :count] += (doubted @ gain[:, :, -1:])[:, :, 0]
+    doubted, news = inputs.doubt @ toward, change[:, count:] - toward.mT @ change[:, :count]
+    spread = rest[:, :rim, :rim] + toward.mT @ doubted
+    gain = np.linalg.solve(spread, np.concatenate([doubted.mT, news], axis=2))
+    moved = on_clusters.mT @ (change[:, :count] + doubted @ gain[:, :, -1:]) + on_rim.mT @ change[:, count:]
     doubt = inputs.doubt - doubted @ gain[:, :, :-1]
-    surprise = ((news * gain[:, :, -1]).sum(axis=1) + SURPRISE_PRIOR) / (
-        used[:, count:].sum(axis=1) + SURPRISE_PRIOR
-    )
-    on_clusters = weights[:, :count]
-    return Downscaled(
-        (change[:, None] @ weights)[group, 0, seat],
-        own,
-        left * (groups.members >= 0)[group],
-        ((doubt @ on_clusters) * on_clusters).sum(axis=1).clip(0)[group, seat],
-        surprise.clip(0.1)[group],
-        (doubt[:, 0, 0] / np.maximum(inputs.doubt[:, 0, 0], 1e-300)).clip(0, 1)[group],
-    )
+    shared = np.einsum("gcs,gcs->gs", doubt @ on_clusters, on_clusters).clip(0)
+    misfit = (news.mT @ gain[:, :, -1:])[:, 0, 0]
+    surprise = (misfit + SURPRISE_PRIOR) / (used[:, count:].sum(axis=1) + SURPRISE_PRIOR)
+    kept = doubt[:, 0, 0] / np.maximum(inputs.doubt[:, 0, 0], 1e-300)
+    return np.array([moved[:, :, 0], own, shared]), left, np.array([surprise.clip(0.1), kept.clip(0, 1)])
 
 
-def _covariances(
-    geometry: Geometry, targets: Ints, groups: Groups, inputs: Predictors
-) -> tuple[Floats, Floats, Floats]:
-    """For each group: among its predictors, between those and its members, and among its members."""
-    count, power, used = groups.clusters.shape[1], inputs.power, ~np.isnan(inputs.change)
-    size, seated = used.shape[1], groups.members >= 0
-    columns = np.hstack([geometry.sensors + groups.clusters, groups.rim, targets[groups.members]])
+def _covariances(geometry: Geometry, columns: Ints, seated: Bools, inputs: Predictors) -> Floats:
+    """Each group's covariance among its `columns`: its clusters, its rim, and its seats."""
+    count, size, power = inputs.doubt.shape[1], inputs.change.shape[1], inputs.power
     sites, kernel = geometry.sites.take(columns), Local(geometry, power, inputs.confined)
     joint = kernel.among(sites, geometry.home[columns], count)
     variance = power.sum(axis=1, keepdims=True) + kernel.jitter + np.zeros(sites.size.shape)
-    blobs = geometry.self_correlation(geometry.clusters.take(groups.clusters))
+    blobs = geometry.cluster_heights.take(columns[:, :count] - geometry.sensors, axis=1)
     variance[:, :count] = np.einsum("lgp,gl->gp", blobs, power) + kernel.jitter
     variance[:, count:size] += power[:, :1] * (inputs.lively - 1).clip(-0.5)
-    joint[:, np.arange(len(joint[0])), np.arange(len(joint[0]))] = variance
+    np.einsum("gii->gi", joint)[:] = variance
 
     dark = inputs.doubt[:, 0, 0] > 0
     joint[:, 0, size:] += (dark * power[:, 0] / sites.size[:, 0])[:, None]  # Each is in that mean.
@@ -154,5 +179,7 @@ def _covariances(
     row = (share[:, None] @ joint[:, size:])[whole, 0]
     row[:, 0] = (share[whole] * row[:, size:]).sum(axis=1) + 1e-3 * kernel.jitter[whole, 0]
     joint[whole, 0] = joint[whole, :, 0] = row
-    prior = joint[:, :size, :size] * (used[:, :, None] & used[:, None] | np.eye(size, dtype=bool))
-    return prior, joint[:, :size, size:] * used[:, :, None], joint[:, size:, size:]
+    group, unused = np.isnan(inputs.change).nonzero()
+    joint[group, unused] = joint[group, :, unused] = 0
+    joint[group, unused, unused] = variance[group, unused]
+    return joint

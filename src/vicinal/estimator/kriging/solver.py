@@ -7,12 +7,13 @@ and C theirs with the rest, V = L⁻¹C gives the mean Vᵀ(L⁻¹y) and takes V
 Nearly all the work depends only on what is known, so it is kept while an outage stays much the same.
 """
 
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 import numpy as np
 from scipy.linalg import cholesky
-from scipy.linalg.blas import dtrmm
-from scipy.linalg.lapack import dtrtri
+from scipy.linalg.blas import dtpmv, dtrmm
+from scipy.linalg.lapack import dtrtri, dtrttp
 
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.estimator.covariance.geometry import Geometry
@@ -27,7 +28,7 @@ LAGS_ALIKE, LENGTHS_ALIKE = 0.15, 0.45
 
 @dataclass(frozen=True)
 class Conditioned:
-    """For the patch's dark clusters."""
+    """The posterior of a patch's dark clusters."""
 
     values: Floats
     """(dark, intervals): what was known of them, and the mean of the rest."""
@@ -37,21 +38,20 @@ class Conditioned:
     """(dark,): the factor on that which the neighbours' changes call for."""
 
 
-def solvers_for(geometry: Geometry, spans: Spans, patches: list[Patch], held: Bools) -> list["Solver"]:
+def solvers_for(geometry: Geometry, spans: Spans, patches: list[Patch], held: Bools) -> Iterator["Solver"]:
     """`held` is (clusters, intervals).
 
     The kernel keeps these solvers in place of its last ones, of which any that nearly fits is used again.
     """
-    kept, solvers = spans.kernel.solvers, {}
-    for patch in patches:
-        key = patch.dark.tobytes(), patch.clusters.tobytes(), held[patch.clusters].tobytes()
-        if key in kept and _alike(kept[key].edges, spans.edges):
-            solvers[key] = kept[key]
-        else:
-            solvers[key] = Solver(geometry, spans, patch, held[patch.clusters].T)
-    kept.clear()
-    kept.update(solvers)
-    return list(solvers.values())
+    kept = spans.kernel.solvers
+    keys = [(each.dark.tobytes(), each.clusters.tobytes(), held[each.clusters].tobytes()) for each in patches]
+    for key in list(kept):
+        if key not in keys or not _alike(kept[key].edges, spans.edges):
+            del kept[key]
+    for key, patch in zip(keys, patches, strict=True):
+        if key not in kept:
+            kept[key] = Solver(geometry, spans, patch, held[patch.clusters].T)
+        yield kept[key]
 
 
 def _alike(edges: Ints, others: Ints) -> bool:
@@ -74,11 +74,11 @@ class Solver:
         self._covariance = (present - reach.T @ reach) * spans.kernel.flow.optimism
         if not (self._covariance.diagonal() > 0).all():
             raise np.linalg.LinAlgError("a variance is not positive")
-        self._root, self._known, self._wanted, self.edges = root, known, wanted, spans.edges
+        self._packed, self._known, self._wanted, self.edges = dtrttp(root)[0], known, wanted, spans.edges
         self._clusters, self._xy = patch.clusters, sites.xy
         self._precision = np.einsum("ij,ij->i", root, root)
         self._leaning = innovations.leaning(dtrmm(1.0, root, reach), self._precision)
-        self._in_time, self._in_space = spans.still[:-1], in_space[:-1]
+        self._in_time, self._in_space = spans.still[:-1], in_space[:-1].astype(np.float32)
 
     def condition(self, means: Floats, change: Floats, radius: Floats) -> Conditioned:
         """`means` is (all clusters, intervals), NaN where unknown.
@@ -86,11 +86,12 @@ class Solver:
         Surprise is judged within `radius`, on the `change` that the targets' weights make of the intervals.
         """
         values = means[self._clusters].T
-        pull = self._root @ (values[self._known] @ self._root)
+        count = len(self._precision)
+        pull = dtpmv(count, self._packed, dtpmv(count, self._packed, values[self._known], trans=True))
         values[self._wanted] = self._cross @ pull
         of_predictors = innovations.of_predictors(pull**2 / self._precision, self._leaning)
         changes = change[change != 0] @ values[change != 0]
-        expected = np.tensordot(self._in_time @ change @ change, self._in_space, 1)
+        expected = np.tensordot((self._in_time @ change @ change).astype(np.float32), self._in_space, 1)
         of_changes = innovations.of_changes(changes, expected, self._xy, radius)
         factor = of_predictors**innovations.PREDICTORS_POWER * of_changes**innovations.CHANGES_POWER
         return Conditioned(values.T[: len(radius)], self._covariance, factor)

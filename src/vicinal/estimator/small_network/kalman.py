@@ -146,7 +146,7 @@ class KalmanFilter:
             self.hidden = self.hidden[:0]
 
     def _afresh(self, window: int, values: Floats) -> Belief:
-        """Each layer is the sensor's present value, of which little is known beforehand."""
+        """A vague first belief, in which each layer is the sensor's present value."""
         known = values[~np.isnan(values)] - self.level
         middle, spread = (known.mean(), known.var()) if len(known) else (0.0, 0.0)
         vague = 2 * spread * np.eye(len(values)) + (10 if len(known) else GAP_MAX) * self.dynamics.noise

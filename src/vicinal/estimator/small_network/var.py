@@ -113,7 +113,7 @@ class Autoregression:
         self.noise = noise + np.diag(0.1 * alone + 0.1 * sensors / self.windows[0] * noise.diagonal())
 
     def variance(self) -> Floats:
-        """Each sensor's, over the remembered windows."""
+        """Each sensor's variance over the remembered windows."""
         values, weight = slice(-len(self.heard), None), max(self.moments[0, 0], 1)
         return np.asarray(self.moments.diagonal()[values] / weight - (self.moments[0, values] / weight) ** 2)
 

@@ -9,7 +9,7 @@ ALIKE_MIN = 3
 
 
 def common_error(field: PosteriorField, values: Floats, rejected: Bools) -> Floats:
-    """For each target, the deviation of that part of its error. `values` are the window's.
+    """The deviation of the error that each target shares with others. `values` are the window's.
 
     Sensors whose readings were `rejected` are silent because of what they read, so all their error counts.
     Where a share of the live sensors sit at a floor or a ceiling, the targets may all sit there too.

@@ -55,11 +55,11 @@ def find(geometry: Geometry, past: Past, cuts: Ints, means: Floats, held: Bools,
 def covariance(geometry: Geometry, clusters: Ints, doubt: Floats) -> Floats:
     """Between these clusters, with their `doubt`. Neighbours that both stand out probably share one event."""
     xy = geometry.clusters.xy[clusters] / geometry.cluster_spacing
-    return np.asarray(np.outer(doubt, doubt) * np.exp(-0.5 * cdist(xy, xy, "sqeuclidean")))
+    return np.asarray(np.outer(doubt, doubt) * np.exp(-0.5 * cdist(xy, xy, "sqeuclidean").clip(0, 80)))
 
 
 def _eventfulness(clusters: Past) -> float:
-    """From 0, if clusters stray down as far as up, to 1 if they only leap up."""
+    """How skewed the clusters are: 0 if they stray down as far as up, and 1 if they only leap up."""
     blocks = clusters.fullest > 0
     whole = (clusters.count[blocks] > 0).all(axis=0)
     if whole.sum() < CLUSTERS_MIN:

@@ -32,8 +32,8 @@ def of_changes(change: Floats, covariance: Floats, xy: Floats, radius: Floats) -
     Estimated changes count too, so a front is followed across a hole.
     """
     known = np.flatnonzero(~np.isnan(change))
-    change, covariance = change[known], covariance[np.ix_(known, known)]
-    weight = np.exp(-cdist(xy[: len(radius)], xy[known], "sqeuclidean") / radius[:, None] ** 2)
+    change, covariance = change[known], covariance.take(known, 0).take(known, 1).astype(np.float64)
+    weight = np.exp(-(cdist(xy[: len(radius)], xy[known], "sqeuclidean") / radius[:, None] ** 2).clip(0, 200))
     weight /= weight.sum(axis=1, keepdims=True)
     spread = (weight * (change - (weight @ change)[:, None]) ** 2).sum(axis=1)
     expected = weight @ covariance.diagonal() - ((weight @ covariance) * weight).sum(axis=1)

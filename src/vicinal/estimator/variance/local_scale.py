@@ -7,7 +7,7 @@ from weakref import WeakKeyDictionary
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
-from vicinal.estimator.columnwise import accumulate, nanmean, sums_over
+from vicinal.estimator.columnwise import accumulate, heard_by_row, nanmean, sums_over, zeroed
 from vicinal.estimator.covariance.geometry import Geometry
 from vicinal.estimator.covariance.kernel import Kernel, time_correlation
 from vicinal.estimator.history import Past
@@ -67,19 +67,23 @@ def factors(
 
 
 def measure(geometry: Geometry, kernel: Kernel, past: Past, sensors: Ints) -> LocalScale:
-    """The columns of `past` are all the clusters, and then `sensors`."""
+    """Measures local variance against the kernel's.
+
+    The columns of `past` are the clusters, then `sensors`.
+    """
     count, home = len(geometry.clusters), geometry.cluster[sensors]
     if count < 2:
         return LocalScale(np.ones(len(sensors)), np.ones(count), np.ones(count), np.ones(len(sensors)))
     means = past.values()
     steps = np.diff(means, axis=0)
-    power = kernel.still @ STEP
+    power = (kernel.still @ STEP).astype(np.float32)
     if geometry not in _RESPONSES:
         _RESPONSES[geometry] = _responses(geometry)
-    of_sensors, of_clusters = (np.sqrt(power @ each).astype(np.float32) for each in _RESPONSES[geometry])
-    around = steps.take(geometry.beside[:, 1 : 1 + BESIDE].T, axis=1).mean(axis=1)
+    of_sensors, of_clusters = _RESPONSES[geometry]
+    of_sensors, of_clusters = np.sqrt(of_sensors.take(sensors, axis=0) @ power), np.sqrt(of_clusters @ power)
+    around = steps[:, :count].T.take(geometry.beside[:, 1 : 1 + BESIDE].T, axis=0).mean(axis=0).T
     clusters = _shrunk(*_sizes((steps[:, :count] - around) / of_clusters))
-    total, seen = _sizes((steps[:, count:] - steps.take(home, axis=1)) / of_sensors[sensors])
+    total, seen = _sizes((steps[:, count:] - steps.take(home, axis=1)) / of_sensors)
     pooled = np.array([np.bincount(home, part, count) for part in (*total, *seen)], np.float64)
     within = _shrunk(pooled[:3], pooled[3:])
     each = within[home] * _shrunk(total / within[home], seen)
@@ -97,20 +101,26 @@ def _strayed(means: Floats, steps: Floats, around: Ints, home: Ints) -> Floats:
 
 
 def _responses(geometry: Geometry) -> tuple[Floats, Floats]:
-    """The variance under each term of a sensor less its cluster, and of a cluster less those beside it."""
+    """(n, terms): the variance of a sensor less its cluster, and of a cluster less those beside it."""
     sensors, homes = (
         geometry.sites.take(np.arange(geometry.sensors)),
         geometry.clusters.take(geometry.cluster),
     )
     near = geometry.pair_correlation(sensors, homes)
-    of_sensors = 1 + geometry.self_correlation(homes) - 2 * (near + (1 - near) / homes.size)
+    of_sensors = (
+        1 + geometry.cluster_heights.take(geometry.cluster, axis=1) - 2 * (near + (1 - near) / homes.size)
+    )
     sites = [geometry.clusters.take(beside) for beside in geometry.beside[:, : 1 + BESIDE].T]
     weight = np.r_[1, np.full(len(sites) - 1, -1 / (len(sites) - 1))]
     of_clusters = sum(
         weight[i] * weight[j] * (geometry.pair_correlation(a, b) if i != j else geometry.self_correlation(a))
         for (i, a), (j, b) in product(enumerate(sites), repeat=2)
     )
-    return np.maximum(of_sensors, 1e-6), np.maximum(of_clusters, 1e-6)
+    return _by_site(of_sensors), _by_site(np.asarray(of_clusters))
+
+
+def _by_site(variances: Floats) -> Floats:
+    return np.ascontiguousarray(np.maximum(variances, 1e-6).T, np.float32)
 
 
 def _sizes(steps: Floats) -> tuple[Floats, Floats]:
@@ -118,9 +128,9 @@ def _sizes(steps: Floats) -> tuple[Floats, Floats]:
 
     Both are (3, columns): the newer half, the older half, and the step between, which overlaps both.
     """
-    seen, sizes = ~np.isnan(steps), np.fmax(np.abs(steps), 0)
+    seen, sizes = steps == steps, zeroed(np.abs(steps))
     summed = sizes.sum(axis=1)
-    per_usual = seen.view(np.uint8).sum(axis=1, dtype=np.int32) / np.where(summed > 0, summed, np.inf)
+    per_usual = heard_by_row(steps) / np.where(summed > 0, summed, np.inf)
     seen[summed == 0] = False
     rank, per_usual = accumulate(seen.view(np.int8)), per_usual.astype(sizes.dtype)
     number = rank[-1] if len(rank) else np.zeros(seen.shape[1], np.int8)

@@ -43,7 +43,7 @@ def fill_by_averaging(model: Model, series: Floats, missing: Bools, wanted: Bool
 
 
 def _shared_slope(series: Floats, times: Floats) -> float:
-    """By least squares, and drawn toward zero when the sensors are few. `times` sum to zero in each row."""
+    """The least-squares trend of all rows, shrunk when they are few. `times` sum to zero in each row."""
     siblings = len(series) - 1
     return float((series * times).sum() / ((times**2).sum() + 1) * siblings / (siblings + 1))
 

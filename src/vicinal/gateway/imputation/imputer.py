@@ -21,17 +21,20 @@ PRIOR_PER_LEAP = 0.04
 PRIOR_LEQ_DB = 4.0
 SCALE_MIN_PER_PRIOR = 0.005
 LONG_WINDOW_LEQ_SLACK = 1.25
-"""A long window's gaps can hide whole loud events, too rare for rehearsals to find in time."""
+"""A long window's gaps can hide whole loud events, too rare for hold-outs to find in time."""
 REJECTED_STEPS = 1.5
 """The deviation of a rejected reading's bias, in usual changes from one reading to the next."""
 FLAT_PER_MOVING = 3
-"""In a rehearsal. Sensors at a floor are imputed without error, and would hide the others' errors."""
+"""In a hold-out. Sensors at a floor are imputed without error, and would hide the others' errors."""
 NEPERS_PER_DB = np.log(10) / 10
 
 
 @dataclass(frozen=True, slots=True)
 class Imputed:
-    """Each array follows `rows`. The last two are empty unless the kind has an Leq."""
+    """Estimates for the part-filled sensors `rows`.
+
+    The last two arrays are empty unless the kind has an Leq.
+    """
 
     rows: Ints
     means: Floats
@@ -41,7 +44,10 @@ class Imputed:
 
 
 class Imputer:
-    """A `series` is (sensors, CONTEXT + readings), NaN where missing. `learn` must come first."""
+    """Fills in the missing readings of one kind. `learn` must come first.
+
+    A `series` is (sensors, CONTEXT + readings), with NaN where a reading is missing.
+    """
 
     def __init__(self, kind: KindSpec, distance_m: Floats, readings: int, period_s: int) -> None:
         self._kind, self._distance_m, self._readings = kind, distance_m, readings
@@ -74,7 +80,7 @@ class Imputer:
             leq_sds = np.hypot(leq_sds, 2 * bias) if self._kind.has_leq else leq_sds
         return Imputed(raw.rows, raw.means, covariance, raw.leqs, leq_sds)
 
-    def rehearse(self, series: Floats, gaps: Bools, suspect: Bools) -> None:
+    def cross_validate(self, series: Floats, gaps: Bools, suspect: Bools) -> None:
         """Hides received readings where `gaps`, which has the shape of `series`, and scores the estimates."""
         hidden = np.where(gaps, np.nan, series)
         wanted = gaps & (series == series)

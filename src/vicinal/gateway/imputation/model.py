@@ -46,7 +46,7 @@ def _known(changes: Floats) -> tuple[Floats, Bools]:
 
 
 def _scales(series: Floats, prior: float, least: float) -> Floats:
-    """Each sensor's own figure, drawn toward that of its kind."""
+    """How much each sensor changes between readings, shrunk toward the figure for its kind."""
     rows, columns = np.nonzero(series == series)
     same = rows[1:] == rows[:-1]
     # A change across a gap is counted too, since a sensor may never give two readings in a row.

@@ -1,4 +1,4 @@
-"""Decides when an imputer refits and rehearses. A gateway that loses nothing does neither."""
+"""Decides when an imputer refits and cross-validates. A gateway that loses nothing does neither."""
 
 import random
 
@@ -10,15 +10,15 @@ from vicinal.gateway.imputation.imputer import CONTEXT, Imputer
 
 REFIT_READINGS = 400
 STALE_READINGS = 1200
-REHEARSAL_READINGS = 80
+HOLD_OUT_READINGS = 80
 """These three count one sensor's readings. The last counts only windows that needed imputing."""
 ERRORS_WANTED = 60
-REHEARSALS_AT_ONCE_MAX = 6
+HOLD_OUTS_AT_ONCE_MAX = 6
 GAPS_KEPT = 32
 
 
 class Trainer:
-    """Rehearsals hide gaps like the real ones lately seen, so the calibration fits bursts as they are."""
+    """Refits an imputer, and calibrates it on hold-outs whose gaps are like the real ones lately seen."""
 
     def __init__(self, imputer: Imputer, history: History, rows: Ints, seed: int) -> None:
         self.imputer = imputer
@@ -28,15 +28,15 @@ class Trainer:
         self._gaps: list[Bools] = []
 
     def prepare(self, series: Floats, suspect: Bools) -> None:
-        """Call it before imputing `series`, which has a part-filled sensor."""
+        """Refits and cross-validates the model if that is due. Call it before imputing `series`."""
         size = series.shape[1] - CONTEXT
         self._uses += 1
         age = self._history.added - self._fitted_at
         stale = age * size >= STALE_READINGS
         young = self._fitted_at * size < REFIT_READINGS // 2 and age >= 2 * self._fitted_at
-        rehearse = self._uses * size >= REHEARSAL_READINGS
-        refit = young or stale or (rehearse and age * size >= REFIT_READINGS)
-        if not (refit or rehearse):
+        validate = self._uses * size >= HOLD_OUT_READINGS
+        refit = young or stale or (validate and age * size >= REFIT_READINGS)
+        if not (refit or validate):
             return
         self._uses, missing = 0, np.isnan(series)
         counts = missing[:, CONTEXT:].sum(axis=1)
@@ -45,19 +45,19 @@ class Trainer:
             self._fitted_at = self._history.added
             recent = self._history.recent(self._rows)
             self.imputer.learn(recent)
-            self._rehearse_past(recent, series.shape[1], stale)
-        self.imputer.rehearse(series, self._draw_gaps(series.shape), suspect)
+            self._cross_validate_past(recent, series.shape[1], stale)
+        self.imputer.cross_validate(series, self._draw_gaps(series.shape), suspect)
 
-    def _rehearse_past(self, recent: Floats, span: int, stale: bool) -> None:
+    def _cross_validate_past(self, recent: Floats, span: int, stale: bool) -> None:
         starts = range(recent.shape[1] - 2 * span + CONTEXT, -1, CONTEXT - span)
-        for start in starts[:REHEARSALS_AT_ONCE_MAX]:
+        for start in starts[:HOLD_OUTS_AT_ONCE_MAX]:
             if len(self.imputer.calibration.errors) >= ERRORS_WANTED and not stale:
                 break
             series = recent[:, start : start + span]
-            self.imputer.rehearse(series, self._draw_gaps(series.shape), np.zeros(len(series), bool))
+            self.imputer.cross_validate(series, self._draw_gaps(series.shape), np.zeros(len(series), bool))
 
     def _draw_gaps(self, shape: tuple[int, ...]) -> Bools:
-        """For about two sensors in three: the others are left whole, as some neighbours usually are."""
+        """Hides readings of about two sensors in three, since some neighbours are usually whole."""
         gaps = np.array(self._random.choices(self._gaps, k=shape[0]))
         if shape[0] > 2:
             gaps[self._random.randrange(3) :: 3] = False

@@ -19,7 +19,7 @@ PROBLEMS_SHOWN = 10
 
 @contextlib.asynccontextmanager
 async def serving(settings: HttpSettings, receiver: Receiver) -> AsyncIterator[None]:
-    """The answer is 202 if all of the message was taken, and else 422 with the reasons."""
+    """Serves `POST /v1/readings`. It answers 202 if all of a message was taken, and else 422 with reasons."""
     expected, port = f"Bearer {settings.token}".encode(), settings.port or receiver.core.file.udp_port
 
     async def take(request: web.Request) -> web.Response:

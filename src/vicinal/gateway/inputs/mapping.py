@@ -9,7 +9,7 @@ from typing import Any
 
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
-from vicinal.gateway.datagram import TIME_S_MAX
+from vicinal.core.timing import TIME_S_MAX
 from vicinal.gateway.inputs.readings import Message, Parsed, Reading, Sensors, is_number
 from vicinal.gateway.inputs.settings import Field, PayloadSettings
 
@@ -67,7 +67,7 @@ class MappedParser:
         self._frames: OrderedDict[tuple[str, str, str], float] = OrderedDict()
 
     def __call__(self, message: Message, sensors: Sensors) -> Parsed:
-        """Raises `InputError` if the message as a whole is wrong."""
+        """Parses a message. Raises `InputError` if it is wrong as a whole."""
         document, parsed = message.json(), Parsed()
         for each in document if isinstance(document, list) else [document]:
             try:
@@ -150,7 +150,7 @@ class MappedParser:
 
 
 def _at(document: Any, path: str) -> Any:
-    """None where there is nothing. A key may itself hold a dot, and a number picks from an array."""
+    """The value at a dotted path, or None. A key may itself hold a dot, and a number picks from an array."""
     if not path:
         return document
     if isinstance(document, dict) and path in document:
@@ -177,7 +177,7 @@ def _number(value: Any) -> float | None:
 
 
 def _time_s(stamp: Any, device: str, path: str) -> float:
-    """From Unix seconds or milliseconds, whose ranges do not overlap, or from ISO 8601 with a zone."""
+    """Parses Unix seconds or milliseconds, whose ranges do not overlap, or ISO 8601 with a zone."""
     if (number := _number(stamp)) is not None and 0 < number < 1000 * TIME_S_MAX:
         return number if number < TIME_S_MAX else number / 1000
     with suppress(ValueError, TypeError, OverflowError):

@@ -28,7 +28,9 @@ DROPS_MAX = 3
 
 
 class Subscriber:
-    """The session is persistent, so the broker keeps what comes while the gateway is away.
+    """Takes a gateway's readings from an MQTT broker.
+
+    The session is persistent, so the broker keeps what comes while the gateway is away.
 
     Nothing marks such a message as old, and without a time of its own it would be misdated. A broker sends
     them first, as fast as they are acknowledged. So after a resumed session all count as replays, until a

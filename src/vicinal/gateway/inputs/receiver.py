@@ -25,7 +25,10 @@ class Receiver:
         self._heard_own = False
 
     def receive(self, message: Message, shared: bool = False) -> Parsed:
-        """A `shared` topic has other gateways' sensors too. Once ours are heard, they are no trouble."""
+        """Parses a message and files its readings.
+
+        On a `shared` topic, other gateways' sensors are no mistake.
+        """
         core = self.core
         if core.file is not self._file:
             self._file, self._sensors = core.file, Sensors(core.file)

@@ -4,7 +4,7 @@ from typing import Any
 
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import KindSpec
-from vicinal.gateway.datagram import TIME_S_MAX
+from vicinal.core.timing import TIME_S_MAX
 from vicinal.gateway.inputs.readings import Message, Parsed, Reading, Sensors, is_number
 
 RELATIVE_S = 2**28
@@ -23,7 +23,7 @@ _UNITS: dict[str, dict[str, tuple[float, float]]] = {
 
 
 def parse_senml(message: Message, sensors: Sensors) -> Parsed:
-    """Raises `InputError` if the pack as a whole is wrong."""
+    """Parses a SenML pack. Raises `InputError` if it is wrong as a whole."""
     pack, parsed = message.json(), Parsed()
     if not (isinstance(pack, list) and all(isinstance(record, dict) for record in pack)):
         raise InputError(

@@ -21,7 +21,7 @@ class _Table(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class Field(_Table, frozen=True):
-    """A reading is the field's number times `scale`, plus `offset`."""
+    """Maps a message's field to a kind. The reading is its number times `scale`, plus `offset`."""
 
     kind: str
     scale: float = 1.0
@@ -94,7 +94,7 @@ class Broker(NamedTuple):
 
 
 def broker_of(settings: MqttSettings, gateway: str) -> Broker:
-    """The topic is all that follows the address, as typed: a `#` there is a wildcard and not a fragment."""
+    """Parses the broker's URL. All after the address is the topic, so a `#` is a wildcard, not a fragment."""
     scheme, _, rest = settings.url.partition("://")
     address, _, topic = rest.partition("/")
     try:

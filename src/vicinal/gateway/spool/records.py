@@ -20,7 +20,7 @@ class ReportRecord(msgspec.Struct, array_like=True, frozen=True, tag=0):
     window: int
     origin: int
     """The `Clock.origin` that it was filed under."""
-    vouched: bool
+    trusted: bool
     report: bytes
     sheet: bytes
     """The readings, so that late ones can be added. Empty if the window is complete."""

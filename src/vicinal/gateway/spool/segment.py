@@ -46,7 +46,7 @@ class Segment:
         self.refused = 0
         self.pending: Counter[int] = Counter()
         """How many reports wait, for each clock origin."""
-        self.vouched: set[int] = set()
+        self.trusted: set[int] = set()
         self.sites: set[str] = set()
         """Those that its reports were made for, as far as they say."""
         self.touched_s = time.monotonic()
@@ -55,7 +55,7 @@ class Segment:
 
     @property
     def items(self) -> dict[int, Item]:
-        """By offset, in the order of writing."""
+        """Its reports by offset, in the order of writing."""
         return self.load() if self._items is None else self._items
 
     def load(self) -> dict[int, Item]:
@@ -111,7 +111,10 @@ class Segment:
                 self._apply(0, 0, mark)
 
     def read(self, item: Item) -> ReportRecord | None:
-        """None if the record has been damaged since it was listed, or with `error` if it cannot be read."""
+        """Reads a report.
+
+        None if it has been damaged since it was listed, or if `error` kept it from being read.
+        """
         try:
             with self.path.open("rb", buffering=0) as file:
                 data, self.error = os.pread(file.fileno(), item.size, item.offset), ""
@@ -130,14 +133,14 @@ class Segment:
             case ReportRecord():
                 self.items[offset] = Item(record.window, record.origin, offset, size)
                 self.pending[record.origin] += 1
-                if record.vouched:
-                    self.vouched.add(record.origin)
+                if record.trusted:
+                    self.trusted.add(record.origin)
             case OutcomeRecord() if item := self.items.get(record.offset):
                 self._tally(item, -1)
                 item.outcome, item.settled_s = record.outcome, record.time_s
                 self._tally(item, 1)
             case VerifiedRecord():
-                self.vouched.add(record.origin)
+                self.trusted.add(record.origin)
             case RefiledRecord() if record.offset in self.items:
                 self._tally(self.items.pop(record.offset), -1)
 

@@ -56,7 +56,7 @@ def _segments_in(folder: Path) -> Iterator[tuple[int, Segment]]:
 
 
 class Spool:
-    """A report is offered for sending only once the clock that it was filed under has been verified."""
+    """A gateway's reports on disk. Each is offered for sending once the clock that filed it is verified."""
 
     def __init__(self, data_dir: Path, notices: Notices, bytes_max: int = BYTES_MAX, site: str = "") -> None:
         self.data_dir, self._folder = data_dir, data_dir / "spool"
@@ -68,7 +68,7 @@ class Spool:
         self._unsaved: dict[int, ReportRecord] = {}
         self._unsaved_serial = self._lost = 0
         self._unsynced = {data_dir, data_dir.parent}
-        self._vouched: set[int] = set()
+        self._trusted: set[int] = set()
         for number, segment in _segments_in(self._folder):
             segment.load()
             if site and (others := segment.sites - {site, ""}):
@@ -92,11 +92,11 @@ class Spool:
             # Whatever the operator fixed, a restart is the moment to ask again.
             refused = [item for item in items if item.outcome is Outcome.REFUSED]
             segment.mark([OutcomeRecord(item.offset, Outcome.RETRY, 0.0) for item in refused])
-        self._vouched |= segment.vouched
+        self._trusted |= segment.trusted
         segment.unload()
 
     def add(self, window: int, origin: int, report: bytes, sheet: bytes, basis: Basis | None = None) -> Entry:
-        """Call `sync` on `take_unsynced()` to make it durable."""
+        """Appends a report. To make it durable, call `sync` on `take_unsynced()`."""
         trusted = self.trusts(origin)
         record = ReportRecord(window, origin, trusted, report, sheet, None if trusted else basis)
         try:
@@ -189,7 +189,7 @@ class Spool:
                         )
 
     def drop_refiled(self, entries: list[Entry]) -> None:
-        """Call it once the reports that replace them are synced."""
+        """Marks reports as replaced. Call it once those that replace them are synced."""
         for entry in entries:
             self._segment(entry.window // SEGMENT_WINDOWS).mark([RefiledRecord(entry.offset)])
 
@@ -213,12 +213,12 @@ class Spool:
 
     def trusts(self, origin: int) -> bool:
         """Origins are rounded, so those of one clock can differ by one."""
-        return not self._vouched.isdisjoint((origin - 1, origin, origin + 1))
+        return not self._trusted.isdisjoint((origin - 1, origin, origin + 1))
 
-    def vouch(self, origin: int) -> None:
-        self._vouched.add(origin)
+    def trust(self, origin: int) -> None:
+        self._trusted.add(origin)
         for number, segment in self._segments.items():
-            waiting = [o for o in +segment.pending if self.trusts(o) and o not in segment.vouched]
+            waiting = [o for o in +segment.pending if self.trusts(o) and o not in segment.trusted]
             if waiting:
                 self._segment(number).mark([VerifiedRecord(o) for o in waiting])
                 self._unsynced.add(segment.path)
@@ -267,7 +267,7 @@ class Spool:
             self._notices.tell("dropped", "the spool is full: the oldest undelivered reports were dropped")
 
     def save_unsaved(self) -> None:
-        """Raises `OSError` if the disk still refuses."""
+        """Writes the reports that a failing disk had left in memory. Raises `OSError` if it still fails."""
         for offset, record in list(self._unsaved.items()):
             self._write(record)
             del self._unsaved[offset]

@@ -107,6 +107,9 @@ class Link:
         self._tls = tls_context(file.ca_pem)
         self._idle: list[list[_Connection]] = [[] for _ in file.links]
         self._dialling: dict[int, asyncio.Task[str]] = {}
+        self._requests = 0
+        """Those that are under way."""
+        self._sparing_until_s = 0.0
         self._closed = False
 
     async def connect(self, replica: int) -> None:
@@ -115,6 +118,8 @@ class Link:
         while not self._has_idle(replica):
             if self._closed or time.monotonic() >= deadline_s:
                 raise self._unavailable(replica, "")
+            if self.sparing:
+                raise self._unavailable(replica, "not called, as the nodes are crowded with new connections")
             dial = self._dialling.get(replica)
             if dial is None or dial.done():
                 dial = self._dialling[replica] = asyncio.create_task(self._dial(replica))
@@ -125,7 +130,7 @@ class Link:
                 await asyncio.sleep(QUEUE_WAIT_S)
 
     async def post(self, replica: int, batch: Batch) -> Receipt:
-        """Raises `Unavailable` unless the replica answers with a receipt for this batch."""
+        """Sends a batch to one replica. Raises `Unavailable` unless that answers with a receipt for it."""
         link, connection = self._file.links[replica], self._idle[replica].pop()
         # A node that has forgotten the plan has restarted, so it is met on a new connection.
         body = msgspec.msgpack.encode(
@@ -136,12 +141,14 @@ class Link:
             f"Authorization: Bearer {self._file.token}\r\n"
             f"Content-Type: {CONTENT_TYPE}\r\nContent-Length: {len(body)}\r\n\r\n"
         )
+        self._requests += 1
         try:
             async with asyncio.timeout(REQUEST_S_MAX):
                 status, answer = await connection.exchange(head.encode() + body)
         except OSError as error:
             raise self._unavailable(replica, str(error)) from None
         finally:
+            self._requests -= 1
             self._keep(replica, connection)
         try:
             receipt = _decode(answer)
@@ -152,11 +159,26 @@ class Link:
             raise self._unavailable(replica, f"status {status}, with a receipt for another batch")
         return receipt
 
+    @property
+    def sparing(self) -> bool:
+        return time.monotonic() < self._sparing_until_s and (
+            self._requests > 0 or any(map(self._has_idle, range(self.replicas)))
+        )
+
+    def spare(self, for_s: float) -> None:
+        """Leaves the nodes' handshakes to gateways that have no connection, as long as this one has any."""
+        self._sparing_until_s = time.monotonic() + for_s
+        for dial in self._dialling.values():
+            dial.cancel()
+
+    def stop_sparing(self) -> None:
+        """For when the connection that it has does not get a live report through."""
+        self._sparing_until_s = 0.0
+
     def close(self) -> None:
         """Requests that are under way may finish."""
         self._closed = True
-        for dial in self._dialling.values():
-            dial.cancel()
+        self.spare(0.0)
         for idle in self._idle:
             while idle:
                 idle.pop().abort()

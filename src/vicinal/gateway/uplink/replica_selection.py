@@ -53,6 +53,10 @@ class Router:
         self._lately_s: deque[float] = deque(maxlen=3)
         """The last acknowledgements' round trips. The smoothed one outlasts a bad spell by a minute."""
         self._link_s = math.inf
+        self._probed: set[int] = set()
+        """Those that have been due a probe since any replica last came back."""
+        self.patience_s = 0.0
+        """From the last receipt. Its own past cannot tell a gateway where it will stand in the next queue."""
 
     def order(self) -> list[int]:
         return sorted(range(len(self._replicas)), key=lambda i: self._replicas[i].down)
@@ -66,7 +70,8 @@ class Router:
         link_s = self._link_s if self._link_s < math.inf else 0.0
         usual_s = min(self._stored.mean_s, median_low(self._lately_s or [0.0]))
         ceiling_s = min(max(HEDGE_S_QUICK_LINK_MAX, 5 * link_s, 3 * usual_s), RETRY_S_MAX)
-        return min(max(HEDGE_S_MIN, self._stored.high_s, 1.5 * link_s), ceiling_s)
+        own_s = min(max(HEDGE_S_MIN, self._stored.high_s, 1.5 * link_s), ceiling_s)
+        return max(own_s, min(self.patience_s, RETRY_S_MAX))
 
     def answered(self, replica: int, now_s: float, round_trip_s: float, stored: bool) -> None:
         state = self._replicas[replica]
@@ -78,6 +83,8 @@ class Router:
             self._stored.add(min(round_trip_s, RETRY_S_MAX))
             self._lately_s.append(round_trip_s)
         if round_trip_s < RETRY_S_MAX:
+            if state.down:
+                self._probed.clear()
             state.down = False
             state.strikes = 0 if stored else state.strikes
 
@@ -90,19 +97,17 @@ class Router:
         """The connections to warm: the one in use, its standby, and better ones that failed."""
         first, *others = self.order()
         standby = others[0] if others else first
-        due = []
+        due, needs_another = [], self._replicas[standby].down and standby in self._probed
         for number, state in enumerate(self._replicas):
             if state.down:
-                wanted, gap_s = (
-                    number <= standby or self._replicas[standby].down,
-                    2.0 ** min(state.strikes, 7),
-                )
+                wanted, gap_s = number <= standby or needs_another, 2.0 ** min(state.strikes, 7)
             elif number == first:
                 wanted, gap_s = True, HEARTBEAT_S if state.probes >= 2 else 0
             else:
                 wanted, gap_s = number == standby, STANDBY_S
             if wanted and now_s - state.contact_s >= gap_s:
                 due.append(number)
+        self._probed.update(due)
         return due
 
 

@@ -58,6 +58,8 @@ class Uplink:
 
     def warm(self) -> None:
         """Opens the connections that the next close will need. An empty batch is the probe."""
+        if self.link.sparing:
+            return
         due = set(self.router.to_probe(time.monotonic())) - self._probing
         if due and not self._held():
             self._probing |= due
@@ -110,13 +112,16 @@ class Uplink:
     async def _deliver_live(self, entry: Entry) -> None:
         failures = 0
         try:
-            while self._is_live(entry) and self._core.clock.origin == entry.origin:
+            while (
+                entry.key in self._live and self._is_live(entry) and self._core.clock.origin == entry.origin
+            ):
                 if self._held() or not self._core.clock_verified:
                     await asyncio.sleep(HOLD_POLL_S)
                 elif await self._race([entry]):
                     return
                 else:
                     failures += 1
+                    self.link.stop_sparing()
                     await asyncio.sleep(retry_s(failures, self._random.random()))
         finally:
             self._live.discard(entry.key)
@@ -174,7 +179,7 @@ class Uplink:
             router.failed(replica, time.monotonic())
             core.unreachable(str(error))
             return False
-        now_s = time.monotonic()
+        now_s, router.patience_s = time.monotonic(), receipt.patience_s
         core.notices.heard(notices)
         ahead_s = clock.judge(batch.sent_s, now_s - started_s, receipt.now_s)
         if core.judge_clock(clock.origin, ahead_s):
@@ -185,13 +190,21 @@ class Uplink:
                 self._on_stored(entry)
         if ordered and core.spool.backlog():
             self.wake()
-        if receipt.retry_after_s > 0 and not urgent:
-            self._not_before_s = now_s + min(receipt.retry_after_s, RETRY_AFTER_S_MAX) * (
-                1 + self._random.random()
-            )
         settled = Outcome.RETRY not in receipt.outcomes and (bool(entries) or ahead_s == 0)
+        if settled:
+            self._live.difference_update(entry.key for entry in entries)
+        if receipt.retry_after_s > 0:
+            self._hold_back(receipt.retry_after_s, backlog=not urgent, connections=settled)
         if urgent and settled:
             router.answered(replica, now_s, now_s - started_s, stored=bool(entries))
         elif urgent:
             router.failed(replica, now_s)
         return settled
+
+    def _hold_back(self, asked_s: float, backlog: bool, connections: bool) -> None:
+        """A receipt that leaves nothing to retry, and yet asks for a pause, comes from a crowded node."""
+        pause_s = min(asked_s, RETRY_AFTER_S_MAX) * (1 + self._random.random())
+        if backlog:
+            self._not_before_s = time.monotonic() + pause_s
+        if connections:
+            self.link.spare(pause_s)

@@ -29,7 +29,7 @@ class OpenWindows:
         self.roster, self.kind_table, self.digest = roster, file.kind_table, roster.digest()
         self.buffer = ReadingBuffer(roster, file.timing, self.kind_table, self._recall, tally)
         self.shape = len(roster.sensors), file.timing.readings
-        self._closer = Aggregator(roster, file.timing, self.kind_table, file.site)
+        self._aggregator = Aggregator(roster, file.timing, self.kind_table, file.site)
         self._timing, self._spool, self._clock, self._tally, self._made = (
             file.timing,
             spool,
@@ -48,7 +48,7 @@ class OpenWindows:
             self._made.append(early)  # It was spooled before it ended, as at a restart.
         elif arrivals.any_in_touch(window) and not self._spool.newest(window, self._clock.origin):
             # It spares the centre its wait, and shows that the sensors are only slow or late.
-            self._file(window, self._closer.silence(window, self._simulated), b"")
+            self._file(window, self._aggregator.silence(window, self._simulated), b"")
 
     def report_late(self, current: int, now_s: float) -> list[float]:
         """Reports the other windows that have changed and are due. Returns when each of the rest is."""
@@ -68,12 +68,12 @@ class OpenWindows:
         sheet = self.buffer.sheets[window]
         del self.buffer.changed[window]
         values, self._simulated = sheet.by_period(self._timing), sheet.simulated
-        if not (report := self._closer.close(window, values, sheet.simulated)):
+        if not (report := self._aggregator.close(window, values, sheet.simulated)):
             return
         complete = complete_rows(values)
         crowded = {row: [value for _, value in sheet.readings(row)] for row in sheet.extra if complete[row]}
         if crowded or not self.buffer.arrivals.all_prompt:
-            report = self._closer.amended(report, crowded, self.buffer.arrivals.misdated(now_s))
+            report = self._aggregator.amended(report, crowded, self.buffer.arrivals.misdated(now_s))
         for row in crowded:
             if len(crowded[row]) > self._timing.readings + 1:
                 self._tally.add("fast", self.buffer.names[row])
@@ -104,7 +104,10 @@ class OpenWindows:
         self._tally.counts["reports"] += 1
 
     def _recall(self, window: int) -> Sheet | None:
-        """Without a record, the report will hold only the new readings. The centre keeps the fuller."""
+        """Reopens a window from its spooled readings.
+
+        Without a record, the report will hold only the new readings, and the centre keeps the fuller one.
+        """
         origin, verified = self._clock.origin, self._spool.trusts(self._clock.origin)
         record = self._spool.newest(window, origin, own_only=bool(self._clock.error_s))
         report = record and decode_report(record.report)

@@ -17,7 +17,7 @@ from vicinal.gateway.windowing.open_windows import OpenWindows
 CLOCKS = "clocks.json"
 CLOCKS_MAX = 64
 NO_ORIGIN = -(10**12)
-"""Origins from here down are of no clock, so only the operator can vouch for them."""
+"""Origins from here down are of no clock, so only the operator can release them."""
 
 
 @dataclass(slots=True)
@@ -119,7 +119,7 @@ class Quarantine:
         return self._open[basis]
 
     def _no_clock(self) -> Basis:
-        """For stamps that either of two unverified clocks may have made."""
+        """A basis that is never trusted, for stamps that either of two unverified clocks may have made."""
         origin = NO_ORIGIN
         while self._spool.trusts(origin):
             origin -= 1

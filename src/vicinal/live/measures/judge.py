@@ -15,25 +15,28 @@ from vicinal.core.arrays import Ints
 from vicinal.live.readers.log import Read, load_body, load_reads
 from vicinal.live.scenario import Scene, Story
 from vicinal.replay.scorer import Scorer
-from vicinal.replay.verdict import Report
+from vicinal.replay.scoring.verdict import ScoreReport
 from vicinal.results.table import SCHEMA
 from vicinal.site.site import Site
 
 FINDINGS = "findings.json"
-JSON_BATCH = 2000
+ROWS = "rows.arrows"
 _PLAIN = pa.schema(
     field.with_type(field.type.value_type) if pa.types.is_dictionary(field.type) else field
     for field in SCHEMA
 )
-_JSON = pyarrow.json.ParseOptions(
-    explicit_schema=pa.schema({"results": pa.list_(pa.struct(list(_PLAIN)))}),
-    unexpected_field_behavior="ignore",
-)
-_BLOCKS = pyarrow.json.ReadOptions(block_size=1 << 26)
+_JSON = pyarrow.json.ParseOptions(explicit_schema=_PLAIN, unexpected_field_behavior="ignore")
+
+
+class _Rows(msgspec.Struct):
+    results: list[msgspec.Raw]
+
+
+_decode_rows = msgspec.json.Decoder(_Rows).decode
 
 
 class Findings(msgspec.Struct, frozen=True):
-    report: Report
+    report: ScoreReport
     went_back: int
     """Averages whose version was lower than in an answer that had come before the request."""
     revised: int
@@ -74,28 +77,31 @@ def _count_unheard(scene: Scene, window: int, table: pa.Table) -> tuple[int, int
     return int(on_time.sum()), int((on_time & lacking).sum())
 
 
-def _tables(folder: Path) -> Iterator[pa.Table]:
-    """A crowd's answers. Those in JSON are small, and are parsed many at a time."""
-    reads = load_reads(folder)
-    for first in range(0, len(reads), JSON_BATCH):
-        bodies = [load_body(folder, read) for read in reads[first : first + JSON_BATCH]]
-        yield from (pa.ipc.open_stream(body).read_all() for body in bodies if body[:1] != b"{")
-        if lines := b"\n".join(line for body in bodies if body[:1] == b"{" for line in _short_lines(body)):
-            lists = pyarrow.json.read_json(io.BytesIO(lines), _BLOCKS, _JSON)["results"].combine_chunks()
-            yield pa.Table.from_struct_array(lists.flatten()).cast(SCHEMA)
-
-
-def _short_lines(body: bytes) -> list[bytes]:
-    """Arrow's parser takes no document over a megabyte."""
-    if len(body) < 1 << 19:
-        return [body]
-    rows = msgspec.json.decode(
-        msgspec.json.decode(body, type=dict[str, msgspec.Raw])["results"], type=list[msgspec.Raw]
+def tabulate(folder: str) -> None:
+    """Writes the distinct rows of a crowd's JSON answers beside them, so that no cell parses them again."""
+    crowd, rows = Path(folder), dict[bytes, None]()
+    for read in load_reads(crowd):
+        if not _is_arrow(read):
+            rows.update(dict.fromkeys(map(bytes, _decode_rows(load_body(crowd, read)).results)))
+    table = (
+        pyarrow.json.read_json(io.BytesIO(b"\n".join(rows)), None, _JSON) if rows else _PLAIN.empty_table()
     )
-    return [msgspec.json.encode({"results": rows[at : at + 500]}) for at in range(0, len(rows), 500)]
+    with pa.ipc.new_stream(str(crowd / ROWS), _PLAIN) as writer:
+        writer.write_table(table.combine_chunks())
+
+
+def _is_arrow(read: Read) -> bool:
+    return "format=arrow" in read.path
+
+
+def _tables(crowd: Path) -> Iterator[pa.Table]:
+    yield pa.ipc.open_stream(pa.memory_map(str(crowd / ROWS))).read_all()
+    for read in filter(_is_arrow, load_reads(crowd)):
+        yield pa.ipc.open_stream(load_body(crowd, read)).read_all()
 
 
 def score_cell(site_path: str, story: Story, folder: str, cell_id: str) -> None:
+    """Scores one cell's recorded answers. Call `tabulate` for each crowd first."""
     site, records = Site.open(site_path), Path(folder)
     layout = site.layout(cell_id, None)
     city = layout.city.take(np.arange(layout.owned))

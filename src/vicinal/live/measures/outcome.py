@@ -9,13 +9,13 @@ import msgspec
 import numpy as np
 
 from vicinal.core.arrays import Ints
-from vicinal.live import sensor_feed
-from vicinal.live.feeder import Fed
+from vicinal.live.field import light, sensor_feed
+from vicinal.live.field.feeder import Fed
 from vicinal.live.measures import judge
 from vicinal.live.readers import load_generator, observer
 from vicinal.live.scenario import Story
 from vicinal.replay.scoreboard import Score
-from vicinal.replay.verdict import PROMISES, coverage_broken
+from vicinal.replay.scoring.verdict import EXAMPLES_MAX, PROMISES, coverage_broken
 
 T = TypeVar("T")
 WAIT_S_MAX = 15.0
@@ -26,7 +26,7 @@ _WEIGHTED = ("coverage", "width", "mae")
 
 
 class Spread(msgspec.Struct, frozen=True):
-    """Each figure is one of the times measured, so under 100 of them the p99 is the maximum."""
+    """Percentiles of some times. Each is one of the times, so under 100 of them the p99 is the maximum."""
 
     count: int
     p50_s: float | None
@@ -172,6 +172,13 @@ def gather_fed(records: Path) -> Fed:
     )
 
 
+def gather_stored(records: Path, story: Story) -> list[float]:
+    """For each window, the time from its close until the light gateways' last report was acknowledged."""
+    parts = _load(records, light.ACKS, light.Acks)
+    delays_s = ([s for part in parts for s in part.get(window, ())] for window in story.measured)
+    return [round(max(each, default=observer.PATIENCE_S), 3) for each in delays_s] if parts else []
+
+
 def merge_scores(scores: Iterable[Score]) -> list[Score]:
     """Joins the cells' scores into the city's. An unknown keeps the charge of its own cell's range."""
     groups: dict[tuple[object, ...], list[Score]] = defaultdict(list)
@@ -206,9 +213,13 @@ def _broken(
 ) -> list[str]:
     """Coverage is promised for the whole city, and the rest for every result."""
     found = [part for each in findings for part in each.report.broken if part.promise != "coverage"]
+    counts, examples = Counter[str](), defaultdict[str, list[str]](list)
+    for part in found + coverage_broken(scores):
+        counts[part.promise] += part.count
+        examples[part.promise] += part.examples
     broken = [
-        f"{PROMISES[part.promise]} ({part.count:,}): {'; '.join(part.examples)}"
-        for part in found + coverage_broken(scores)
+        f"{PROMISES[promise]} ({count:,}): {'; '.join(examples[promise][:EXAMPLES_MAX])}"
+        for promise, count in counts.items()
     ]
     if slow:
         broken.append(f"every window is published within {WAIT_S_MAX:.0f} s ({slow:,})")

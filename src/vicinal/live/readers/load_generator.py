@@ -7,7 +7,7 @@ import math
 import random
 import time
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import quote
@@ -21,7 +21,8 @@ from vicinal.core.city import City
 from vicinal.live.readers.log import Ask, Read, ReadLog
 from vicinal.live.readers.raw_http import Wire
 from vicinal.live.scenario import Story
-from vicinal.recording.times import parse_time_s
+from vicinal.live.schedule import wait_until
+from vicinal.recording.tables.times import parse_time_s
 from vicinal.site.auth.tls import client_context
 from vicinal.site.auth.tokens import reader_token
 from vicinal.site.settings import Node, authority
@@ -31,7 +32,8 @@ TALLY = "reads.msgpack"
 MIX = {"district": 0.85, "sensor": 0.12, "map": 0.0248, "history": 0.005, "bulk": 0.0002}
 NEWEST = ("district", "sensor")
 """The classes that ask for one newest value."""
-RATE_PER_PROCESS = 5000
+RATE_PER_PROCESS = 2000
+"""A busier process adds its own queue to the tail: at 5,000, p99 was half as long again."""
 SENSORS_WATCHED = 2000
 VIEWS = 20
 """One map read in this many is of the sensors in a square kilometre. The rest are of all districts."""
@@ -72,14 +74,27 @@ class _Results(msgspec.Struct):
 
 
 def reading_span(story: Story) -> tuple[float, float]:
-    """It starts once the newest window is a measured one, so that every answer can be scored."""
+    """When the crowd reads: once the newest window is a measured one, so that all can be scored."""
     return story.at_s(1) + story.timing.window_s / 2, story.end_s + story.timing.window_s / 2
 
 
-def _skewed(count: int) -> Floats:
+def skewed(count: int) -> Floats:
     """Zipf's law: of 40 districts, the busiest three get half the reads."""
     weights = np.arange(1.0, count + 1) ** -1.2
     return np.asarray(weights / weights.sum())
+
+
+async def arrivals(
+    rate: float, first_s: float, end_s: float, shares: Floats, rng: np.random.Generator
+) -> AsyncIterator[tuple[float, int]]:
+    """A Poisson stream. Yields each read's appointed time when that comes, and its pick among `shares`."""
+    for second in np.arange(first_s, end_s).tolist():
+        due = np.sort(rng.uniform(second, second + 1, rng.poisson(rate)))
+        for due_s, pick in zip(
+            due.tolist(), rng.choice(len(shares), len(due), p=shares).tolist(), strict=True
+        ):
+            await wait_until(due_s)
+            yield due_s, pick
 
 
 def menu(site: Site, story: Story, cell_ids: Sequence[str]) -> tuple[list[tuple[str, str, str]], Floats]:
@@ -108,9 +123,7 @@ def menu(site: Site, story: Story, cell_ids: Sequence[str]) -> tuple[list[tuple[
         ("bulk", 1.0, [(path, "") for path in bulk]),
     ]
     requests = [(kind, path, name) for kind, _, paths in groups for path, name in paths]
-    return requests, np.concatenate(
-        [MIX[kind] * share * _skewed(len(paths)) for kind, share, paths in groups]
-    )
+    return requests, np.concatenate([MIX[kind] * share * skewed(len(paths)) for kind, share, paths in groups])
 
 
 class _Read(NamedTuple):
@@ -141,15 +154,10 @@ class _Crowd:
         async with asyncio.TaskGroup() as group:
             count = max(4 * len(nodes), math.ceil(CONNECTIONS_PER_READ * rate))
             workers = [group.create_task(self._serve(nodes[i % len(nodes)])) for i in range(count)]
-            for second in np.arange(first_s, end_s).tolist():
-                due = np.sort(rng.uniform(second, second + 1, rng.poisson(rate)))
-                picks = rng.choice(len(self._shares), len(due), p=self._shares)
-                for due_s, pick in zip(due.tolist(), picks.tolist(), strict=True):
-                    while (early_s := due_s - time.time()) > 0:
-                        await asyncio.sleep(max(early_s, 0.001))
-                    self.tally.lag_s_max = max(self.tally.lag_s_max, -early_s)
-                    self._open += 1
-                    self._queue.put_nowait(_Read(due_s, pick))
+            async for due_s, pick in arrivals(rate, first_s, end_s, self._shares, rng):
+                self.tally.lag_s_max = max(self.tally.lag_s_max, time.time() - due_s)
+                self._open += 1
+                self._queue.put_nowait(_Read(due_s, pick))
             while self._open > self._queue.qsize() or (self._open and time.time() < end_s + PATIENCE_S):
                 await asyncio.sleep(0.05)
             for worker in workers:

@@ -27,13 +27,15 @@ PATIENCE_S = 60.0
 STALL_S = 0.5
 """Another replica is asked when no byte has come for this long."""
 RETRY_S = 0.05
+RETRY_SHARE = 0.05
+"""Of the time that a read has been failing, so that a long outage is not met with a storm of retries."""
 SETTLE_S = 15.0
 """How long late data has to be published, at least, before every window is read again."""
 STATS = {"district": "avg,sum", "sensor": "avg"}
 
 
 class Wait(msgspec.Struct, frozen=True):
-    """From a window's close until the whole answer was in. None if it never came."""
+    """The time from a window's close until the whole answer was in. None if it never came."""
 
     cell: str
     window: int
@@ -48,7 +50,7 @@ class _Progress:
 
 
 class _Observer:
-    """Of one cell."""
+    """Times the windows of one cell."""
 
     def __init__(
         self, site: Site, story: Story, cell: Cell, session: aiohttp.ClientSession, log: ReadLog
@@ -63,7 +65,9 @@ class _Observer:
         waits = await asyncio.gather(*map(self._follow, story.measured))
         settled_s = max(story.end_s + story.timing.window_s * 0.6, story.at_s(story.late_span[1]) + SETTLE_S)
         await asyncio.sleep(settled_s - time.time())
-        await self._read_again()
+        await self._read_again(
+            [wait.window for wait in sorted(waits, key=lambda wait: wait.sensor_s is None)]
+        )
         await self._background.stop()
         self._writer.shutdown()
         return waits
@@ -82,10 +86,10 @@ class _Observer:
                 sensor_s = time.time() - close_s
         return Wait(cell.id, window, district_s, sensor_s)
 
-    async def _read_again(self) -> None:
-        """The replicas take turns. A window that none of them has is left for the scorer to miss."""
+    async def _read_again(self, windows: Sequence[int]) -> None:
+        """The replicas take turns. It stops at a window that none has, so give it the doubtful ones last."""
         cell = self._cell
-        for window in self._story.measured:
+        for window in windows:
             turn = window % len(cell.replicas)
             nodes = cell.replicas[turn:] + cell.replicas[:turn]
             try:
@@ -119,6 +123,7 @@ class _Observer:
         """Once no node has sent a byte for `quiet_s`, asks this one until it answers."""
         while quiet_s and time.monotonic() - progress.heard_s < quiet_s:
             await asyncio.sleep(RETRY_S)
+        began_s = time.time()
         while True:
             asked_s, chunks = time.time(), []
             with contextlib.suppress(*FAILURES):
@@ -134,7 +139,7 @@ class _Observer:
                 if response.status in (400, 401):
                     raise RuntimeError(f"{read.node} refused {response.url}: {b''.join(chunks).decode()}")
             progress.heard_s -= STALL_S
-            await asyncio.sleep(RETRY_S)
+            await asyncio.sleep(max(RETRY_S, RETRY_SHARE * (asked_s - began_s)))
 
     def _keep(self, read: Read, chunks: list[bytes]) -> None:
         self._log.add(read, b"".join(chunks))

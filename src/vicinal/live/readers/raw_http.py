@@ -15,8 +15,9 @@ class Wire(asyncio.Protocol):
         self._answer: asyncio.Future[tuple[int, bytes]] | None = None
 
     @classmethod
-    async def open(cls, host: str, port: int, context: ssl.SSLContext | None) -> "Wire":
-        return (await asyncio.get_running_loop().create_connection(cls, host, port, ssl=context))[1]
+    async def open(cls, host: str, port: int, context: ssl.SSLContext | None, source: str = "") -> "Wire":
+        loop, local = asyncio.get_running_loop(), (source, 0) if source else None
+        return (await loop.create_connection(cls, host, port, ssl=context, local_addr=local))[1]
 
     @property
     def closed(self) -> bool:

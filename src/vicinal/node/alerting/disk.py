@@ -5,7 +5,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-from vicinal.alerts.tenure import stays_by_cell
+from vicinal.alerts.tenure import since_by_district, tenures_by_cell
 from vicinal.core.errors import VicinalError
 from vicinal.core.layout import Layout
 from vicinal.core.timing import SPAN
@@ -28,15 +28,16 @@ class LocalHistory:
     """A cell's `alerts.history.History`. Of an earlier cell on other nodes, it has what was handed over."""
 
     def __init__(self, site: Site, cell: str, data_dir: Path) -> None:
-        stays = stays_by_cell(site)
+        tenures = tenures_by_cell(site)
         self.site_id, self.first_window = site.id, site.span(cell)[0]
-        self.since = {stay.district: stay.first for stay in stays[cell]}
+        self.since = since_by_district(tenures[cell])
         self._site, self._cell = site, cell
         self._handed: dict[tuple[int, str], Summary] = {}
         self._archives = {
             other: Archive(data_dir, other)
-            for other, theirs in stays.items()
-            if other == cell or (site.span(other)[1] <= self.first_window and set(theirs) & set(stays[cell]))
+            for other, theirs in tenures.items()
+            if other == cell
+            or (site.span(other)[1] <= self.first_window and set(theirs) & set(tenures[cell]))
         }
 
     @property
@@ -111,7 +112,7 @@ class _Entry:
 
 
 class LocalReads:
-    """The dispatcher's `alerts.standing.Reads`. It blocks, so the dispatcher has a thread of its own."""
+    """The dispatcher's `alerts.status.Reads`. It blocks, so the dispatcher has a thread of its own."""
 
     def __init__(self, data_dir: Path, newest: Callable[[], Mapping[str, int]]) -> None:
         """`newest` gives each cell's newest window on this disk."""
@@ -120,7 +121,7 @@ class LocalReads:
         self._last: dict[str, _Entry] = {}
 
     async def newest(self, cell: str) -> _Entry | None:
-        """If that cannot be read, the last that could."""
+        """A cell's newest block or, if that cannot be read, the last one that could."""
         window, last = self._newest().get(cell, -1), self._last.get(cell)
         if (
             window >= 0

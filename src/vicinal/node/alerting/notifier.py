@@ -19,10 +19,10 @@ from vicinal.core.errors import InputError, Unavailable
 from vicinal.node.messages.alerts import (
     AlertReply,
     AlertRequest,
+    AlertStatus,
+    AskAlertStatus,
     AskDelivered,
-    AskOutlook,
     Delivered,
-    Outlook,
 )
 from vicinal.replication.store import Value
 from vicinal.schema.upstream import ReceiverStatus
@@ -30,6 +30,7 @@ from vicinal.site import alerts_file, paths
 from vicinal.site.site import Site
 
 if TYPE_CHECKING:
+    from vicinal.alerts.notify.context import Progress
     from vicinal.alerts.notify.dispatcher import Dispatcher
 
 ASK_S = 1.0
@@ -73,9 +74,12 @@ class Notifier:
                 running[0].call_soon_threadsafe(running[1].wake)
 
     def answer(self, request: AlertRequest) -> AlertReply:
-        if isinstance(request, AskOutlook):
-            return Outlook(self._own, self._digests())
-        return Delivered(self._running[1].delivered(request.receiver, request.keys) if self._running else [])
+        if isinstance(request, AskAlertStatus):
+            return AlertStatus(self._own, self._digests())
+        running = self._running
+        return (
+            Delivered(*running[1].progress(request.receiver, request.keys)) if running else Delivered([], {})
+        )
 
     def receivers(self) -> list[ReceiverStatus]:
         receivers = self._running[1].receivers if self._running else []
@@ -121,7 +125,7 @@ class Notifier:
         """Cancelling this stops the thread, and waits for it."""
         home, loop = asyncio.get_running_loop(), asyncio.new_event_loop()
 
-        async def ask(peer: str, receiver: str, keys: list[str]) -> list[str]:
+        async def ask(peer: str, receiver: str, keys: list[str]) -> "Progress":
             return await asyncio.wrap_future(
                 asyncio.run_coroutine_threadsafe(self._ask(peer, receiver, keys), home)
             )
@@ -148,21 +152,22 @@ class Notifier:
             loop.close()
             thread.shutdown(wait=False)
 
-    async def _ask(self, peer: str, receiver: str, keys: list[str]) -> list[str]:
+    async def _ask(self, peer: str, receiver: str, keys: list[str]) -> "Progress":
         with suppress(Unavailable, TimeoutError):
             async with asyncio.timeout(ASK_S):
-                return list((await self._call(peer, AskDelivered(receiver, keys), ASK_S)).keys)
-        return []
+                answer: Delivered = await self._call(peer, AskDelivered(receiver, keys), ASK_S)
+                return answer.keys, answer.checkpoints
+        return [], {}
 
     async def _survey(self) -> None:
         """The nodes that send the watchdog keep an eye on all the others."""
 
         async def ask(peer: str) -> None:
             with suppress(Unavailable):
-                outlook: Outlook = await self._call(peer, AskOutlook(), SURVEY_S / 2)
-                theirs.update(_joined(theirs, outlook.newest))
+                status: AlertStatus = await self._call(peer, AskAlertStatus(), SURVEY_S / 2)
+                theirs.update(_joined(theirs, status.newest))
                 ours = self._digests()
-                if names := [name for name in ours if outlook.settings.get(name) != ours[name]]:
+                if names := [name for name in ours if status.settings.get(name) != ours[name]]:
                     differing[peer] = names
 
         while True:

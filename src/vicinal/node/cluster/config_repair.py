@@ -1,4 +1,4 @@
-"""Checks the files of a node's plans, and fetches a damaged one from any other node."""
+"""Checks the files of a node's configurations, and fetches a damaged one from any other node."""
 
 import asyncio
 import itertools
@@ -11,9 +11,9 @@ from vicinal.aio import Background, first_good
 from vicinal.core.errors import Damaged, Unavailable, VicinalError
 from vicinal.node.rpc.peers import SITE, Mesh
 from vicinal.replication.reconfiguration.messages import AskPlan, Packed
-from vicinal.replication.reconfiguration.succession import TRANSFER_S
+from vicinal.replication.reconfiguration.protocol import TRANSFER_S
 from vicinal.site import paths
-from vicinal.site.plan import Configuration, checked_header, write_packed_plan
+from vicinal.site.plan import Configuration, checked_header, write_packed
 from vicinal.site.site import Site
 
 log = logging.getLogger(__name__)
@@ -24,54 +24,57 @@ CHECKED_AT_ONCE = 8
 
 
 class ConfigRepair:
-    """It mends in place, so that the node never forgets a plan whose sensor list it cannot read."""
+    """Mends files in place, so that the node never forgets a configuration that it cannot read."""
 
     def __init__(self, site: Site, name: str, data_dir: Path, mesh: Mesh, background: Background) -> None:
         self._site, self._name, self._learned = site, name, data_dir / paths.LEARNED
         self._mesh, self._background = mesh, background
         self.problems: dict[int, str] = {}
-        """By plan."""
+        """What is wrong with each damaged configuration, by its number."""
 
     async def run(self) -> None:
-        for turn in itertools.count():
-            for plan in self._due(turn):
-                if not await self._sound(plan) and self._is_learned(plan):
+        for round_ in itertools.count():
+            for configuration in self._due(round_):
+                if not await self._check(configuration) and self._is_learned(configuration):
                     with suppress(VicinalError, OSError):
-                        await self._fetch(plan)
-                        await self._sound(plan)
+                        await self._fetch(configuration)
+                        await self._check(configuration)
             await asyncio.sleep(RETRY_S if self.problems else CHECK_S)
 
-    def _due(self, turn: int) -> list[Configuration]:
-        """The damaged, the newest, and a share of the rest, since daily edits add up to gigabytes."""
+    def _due(self, round_: int) -> list[Configuration]:
+        """Those to check now: the damaged, the newest, and a share of the rest, which may be gigabytes."""
         chain = self._site.configurations
-        turns = -(-len(chain) // CHECKED_AT_ONCE)
+        rounds = -(-len(chain) // CHECKED_AT_ONCE)
         always = {*self.problems, chain[-1].number, chain[-1].listed_in}
-        return [each for each in chain if each.number in always or each.number % turns == turn % turns]
+        return [each for each in chain if each.number in always or each.number % rounds == round_ % rounds]
 
-    def _is_learned(self, plan: Configuration) -> bool:
-        return plan.path.is_relative_to(self._learned)
+    def _is_learned(self, configuration: Configuration) -> bool:
+        return configuration.path.is_relative_to(self._learned)
 
-    async def _sound(self, plan: Configuration) -> bool:
+    async def _check(self, configuration: Configuration) -> bool:
+        """Whether its files are sound. It updates `problems`."""
         try:
-            await asyncio.to_thread(plan.checked_files)
+            await asyncio.to_thread(configuration.checked_files)
         except (Damaged, OSError) as error:
             cure = (
-                "it needs a peer's copy or a fresh bundle" if self._is_learned(plan) else "renew the bundle"
+                "it needs a peer's copy or a fresh bundle"
+                if self._is_learned(configuration)
+                else "renew the bundle"
             )
-            if plan.number not in self.problems:
+            if configuration.number not in self.problems:
                 log.error("%s; %s", error, cure)
-            self.problems[plan.number] = f"{error}; {cure}"
+            self.problems[configuration.number] = f"{error}; {cure}"
             return False
-        if self.problems.pop(plan.number, None):
-            log.info("plan %d is whole again", plan.number)
+        if self.problems.pop(configuration.number, None):
+            log.info("plan %d is whole again", configuration.number)
         return True
 
-    async def _fetch(self, plan: Configuration) -> None:
+    async def _fetch(self, configuration: Configuration) -> None:
         peers = [node.name for node in self._site.settings.nodes if node.name != self._name]
         if peers:
-            calls = [partial(self._ask, peer, plan.number) for peer in peers]
+            calls = [partial(self._ask, peer, configuration.number) for peer in peers]
             packed = await first_good(self._background, calls, stagger_s=HEDGE_S)
-            await asyncio.to_thread(write_packed_plan, self._learned, packed.plan)
+            await asyncio.to_thread(write_packed, self._learned, packed.plan)
 
     async def _ask(self, peer: str, number: int) -> Packed:
         packed: Packed = await self._mesh.call(peer, SITE, AskPlan(number), TRANSFER_S)

@@ -7,34 +7,32 @@ from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 from random import SystemRandom
-from statistics import median_low
 from typing import Any, TypeVar
 
 from vicinal.aio import Background, Signal, monotonic_s, together, until_tick_s
 from vicinal.core.configuration import SharedSettings
 from vicinal.core.errors import Damaged, InputError, Unavailable
+from vicinal.core.timing import time_text
 from vicinal.node.cell import HeldCell
 from vicinal.node.cluster.fence_file import read_notes, write_notes
 from vicinal.node.cluster.file_watch import file_problems, file_warnings
+from vicinal.node.cluster.plan_check import PlanCheck
 from vicinal.node.messages.cluster import AskNews, Grants, News, Propose, SiteRequest, Stranger
 from vicinal.node.rpc.peers import SITE, Mesh
-from vicinal.replication.clock import GATEWAY_MEMORY_S, AgreedClock
+from vicinal.replication.clock import AgreedClock
 from vicinal.replication.messages import Done
-from vicinal.replication.reconfiguration import succession
+from vicinal.replication.peers import IDLE_S
+from vicinal.replication.reconfiguration import protocol
 from vicinal.replication.reconfiguration.messages import Notes, Poll
-from vicinal.replication.reconfiguration.succession import Reconfiguration
-from vicinal.replication.recovery.voting_floor import GATEWAY_WAIT_S
+from vicinal.replication.reconfiguration.protocol import Reconfiguration
 from vicinal.replication.store import FOREVER
-from vicinal.schema.text import time_text
 from vicinal.site import paths
-from vicinal.site.auth.signatures import proves, recut_named
 from vicinal.site.auth.tokens import Access
-from vicinal.site.plan import Configuration, Header, checked_header, keep_plans, write_packed_plan
+from vicinal.site.plan import Configuration, Header, checked_header, keep_configurations, write_packed
 from vicinal.site.site import NOTICE_S, Site
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
-WITNESS_S = 0.1
 FETCH_S = 2.0
 FILES_S = 5.0
 
@@ -57,17 +55,11 @@ class ConfigState:
         self._site, self._name, self._data_dir = site, name, data_dir
         self._access, self._mesh, self._clock = access, mesh, clock
         self._background, self._cells, self._on_plan = background, cells, on_plan
-        self._succession = Reconfiguration(name, read_notes(data_dir), self, background, SystemRandom())
+        self._reconfiguration = Reconfiguration(name, read_notes(data_dir), self, background, SystemRandom())
         self._followed = {name}
         self._touched = -1
         """The newest window that a cell has stored or voted on since the boot."""
-        self._witnesses: dict[str, tuple[float, int]] = {}
-        """When each gateway was last heard, and the newest recut that it knows."""
-        self._witnessed = (float("-inf"), 0)
-        self._highest_witnessed = 0
-        self._informed = False
-        self._vouched = (site.path / paths.AUTHORITY_KEY).exists()
-        """It runs from the operator's own folder, which every change rewrites, or has heard a gateway."""
+        self._plan_check = PlanCheck(site, name, self._reconfiguration)
         self._refused_by: set[str] = set()
         """Peers that do not accept this node's certificate."""
         self._file_problems: list[str] = []
@@ -80,14 +72,16 @@ class ConfigState:
         self.edit_in_use = max((each.number for each in site.configurations if each.edit), default=0)
         """The newest edit that a report, vote or block on this node may name."""
         self.booted_s = monotonic_s()
+        self.on_vote: Callable[[], None] = lambda: None
+        """Called before this node tells anyone of a fence or a vote."""
 
     async def run(self) -> None:
         try:
-            await self._on_disk(keep_plans, self._site.configurations, self._data_dir)
+            await self._on_disk(keep_configurations, self._site.configurations, self._data_dir)
         except Unavailable as error:
             log.warning("%s", error)
         self._follow_nodes()
-        await together(self._succession.end_abandoned_turns(), self._watch_files())
+        await together(self._reconfiguration.end_abandoned_attempts(), self._watch_files())
 
     async def _watch_files(self) -> None:
         while True:
@@ -107,25 +101,27 @@ class ConfigState:
                 return News(self._clock.wall_s(), now_s, newer, self._founding(), caught_up)
             case Grants(data):
                 await self.adopt(data)
-            case Propose(turn, packed):
-                header = await self._checked(packed, turn[0])
-                await self._succession.propose(turn, None if header.edit else header.first_window, packed)
+            case Propose(attempt, packed):
+                header = await self._checked(packed, attempt[0])
+                await self._reconfiguration.propose(
+                    attempt, None if header.edit else header.first_window, packed
+                )
             case _:
                 if isinstance(request, Poll) and request.choice:
-                    await self._checked(request.choice, request.turn[0])
-                return await self._succession.handle(request)
+                    await self._checked(request.choice, request.attempt[0])
+                return await self._reconfiguration.handle(request)
         return Done()
 
     def admit(self, window: int) -> None:
-        """`ReplicaConfig.admit`"""
-        self._check_informed()
-        if window >= self._succession.notes.fence:
+        """Raises `Unavailable` unless the node may store a report or vote of this window."""
+        self._plan_check.require(monotonic_s() - self.booted_s)
+        if window >= self._reconfiguration.notes.fence:
             raise Unavailable(f"{self._name} waits for a change of plan to be decided")
         self._touched = max(self._touched, window)
         self.note_window(window)
 
     def note_window(self, window: int) -> None:
-        """Call before this node can pass on anything of the window."""
+        """Updates `edit_in_use`. Call it before this node can pass on anything of the window."""
         self._newest_used = max(self._newest_used, window)
         if self._site.newest.number > self.edit_in_use:
             due = self._site.configurations[self.edit_in_use : self._site.due(self._newest_used).number]
@@ -146,11 +142,11 @@ class ConfigState:
 
     async def _fetch(self, edit: int) -> None:
         deadline_s = monotonic_s() + FETCH_S
-        while edit > self.plan():
+        while edit > self.newest_configuration():
             if monotonic_s() > deadline_s:
                 raise Unavailable(f"{self._name} has yet to fetch edit {edit}")
-            self._succession.hurry()
-            await self._installed.wait(succession.RETRY_S)
+            self._reconfiguration.hurry()
+            await self._installed.wait(protocol.RETRY_S)
         self.edit_in_use = max(self.edit_in_use, edit)
 
     def _check_holds(self, number: int) -> None:
@@ -158,32 +154,27 @@ class ConfigState:
             raise Unavailable(f"{self._name} answers once the asker has fetched edit {self.edit_in_use}")
 
     def check_read(self, plan: int) -> None:
-        """An ended cell's last window must not pass for the newest, with someone who knows no better."""
-        self._check_informed()
-        now_s, fence = self._clock.now_s(monotonic_s()) or math.inf, self._succession.notes.fence
+        """Raises `Unavailable` if an ended cell's last window could pass for the newest one.
+
+        `plan` is how many plans the asker knows.
+        """
+        self._plan_check.require(monotonic_s() - self.booted_s)
+        now_s, fence = self._clock.now_s(monotonic_s()) or math.inf, self._reconfiguration.notes.fence
         if fence < FOREVER and now_s > self._site.settings.timing.close_s(fence) - NOTICE_S:
             raise Unavailable(f"{self._name} waits for a change of plan to be decided")
         if self._site.outdates(plan, now_s):
             raise Unavailable("this node is still taking up a new plan")
 
+    def is_steady(self, plan: int) -> bool:
+        """Whether time alone cannot make `check_read` refuse, and a peer checks every read too."""
+        unfenced = self._reconfiguration.notes.fence == FOREVER
+        return unfenced and plan >= len(self._site.plans) and not self._site.is_alone(self._name)
+
     def hear_gateway(self, gateway: str, plan: int, proof: bytes) -> None:
-        """Only a connection's first batch has a proof. It names the gateway's newest recut."""
-        self._vouched = True
-        if not plan:
-            return
-        recut, proof = recut_named(plan, proof)
-        if not proof and gateway in self._witnesses:
-            recut = self._witnesses[gateway][1]
-        known = max(self.recut(), self._succession.rumoured_recut)
-        if recut > known and proof and self._alone() and proves(proof, recut, self._site.path):
-            self._succession.rumoured_recut = recut
-        self._witnesses[gateway] = (monotonic_s(), recut)
-        self._highest_witnessed = max(self._highest_witnessed, recut)
+        self._plan_check.hear_gateway(gateway, plan, proof)
 
     def hear_peer(self, plans: int) -> None:
-        """A lone node decides its own plans, so one that it lacks is one that it has lost."""
-        if plans > len(self._site.plans) and self._alone():
-            self._succession.rumoured_recut = max(self._succession.rumoured_recut, self.recut() + 1)
+        self._plan_check.hear_peer(plans)
 
     async def adopt(self, grants: bytes | None) -> None:
         """Takes a peer's or the operator's credentials. None says that the peer has none newer."""
@@ -217,13 +208,11 @@ class ConfigState:
         return found + self._plan_problems()
 
     def _plan_problems(self) -> list[str]:
-        notes, unheard = self._succession.notes, " and ".join(self._succession.unheard())
-        if self._outdated() or self._succession.rumoured_recut > self.recut():
-            return ["a newer plan exists, which this node has yet to fetch from a peer or a fresh bundle"]
-        if self._unwitnessed():
-            return ["this node is alone, and publishes and serves nothing until a gateway confirms its plan"]
+        notes, unheard = self._reconfiguration.notes, " and ".join(self._reconfiguration.unheard())
+        if problem := self._plan_check.problem():
+            return [problem]
         if notes.fence < FOREVER:
-            needed = unheard or f"all of {', '.join(self._succession.registrars)}"
+            needed = unheard or f"all of {', '.join(self._reconfiguration.registrars)}"
             return [
                 "a recut is not decided, and nothing is published from "
                 f"{time_text(self._site.settings.timing.start_s(notes.fence))} until it is; "
@@ -239,10 +228,10 @@ class ConfigState:
     def _founding(self) -> SharedSettings | None:
         return None if self._site.newest.signed_settings else self._site.founding
 
-    def plan(self) -> int:
+    def newest_configuration(self) -> int:
         return self._site.newest.number
 
-    def recut(self) -> int:
+    def newest_plan(self) -> int:
         return self._site.plans[-1].number
 
     def quorums(self) -> Sequence[tuple[str, ...]]:
@@ -254,10 +243,10 @@ class ConfigState:
     def check_untouched(self, window: int) -> None:
         plan = self._site.plans[-1]
         replicas = [self._cells[cell.id].replica for cell in plan.cells if self._name in cell.replicas]
-        if any(replica.trust.first > window for replica in replicas):
+        if any(replica.voting.first > window for replica in replicas):
             raise Unavailable(f"{self._name} is still catching up")
-        ledgers = [replica.ledger for replica in replicas]
-        on_disk = [w for ledger in ledgers for w in (ledger.newest_window, *ledger.votes, *ledger.waiting)]
+        states = [replica.state for replica in replicas]
+        on_disk = [w for state in states for w in (state.newest_window, *state.votes, *state.waiting)]
         if window <= max(self._touched, plan.first_window, *on_disk):
             raise Unavailable(f"{self._name} has already begun that window")
 
@@ -265,24 +254,26 @@ class ConfigState:
         return await self._mesh.call(peer, SITE, request, timeout_s)
 
     async def save(self, notes: Notes) -> None:
+        self.on_vote()
         await self._on_disk(write_notes, self._data_dir, notes)
 
     async def packed(self, number: int) -> bytes:
-        if not 0 < number <= self.plan():
+        if not 0 < number <= self.newest_configuration():
             raise Unavailable(f"{self._name} has no plan {number}")
         return await self._on_disk(self._site.configurations[number - 1].packed)
 
     async def install(self, packed: bytes) -> None:
         try:
-            await self._checked(packed, self.plan())
+            await self._checked(packed, self.newest_configuration())
         except InputError as error:
             self._plan_refusal = f"a peer offers a plan that cannot be taken: {error}"
             raise Unavailable(self._plan_refusal) from None
         self._plan_refusal = ""
-        path = await self._on_disk(write_packed_plan, self._data_dir / paths.LEARNED, packed)
+        path = await self._on_disk(write_packed, self._data_dir / paths.LEARNED, packed)
         plan = await self._on_disk(Configuration.read, path, self._site.newest)
         self._site.extend([plan])
-        self._informed = self._informed and plan.edit
+        if not plan.edit:
+            self._plan_check.note_recut()
         self.note_window(self._newest_used)
         if plan.handed_over:
             self.edit_in_use = plan.number
@@ -294,39 +285,11 @@ class ConfigState:
         self._follow_nodes()
 
     async def _checked(self, packed: bytes, follows: int) -> Header:
-        if not 0 < follows <= self.plan():
+        if not 0 < follows <= self.newest_configuration():
             raise Unavailable(f"{self._name} is behind that change")
         return await asyncio.to_thread(
             checked_header, packed, self._site.configurations[follows - 1], self._site.path
         )
-
-    def _check_informed(self) -> None:
-        """One lost disk cannot hide a change, as every replica fenced. After more, gateways can tell.
-
-        A lone node has nobody to ask, so it always waits for any nodes that it has forgotten to call.
-        """
-        self._informed = self._informed or (self._succession.informed() and not self._alone())
-        if not self._informed and monotonic_s() - self.booted_s < GATEWAY_WAIT_S:
-            raise Unavailable(f"{self._name} is asking its peers for the newest plan")
-        if self._outdated():
-            raise Unavailable(f"{self._name} has yet to fetch the newest plan")
-        if self._unwitnessed():
-            raise Unavailable(f"{self._name} is alone, and waits until a gateway confirms its plan")
-
-    def _alone(self) -> bool:
-        return self._site.is_alone(self._name)
-
-    def _unwitnessed(self) -> bool:
-        """From a bundle, a first start looks just like a lost disk in a site that has since grown."""
-        return not self._vouched and self._alone()
-
-    def _outdated(self) -> bool:
-        """Without a proof it takes most of the gateways, so that no single one can stop a node."""
-        plan, now_s = self.recut(), monotonic_s()
-        if self._highest_witnessed > plan and now_s - self._witnessed[0] > WITNESS_S:
-            plans = [each for at_s, each in self._witnesses.values() if now_s - at_s < GATEWAY_MEMORY_S]
-            self._witnessed = (now_s, median_low(plans) if plans else self._witnessed[1])
-        return self._witnessed[1] > plan or (not self._informed and self._succession.rumoured_recut > plan)
 
     def _now_s(self) -> float:
         return self._clock.now_s(monotonic_s()) or self._clock.wall_s()
@@ -339,29 +302,31 @@ class ConfigState:
     def _follow(self, peer: str) -> None:
         if peer not in self._followed:
             self._followed.add(peer)
-            self._background.spawn(self._succession.follow(peer))
+            self._background.spawn(self._reconfiguration.follow(peer))
             self._background.spawn(self._follow_news(peer))
 
     async def _follow_news(self, peer: str) -> None:
-        """Credentials, and the time for a node that shares no cell to get it from."""
+        """Keeps asking a peer for its credentials, and for the time, which a node with no cell needs."""
         while True:
             with suppress(Unavailable):
                 await self._ask_news(peer)
-            await asyncio.sleep(until_tick_s(succession.GOSSIP_S))
+            await asyncio.sleep(until_tick_s(IDLE_S))
 
     async def _ask_news(self, peer: str) -> None:
         asked_s, ask = monotonic_s(), AskNews(self._access.revision, self._site.node(self._name))
         news: News | Stranger | None = None
         try:
-            news = await self.call(peer, ask, succession.ASK_S)
+            news = await self.call(peer, ask, protocol.ASK_S)
         finally:
             (self._refused_by.add if isinstance(news, Stranger) else self._refused_by.discard)(peer)
         if isinstance(news, Stranger):
             if self._access.revision > news.revision:
-                await self.call(peer, Grants(self._access.data), succession.ASK_S)
+                await self.call(peer, Grants(self._access.data), protocol.ASK_S)
             self._mesh.hang_up(peer)  # The next call may show a new certificate, or meet new credentials.
         elif news:
-            if self._alone() or all(self._name not in replicas for replicas in self.quorums()):
+            if self._site.is_alone(self._name) or all(
+                self._name not in replicas for replicas in self.quorums()
+            ):
                 self._clock.hear_peer(peer, news.wall_s, asked_s, monotonic_s())
             self._foundings[peer] = news.founding
             await self.adopt(news.grants)

@@ -38,7 +38,7 @@ def file_warnings(site: Site, node: str) -> list[str]:
 
 
 def _edited_since(site: Site) -> bool:
-    """Since the last `apply`. A bundle's files are expected to be older than that."""
+    """Whether the files changed after the last `apply`. A bundle's files are expected to be older."""
     files = [path for name in (paths.SETTINGS, paths.ALERTS) if (path := site.path / name).exists()]
     edited_s = max(path.stat().st_mtime for path in files)
     return not site.newest.signed_settings or edited_s > site.newest.path.stat().st_mtime

@@ -41,18 +41,18 @@ class Forwarder:
         self._halos: dict[str, Batcher[tuple[StoredReport, str]]] = {}
         self._tables: dict[tuple[int, bool], HaloTable] = {}
         self._current: tuple[tuple[int, int], list[HaloTable]] = ((-1, -1), [])
-        self._ranks = self._table(site.newest).rank
+        self._in_use = self._table(site.newest)
         self._ranked = -1
         self._first: set[str] = set()
         self._aside = float("-inf"), False
 
     def rank(self, gateway: str) -> int:
-        return 0 if gateway in self._first else self._ranks.get(gateway, 0)
+        return 0 if gateway in self._first else self._in_use.rank.get(gateway, 0)
 
     def connected(self, gateway: str) -> None:
-        for cell in self._cells.values():
+        for cell in self._cells.keys() & self._in_use.waiting_cells.get(gateway, ()):
             with suppress(Unavailable):
-                cell.replica.turns.arrivals.stir([gateway])
+                self._cells[cell].replica.gatherer.arrivals.stir([gateway])
 
     def stands_aside(self) -> bool:
         """Whether this node is still loading some cell whose other replicas can publish."""
@@ -63,26 +63,34 @@ class Forwarder:
     def backlog_pause_s(self, cell: str) -> float:
         return self._cells[cell].awake().backlog_pause_s() if cell in self._cells else 0.0
 
-    def store(self, cell: str, reports: list[tuple[StoredReport, str]]) -> asyncio.Task[None]:
-        """The task, which others share, ends once a majority of the cell's replicas have the reports.
+    def store(self, cell: str, reports: list[tuple[StoredReport, str]]) -> asyncio.Future[None]:
+        """The future, which others share, ends once a majority of the cell's replicas have the reports.
 
         A slow replica leaves that to its peers.
         """
-        if cell in self._cells and not (replica := self._cells[cell].awake()).pace.slow:
-            return replica.take(reports)
+        try:
+            if cell in self._cells and not (replica := self._cells[cell].awake()).pace.slow:
+                return replica.take(reports)
+        except Unavailable as error:
+            failed: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+            failed.set_exception(error)
+            return failed
         if cell not in self._forwards:
             self._forwards[cell] = Batcher(self._background, partial(self._forward, cell), FORWARD_LINGER_S)
         return self._forwards[cell].add(reports)
 
-    def send_halo(self, report: StoredReport, gateway: str) -> None:
-        """For a live report. Best effort: a cell that misses its halo only estimates with less."""
-        for table in self._tables_of(report.window):
-            for node in table.nodes.get(gateway, ()):
-                if node not in self._halos:
-                    self._halos[node] = Batcher(
-                        self._background, partial(self._send_halo, node), HALO_LINGER_S
-                    )
-                self._halos[node].add([(report, gateway)])
+    def send_halo(self, reports: list[tuple[StoredReport, str]], first_live: int) -> None:
+        """Best effort: a cell that misses its halo only estimates with less."""
+        for window in {report.window for report, _ in reports if report.window >= first_live}:
+            for table in self._tables_of(window):
+                for report, gateway in reports if table.nodes else ():
+                    for node in table.nodes.get(gateway, ()) if report.window == window else ():
+                        self._halo_batcher(node).add([(report, gateway)])
+
+    def _halo_batcher(self, node: str) -> Batcher[tuple[StoredReport, str]]:
+        if node not in self._halos:
+            self._halos[node] = Batcher(self._background, partial(self._send_halo, node), HALO_LINGER_S)
+        return self._halos[node]
 
     def hear_halo(self, share: Share) -> None:
         """Passes live reports of any cell to those of this node's cells that want them as evidence."""
@@ -105,18 +113,18 @@ class Forwarder:
             if site.plans[-1].first_window == window + 1:
                 tables.append(self._table(site.plans[-1], begun=False))
             if window > self._ranked:
-                self._ranked, self._first = window, self._slow_to_build(window)
-            self._current, self._ranks = (key, tables), tables[0].rank
+                self._ranked, self._first, self._in_use = window, self._slow_to_build(window), tables[0]
+            self._current = key, tables
         return self._current[1]
 
     def _slow_to_build(self, window: int) -> set[str]:
         """The gateways of the cells with the largest outages, whose builds should begin first."""
         outages: list[tuple[int, Set[str]]] = []
         for cell in self._cells.values():
-            if cell.seat.first_window <= window < cell.seat.end_window:
+            if cell.config.first_window <= window < cell.config.end_window:
                 with suppress(Unavailable):
-                    own, wanted = cell.seat.intake.gateways(window)
-                    outages.append((len(own - cell.replica.turns.arrivals.expected), wanted))
+                    own, wanted = cell.config.intake.gateways(window)
+                    outages.append((len(own - cell.replica.gatherer.arrivals.expected), wanted))
         outages.sort(key=lambda outage: -outage[0])
         largest = outages[: math.ceil(len(outages) / FIRST_ONE_IN)]
         return set().union(*(wanted for silent, wanted in largest if silent >= OUTAGE_GATEWAYS))
@@ -129,7 +137,10 @@ class Forwarder:
         return self._tables[key]
 
     async def _forward(self, cell: str, reports: list[tuple[StoredReport, str]]) -> None:
-        """It fails at once for a cell that is cut off, so that the gateway moves on to that cell's nodes."""
+        """Sends reports to a cell on other nodes.
+
+        If those are cut off it fails at once, so the gateway moves on.
+        """
         forward = Forward(Share.of(reports))
         nodes = [node for node in self._site.cell(cell).replicas if node != self.node]
         calls = [

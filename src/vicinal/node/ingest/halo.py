@@ -18,6 +18,8 @@ class HaloTable:
         wanting: defaultdict[str, set[str]] = defaultdict(set)
         self.own_cells: dict[str, list[str]] = {}
         """For each gateway: this node's cells that want it."""
+        self.waiting_cells: dict[str, list[str]] = {}
+        """For each gateway: this node's cells that want it or store it."""
         self.rank: dict[str, int] = {}
         """Reading lower ranks first completes one cell for each node, then another, and so on."""
         led: Counter[str] = Counter()
@@ -31,6 +33,7 @@ class HaloTable:
                     self.own_cells.setdefault(gateway, []).append(cell.id)
             turn = led[cell.replicas[0]]
             for gateway in cell.gateways + cell.halo if node in cell.replicas else ():
+                self.waiting_cells.setdefault(gateway, []).append(cell.id)
                 self.rank[gateway] = min(self.rank.get(gateway, turn), turn)
         self.nodes = {
             gateway: tuple(rest) for gateway, nodes in wanting.items() if (rest := nodes - storing[gateway])

@@ -1,12 +1,16 @@
-"""`POST /v1/reports`: checks a gateway's batch, and acknowledges what a majority has on disk."""
+"""`POST /v1/reports`: checks gateways' batches, and acknowledges what a majority has on disk.
+
+Batches that come at about the same time go through each step together, since thousands come at a close.
+"""
 
 import asyncio
+import logging
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable
-from dataclasses import dataclass
 from functools import partial
 from http import HTTPStatus
+from itertools import chain
 
 import msgspec
 
@@ -18,23 +22,32 @@ from vicinal.core.report import (
     Batch,
     Outcome,
     Receipt,
+    Report,
     decode_report,
 )
-from vicinal.core.reportcheck import check_report
+from vicinal.core.reportcheck import find_faults
+from vicinal.core.timing import DAY_S
 from vicinal.node.cluster.config_state import ConfigState
 from vicinal.node.ingest.forwarder import Forwarder
 from vicinal.node.ingest.orders import GatewayOrders
-from vicinal.node.ingest.routing_table import Routes
+from vicinal.node.ingest.routing_table import Route, Routes
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.store import StoredReport
 from vicinal.schema.upstream import GatewayStatus
 from vicinal.site.auth.tokens import Access
 from vicinal.site.site import Site
 
+log = logging.getLogger(__name__)
 BEHIND_S_MAX = 30.0
 """A batch that claims to have been sent longer ago than this comes from a slow clock."""
+LINGER_S = 0.006
+"""A batch waits this long for others to share its steps."""
 LIVE_WINDOWS = 2
 RETRY_S = 1.0
+CROWDED_RETRY_S = 15.0
+"""While handshakes queue, gateways that have got through are asked to open no more connections for this."""
+PATIENCE_S_A_GATEWAY = 1e-4
+"""For each gateway of a node's cells. They all report at once, a third of them to this node."""
 NOTICES_MAX = 8
 NOTICE_CHARACTERS_MAX = 300
 STATUS_MEMORY_S = 120.0
@@ -47,25 +60,32 @@ Reply = Callable[[int, bytes], None]
 UNKNOWN_TOKEN = HTTPStatus.UNAUTHORIZED, b"send the gateway's own token as `Authorization: Bearer TOKEN`"
 
 
-@dataclass(slots=True)
-class _Submission:
-    """A batch that waits for the writes of its reports. It has no task of its own, as that costs more."""
+class _Submission(msgspec.Struct, gc=False):
+    """A batch that waits for the writes of its reports."""
 
     batch: Batch
     reply: Reply
     outcomes: list[Outcome]
-    writes: dict[asyncio.Task[None], list[int]]
-    """The places of the reports that each unfinished write holds."""
+    writes: int = 0
+    """How many are unfinished."""
     detail: str = ""
+    refusal: str = ""
     retry_s: float = RETRY_S
 
+    def fail(self, place: int, error: BaseException) -> None:
+        if isinstance(error, InputError):
+            self.outcomes[place], self.refusal = Outcome.REFUSED, str(error)
+        else:
+            self.outcomes[place], self.detail = Outcome.RETRY, self.detail or str(error)
 
-class _NoRoom(Unavailable):
-    """The rest of the batch is backlog too, so it is not even read."""
 
-    def __init__(self, retry_s: float) -> None:
-        super().__init__("live windows go first; send the backlog again later")
-        self.retry_s = retry_s
+class _Offer(msgspec.Struct, gc=False):
+    """One report of a submission."""
+
+    submission: _Submission
+    place: int
+    report: Report
+    route: Route
 
 
 class Ingest:
@@ -76,16 +96,19 @@ class Ingest:
         clock: AgreedClock,
         forwarder: Forwarder,
         routes: Routes,
-        registry: ConfigState,
+        config_state: ConfigState,
         orders: GatewayOrders,
+        crowded: Callable[[], bool],
     ) -> None:
         self._site = site
         self._access = access
         self._clock = clock
         self._forwarder = forwarder
         self._routes = routes
-        self._registry = registry
+        self._config_state = config_state
         self.orders = orders
+        self._crowded = crowded
+        self._queue: list[tuple[str, bytes, Reply]] = []
         self._statuses: dict[str, GatewayStatus] = {}
         self._outcomes = Counter(dict.fromkeys(Outcome, 0))
 
@@ -105,121 +128,194 @@ class Ingest:
         self.take(gateway, body, lambda *answer: answers.put_nowait(answer))
         return await answers.get()
 
-    def identify(self, authorization: str, new_connection: bool) -> tuple[str, int] | None:
-        """The gateway that the header proves, and its rank in the order of reading."""
-        gateway = self._access.gateway(authorization)
+    def identify(self, proof: str, new_connection: bool) -> tuple[str, int] | None:
+        """The gateway whose token has this `bearer_proof`, and its rank in the order of reading."""
+        gateway = self._access.gateway_with(proof)
         if gateway is not None and new_connection:
             self._forwarder.connected(gateway)
         return None if gateway is None else (gateway, self._forwarder.rank(gateway))
 
     def take(self, gateway: str, body: bytes, reply: Reply) -> None:
-        """Calls `reply` once: now, or when every report has been stored or has failed."""
-        try:
-            batch = _decode(body)
-        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-            return reply(HTTPStatus.BAD_REQUEST, f"not a batch of reports: {error}".encode())
-        if batch.gateway != gateway:
-            return reply(HTTPStatus.FORBIDDEN, f"this token belongs to gateway {gateway!r}".encode())
-        if len(batch.reports) > BATCH_REPORTS_MAX:
-            text = b"a batch holds %d reports at most" % BATCH_REPORTS_MAX
-            return reply(HTTPStatus.REQUEST_ENTITY_TOO_LARGE, text)
-        if not math.isfinite(batch.sent_s):
-            return reply(HTTPStatus.BAD_REQUEST, b"sent_s must be a time")
-        at_s = monotonic_s()
-        self._clock.hear_gateway(gateway, batch.sent_s, at_s)
-        self._registry.hear_gateway(gateway, batch.plan, batch.proof)
-        if (now_s := self._clock.now_s(at_s)) is None:
-            text = b"no majority: no peer has vouched for this node's clock"
-            return reply(HTTPStatus.SERVICE_UNAVAILABLE, text)
-        if not batch.reports and self._forwarder.stands_aside():
-            # A gateway moves back to its first choice as soon as that answers an empty batch.
-            return reply(HTTPStatus.SERVICE_UNAVAILABLE, b"this node is warming up; use its peers")
-        submission = _Submission(batch, reply, [Outcome.RETRY] * len(batch.reports), {})
-        self._store(submission, now_s)
-        for write in submission.writes:
-            write.add_done_callback(partial(self._written, submission))
-        return None if submission.writes else self._answer(submission)
+        """Calls `reply` once, when every report has been stored or has failed."""
+        self._queue.append((gateway, body, reply))
+        if len(self._queue) == 1:
+            asyncio.get_running_loop().call_later(LINGER_S, self.flush)
 
-    def _store(self, submission: _Submission, now_s: float) -> None:
-        batch, refusal = submission.batch, ""
-        skew_s = batch.sent_s - now_s
-        if not -BEHIND_S_MAX <= skew_s <= SKEW_S_MAX:
-            submission.detail = f"the gateway's clock is off by {skew_s:+.1f} s"
-            self._note(batch, now_s, submission.detail)
+    def flush(self) -> None:
+        """Passes on what has been taken."""
+        queue, self._queue, at_s = self._queue, [], monotonic_s()
+        if not queue:
             return
-        for place, body in enumerate(batch.reports):
+        submissions = []
+        for gateway, body, reply in queue:
+            if isinstance(batch := _read_batch(gateway, body), Batch):
+                self._clock.hear_gateway(gateway, batch.sent_s, at_s)
+                self._config_state.hear_gateway(gateway, batch.plan, batch.proof)
+                submissions.append(_Submission(batch, reply, [Outcome.RETRY] * len(batch.reports)))
+            else:
+                reply(*batch)
+        if (now_s := self._clock.now_s(at_s)) is None:
+            _turn_away(submissions, b"no majority: no peer has confirmed this node's clock")
+            return
+        if self._forwarder.stands_aside():
+            # A gateway moves back to its first choice as soon as that answers an empty batch.
+            _turn_away([each for each in submissions if not each.outcomes], b"this node is warming up")
+            submissions = [each for each in submissions if each.outcomes]
+        try:
+            self._store(self._admitted(self._offers(submissions, now_s), now_s), now_s)
+        except Exception:
+            log.exception("batches of reports could not be handled")
+        for submission in submissions:
+            self._note(submission, now_s)
+        self._answer([submission for submission in submissions if not submission.writes])
+
+    def _offers(self, submissions: list[_Submission], now_s: float) -> list[_Offer]:
+        """The reports that can be read and routed, and that there is room for."""
+        offers, route_of = [], self._routes.of
+        live, first = self._first_live(now_s), self._first_accepted(now_s)
+        for submission in submissions:
+            batch = submission.batch
+            if not -BEHIND_S_MAX <= batch.sent_s - now_s <= SKEW_S_MAX:
+                submission.detail = _skew(batch, now_s)
+                continue
+            for place, body in enumerate(batch.reports):
+                try:
+                    report = decode_report(body)
+                    route = route_of(batch, report)
+                    if first <= report.window < live and self._postpones(submission, route):
+                        break
+                    offers.append(_Offer(submission, place, report, route))
+                except (InputError, Unavailable) as error:
+                    submission.fail(place, error)
+        return offers
+
+    def _postpones(self, submission: _Submission, route: Route) -> bool:
+        """Whether a late report must wait for live windows. If so, the rest of its batch is not even read."""
+        if retry_s := max(map(self._forwarder.backlog_pause_s, route.owners)):
+            submission.detail = submission.detail or "live windows go first; send the backlog again later"
+            submission.retry_s = retry_s
+        return bool(retry_s)
+
+    def _admitted(self, offers: list[_Offer], now_s: float) -> list[_Offer]:
+        reports, rosters = [offer.report for offer in offers], [offer.route.facts for offer in offers]
+        faults = find_faults(reports, rosters, self._site.settings.timing, self._site.widest_kinds)
+        admitted, windows = [], set[int]()
+        for at, offer in enumerate(offers):
             try:
-                for write in self._dispatch(batch, body, now_s):
-                    submission.writes.setdefault(write, []).append(place)
-                submission.outcomes[place] = Outcome.STORED
-            except InputError as error:
-                submission.outcomes[place] = Outcome.REFUSED
-                submission.detail = refusal = str(error)
-            except _NoRoom as error:
-                submission.detail, submission.retry_s = submission.detail or str(error), error.retry_s
-                break
-            except Unavailable as error:
-                submission.detail = submission.detail or str(error)
-        self._note(
-            batch, now_s, f"a report was refused: {refusal}" if refusal else self._routes.trouble(batch)
-        )
+                if at in faults:
+                    raise InputError(faults[at])
+                if (window := offer.report.window) not in windows:
+                    self._admit(window, now_s)
+                    windows.add(window)
+                admitted.append(offer)
+            except (InputError, Unavailable) as error:
+                offer.submission.fail(offer.place, error)
+        return admitted
 
-    def _written(self, submission: _Submission, write: asyncio.Task[None]) -> None:
-        places = submission.writes.pop(write)
-        if failure := Unavailable("this node is stopping") if write.cancelled() else write.exception():
-            submission.detail = submission.detail or str(failure)
-            for place in places:
-                submission.outcomes[place] = Outcome.RETRY
-        if not submission.writes:
-            self._answer(submission)
-
-    def _answer(self, submission: _Submission) -> None:
-        submission.reply(
-            *self._receipt(submission.batch, submission.outcomes, submission.detail, submission.retry_s)
-        )
-
-    def _dispatch(self, batch: Batch, body: bytes, now_s: float) -> list[asyncio.Task[None]]:
-        """Raises `InputError` if the report can never be stored, and `Unavailable` if not now."""
-        settings, forwarder = self._site.shared, self._forwarder
-        timing, gateway, decoded = self._site.settings.timing, batch.gateway, decode_report(body)
-        window = decoded.window
-        route = self._routes.of(batch, decoded)
-        age_s = now_s - timing.close_s(window)
-        live = age_s < LIVE_WINDOWS * timing.window_s
-        too_old = age_s > settings.lateness_days * 86_400
-        if not (live or too_old) and (retry_s := max(map(forwarder.backlog_pause_s, route.owners))):
-            raise _NoRoom(retry_s)
-        check_report(decoded, route.facts, timing, self._site.widest_kinds)
-        if age_s < -SKEW_S_MAX:
+    def _admit(self, window: int, now_s: float) -> None:
+        """Raises `InputError` if its reports can never be stored, and `Unavailable` if not now."""
+        if self._site.settings.timing.close_s(window) > now_s + SKEW_S_MAX:
             raise Unavailable("the report's window has not closed yet")
-        if too_old:
-            raise InputError(f"late data is accepted for {settings.lateness_days} days, and this is older")
-        self._registry.admit(window)
-        report = StoredReport.of(window, body)
-        if live:
-            forwarder.send_halo(report, gateway)
-        return [forwarder.store(cell, [(report, gateway)]) for cell in route.owners]
+        if window < self._first_accepted(now_s):
+            days = self._site.shared.lateness_days
+            raise InputError(f"late data is accepted for {days} days, and this is older")
+        self._config_state.admit(window)
 
-    def _note(self, batch: Batch, now_s: float, ours: str) -> None:
-        notices = [
-            notice[:NOTICE_CHARACTERS_MAX] for notice in (ours, *batch.notices[:NOTICES_MAX]) if notice
-        ]
-        if notices or batch.backlog > 0:
+    def _first_live(self, now_s: float) -> int:
+        return self._site.settings.timing.window_at(now_s) - LIVE_WINDOWS
+
+    def _first_accepted(self, now_s: float) -> int:
+        return self._site.settings.timing.window_at(now_s - self._site.shared.lateness_days * DAY_S)
+
+    def _store(self, offers: list[_Offer], now_s: float) -> None:
+        by_cell: defaultdict[str, list[int]] = defaultdict(list)
+        reports = []
+        for at, offer in enumerate(offers):
+            batch = offer.submission.batch
+            reports.append((StoredReport.of(offer.report.window, batch.reports[offer.place]), batch.gateway))
+            for cell in offer.route.owners:
+                by_cell[cell].append(at)
+        self._forwarder.send_halo(reports, self._first_live(now_s))
+        writes = {
+            cell: self._forwarder.store(cell, [reports[at] for at in ats]) for cell, ats in by_cell.items()
+        }
+        for cell, ats in by_cell.items():
+            written = [offers[at] for at in ats]
+            for offer in written:
+                offer.submission.outcomes[offer.place] = Outcome.STORED
+                offer.submission.writes += 1
+            writes[cell].add_done_callback(partial(self._written, written))
+
+    def _written(self, offers: list[_Offer], write: asyncio.Future[None]) -> None:
+        failure = Unavailable("this node is stopping") if write.cancelled() else write.exception()
+        finished = []
+        for offer in offers:
+            submission = offer.submission
+            if failure:
+                submission.fail(offer.place, Unavailable(str(failure)))
+            submission.writes -= 1
+            if not submission.writes:
+                finished.append(submission)
+        self._answer(finished)
+
+    def _note(self, submission: _Submission, now_s: float) -> None:
+        """Keeps what `status` should say of the gateway."""
+        batch = submission.batch
+        if not -BEHIND_S_MAX <= batch.sent_s - now_s <= SKEW_S_MAX:
+            ours = _skew(batch, now_s)
+        elif submission.refusal:
+            ours = f"a report was refused: {submission.refusal}"
+        else:
+            ours = self._routes.trouble(batch)
+        if ours or any(batch.notices) or batch.backlog > 0:
+            notices = [each[:NOTICE_CHARACTERS_MAX] for each in (ours, *batch.notices[:NOTICES_MAX]) if each]
             self._statuses[batch.gateway] = GatewayStatus(batch.gateway, now_s, batch.backlog, notices)
         else:
             self._statuses.pop(batch.gateway, None)
 
-    def _receipt(
-        self, batch: Batch, outcomes: list[Outcome], detail: str, retry_s: float
-    ) -> tuple[int, bytes]:
-        for each in outcomes:
-            self._outcomes[each] += 1
-        status, retry_s = HTTPStatus.OK, retry_s * (Outcome.RETRY in outcomes)
-        if Outcome.RETRY in outcomes:
-            status = HTTPStatus.SERVICE_UNAVAILABLE
-        elif Outcome.REFUSED in outcomes:
-            status = HTTPStatus.UNPROCESSABLE_ENTITY
-        now_s = self._clock.now_s(monotonic_s()) or 0.0
-        plan = self._site.newest.number
-        orders = self._routes.assignment(batch), self.orders.releases(batch), self.orders.resend()
-        return status, _encode(Receipt(now_s, outcomes, detail, retry_s, plan, *orders))
+    def _answer(self, submissions: list[_Submission]) -> None:
+        now_s, plan = self._clock.now_s(monotonic_s()) or 0.0, self._site.newest.number
+        assignment, releases, resend = self._routes.assignment, self.orders.releases, self.orders.resend()
+        held = (cell for cell in self._site.newest.cells if self._forwarder.node in cell.replicas)
+        patience_s = PATIENCE_S_A_GATEWAY * sum(len(cell.gateways) for cell in held)
+        answers, crowded_s = [], CROWDED_RETRY_S * self._crowded()
+        for submission in submissions:
+            batch, outcomes, status, retry_s = submission.batch, submission.outcomes, 200, crowded_s
+            if Outcome.RETRY in outcomes:
+                status, retry_s = HTTPStatus.SERVICE_UNAVAILABLE, submission.retry_s
+            elif submission.refusal:
+                status = HTTPStatus.UNPROCESSABLE_ENTITY
+            detail, orders = submission.refusal or submission.detail, (assignment(batch), releases(batch))
+            answers.append(
+                (
+                    status,
+                    _encode(Receipt(now_s, outcomes, detail, retry_s, plan, *orders, resend, patience_s)),
+                )
+            )
+        self._outcomes.update(chain.from_iterable(submission.outcomes for submission in submissions))
+        for submission, answer in zip(submissions, answers, strict=True):
+            submission.reply(*answer)
+
+
+def _read_batch(gateway: str, body: bytes) -> Batch | tuple[int, bytes]:
+    """The batch, or else the answer that refuses it."""
+    try:
+        batch = _decode(body)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        return HTTPStatus.BAD_REQUEST, f"not a batch of reports: {error}".encode()
+    if batch.gateway != gateway:
+        return HTTPStatus.FORBIDDEN, f"this token belongs to gateway {gateway!r}".encode()
+    if len(batch.reports) > BATCH_REPORTS_MAX:
+        return HTTPStatus.REQUEST_ENTITY_TOO_LARGE, b"a batch holds %d reports at most" % BATCH_REPORTS_MAX
+    if not math.isfinite(batch.sent_s):
+        return HTTPStatus.BAD_REQUEST, b"sent_s must be a time"
+    return batch
+
+
+def _turn_away(submissions: list[_Submission], reason: bytes) -> None:
+    for submission in submissions:
+        submission.reply(HTTPStatus.SERVICE_UNAVAILABLE, reason)
+
+
+def _skew(batch: Batch, now_s: float) -> str:
+    return f"the gateway's clock is off by {batch.sent_s - now_s:+.1f} s"

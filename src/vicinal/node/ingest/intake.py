@@ -3,6 +3,7 @@
 from collections.abc import Set
 
 from vicinal.node.ingest.forwarder import Forwarder
+from vicinal.node.ingest.handler import Ingest
 from vicinal.node.ingest.server import GatewayServer
 from vicinal.node.rpc.peers import Mesh
 from vicinal.replication.interfaces import Intake, ReplicaConfig
@@ -13,31 +14,44 @@ from vicinal.site.site import Site
 
 class CellIntake(Intake):
     def __init__(
-        self, site: Site, seat: ReplicaConfig, server: GatewayServer, forwarder: Forwarder, mesh: Mesh
+        self,
+        site: Site,
+        config: ReplicaConfig,
+        server: GatewayServer,
+        ingest: Ingest,
+        forwarder: Forwarder,
+        mesh: Mesh,
     ) -> None:
-        self._site, self._seat = site, seat
-        self._server, self._forwarder, self._mesh = server, forwarder, mesh
+        self._site, self._config = site, config
+        self._server, self._ingest, self._forwarder, self._mesh = server, ingest, forwarder, mesh
         self._cell: Cell | None = None
         self._gateways: tuple[Set[str], Set[str]] = frozenset(), frozenset()
         self._others: list[tuple[str, ...]] = []
         """The replicas of each cell that shares gateways with this one, and is on other nodes."""
-        self.cells = sum(site.span(cell.id)[0] == seat.first_window for cell in site.cells_of(seat.node))
+        self.cells = sum(site.span(cell.id)[0] == config.first_window for cell in site.cells_of(config.node))
 
     def gateways(self, window: int) -> tuple[Set[str], Set[str]]:
         cells = self._site.due(window).cells
-        cell = next((cell for cell in cells if cell.id == self._seat.cell), None)
+        cell = next((cell for cell in cells if cell.id == self._config.cell), None)
         if cell and cell is not self._cell:
             own = frozenset(cell.gateways)
             self._cell, self._gateways = cell, (own, own.union(cell.halo))
             self._others = [
                 other.replicas
                 for other in cells
-                if self._seat.node not in other.replicas and not own.isdisjoint(other.gateways)
+                if self._config.node not in other.replicas and not own.isdisjoint(other.gateways)
             ]
         return self._gateways
 
     async def drained(self) -> None:
         await self._server.drained()
+        self._ingest.flush()
+
+    def busy(self) -> bool:
+        return self._server.busy()
+
+    def pause(self, for_s: float) -> None:
+        self._server.pause(for_s)
 
     def crowded(self) -> bool:
         return self._server.crowded()

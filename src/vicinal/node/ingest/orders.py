@@ -7,7 +7,7 @@ from pathlib import Path
 from vicinal.aio import monotonic_s
 from vicinal.core.report import Batch
 from vicinal.node.messages.cluster import Released
-from vicinal.storage.restoration import read_restoration
+from vicinal.storage.maintenance.restoration import read_restoration
 
 ORDER_S = 60.0
 """An order lapses, so that it cannot release what a later wrong clock files."""
@@ -40,7 +40,7 @@ class GatewayOrders:
         return self._resend
 
     def order_release(self, gateway: str) -> Released:
-        """The operator repeats it to learn how it is going."""
+        """Orders a gateway to send what it withholds. Repeating the order tells how that is going."""
         now_s = monotonic_s()
         self._orders = {name: order for name, order in self._orders.items() if order.until_s > now_s}
         return self._orders.setdefault(gateway, _Order(now_s + ORDER_S, Released())).answer

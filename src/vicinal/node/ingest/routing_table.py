@@ -30,7 +30,7 @@ K = TypeVar("K")
 V = TypeVar("V")
 
 
-@dataclass
+@dataclass(slots=True)
 class Route:
     """One gateway under one sensor list."""
 
@@ -45,6 +45,7 @@ class Route:
 
 def routes_of(plan: Configuration) -> dict[str, Route]:
     """Reads its own copy of the sensor list, so that the list does not stay in memory."""
+    plan.district_of("")  # Builds the index for reports under other rosters, from a copy that then goes.
     city = plan.read_city()
     routes = {}
     for at, replicas in enumerate(gateway_replicas(city, plan.cells)):
@@ -55,7 +56,6 @@ def routes_of(plan: Configuration) -> dict[str, Route]:
     for cell in plan.cells:
         for gateway in cell.gateways:
             routes[gateway].owners.append(cell.id)
-    plan.district_of("")  # Builds the index that `Routes` needs for reports under other rosters.
     return routes
 
 
@@ -66,6 +66,8 @@ class Routes:
         self._site = site
         self._background = background
         self._routes: LRUCache[int, dict[str, Route]] = LRUCache(LISTS_KEPT)
+        self._last: tuple[tuple[int, int], dict[str, Route]] = (0, 0), {}
+        """The routes of the last window that was asked for, with the number of configurations then."""
         self._loading: set[object] = set()
         self._rosters = Rosters(site)
         self._searched: LRUCache[tuple[str, int, int], Roster | None] = LRUCache(SEARCHES_KEPT)
@@ -77,10 +79,12 @@ class Routes:
 
         Raises `InputError` if it can never be stored, and `Unavailable` if not now.
         """
-        due = self._site.due(report.window)
-        route = self.under(due, batch.gateway)
+        if self._last[0] != (key := (report.window, len(self._site.configurations))):
+            self._last = key, self._under(self._site.due(report.window))
+        route = self._last[1].get(batch.gateway)
         if route and route.facts.digest == report.roster:
             return route
+        due = self._site.due(report.window)
         check_origin(report, RosterFacts(batch.gateway, report.roster, b"", due.site))
         roster, listed = self._made_under(batch, report), self._list_of(due)
         districts = {listed.district_of(sensor) or listed.retired.get(sensor) for sensor in roster.sensors}
@@ -90,7 +94,7 @@ class Routes:
         return Route(RosterFacts.of(roster, due.site), b"", (), owners)
 
     def assignment(self, batch: Batch) -> Assignment | None:
-        """For a gateway that has yet to hear of the newest sensors or kinds, and can read them."""
+        """The newest sensors and kinds, for a gateway that lacks them and can read them."""
         site = self._site
         if not 0 < batch.plan < site.newest.number or batch.plan >= (listing := site.listing).number:
             return None
@@ -114,10 +118,13 @@ class Routes:
         return ""
 
     def under(self, configuration: Configuration, gateway: str) -> Route | None:
+        return self._under(configuration).get(gateway)
+
+    def _under(self, configuration: Configuration) -> dict[str, Route]:
         if (routes := self._routes.get(configuration.listed_in)) is None:
             self.prepare(configuration)
             raise Unavailable(f"this node is loading the sensors of plan {configuration.listed_in}")
-        return routes.get(gateway)
+        return routes
 
     def prepare(self, configuration: Configuration) -> None:
         if configuration.listed_in not in self._routes:

@@ -19,17 +19,15 @@ from time import monotonic
 from typing import Protocol, cast
 
 from vicinal.aio import Signal
+from vicinal.node.ingest.ranked_selector import RankedSelector
 from vicinal.rpc.acceptor import has_left
 from vicinal.site.auth.tls import PEER_MARK
 
 BACKLOG, HELLOS_MAX = 512, 1024
 """Callers beyond these wait outside, where they cost nothing. Inside, each would time out and call again."""
-SLICE_S = 0.008
-"""A vote takes some thirty turns of the event loop, so each must be short."""
-RESORT_S = 0.15
-"""Reports that come later may belong to a cell that is due sooner, so those that wait are sorted again."""
-ROUND_S = 1.0
-"""Reading keeps up if it gets through all the connections that wait within this."""
+SLICE_S = 0.005
+TURNS_BETWEEN = 12
+"""Of the event loop, between two slices. Storing a report takes about as many, and a vote thrice that."""
 HANDSHAKES_A_JOB = 48
 """OpenSSL lets go of the interpreter, so handshakes run on a thread, and can use a second core."""
 CROWD, CROWDED_MEMORY_S = 500, 2.0
@@ -49,7 +47,6 @@ FILES_SPARE = 1024
 IN_USE_S = 15.0
 SHORTAGE_MEMORY_S = 120.0
 _NOT_YET = (ssl.SSLWantReadError, ssl.SSLWantWriteError, BlockingIOError)
-_RANK = attrgetter("rank")
 
 
 class Receiver(Protocol):
@@ -72,9 +69,11 @@ class Stream:
         self.closing = False
 
     def prove(self, rank: int) -> None:
-        """The client has shown a token. When many wait to be read, lower ranks go first."""
-        self.rank, self.used_s = rank, monotonic()
+        """Notes that the client has shown a token. When many wait to be read, lower ranks go first."""
+        self.used_s = monotonic()
         self.server.keep(self)
+        if rank != self.rank:
+            self.server.watch(self, rank)
 
     def write(self, data: bytes) -> None:
         if not self.closing:
@@ -95,13 +94,13 @@ class Stream:
         if len(self.unsent) > UNSENT_BYTES_MAX:
             self.abort()
         elif was_waiting != bool(self.unsent):
-            self.server.watch(self)
+            self.server.watch(self, self.rank)
 
     def close(self) -> None:
         """What the client still sends is read and dropped, so that a reset does not destroy the answer."""
         if not self.closing:
             self.closing = True
-            self.server.doubt(self)
+            self.server.distrust(self)
             self.flush(bool(self.unsent))
 
     def abort(self) -> None:
@@ -129,7 +128,7 @@ class GatewayServer:
             socket.create_server(address, family=family, backlog=BACKLOG)
             for family, *_, address in set(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM))
         ]
-        self._selector = selectors.DefaultSelector()
+        self._selector = RankedSelector[Stream]()
         self._unproven: dict[Stream, None] = {}
         self._proven: dict[Stream, None] = {}
         """Both have the least recently used first."""
@@ -139,11 +138,11 @@ class GatewayServer:
         self._answering = 0
         """Jobs that the thread has: one in progress, and the next."""
         self._readable: list[Stream] = []
-        """The next is last."""
-        self._polled_s = self._sorted_s = self._read_until_s = self._shook_s = float("-inf")
-        self._crowded_s = float("-inf")
+        """Those of one rank. The next is last."""
+        self._shook_s = self._crowded_s = float("-inf")
         self._progress = Signal()
         self._next_slice: asyncio.Handle | None = None
+        self._paused = False
         self._files_max = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
         self._streams_max = self._files_max - min(FILES_SPARE, self._files_max // 2)
         self._short_s = float("-inf")
@@ -164,9 +163,26 @@ class GatewayServer:
         if (left_s := self._shook_s + FIRST_REQUEST_S - monotonic()) > 0:
             await asyncio.sleep(left_s)
         since_s = monotonic()
-        while self._read_until_s < since_s:
+        while self._selector.served_until_s < since_s:
             self._schedule()
             await self._progress.wait(FIRST_REQUEST_S)
+
+    def busy(self) -> bool:
+        """Whether a slice has left requests unread, or handshakes are queueing."""
+        return self._next_slice is not None or self.crowded()
+
+    def pause(self, for_s: float) -> None:
+        """Serves no gateway for this long, if they are queueing. Otherwise they cost too little to matter."""
+        if self._listening and (self._next_slice or self._hellos):
+            if self._next_slice:
+                self._next_slice.cancel()
+            self._loop.remove_reader(self._selector.fileno())
+            self._next_slice, self._paused = self._loop.call_later(for_s, self._resume), True
+
+    def _resume(self) -> None:
+        self._next_slice, self._paused = None, False
+        self._loop.add_reader(self._selector.fileno(), self._wake)
+        self._slice()
 
     def crowded(self) -> bool:
         return monotonic() - self._crowded_s < CROWDED_MEMORY_S
@@ -197,13 +213,15 @@ class GatewayServer:
         if self._proven.pop(stream, False) is None or self._unproven.pop(stream, False) is None:
             self._proven[stream] = None
 
-    def doubt(self, stream: Stream) -> None:
+    def distrust(self, stream: Stream) -> None:
         if self._proven.pop(stream, False) is None:
             self._admit(stream)
 
-    def watch(self, stream: Stream) -> None:
+    def watch(self, stream: Stream, rank: int) -> None:
         events = selectors.EVENT_READ | (selectors.EVENT_WRITE if stream.unsent else 0)
-        self._selector.modify(stream.socket.fileno(), events, stream)
+        self._selector.unregister(stream.rank, stream.socket.fileno())
+        self._selector.register(rank, stream.socket.fileno(), events, stream)
+        stream.rank = rank
 
     def drop(self, stream: Stream) -> None:
         self._forget(stream)
@@ -212,7 +230,7 @@ class GatewayServer:
 
     def _forget(self, stream: Stream) -> None:
         if self._proven.pop(stream, False) is None or self._unproven.pop(stream, False) is None:
-            self._selector.unregister(stream.socket.fileno())
+            self._selector.unregister(stream.rank, stream.socket.fileno())
 
     def _admit(self, stream: Stream) -> None:
         stream.used_s = monotonic()
@@ -246,7 +264,7 @@ class GatewayServer:
         self._answer_hellos()
 
     def _await_data(self, stream: Stream) -> None:
-        self._selector.register(stream.socket.fileno(), selectors.EVENT_READ, stream)
+        self._selector.register(stream.rank, stream.socket.fileno(), selectors.EVENT_READ, stream)
         self._admit(stream)
 
     def _evict(self) -> None:
@@ -262,27 +280,29 @@ class GatewayServer:
         if self._next_slice is None:
             self._slice()
 
-    def _schedule(self) -> None:
+    def _schedule(self, turns: int = 1) -> None:
         if self._listening and self._next_slice is None:
-            self._next_slice = self._loop.call_soon(self._slice)
+            self._next_slice = self._loop.call_soon(self._count_down, turns)
+
+    def _count_down(self, turns: int) -> None:
+        self._next_slice = None
+        if turns > 1:
+            self._schedule(turns - 1)
+        else:
+            self._slice()
 
     def _slice(self) -> None:
-        self._next_slice, began_s = None, monotonic()
-        if not self._readable or self._sorted_s + RESORT_S < began_s < self._polled_s + ROUND_S:
-            self._poll(began_s)
-        readable = self._readable
-        while readable and monotonic() < began_s + SLICE_S:
+        end_s, readable = monotonic() + SLICE_S, self._readable
+        while monotonic() < end_s:
+            if not readable:
+                readable += self._selector.next_rank()[::-1]
+                self._progress.fire()
+                if not readable:
+                    break
             self._serve(readable.pop())
-        self._answer_hellos()
-        if readable:
-            self._schedule()
         else:
-            self._read_until_s = self._sorted_s
-            self._progress.fire()
-
-    def _poll(self, now_s: float) -> None:
-        self._polled_s, self._sorted_s = self._polled_s if self._readable else now_s, now_s
-        self._readable = sorted([key.data for key, _ in self._selector.select(0)], key=_RANK, reverse=True)
+            self._schedule(TURNS_BETWEEN)
+        self._answer_hellos()
 
     def _serve(self, stream: Stream) -> None:
         try:
@@ -320,14 +340,10 @@ class GatewayServer:
         return True
 
     def _answer_hellos(self) -> None:
-        """Only while reading keeps up. A handshake is wasted if the request after it is not served."""
+        """Starts handshakes while reading keeps up. One is wasted if the request after it is not served."""
         if len(self._hellos) > CROWD:
             self._crowded_s = monotonic()
-        while (
-            self._hellos
-            and self._answering < 2
-            and (not self._readable or monotonic() < self._polled_s + ROUND_S)
-        ):
+        while self._hellos and self._answering < 2 and not self._paused and self._selector.keeps_up():
             streams = [self._hellos.pop() for _ in range(min(len(self._hellos), HANDSHAKES_A_JOB))]
             streams = list(filter(self._wrap, streams))
             self._answering, self._shook_s = self._answering + 1, monotonic()
@@ -367,7 +383,7 @@ class GatewayServer:
         self._answer_hellos()
         if self.crowded():
             return
-        if now_s - self._read_until_s > SWEEP_S and (self._readable or self._selector.select(0)):
+        if now_s - self._selector.served_until_s > SWEEP_S and (self._readable or self._selector.any_ready()):
             return  # This process was held up, so the silence may be its own.
         for streams, limit_s in ((self._unproven, UNPROVEN_S), (self._proven, IDLE_S)):
             while streams and now_s - (oldest := next(iter(streams))).used_s > limit_s:
@@ -375,7 +391,7 @@ class GatewayServer:
 
 
 def _answer(streams: list[Stream]) -> None:
-    """On another thread: the costly first step of each handshake."""
+    """Makes the costly first step of each handshake, on another thread."""
     for stream in streams:
         try:
             cast(ssl.SSLSocket, stream.socket).do_handshake()

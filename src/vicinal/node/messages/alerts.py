@@ -12,18 +12,20 @@ class AskDelivered(Message, frozen=True, tag="AskDelivered"):
 
 class Delivered(Message, frozen=True, tag="Delivered"):
     keys: list[str]
+    checkpoints: dict[str, int]
+    """For each cell, the window of the newest on the node's disk."""
 
 
-class AskOutlook(Message, frozen=True, tag="AskOutlook"):
-    """Answered by `Outlook`."""
+class AskAlertStatus(Message, frozen=True, tag="AskAlertStatus"):
+    """Answered by `AlertStatus`."""
 
 
-class Outlook(Message, frozen=True, tag="Outlook"):
+class AlertStatus(Message, frozen=True, tag="AlertStatus"):
     newest: dict[str, int]
     """The newest window of each cell on the node's disk."""
     settings: dict[str, bytes]
     """A digest of each alert setting that the node has its own copy of."""
 
 
-AlertRequest = AskDelivered | AskOutlook
-AlertReply = Delivered | Outlook
+AlertRequest = AskDelivered | AskAlertStatus
+AlertReply = Delivered | AlertStatus

@@ -2,7 +2,7 @@
 
 from vicinal.core.configuration import SharedSettings
 from vicinal.replication.messages import Message
-from vicinal.replication.reconfiguration.messages import Reply, Request, Turn
+from vicinal.replication.reconfiguration.messages import Attempt, Reply, Request
 from vicinal.site.settings import Node
 
 
@@ -28,26 +28,26 @@ class News(Message, frozen=True, tag="News"):
 
 
 class Stranger(Message, frozen=True, tag="Stranger"):
-    """The asker's certificate is not among this node's credentials."""
+    """Answers a node whose certificate is not among this node's credentials."""
 
     revision: int
 
 
 class Grants(Message, frozen=True, tag="Grants"):
-    """From the operator, or from a peer that was told it is a `Stranger`. Answered by `Done`."""
+    """Carries credentials from the operator, or from a peer that was told `Stranger`. Answered by `Done`."""
 
     data: bytes
 
 
 class Propose(Message, frozen=True, tag="Propose"):
-    """From the operator to a registrar. Answered by `Done` once the turn is decided, either way."""
+    """Asks a registrar to decide a configuration. Answered by `Done` once it is decided, either way."""
 
-    turn: Turn
+    attempt: Attempt
     plan: bytes
 
 
 class Release(Message, frozen=True, tag="Release"):
-    """From the operator: this gateway is to send what it withholds. Answered by `Released`."""
+    """Orders a gateway, for the operator, to send what it withholds. Answered by `Released`."""
 
     gateway: str
 

@@ -14,13 +14,13 @@ class Confirm(Message, frozen=True, tag="Confirm"):
 
 
 class Holds(Message, frozen=True, tag="Holds"):
-    """From a peer's read process. Answered by `Confirmed`, from this node's replicas alone."""
+    """Asks whether this node's replicas hold a peer's claims. Answered by `Confirmed`."""
 
     claims: list[Claim]
 
 
 class Relay(Message, frozen=True, tag="Relay"):
-    """From a peer's read process to this node's. Answered by `Relayed`."""
+    """Carries a request from a peer's read process to this node's. Answered by `Relayed`."""
 
     cell: str
     request: bytes
@@ -41,6 +41,8 @@ class Trust(Message, frozen=True, tag="Trust"):
 
 class Confirmed(Message, frozen=True, tag="Confirmed"):
     holds: list[bool]
+    lasting: bool = False
+    """Only to the node's own read process: each yes stands until the node writes to their pipe."""
 
 
 class AskStatus(Message, frozen=True, tag="AskStatus"):
@@ -70,9 +72,13 @@ class Committed(Message, frozen=True, tag="Committed"):
     hints: list[tuple[str, int, int]]
 
 
+class Configured(Message, frozen=True, tag="Configured"):
+    """The node has stored a new configuration."""
+
+
 Ask = Confirm | AskStatus | AskTrust | Submit | Verify
 Told = Confirmed | Status | Trust | Submitted | Done
 ToNode = Ask | Relayed | Done
-ToReader = Told | Committed | Relay
+ToReader = Told | Committed | Configured | Relay
 PeerRequest = Holds | Relay
 PeerReply = Confirmed | Relayed

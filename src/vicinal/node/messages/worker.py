@@ -21,9 +21,14 @@ class Close(Message, frozen=True, tag="Close"):
 
 
 class Restore(Message, frozen=True, tag="Restore"):
-    """Load a peer's model, or else the checkpoint. Answered by `Done`."""
+    """Load a peer's model, or else the checkpoint. Answered by `Restored`."""
 
     snapshot: bytes | None
+
+
+class Restored(Message, frozen=True, tag="Restored"):
+    absorbed: dict[int, int]
+    """The serial of each recent block that the model needs no `Absorb` for."""
 
 
 class Build(Message, frozen=True, tag="Build"):
@@ -100,7 +105,7 @@ class Unreadable(Message, frozen=True, tag="Unreadable"):
 
 
 Job = Open | Close | Restore | Build | Absorb | Inherit | Learn | AskFit | Fit | Save | Snapshot
-Answer = Opened | Built | Learned | Fit | Health | Snapped | Unreadable | Done
+Answer = Opened | Restored | Built | Learned | Fit | Health | Snapped | Unreadable | Done
 
 
 class ForCell(msgspec.Struct, array_like=True, frozen=True):

@@ -5,10 +5,12 @@ than they are. A stranger may only offer credentials, which count if the site's 
 """
 
 import asyncio
+import logging
 import socket
 import ssl
+from collections.abc import Callable
 from contextlib import suppress
-from functools import partial
+from functools import lru_cache, partial
 from typing import Any
 
 import msgspec
@@ -26,6 +28,7 @@ from vicinal.site.auth import tls
 from vicinal.site.auth.tokens import Access
 from vicinal.site.site import Site
 
+log = logging.getLogger(__name__)
 HANDSHAKE_S = 15.0
 HANDSHAKES_MAX = 256
 """With clients that claim to be peers. Past this, the oldest is given up."""
@@ -36,26 +39,42 @@ STRANGER_BYTES_MAX = 32 << 20
 _ORDERS: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(SiteRequest | Release)
 
 
+@lru_cache
+def _log_once(message: str) -> None:
+    log.error("%s", message)
+
+
 class _Switch(asyncio.Protocol):
     def __init__(self, link: "Link") -> None:
         self._link = link
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        if certificate := transport.get_extra_info("peercert"):
-            protocol = self._link.protocol_for(certificate)
-            transport.set_protocol(protocol)
-            protocol.connection_made(transport)
-        else:
+        if not (certificate := transport.get_extra_info("peercert")):
             transport.close()
+            return
+        try:
+            tls.require_this_release(transport)
+        except ConnectionRefusedError as error:
+            _log_once(f"refusing {tls.peer_name(certificate)}: {error}")
+            return
+        protocol = self._link.protocol_for(certificate)
+        transport.set_protocol(protocol)
+        protocol.connection_made(transport)
 
 
 class Link:
     def __init__(
-        self, access: Access, ingest: Ingest, registry: ConfigState, on_peer_request: Handler
+        self,
+        access: Access,
+        ingest: Ingest,
+        config_state: ConfigState,
+        on_peer_request: Handler,
+        at_once: Callable[[ToCell], object] = lambda _: None,
     ) -> None:
+        self._at_once = at_once
         self._access = access
         self._ingest = ingest
-        self._registry = registry
+        self._config_state = config_state
         self._on_peer_request = on_peer_request
         self._shaking: dict[asyncio.Task[None], None] = {}
         self._peers: dict[str, list[RpcConnection]] = {}
@@ -91,7 +110,7 @@ class Link:
     async def _from_operator(self, request: SiteRequest | Release) -> object:
         if isinstance(request, Release):
             return self._ingest.orders.order_release(request.gateway)
-        return await self._registry.handle(request)
+        return await self._config_state.handle(request)
 
     def protocol_for(self, certificate: dict[str, Any]) -> asyncio.Protocol:
         if tls.peer_name(certificate) == tls.OPERATOR:
@@ -103,19 +122,23 @@ class Link:
                 self._strangers[serial].close()
             self._strangers[serial] = RpcConnection("a stranger", REQUESTS, handler, STRANGER_BYTES_MAX)
             return self._strangers[serial]
-        others = [channel for channel in self._peers.get(peer, ()) if not channel.closed.is_set()]
+        others = [connection for connection in self._peers.get(peer, ()) if not connection.closed.is_set()]
         if len(others) >= CONNECTIONS_MAX:
-            min(others, key=lambda channel: channel.heard_s).close()
+            min(others, key=lambda connection: connection.heard_s).close()
+
+        def at_once(routed: ToCell) -> object:
+            return self._at_once(routed) if self._access.peer(certificate) else None
+
         self._peers[peer] = [
             *others,
-            RpcConnection(peer, REQUESTS, partial(self._from_peer, peer, certificate)),
+            RpcConnection(peer, REQUESTS, partial(self._from_peer, peer, certificate), at_once=at_once),
         ]
         return self._peers[peer][-1]
 
     async def _from_peer(self, peer: str, certificate: dict[str, Any] | None, routed: ToCell) -> object:
         if self._access.peer(certificate) is None:
-            for channel in self._peers[peer]:
-                channel.close()
+            for connection in self._peers[peer]:
+                connection.close()
             raise Unavailable(f"the certificate of {peer} is revoked")
         if isinstance(routed.request, Propose):
             raise InputError(f"only the operator may propose a plan, and this certificate is node {peer}'s")
@@ -127,6 +150,6 @@ class Link:
         elif isinstance(routed.request, AskNews):
             return Stranger(self._access.revision)
         elif isinstance(routed.request, Grants):
-            await self._registry.adopt(routed.request.data)
+            await self._config_state.adopt(routed.request.data)
             return Done()
         raise Unavailable(f"a peer does not accept the certificate of {tls.peer_name(certificate)}")

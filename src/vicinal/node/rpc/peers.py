@@ -32,7 +32,7 @@ SITE = ""
 
 
 class Forward(Message, frozen=True, tag="Forward"):
-    """From a node outside the cell: get these reports onto a majority. Answered by `Done`."""
+    """Asks a replica to get reports from outside its cell onto a majority. Answered by `Done`."""
 
     share: Share
 
@@ -52,7 +52,7 @@ class Model(Message, frozen=True, tag="Model"):
 
 
 class AskInheritance(Message, frozen=True, tag="AskLegacy"):
-    """From a later plan's cell: the summaries of [first, end), or the model. Answered by `Inheritance`."""
+    """Asks an ended cell for its summaries of [first, end), or its model. Answered by `Inheritance`."""
 
     first: int
     end: int
@@ -95,7 +95,7 @@ class Mesh:
         self._access = access
         self._background = background
         self._context = tls.peer_context(site, node)
-        self._channels: dict[str, RpcConnection] = {}
+        self._connections: dict[str, RpcConnection] = {}
         self._certificates: dict[str, dict[str, Any]] = {}
         self._dialling: dict[str, asyncio.Task[RpcConnection]] = {}
         self.callers: dict[str, Node] = {}
@@ -113,43 +113,55 @@ class Mesh:
         cancellable: bool = False,
     ) -> Any:
         sent_s = monotonic_s()
-        channel = self._channels.get(peer)
-        if channel and not channel.closed.is_set() and self._access.peer(self._certificates[peer]) is None:
-            channel.close()
-            channel = None
-        if channel is None or channel.closed.is_set():
+        connection = self._connections.get(peer)
+        if (
+            connection
+            and not connection.closed.is_set()
+            and self._access.peer(self._certificates[peer]) is None
+        ):
+            connection.close()
+            connection = None
+        if connection is None or connection.closed.is_set():
             if peer not in self._dialling:
                 self._dialling[peer] = self._background.spawn(self._dial(peer))
             try:
                 async with asyncio.timeout(timeout_s):
-                    channel = await outcome(self._dialling[peer])
+                    connection = await outcome(self._dialling[peer])
             except TimeoutError:
                 raise Unavailable(f"cannot reach {peer}") from None
         try:
-            return await channel.call(self._addressed(cell, request), timeout_s, cancellable)
+            return await connection.call(self._addressed(cell, request), timeout_s, cancellable)
         except Unavailable:
             # After a partition, TCP's backoff would keep the old connection idle for minutes.
-            if channel.heard_s < sent_s and monotonic_s() - channel.heard_s > CONNECT_S:
-                channel.close()
+            if connection.heard_s < sent_s and monotonic_s() - connection.heard_s > CONNECT_S:
+                connection.close()
             raise
+
+    def ask_now(self, peer: str, request: AnyRequest) -> "asyncio.Future[Any] | None":
+        """Sends a request at once, if the peer has answered lately. Otherwise it returns None: use `call`."""
+        if self.hears(peer) and self._access.peer(self._certificates[peer]):
+            return self._connections[peer].ask_now(self._addressed(SITE, request))
+        return None
 
     def _addressed(self, cell: str, request: AnyRequest) -> ToCell:
         return ToCell(cell, request, len(self._site.plans), self._site.newest.number, self.edit_in_use())
 
     def hears(self, peer: str) -> bool:
         """Whether the peer has answered lately."""
-        channel = self._channels.get(peer)
+        connection = self._connections.get(peer)
         return (
-            channel is not None and not channel.closed.is_set() and monotonic_s() - channel.heard_s < QUIET_S
+            connection is not None
+            and not connection.closed.is_set()
+            and monotonic_s() - connection.heard_s < QUIET_S
         )
 
     def hang_up(self, peer: str) -> None:
-        if peer in self._channels:
-            self._channels[peer].close()
+        if peer in self._connections:
+            self._connections[peer].close()
 
     def close(self) -> None:
-        for channel in self._channels.values():
-            channel.close()
+        for connection in self._connections.values():
+            connection.close()
 
     async def _connect(self, peer: str, node: Node) -> tuple[asyncio.Transport, RpcConnection]:
         """A node that gateways crowd drops most first packets, and TCP would try again only after seconds."""
@@ -188,7 +200,8 @@ class Mesh:
         stranger = False
         try:
             async with asyncio.timeout(CONNECT_S):
-                transport, channel = await self._connect(peer, node)
+                transport, connection = await self._connect(peer, node)
+            tls.require_this_release(transport)
             certificate = transport.get_extra_info("peercert")
             if stranger := self._access.peer(certificate) != peer:
                 transport.abort()
@@ -199,5 +212,5 @@ class Mesh:
         finally:
             del self._dialling[peer]
             self.strangers = self.strangers | {peer} if stranger else self.strangers - {peer}
-        self._channels[peer], self._certificates[peer] = channel, certificate
-        return channel
+        self._connections[peer], self._certificates[peer] = connection, certificate
+        return connection

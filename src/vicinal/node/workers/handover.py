@@ -52,6 +52,10 @@ class InheritingBuilder:
     def ready(self) -> bool:
         return self.worker.ready
 
+    @property
+    def busy(self) -> bool:
+        return self.worker.busy
+
     async def build(self, window: int, previous: Value | None, reports: list[bytes]) -> tuple[bytes, bytes]:
         self._wanted_s = monotonic_s()
         self._wanted.fire()
@@ -79,15 +83,18 @@ class InheritingBuilder:
             await asyncio.sleep(1.0)
 
     def _begin(self, replica: Replica) -> Coroutine[Any, Any, None]:
-        """Not a coroutine itself, so that no build slips in before the inheritance is owed."""
+        """Marks the inheritance as owed at once, so that no build slips in.
+
+        Returns the work of fetching it.
+        """
         self._inherited.clear()
         return self._inherit(replica)
 
     async def _inherit(self, replica: Replica) -> None:
         """Takes what there is at once, and the rest as the older cells publish their last windows."""
-        site, begins = self._site, replica.seat.first_window
-        ours = site.cell(replica.seat.cell)
-        since = max(replica.ledger.newest_window, begins) - self.worker.history_windows
+        site, begins = self._site, replica.config.first_window
+        ours = site.cell(replica.config.cell)
+        since = max(replica.state.newest_window, begins) - self.worker.history_windows
         earlier = [site.cell(c.id) for plan in site.plans if plan.first_window < begins for c in plan.cells]
         owed = {
             cell.id: max(since, site.span(cell.id)[0])
@@ -105,22 +112,22 @@ class InheritingBuilder:
             if teacher and not (attempt and owed):
                 await self._learn_from(teacher, replica)
             self._inherited.set()
-            if not owed or replica.ledger.newest_window >= begins + self.worker.history_windows:
+            if not owed or replica.state.newest_window >= begins + self.worker.history_windows:
                 break
-            await asyncio.sleep(self._window_s * (POLL_SHARE if replica.ledger.newest_window < 0 else 1))
+            await asyncio.sleep(self._window_s * (POLL_SHARE if replica.state.newest_window < 0 else 1))
         await self._follow_late_changes(forebears, replica)
         await asyncio.Event().wait()
 
     async def _follow_late_changes(self, forebears: dict[str, int], replica: Replica) -> None:
         """`forebears` has the oldest window that is wanted of each. The alerts read those on this disk."""
-        site, begins = self._site, replica.seat.first_window
+        site, begins = self._site, replica.config.first_window
         # A window below those that they have given may be decided late, and may have moved the alerts on.
-        while forebears and replica.ledger.newest_window < begins + LOOK_BACK_WINDOWS:
+        while forebears and replica.state.newest_window < begins + LOOK_BACK_WINDOWS:
             await asyncio.sleep(self._window_s)
             for cell, oldest in forebears.items():
                 await self._recall(site.cell(cell), max(begins - LOOK_BACK_WINDOWS, oldest), replica)
-        remote = [cell for cell in map(site.cell, forebears) if replica.seat.node not in cell.replicas]
-        while remote and replica.ledger.newest_window < begins + self.worker.history_windows:
+        remote = [cell for cell in map(site.cell, forebears) if replica.config.node not in cell.replicas]
+        while remote and replica.state.newest_window < begins + self.worker.history_windows:
             await asyncio.sleep(self._window_s * LATE_POLL_WINDOWS)
             for earlier in remote:
                 await self._recall(earlier, forebears[earlier.id], replica)
@@ -130,29 +137,29 @@ class InheritingBuilder:
         end = self._site.span(cell.id)[1]
         while first < end:
             page_end = min(first + SPAN, end)
-            legacy = await self._fetch(cell, AskInheritance(first, page_end, False), replica)
-            if legacy is None:
+            inheritance = await self._fetch(cell, AskInheritance(first, page_end, False), replica)
+            if inheritance is None:
                 break
-            if legacy.summaries:
-                await self.worker.do(jobs.Inherit(cell.id, legacy.summaries, None))
-            if legacy.newest_window + 1 < page_end:
-                return max(first, legacy.newest_window + 1)
+            if inheritance.summaries:
+                await self.worker.do(jobs.Inherit(cell.id, inheritance.summaries, None))
+            if inheritance.newest_window + 1 < page_end:
+                return max(first, inheritance.newest_window + 1)
             first = page_end
         return first
 
     async def _learn_from(self, cell: Cell, replica: Replica) -> None:
-        """Only until our own cell has published, since from then on its models know more."""
+        """Takes an ended cell's models, unless our own cell has published and so knows more."""
 
         def unborn() -> bool:
-            theirs = [standing.newest_window for standing in replica.peers.heard().values()]
-            return max([replica.ledger.newest_window, *theirs]) < 0
+            theirs = [heartbeat.published_window for heartbeat in replica.peers.heard().values()]
+            return max([replica.state.newest_window, *theirs]) < 0
 
-        legacy = await self._fetch(cell, AskInheritance(0, 0, True), replica) if unborn() else None
-        if legacy and legacy.snapshot and unborn():
-            await self.worker.do(jobs.Inherit(cell.id, [], legacy.snapshot))
+        inheritance = await self._fetch(cell, AskInheritance(0, 0, True), replica) if unborn() else None
+        if inheritance and inheritance.snapshot and unborn():
+            await self.worker.do(jobs.Inherit(cell.id, [], inheritance.snapshot))
 
     async def _fetch(self, cell: Cell, request: AskInheritance, replica: Replica) -> Inheritance | None:
-        """From this node if its answer is complete, or else from a peer. Failing that, the fullest."""
+        """The first complete answer, from this node or else a peer. Failing that, the fullest."""
         answers: list[Inheritance] = []
 
         async def ask(node: str) -> Inheritance:
@@ -167,7 +174,7 @@ class InheritingBuilder:
                 return answer.snapshot is not None
             return answer.caught_up or len(answer.summaries) >= request.end - request.first
 
-        nodes = sorted(cell.replicas, key=lambda node: node != replica.seat.node)
+        nodes = sorted(cell.replicas, key=lambda node: node != replica.config.node)
         with suppress(Unavailable):
             await first_good(self._background, [partial(ask, node) for node in nodes], complete, HEDGE_S)
         return max(answers, key=lambda answer: (complete(answer), len(answer.summaries)), default=None)

@@ -10,7 +10,7 @@ import msgspec
 
 from vicinal.core.configuration import CellConfiguration
 from vicinal.core.errors import Damaged, Unavailable
-from vicinal.core.logs import start_logging
+from vicinal.core.process import start_logging
 from vicinal.node.alerting.disk import LocalHistory
 from vicinal.node.messages import worker as jobs
 from vicinal.node.workers.publishers import Publishers
@@ -46,6 +46,9 @@ class Cells:
         if isinstance(job, jobs.Open):
             self._site.extend(self._site.unread())
             self._open[cell] = CellState(self._site, cell, self._data_dir, self._rosters)
+        if isinstance(job, jobs.Restore | jobs.Save):  # By now every cell has taken its own sensors.
+            for configuration in self._site.configurations:
+                configuration.forget_city()
         if cell not in self._open:
             raise Unavailable(f"the publishing worker has not loaded cell {cell}")
         return self._open[cell].handle(job)
@@ -92,7 +95,7 @@ class CellState:
                 return jobs.Opened(publisher.alerts.reach)
             case jobs.Build(window, previous, reports, halo, overloaded):
                 if previous is not None:
-                    publisher = self._publishers.for_revision(codec.decode_summary(previous[0]).configuration)
+                    publisher = self._publishers.for_revision(codec.decode_configuration(previous[0]))
                 else:
                     publisher = self._publishers.for_first_block(window)
                     if overloaded:
@@ -117,6 +120,7 @@ class CellState:
             case jobs.Restore(snapshot):
                 if snapshot := snapshot or checkpoint.load(self._data_dir, self._cell):
                     publisher.restore(snapshot)
+                return jobs.Restored(publisher.absorbed)
             case jobs.Learn():
                 return jobs.Learned(publisher.learn_step())
             case jobs.AskFit():
@@ -139,14 +143,13 @@ class CellState:
     def _absorb(self, window: int, halo: list[bytes]) -> None:
         self._reading = window
         if value := self._archive.value(window):
-            block = codec.decode(value.summary, value.detail)
-            if publisher := self._publishers.for_absorbing(block.summary.configuration):
-                publisher.absorb_block(block, halo)
+            if publisher := self._publishers.for_absorbing(codec.decode_configuration(value.summary)):
+                publisher.absorb(window, value.summary, value.detail, halo, value.serial)
             self._publishers.prepare(window + 1)
             self._publisher.review()
 
     def _keep_suspects(self, publisher: Publisher) -> None:
-        """A cold worker has absorbed nothing yet. Damage here must not hold back a window."""
+        """Gives a cold worker the newest block's suspects. Damage here must not hold back a window."""
         with suppress(Damaged):
             if (extent := self._archive.extent()) and (value := self._archive.value(extent[1])):
                 block = codec.decode(value.summary, value.detail)

@@ -7,19 +7,17 @@ is short of CPU each urgency still gets a small share, and none starves.
 
 import asyncio
 import logging
-import math
-import os
 from collections.abc import AsyncIterator, Callable, Iterator
-from contextlib import asynccontextmanager, contextmanager, suppress
+from contextlib import asynccontextmanager, contextmanager
 from dataclasses import dataclass, field
 from enum import Enum
-from pathlib import Path
 from typing import Any
 
 import msgspec
 
 from vicinal.aio import Background, monotonic_s
 from vicinal.core.errors import Unavailable
+from vicinal.core.process import core_count
 from vicinal.node.messages import worker as jobs
 from vicinal.replication.interfaces import ReplicaConfig
 from vicinal.rpc.child import child
@@ -37,7 +35,7 @@ _ANSWERS: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(jobs.Answer)
 
 
 class Urgency(Enum):
-    """The value is the time from asking to the job's deadline."""
+    """How soon a job is needed. The value is the time from asking to its deadline."""
 
     LIVE = 0.0
     MISSED = 1.0
@@ -72,9 +70,16 @@ class JobQueue:
         """How long the present turn has lasted."""
         return monotonic_s() - self._began_s if self._running else 0.0
 
+    @property
+    def has_live_work(self) -> bool:
+        return any(ticket and ticket.urgency is Urgency.LIVE for ticket in (self._running, *self._waiting))
+
     @asynccontextmanager
     async def turn(self, urgency: Urgency, kind: type, later_s: float = 0.0) -> AsyncIterator[None]:
-        """A turn is expected to last as long as the last of its `kind`. `later_s` puts off its deadline."""
+        """Waits for the worker, and holds it. A job is expected to last as long as the last of its `kind`.
+
+        `later_s` puts off its deadline.
+        """
         ticket = _Ticket(urgency, monotonic_s() + urgency.value + later_s, kind)
         self._waiting.append(ticket)
         try:
@@ -116,44 +121,46 @@ class Worker:
 
     def __init__(self, arguments: list[str], calm_s: Callable[[], float]) -> None:
         self.queue = JobQueue(calm_s)
-        self.seats: list[ReplicaConfig] = []
+        self.configs: list[ReplicaConfig] = []
         self.loading: dict[str, int] = {}
         """The cells whose models it is loading, each with its first window."""
+        self.restoring = asyncio.Lock()
+        """Held while a model is fetched and loaded, so that peers are asked for one at a time."""
         self._arguments = arguments
-        self._channel: RpcConnection | None = None
+        self._connection: RpcConnection | None = None
 
     async def run(self) -> None:
         while True:
-            channel = RpcConnection("the publishing worker", _ANSWERS)
+            connection = RpcConnection("the publishing worker", _ANSWERS)
             try:
-                async with child(WORKER, self._arguments, channel, NICENESS):
-                    self._channel = channel
-                    await channel.closed.wait()
+                async with child(WORKER, self._arguments, connection, NICENESS):
+                    self._connection = connection
+                    await connection.closed.wait()
                 log.error("a publishing worker stopped; starting it again")
             except OSError as error:
                 log.error("cannot start a publishing worker: %s", error)
             await asyncio.sleep(RESTART_S)
 
     async def connection(self) -> RpcConnection:
-        """To the process, once there is one. What a cell has loaded is gone when it closes."""
-        while self._channel is None or self._channel.closed.is_set():
+        """Waits for a connection to the process. What a cell has loaded is gone when that closes."""
+        while self._connection is None or self._connection.closed.is_set():
             await asyncio.sleep(POLL_S)
-        return self._channel
+        return self._connection
 
 
-async def call(channel: RpcConnection, cell: str, job: jobs.Job) -> Any:
-    """Call it during a turn. A worker that does not answer in time is ended."""
+async def call(connection: RpcConnection, cell: str, job: jobs.Job) -> Any:
+    """Runs a job, during a `turn`. A worker that does not answer in time is ended."""
     sent_s = monotonic_s()
     try:
-        return await channel.call(jobs.ForCell(cell, job), JOB_S)
+        return await connection.call(jobs.ForCell(cell, job), JOB_S)
     except Unavailable:
-        if channel.heard_s < sent_s:
-            channel.close()
+        if connection.heard_s < sent_s:
+            connection.close()
         raise
 
 
 class Pool:
-    """It grows to a worker for each core, but no more than `cells()`: those that publish at one time."""
+    """The node's workers: one for each core, but no more than the `cells()` that publish at one time."""
 
     def __init__(
         self,
@@ -169,37 +176,28 @@ class Pool:
         self._workers: list[Worker] = []
 
     def loaded_cells(self) -> list[str]:
-        return sorted(seat.cell for worker in self._workers for seat in worker.seats)
+        return sorted(config.cell for worker in self._workers for config in worker.configs)
 
     @contextmanager
-    def place(self, seat: ReplicaConfig) -> Iterator[Worker]:
+    def place(self, config: ReplicaConfig) -> Iterator[Worker]:
         """Spreads first turns evenly over the workers, and those that each peer's death would bring."""
 
         def load(worker: Worker) -> tuple[int, int, int]:
-            beside = [other for other in worker.seats if other.first_window == seat.first_window]
-            same_turn = [other for other in beside if len(_ahead(other)) == len(_ahead(seat))]
-            return len(same_turn), sum(_ahead(other) == _ahead(seat) for other in beside), len(beside)
+            beside = [other for other in worker.configs if other.first_window == config.first_window]
+            same_turn = [other for other in beside if len(_ahead(other)) == len(_ahead(config))]
+            return len(same_turn), sum(_ahead(other) == _ahead(config) for other in beside), len(beside)
 
-        full = len(self._workers) >= min(usable_cores(), max(self._cells(), 1))
-        if not full and all(worker.seats for worker in self._workers):
+        full = len(self._workers) >= min(core_count(), max(self._cells(), 1))
+        if not full and all(worker.configs for worker in self._workers):
             self._workers.append(Worker(self._arguments, self._calm_s))
             self._background.spawn(self._workers[-1].run())
         worker = min(self._workers, key=load)
-        worker.seats.append(seat)
+        worker.configs.append(config)
         try:
             yield worker
         finally:
-            worker.seats.remove(seat)
+            worker.configs.remove(config)
 
 
-def _ahead(seat: ReplicaConfig) -> tuple[str, ...]:
-    return seat.replicas[: seat.replicas.index(seat.node)]
-
-
-def usable_cores() -> int:
-    """Those that this process may run on, or fewer if its container has a quota."""
-    cores = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
-    with suppress(OSError, ValueError):
-        quota, period = map(int, Path("/sys/fs/cgroup/cpu.max").read_text().split())
-        cores = min(cores, math.ceil(quota / period))
-    return cores
+def _ahead(config: ReplicaConfig) -> tuple[str, ...]:
+    return config.replicas[: config.replicas.index(config.node)]

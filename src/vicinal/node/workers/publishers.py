@@ -47,7 +47,10 @@ class Publishers:
         return self._under(self._site.of_cell(self._cell, name))
 
     def for_absorbing(self, name: Name | None) -> Publisher | None:
-        """None if the block's rows are not the models'. A sensor that has moved must not relearn its past."""
+        """The publisher that should learn from a block, or None if the block's rows are not its models'.
+
+        A sensor that has moved must not relearn its past.
+        """
         configuration = self._site.of_cell(self._cell, name)
         self._move_on(configuration)
         if configuration.layout is not self._current.layout:

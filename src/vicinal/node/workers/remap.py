@@ -21,6 +21,18 @@ Key = tuple[str, int]
 """A sensor's id and kind."""
 
 
+class _Head(msgspec.Struct, array_like=True, gc=False):
+    """The start of a `Report`."""
+
+    format: int
+    gateway: str
+    window: int
+    roster: int
+
+
+_decode_head = msgspec.msgpack.Decoder(_Head).decode
+
+
 class Remapper:
     """Readings are matched by sensor id and kind, whichever gateway heard them."""
 
@@ -42,10 +54,15 @@ class Remapper:
         ]
 
     def reports(self, bodies: list[bytes], configuration: CellConfiguration) -> list[bytes]:
-        """Raises `Unavailable` for an unknown roster, so that the report stays stored and unused."""
+        """Rewrites reports for this configuration's rosters.
+
+        It raises `Unavailable` for an unknown roster, so that the report stays stored and unused.
+        """
         layout, remapped = configuration.layout, []
         narrowed = self._site.widest_kinds != layout.kinds
         gateway_index, digests = layout.city.gateway_index, layout.roster_digests
+        if not narrowed and {_decode_head(body).roster for body in bodies}.issubset(digests):
+            return bodies
         for body in bodies:
             report = decode_report(body)
             gateway = gateway_index.get(report.gateway)

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import zlib
 from collections.abc import Callable, Coroutine
 from contextlib import AbstractAsyncContextManager, suppress
 from functools import partial
@@ -21,11 +22,11 @@ log = logging.getLogger(__name__)
 MODEL_S = 3.0
 MODEL_HEDGE_S = 1.0
 STANDBY_LATER_S = 5.0
-"""For each replica ahead of ours: how much later the deadlines of the cell's start are."""
+"""For each replica ahead of ours: how much later the deadlines for loading the cell's model are."""
 WARM_WINDOWS = 40
-"""More than lie between two checkpoints."""
-WARM_WAIT_S = 3.0
-"""How long a live window waits for the model to load."""
+"""More than lie between two of the leader's checkpoints."""
+WARM_WAIT_S, WARM_BY_S = 3.0, 6.0
+"""How long a window waits for the model to load, and how long after its close a live one does at most."""
 HUNG_S = 3.0
 """While one job lasts longer than this, the worker's cells give up their turns."""
 SETTLE_S = 1.0
@@ -37,7 +38,8 @@ BUILD_ABSORBS = 8
 OVERLOAD_MEMORY_S = 60.0
 SHIP_WINDOWS = 6
 """The learner sends its peers the fitted parameters this often, and each window while it is new."""
-CHECKPOINT_WINDOWS = 30
+CHECKPOINT_WINDOWS, STANDBY_CHECKPOINT_WINDOWS = 30, 120
+"""One is read only when no peer has the model, as after a power cut. The leader's is needed first."""
 HALO_WINDOWS = 3
 
 
@@ -53,9 +55,12 @@ class WorkerBuilder:
         self._on_commit = on_commit
         self._replica: Replica
         self._worker: Worker
-        self._channel: RpcConnection | None = None
+        self._connection: RpcConnection | None = None
         self._warm = asyncio.Event()
-        self._unseen: set[int] = set()
+        self._unseen: dict[int, int] = {}
+        """The serial of each block that is still to be absorbed."""
+        self._restored: dict[int, int] = {}
+        """The same for those that the model came with."""
         self._fresh = Signal()
         self._absorbed = asyncio.Event()
         self._halo: dict[int, dict[str, bytes]] = {}
@@ -69,14 +74,21 @@ class WorkerBuilder:
 
     @property
     def running(self) -> bool:
-        return self._channel is not None
+        return self._connection is not None
 
     @property
     def ready(self) -> bool:
-        """Not while its worker loads other cells of its plan, as their jobs would hold up its builds."""
+        """Whether it can build now.
+
+        It cannot while its worker loads other cells, whose jobs would hold it up.
+        """
         if not self._warm.is_set() or self._worker.queue.running_s >= HUNG_S:
             return False
-        return self._replica.seat.first_window not in self._worker.loading.values()
+        return self._replica.config.first_window not in self._worker.loading.values()
+
+    @property
+    def busy(self) -> bool:
+        return self._worker.queue.has_live_work
 
     async def build(self, window: int, previous: Value | None, reports: list[bytes]) -> tuple[bytes, bytes]:
         if not self.running:
@@ -85,24 +97,25 @@ class WorkerBuilder:
             job = jobs.Build(window, (previous.summary, previous.detail), reports, [])
             built: jobs.Built = await self.do(job, Urgency.BACKLOG)
             return built.summary, built.detail
-        turns = self._replica.turns
-        live = window in turns.live
+        gatherer, live = self._replica.gatherer, window in self._replica.scheduler.live
         with suppress(TimeoutError):
-            async with asyncio.timeout(WARM_WAIT_S):
+            async with asyncio.timeout(min(WARM_WAIT_S, WARM_BY_S - live * gatherer.age_s(window))):
                 await self._warm.wait()
         if not (live or self._warm.is_set()):
             raise Unavailable("the publishing worker is loading its model")
-        async with self._worker.queue.turn(Urgency.LIVE if live else Urgency.MISSED, jobs.Built):
-            if await self._replica.ledger.serial(window):
+        # Of the cells that are ready together, the quickest go first.
+        urgency = Urgency.LIVE if live else Urgency.MISSED
+        async with self._worker.queue.turn(urgency, jobs.Built, later_s=live * self._build_s):
+            if await self._replica.state.serial(window):
                 raise Unavailable("a peer has published it meanwhile")
-            late = live and turns.age_s(window) + self._build_s > ESTIMATES_BY_S
-            late = late or turns.lacks(window, len(reports))
+            late = live and gatherer.age_s(window) + self._build_s > ESTIMATES_BY_S
+            late = late or gatherer.lacks(window, len(reports), live)
             overloaded, began_s = late or not self._warm.is_set(), monotonic_s()
             if window - 1 in self._unseen and not overloaded:
                 await self._absorb(window - 1)
             built = await self._call(jobs.Build(window, None, reports, self._halo_of(window), overloaded))
         self._build_s = self._build_s / 2 if overloaded else monotonic_s() - began_s
-        if late and live and turns.taking_s() > turns.age_s(window):  # Or else a break made it late.
+        if late and live and gatherer.taking_s() > gatherer.age_s(window):  # Or else a break made it late.
             self._overloaded_s = began_s
         return built.summary, built.detail
 
@@ -114,8 +127,8 @@ class WorkerBuilder:
     def committed(self, value: Value) -> None:
         self._on_commit(value)
         self._newest = max(self._newest, value.window)
-        if value.window > self._newest - SPAN:
-            self._unseen.add(value.window)
+        if value.window > self._newest - SPAN and self._restored.get(value.window) != value.serial:
+            self._unseen[value.window] = value.serial
             self._fresh.fire()
 
     def hear_halo(self, window: int, reports: dict[str, bytes]) -> None:
@@ -129,34 +142,39 @@ class WorkerBuilder:
         snapped: jobs.Snapped = await self.do(jobs.Snapshot(), Urgency.UPKEEP)
         return snapped.snapshot
 
+    async def adopt(self, fit: jobs.Fit) -> None:
+        """Takes up another replica's fit, unless it is loading a model that would replace it."""
+        if self._warm.is_set():
+            await self.do(fit, Urgency.UPKEEP)
+
     async def last_snapshot(self) -> bytes:
-        """Once it has taken in what has been committed."""
+        """The models' state, once the worker has absorbed what has been committed."""
         deadline_s = monotonic_s() + MODEL_S / 2
         while self._newest in self._unseen and self.running and monotonic_s() < deadline_s:
             await asyncio.sleep(0.02)
         return await self.snapshot()
 
     def forget_commits(self) -> None:
-        """They are read from the disk when the cell is next loaded."""
+        """Drops the blocks that wait to be absorbed. They are read from disk when the cell is next loaded."""
         self._unseen.clear()
 
     async def run(self, replica: Replica, beside: Callable[[], Coroutine[Any, Any, None]]) -> None:
         """`beside` is called each time the cell is opened, and what it returns runs until it is closed."""
         self._replica = replica
-        with self._pool.place(replica.seat) as self._worker:
+        with self._pool.place(replica.config) as self._worker:
             while True:
-                channel = await self._worker.connection()
-                self._worker.loading[replica.seat.cell] = replica.seat.first_window
+                connection = await self._worker.connection()
+                self._worker.loading[replica.config.cell] = replica.config.first_window
                 try:
-                    await together(self._hold(channel, beside), channel.closed.wait())
+                    await together(self._hold(connection, beside), connection.closed.wait())
                 except Unavailable as error:
-                    log.error("loading cell %s again: %s", replica.seat.cell, error)
+                    log.error("loading cell %s again: %s", replica.config.cell, error)
                 finally:
-                    self._channel = None
+                    self._connection = None
                     self._warm.clear()
-                    self._worker.loading.pop(replica.seat.cell, None)
+                    self._worker.loading.pop(replica.config.cell, None)
                     with suppress(Unavailable):
-                        channel.tell(jobs.ForCell(replica.seat.cell, jobs.Close()))
+                        connection.tell(jobs.ForCell(replica.config.cell, jobs.Close()))
                 await asyncio.sleep(pool.RESTART_S)
 
     async def do(self, job: jobs.Job, urgency: Urgency = Urgency.MISSED) -> Any:
@@ -165,48 +183,59 @@ class WorkerBuilder:
         async with self._worker.queue.turn(urgency, type(job)):
             return await self._call(job)
 
-    async def _hold(self, channel: RpcConnection, beside: Callable[[], Coroutine[Any, Any, None]]) -> None:
-        self._unseen.clear()
+    async def _hold(self, connection: RpcConnection, beside: Callable[[], Coroutine[Any, Any, None]]) -> None:
+        self._unseen, self._restored = {}, {}
         async with self._loading_turn(jobs.Open):
-            opened: jobs.Opened = await self._call(jobs.Open(), channel)
-        self.history_windows, self._channel = max(opened.history_windows, SPAN), channel
+            opened: jobs.Opened = await self._call(jobs.Open(), connection)
+        self.history_windows, self._connection = max(opened.history_windows, SPAN), connection
         await together(self._follow(), self._learn(), beside())
 
     def _loading_turn(self, kind: type) -> AbstractAsyncContextManager[None]:
         """Loading gives way to live windows, unless the next one is ours to publish."""
         replica = self._replica
-        ahead = replica.seat.replicas[: replica.seat.replicas.index(replica.seat.node)]
+        ahead = replica.config.replicas[: replica.config.replicas.index(replica.config.node)]
         heard = replica.peers.heard()
-        can_wait = not replica.turns.begun() or any(standing.able for standing in heard.values())
-        later_s = STANDBY_LATER_S * len(heard.keys() & ahead)
+        can_wait = not replica.scheduler.begun() or any(heartbeat.able for heartbeat in heard.values())
+        later_s = 0 if kind is jobs.Open else STANDBY_LATER_S * len(heard.keys() & ahead)
         return self._worker.queue.turn(Urgency.UPKEEP if can_wait else Urgency.MISSED, kind, later_s)
 
     async def _peer_snapshot(self) -> bytes | None:
         """A peer that kept running knows more than our checkpoint does."""
-        seat = self._replica.seat
-        calls = [partial(self._mesh.call, peer, seat.cell, AskModel(), MODEL_S) for peer in seat.peers]
+        cell, heard = self._replica.config.cell, self._replica.peers.heard()
+        calls = [partial(self._mesh.call, peer, cell, AskModel(), MODEL_S) for peer in heard]
         with suppress(Unavailable):
             async with Background() as background:
                 return bytes((await first_good(background, calls, stagger_s=MODEL_HEDGE_S)).snapshot)
         return None
 
+    async def _restore(self) -> None:
+        """Loads a peer's model. One that is not heard is not asked, as the other cells would wait for it."""
+        replica, until_s = self._replica, monotonic_s() + MODEL_S
+        while replica.config.peers and not replica.peers.heard() and monotonic_s() < until_s:
+            await asyncio.sleep(pool.POLL_S)
+        async with self._worker.restoring:
+            job = jobs.Restore(await self._peer_snapshot())
+            async with self._loading_turn(jobs.Restore):
+                self._restored = (await self._call(job)).absorbed
+        self._unseen = dict(self._unseen.items() - self._restored.items())
+
     async def _load_model(self) -> None:
-        snapshot = await self._peer_snapshot()
-        async with self._loading_turn(jobs.Restore):
-            await self._call(jobs.Restore(snapshot))
-        ledger = self._replica.ledger
-        end = ledger.newest_window + 1
-        for window in sorted(await ledger.read(ledger.store.serials(max(end - WARM_WINDOWS, 0), end))):
+        await self._restore()
+        state = self._replica.state
+        end = state.newest_window + 1
+        self._saved = self._in_phase(end) if self._restored else -1
+        stored = await state.read(state.store.serials(max(end - WARM_WINDOWS, 0), end))
+        for window, _ in sorted(stored.items() - self._restored.items()):
             async with self._loading_turn(jobs.Absorb):
                 await self._absorb(window)
-        self._worker.loading.pop(self._replica.seat.cell, None)
+        self._worker.loading.pop(self._replica.config.cell, None)
         self._warm.set()
         self._absorbed.set()
 
     async def _follow(self) -> None:
         await self._load_model()
         replica = self._replica
-        settle_s = min(SETTLE_S, replica.seat.timing.window_s / 10)
+        settle_s = min(SETTLE_S, replica.config.timing.window_s / 10)
         while True:
             if not self._unseen:
                 await self._fresh.wait(3600)
@@ -220,44 +249,49 @@ class WorkerBuilder:
                 self._absorbed.set()
 
     async def _absorb(self, window: int) -> None:
-        self._unseen.discard(window)
+        self._unseen.pop(window, None)
         began_s = monotonic_s()
         answer = await self._call(jobs.Absorb(window, self._halo_of(window)))
         self.health, self.warnings = answer.health, answer.warnings
         if self._warm.is_set():
-            cells_led = max(len(self._worker.seats) / len(self._replica.seat.replicas), 1)
+            cells_led = max(len(self._worker.configs) / len(self._replica.config.replicas), 1)
             self._replica.pace.builds_s.append(cells_led * BUILD_ABSORBS * (monotonic_s() - began_s))
 
     async def _learn(self) -> None:
-        """Only the replica with the first turn learns. The others adopt what it has fitted."""
+        """Refits the models if this replica leads. The others adopt what it has fitted."""
         replica, rounds = self._replica, 0
         while await self._absorbed.wait():
             self._absorbed.clear()
-            if not replica.peers.ahead(replica.able()):
+            if leads := not replica.peers.ahead(replica.able()):
                 while (await self.do(jobs.Learn(), Urgency.LEARNING)).more and not self._absorbed.is_set():
                     pass
                 rounds += 1
-                if replica.seat.peers and (rounds < SHIP_WINDOWS or rounds % SHIP_WINDOWS == 0):
+                if replica.config.peers and (rounds < SHIP_WINDOWS or rounds % SHIP_WINDOWS == 0):
                     await self._ship(await self.do(jobs.AskFit(), Urgency.LEARNING))
-            if self._newest - self._saved >= CHECKPOINT_WINDOWS:
-                self._saved = self._newest
+            if self._newest - self._saved >= (CHECKPOINT_WINDOWS if leads else STANDBY_CHECKPOINT_WINDOWS):
+                self._saved = self._in_phase(self._newest)
                 await self.do(jobs.Save(), Urgency.LEARNING)
 
+    def _in_phase(self, window: int) -> int:
+        """Rounds a window down to this replica's turn, so that cells do not all write checkpoints at once."""
+        config = self._replica.config
+        return window - (window + zlib.crc32(f"{config.node} {config.cell}".encode())) % CHECKPOINT_WINDOWS
+
     async def _ship(self, fit: jobs.Fit) -> None:
-        seat = self._replica.seat
-        calls = [self._mesh.call(peer, seat.cell, fit, MODEL_S) for peer in self._replica.peers.heard()]
+        config = self._replica.config
+        calls = [self._mesh.call(peer, config.cell, fit, MODEL_S) for peer in self._replica.peers.heard()]
         await asyncio.gather(*calls, return_exceptions=True)
 
     def _halo_of(self, window: int) -> list[bytes]:
         return list(self._halo.get(window, {}).values())
 
-    async def _call(self, job: jobs.Job, channel: RpcConnection | None = None) -> Any:
-        """Call it during a turn. Damage that the worker meets is repaired."""
-        if (channel := channel or self._channel) is None:
+    async def _call(self, job: jobs.Job, connection: RpcConnection | None = None) -> Any:
+        """Runs a job, during a `turn`, and repairs any damage that the worker meets."""
+        if (connection := connection or self._connection) is None:
             raise Unavailable("the publishing worker is starting")
-        answer = await pool.call(channel, self._replica.seat.cell, job)
+        answer = await pool.call(connection, self._replica.config.cell, job)
         if isinstance(answer, jobs.Unreadable):
-            ledger = self._replica.ledger
-            await ledger.read(ledger.store.scrub(answer.window, answer.window + SPAN))
+            state = self._replica.state
+            await state.read(state.store.scrub(answer.window, answer.window + SPAN))
             raise Unavailable(f"the publishing worker cannot read the history from window {answer.window}")
         return answer

@@ -1,1 +1,1 @@
-"""Decides which plan follows the newest one."""
+"""Decides which configuration follows the newest one."""

@@ -1,17 +1,17 @@
-"""What nodes say to each other to decide the next plan. Each request names its replies."""
+"""What nodes say to each other to decide the next configuration. Each request names its replies."""
 
 from vicinal.replication.messages import Message
 from vicinal.replication.store import FOREVER, Ballot, Vote
 
-Turn = tuple[int, int]
+Attempt = tuple[int, int]
 """The newest configuration's number, and how many attempts to follow it have ended with no change."""
 NO_VOTE = Vote(0, 0)
 
 
 class Notes(Message, frozen=True, tag="Notes"):
-    """What a node keeps on disk about the open turn."""
+    """What a node keeps on disk about the open attempt."""
 
-    turn: Turn
+    attempt: Attempt
     fence: int = FOREVER
     """It stores nothing, and votes on nothing, from this window on."""
     vote: Vote = NO_VOTE
@@ -20,13 +20,13 @@ class Notes(Message, frozen=True, tag="Notes"):
 
 
 class AskNotes(Message, frozen=True, tag="AskNotes"):
-    """Answered by `Notes`."""
+    """Asks for a node's `Notes`."""
 
     with_vote: bool
 
 
 class AskPlan(Message, frozen=True, tag="AskPlan"):
-    """For a plan that is decided. Answered by `Packed`."""
+    """Asks for a configuration that is decided. Answered by `Packed`."""
 
     number: int
 
@@ -36,9 +36,9 @@ class Packed(Message, frozen=True, tag="Packed"):
 
 
 class Fence(Message, frozen=True, tag="Seal"):
-    """Answered by `Fenced`."""
+    """Asks a node to leave alone every window from this one on. Answered by `Fenced`."""
 
-    turn: Turn
+    attempt: Attempt
     window: int
 
 
@@ -49,14 +49,14 @@ class Fenced(Message, frozen=True, tag="Sealed"):
 class Poll(Message, frozen=True, tag="Poll"):
     """Paxos's prepare, or with a `choice` its accept. Answered by `Promise`, `Done` or `Nack`."""
 
-    turn: Turn
+    attempt: Attempt
     ballot: Ballot
     choice: bytes | None = None
     """A packed plan, or empty for no change."""
 
 
 class Nudge(Message, frozen=True, tag="Nudge"):
-    """The sender has news. Answered by `Done`."""
+    """Says that the sender's `Notes` have changed. Answered by `Done`."""
 
     sender: str
 

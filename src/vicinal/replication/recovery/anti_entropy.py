@@ -16,6 +16,7 @@ from vicinal.replication.messages import (
     AskSpans,
     AskValues,
     AskWindow,
+    Heartbeat,
     Numbers,
     OpenWindow,
     Spans,
@@ -30,25 +31,26 @@ PAGE_BYTES = 1 << 20
 PAGE_WINDOWS = 64
 PAGE_TIMEOUT_S = 30.0
 RECENT_WINDOWS = 30
-SWEEP_S = 5.0
+SWEEP_S = 10.0
 RETRY_S = 0.25
 
 
 class AntiEntropy:
     def __init__(
         self,
-        seat: ReplicaConfig,
-        ledger: DurableState,
+        config: ReplicaConfig,
+        state: DurableState,
         peers: Peers,
-        trust: VotingFloor,
+        voting: VotingFloor,
         give_way: Callable[[], Awaitable[None]],
     ) -> None:
-        self._seat = seat
-        self._ledger = ledger
+        self._config = config
+        self._state = state
         self._peers = peers
-        self._trust = trust
+        self._voting = voting
         self._give_way = give_way
-        self._wanted = {peer: Signal() for peer in seat.peers}
+        self._wanted = {peer: Signal() for peer in config.peers}
+        self._published: dict[str, int] = {}
         self._sweep_wanted = Signal()
         self.fetched = 0
         self.to_fetch = 0
@@ -57,23 +59,29 @@ class AntiEntropy:
         self._booted_spans: list[int] = []
 
     def suspect(self, window: int) -> None:
-        """A peer may hold something newer from this window on."""
+        """Wakes the repair, since a peer may hold something newer from this window on."""
         if window < self._recent():
             self._sweep_wanted.fire()
         for wanted in self._wanted.values():
             wanted.fire()
 
+    def hear(self, peer: str, heartbeat: Heartbeat) -> None:
+        """Called at each heartbeat. A window that the peer had at the last one should be here by now."""
+        if self._published.get(peer, FOREVER) > self._state.newest_window:
+            self._wanted[peer].fire()
+        self._published[peer] = heartbeat.published_window
+
     async def keep_history(self) -> None:
-        if not self._trust.caught_up:
+        if not self._voting.caught_up:
             await self._catch_up_from_all()
-            self._trust.catch_up()
-            log.info("cell %s has caught up, with %d windows fetched", self._seat.cell, self.fetched)
+            self._voting.catch_up()
+            log.info("cell %s has caught up, with %d windows fetched", self._config.cell, self.fetched)
         while True:
             await self._sweep_wanted.wait(until_tick_s(SWEEP_S))
             for peer in self._peers.heard():
                 with suppress(Unavailable):
                     await self._sweep(peer)
-            if self._ledger.store.lost and len(self._peers.heard()) == len(self._seat.peers):
+            if self._state.store.lost and len(self._peers.heard()) == len(self._config.peers):
                 with suppress(Unavailable):
                     await self._give_up_lost()
             await asyncio.sleep(RETRY_S)
@@ -84,8 +92,8 @@ class AntiEntropy:
         Replicas that agree on a serial can differ only if one was given files from elsewhere.
         Returns whether this replica's copy was the odd one.
         """
-        ledger = self._ledger
-        ours = await ledger.read(ledger.store.checksums(span))
+        state = self._state
+        ours = await state.read(state.store.checksums(span))
         copies = [
             (await self._peers.ask(peer, AskChecksums(span), Spans)).spans for peer in self._peers.heard()
         ]
@@ -97,23 +105,23 @@ class AntiEntropy:
         odd = [window for window in outvoted if copies[0][window] == copies[1][window]]
         self.disputed.pop(span, None)
         if odd:
-            await ledger.read(ledger.store.discard(span, odd))
+            await state.read(state.store.discard(span, odd))
             self._sweep_wanted.fire()
         elif any(differing) and (outvoted or len(copies) == 1):
             self.disputed[span] = min(set.union(*differing))
         return bool(odd)
 
     async def keep_recent(self, peer: str) -> None:
-        """The newest windows have a loop of their own, so they never queue behind a long catch-up."""
+        """Pulls the newest windows from a peer, in a loop of its own that no long catch-up can hold up."""
         while True:
             if peer in self._peers.heard():
                 with suppress(Unavailable):
                     await self._pull(peer, self._recent(), FOREVER, urgent=True)
-            await self._wanted[peer].wait(until_tick_s(SWEEP_S))
+            await self._wanted[peer].wait(until_tick_s(SWEEP_S * (6 if self._voting.caught_up else 0.5)))
 
     async def _catch_up_from_all(self) -> None:
-        self._booted_spans = list(await self._ledger.read(self._ledger.store.spans()))
-        owed = list(self._seat.peers)
+        self._booted_spans = list(await self._state.read(self._state.store.spans()))
+        owed = list(self._config.peers)
         while owed:
             for peer in [peer for peer in owed if peer in self._peers.heard()]:
                 with suppress(Unavailable):
@@ -124,10 +132,10 @@ class AntiEntropy:
             await asyncio.sleep(RETRY_S if owed else 0)
 
     async def _give_up_lost(self) -> None:
-        """No peer has the lost serials, so it catches up as after a boot, and is then as good as they are."""
-        store = self._ledger.store
+        """Forgets lost serials that no peer has, after catching up from both as it would after a boot."""
+        store = self._state.store
         lost = dict(store.lost)
-        for peer in self._seat.peers:
+        for peer in self._config.peers:
             await self._catch_up(peer)
         store.lost = {window: serial for window, serial in store.lost.items() if lost.get(window) != serial}
 
@@ -142,19 +150,19 @@ class AntiEntropy:
         windows = (await self._peers.ask(peer, AskOpen(), Numbers)).by_window
         for window in sorted(windows, reverse=True):
             theirs = await self._peers.ask(peer, AskWindow(window), OpenWindow, PAGE_TIMEOUT_S)
-            await self._ledger.add_reports(theirs.reports)
+            await self._state.add_reports(theirs.reports)
             for vote in theirs.votes:
-                await self._ledger.adopt(vote)
+                await self._state.adopt(vote)
             await self._give_way()
         await self._sweep(peer)
 
     async def _sweep(self, peer: str) -> None:
-        ledger, floor = self._ledger, self._floor()
-        digest = await ledger.read(ledger.store.digest(floor, FOREVER))
+        state, floor = self._state, self._floor()
+        digest = state.digest(floor, FOREVER)
         theirs = (await self._peers.ask(peer, AskSpans(floor, digest), Spans)).spans
         if not theirs:
             return
-        ours = await ledger.read(ledger.store.spans())
+        ours = await state.read(state.store.spans())
         differing = [span for span in theirs if theirs[span] != ours.get(span) and span >= floor // SPAN]
         lacking = sum(max(0, theirs[span][0] - ours.get(span, (0, 0))[0]) for span in differing)
         self.to_fetch = self.fetched + lacking
@@ -162,28 +170,28 @@ class AntiEntropy:
             await self._pull(peer, max(floor, span * SPAN), (span + 1) * SPAN, urgent=False)
 
     async def _pull(self, peer: str, first: int, end: int, urgent: bool) -> None:
-        ledger = self._ledger
+        state = self._state
         theirs = (await self._peers.ask(peer, AskSerials(first, end), Numbers)).by_window
-        ours = await ledger.read(ledger.store.serials(first, end))
+        ours = await state.read(state.store.serials(first, end))
         wanted = sorted(
-            (window for window in theirs if theirs[window] > ours.get(window, ledger.void_serials(window))),
+            (window for window in theirs if theirs[window] > ours.get(window, state.void_serials(window))),
             reverse=True,
         )
         while wanted:
             if not urgent:
                 await self._give_way()
             page = await self._peers.ask(peer, AskValues(wanted[:PAGE_WINDOWS]), Values, PAGE_TIMEOUT_S)
-            await ledger.commit(page.values)
+            await state.commit(page.values)
             del wanted[: len(page.values)]
             self.fetched += len(page.values)
             self.to_fetch = max(self.to_fetch, self.fetched)
 
     def _floor(self) -> int:
-        return self._trust.floor(monotonic_s())
+        return self._voting.floor(monotonic_s())
 
     def _recent(self) -> int:
-        newest = self._ledger.newest_window
-        known = max([newest, *(standing.newest_window for standing in self._peers.heard().values())])
+        newest = self._state.newest_window
+        known = max([newest, *(heartbeat.newest_window for heartbeat in self._peers.heard().values())])
         return max(known - RECENT_WINDOWS, self._floor())
 
 
@@ -192,32 +200,32 @@ def _differs(theirs: tuple[int, int] | None, serial: int, checksum: int) -> bool
 
 
 async def answer(
-    ledger: DurableState, request: AskOpen | AskWindow | AskSpans | AskSerials | AskValues | AskChecksums
+    state: DurableState, request: AskOpen | AskWindow | AskSpans | AskSerials | AskValues | AskChecksums
 ) -> Numbers | OpenWindow | Spans | Values:
     """A replica answers these even while it catches up itself, or two restarts would wait for each other."""
-    store = ledger.store
+    store = state.store
     match request:
         case AskOpen():
-            reports = await ledger.read(store.pending())
-            return Numbers(dict.fromkeys(ledger.votes, 0) | reports)
+            reports = await state.read(store.pending())
+            return Numbers(dict.fromkeys(state.votes, 0) | reports)
         case AskWindow(window):
-            votes = list(ledger.votes.get(window, {}).values())
-            return OpenWindow(votes, await ledger.read(store.reports(window)))
+            votes = list(state.votes.get(window, {}).values())
+            return OpenWindow(votes, await state.read(store.reports(window)))
         case AskSpans(first, digest):
-            same = digest == await ledger.read(store.digest(first, FOREVER))
-            return Spans({} if same else await ledger.read(store.spans()))
+            same = digest == state.digest(first, FOREVER)
+            return Spans({} if same else await state.read(store.spans()))
         case AskSerials(first, end):
-            return Numbers(await ledger.read(store.serials(first, end)))
+            return Numbers(await state.read(store.serials(first, end)))
         case AskChecksums(span):
-            return Spans(await ledger.read(store.checksums(span)))
+            return Spans(await state.read(store.checksums(span)))
         case AskValues(windows):
-            return await _page(ledger, windows)
+            return await _page(state, windows)
 
 
-async def _page(ledger: DurableState, windows: list[int]) -> Values:
+async def _page(state: DurableState, windows: list[int]) -> Values:
     values, size = [], 0
     for window in windows:
-        value = await ledger.read(ledger.store.value(window))
+        value = await state.read(state.store.value(window))
         if value is None:
             raise Unavailable("the window has passed out of retention")
         values.append(value)

@@ -2,7 +2,7 @@
 
 A restart on an old disk looks like any other, so every boot assumes that it has forgotten votes. It is
 trusted with all windows once it has caught up from both peers. Before that it is trusted only with windows
-that it cannot have voted on: those that had not begun when it booted.
+that it cannot have voted on: those that close well after it booted.
 """
 
 from vicinal.core.errors import Unavailable
@@ -20,11 +20,11 @@ GATEWAY_WAIT_S = 4.0
 
 
 class VotingFloor:
-    def __init__(self, seat: ReplicaConfig, clock: AgreedClock, booted_s: float) -> None:
-        self._seat = seat
+    def __init__(self, config: ReplicaConfig, clock: AgreedClock, booted_s: float) -> None:
+        self._config = config
         self._clock = clock
         self._booted_s = booted_s
-        self.first = FOREVER if seat.peers else 0
+        self.first = FOREVER if config.peers else 0
         """The first window that this replica is trusted with."""
 
     @property
@@ -48,27 +48,26 @@ class VotingFloor:
                 offsets = [peer.kept_s - asked_s]
             offsets.append(gateways_s)
         boot_s = self._booted_s + max(offsets)
-        timing = self._seat.timing
-        fresh = max(timing.window_at(boot_s) + 1, timing.window_at(boot_s + MARGIN_S), newest_window + 1)
+        fresh = max(self._config.timing.window_at(boot_s + MARGIN_S), newest_window + 1)
         self.first = min(self.first, fresh)
 
     def check_vote(self, window: int, monotonic_s: float) -> None:
         now_s = self._clock.witnessed_s(monotonic_s)
-        seat = self._seat
+        config = self._config
         if window < self.first:
-            raise Unavailable(f"{seat.node} is still catching up")
+            raise Unavailable(f"{config.node} is still catching up")
         if now_s is None:
-            raise Unavailable(f"nothing has confirmed the clock of {seat.node}")
-        if now_s < seat.timing.close_s(window) - EARLY_S:
-            raise Unavailable(f"the window has not closed by the clock of {seat.node}")
-        if not self.floor(monotonic_s) <= window < seat.end_window:
-            raise Unavailable(f"{seat.node} does not keep that window in cell {seat.cell}")
-        seat.admit(window)
+            raise Unavailable(f"nothing has confirmed the clock of {config.node}")
+        if now_s < config.timing.close_s(window) - EARLY_S:
+            raise Unavailable(f"the window has not closed by the clock of {config.node}")
+        if not self.floor(monotonic_s) <= window < config.end_window:
+            raise Unavailable(f"{config.node} does not keep that window in cell {config.cell}")
+        config.admit(window)
 
     def floor(self, monotonic_s: float) -> int:
         """The oldest window that the cell keeps. Whole spans go, once the site has run for the retention."""
-        seat, now_s = self._seat, self._clock.witnessed_s(monotonic_s)
-        if seat.retention_windows is None or now_s is None:
-            return seat.first_window
-        since_s = self._clock.timeline.run_back_s(now_s, seat.retention_windows * seat.timing.window_s)
-        return max(seat.first_window, seat.timing.window_at(since_s or 0) // SPAN * SPAN)
+        config, now_s = self._config, self._clock.witnessed_s(monotonic_s)
+        if config.retention_windows is None or now_s is None:
+            return config.first_window
+        since_s = self._clock.timeline.run_back_s(now_s, config.retention_windows * config.timing.window_s)
+        return max(config.first_window, config.timing.window_at(since_s or 0) // SPAN * SPAN)

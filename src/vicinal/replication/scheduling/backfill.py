@@ -6,25 +6,33 @@ import math
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 
-from vicinal.aio import Background, monotonic_s, until_tick_s
+from vicinal.aio import Background, Signal, monotonic_s, until_tick_s
 from vicinal.core.errors import Unavailable
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.durable_state import DurableState
 from vicinal.replication.interfaces import ReplicaConfig
 from vicinal.replication.messages import AskLate, Numbers
-from vicinal.replication.peers import Peers
+from vicinal.replication.peers import IDLE_S, Peers
 from vicinal.replication.proposer import Proposer
 from vicinal.replication.recovery.voting_floor import VotingFloor
+from vicinal.replication.scheduling.gathering import Gatherer
 from vicinal.replication.scheduling.live import LiveScheduler
 from vicinal.replication.store import SPAN
 
 log = logging.getLogger(__name__)
-IDLE_S, POLL_S = 1.0, 0.25
+POLL_S = 0.25
 GATHER_S = 0.3
 """Late reports wait this long for company, so that one revision absorbs many."""
 FAILOVER_DELAY_S = 2.0
-STARVED_S = 60.0
-"""Past this, a window waits for a busy peer only if that says it is getting to it."""
+PRESSED_S_A_CELL, PRESSED_PAUSE_S_MAX = 2.0, 10.0
+"""Under overload, late reports gather for this much longer, and shifts are this far apart."""
+RECENT_WINDOWS = 6
+"""Missed windows among so many are filled in without that pause."""
+WAITING_REPORTS_MAX = 600_000
+"""Room for a day of 60 gateways, so that each window is revised once and not for each few of them."""
+PRESSED_REPORTS_MIN = 256
+RUSH_PAUSE_S = 2.0
+"""Short, so that a gateway does not come back at another close."""
 SHIFT_S = 0.6
 REST_S = 0.1
 """A pause after each shift, in which readers can confirm an hour that is being revised."""
@@ -40,75 +48,120 @@ GAPS_MAX = 500
 class Backfill:
     def __init__(
         self,
-        seat: ReplicaConfig,
+        config: ReplicaConfig,
         clock: AgreedClock,
-        ledger: DurableState,
+        state: DurableState,
         peers: Peers,
-        trust: VotingFloor,
+        voting: VotingFloor,
         proposer: Proposer,
-        turns: LiveScheduler,
+        scheduler: LiveScheduler,
+        gatherer: Gatherer,
         able: Callable[[], bool],
     ) -> None:
-        self._seat = seat
+        self._config = config
         self._clock = clock
-        self._ledger = ledger
+        self._state = state
         self._peers = peers
-        self._trust = trust
+        self._voting = voting
         self._proposer = proposer
-        self._turns = turns
+        self._scheduler = scheduler
+        self._gatherer = gatherer
         self._able = able
         self._gaps: dict[int, float] = {}
         """Windows with no value or with an abandoned vote, and when each was first found."""
+        self._working = False
+        self._wanted = Signal()
         self._slots: set[tuple[int, int]] = set()
         self._failed: dict[int, float] = {}
-        self._scanned_s = float("-inf")
-        self._progress_s = self._filled_s = float("-inf")
+        self._scanned_s = self._asked_s = self._shifted_s = float("-inf")
+        self._unclaimed: dict[int, int] = {}
+        """The windows that a busy peer ahead lacked reports of when last asked, and how many we had."""
+        self._progress_s = float("-inf")
 
     @property
     def busy(self) -> bool:
-        return monotonic_s() - self._progress_s < BUSY_S
+        """Whether it is getting on with late windows, as fast as their share allows."""
+        return self._working or monotonic_s() - self._progress_s < BUSY_S + self._pause_s()
 
     @property
     def gaps(self) -> list[int]:
         return list(self._gaps)
 
+    @property
+    def idle(self) -> bool:
+        return not self._gaps and self._state.waiting.keys() <= self._scheduler.live.keys()
+
+    def stored(self) -> None:
+        """Wakes it, since reports have been stored."""
+        if not self.idle:
+            self._wanted.fire()
+
     def agenda(self) -> dict[int, int]:
-        """The windows that it is getting to, with their reports' counts. Gaps count while it fills some."""
-        waiting = {window: len(each.ids) for window, each in self._ledger.waiting.items()}
-        gaps = self._gaps if monotonic_s() - self._filled_s < BUSY_S else {}
-        first = max(self._trust.first, self._peers.trusted_from())
-        listed = (dict.fromkeys(gaps, 0) | waiting).items()
+        """The windows that it is getting to, with their reports' counts."""
+        waiting = {window: len(each.ids) for window, each in self._state.waiting.items()}
+        first = max(self._voting.first, self._peers.trusted_from())
+        listed = (dict.fromkeys(self._gaps, 0) | waiting).items()
         return {window: count for window, count in listed if window >= first and window not in self._failed}
+
+    def refusal_s(self) -> float:
+        """How long gateways should keep reports for old windows before they offer them again, or zero.
+
+        While live windows are short of time, the cell takes as many of them as it does live reports.
+        """
+        gatherer, intake = self._gatherer, self._config.intake
+        share = max(len(gatherer.arrivals.expected), PRESSED_REPORTS_MIN)
+        if gatherer.backlog_taken >= share and (pause_s := self._pause_s()):
+            return pause_s
+        full = self._state.waiting_reports >= WAITING_REPORTS_MAX // intake.cells
+        return float(intake.cells) if full else min(intake.cells, RUSH_PAUSE_S) * self._scheduler.rush()
+
+    def _pause_s(self) -> float:
+        return (
+            min(PRESSED_S_A_CELL * self._config.intake.cells, PRESSED_PAUSE_S_MAX) * self._gatherer.pressed()
+        )
 
     async def run(self) -> None:
         while True:
             worked = False
             with suppress(Unavailable):
                 worked = await self._shift()
-            idle = not self._gaps and self._ledger.waiting.keys() <= self._turns.live.keys()
-            await asyncio.sleep(REST_S if worked else until_tick_s(IDLE_S) if idle else POLL_S)
+            if not self.idle:
+                await asyncio.sleep(REST_S if worked else until_tick_s(POLL_S))
+            else:
+                await self._wanted.wait(until_tick_s(IDLE_S))
 
     async def _shift(self) -> bool:
         now_s = self._clock.now_s(monotonic_s())
-        if now_s is None or monotonic_s() - self._progress_s < self._turns.pressed_pause_s():
+        if now_s is None:
             return False
-        first = max(self._trust.first, self._peers.trusted_from(), self._trust.floor(monotonic_s()))
-        end = min(self._seat.timing.window_at(now_s), self._seat.end_window)
+        first = max(self._voting.first, self._peers.trusted_from(), self._voting.floor(monotonic_s()))
+        end = min(self._config.timing.window_at(now_s), self._config.end_window)
         if monotonic_s() - self._scanned_s > GAP_SCAN_S:
-            await self._find_gaps(max(first, end - self._seat.lateness_windows), end)
-        windows = await self._left_to_us(self._due(first, end))
+            await self._find_gaps(max(first, end - self._config.lateness_windows), end)
+        windows = [] if self.idle else self._due(first, end)
+        if paused := monotonic_s() - self._shifted_s < self._pause_s():
+            windows = [
+                window for window in windows if window in self._gaps and window >= end - RECENT_WINDOWS
+            ]
+        if not (windows := await self._left_to_us(windows)):
+            return False
         end_s = monotonic_s() + SHIFT_S
         missed = [window for window in windows if window in self._gaps]
         late = iter([window for window in windows if window not in self._gaps])
-        lanes = [iter(missed), *[late] * LANES] if windows else []
-        async with Background() as background:
-            await asyncio.gather(*[background.spawn(self._work(lane, end_s)) for lane in lanes])
-        return bool(windows)
+        lanes = [iter(missed), *[late] * LANES]
+        self._working = True
+        try:
+            async with Background() as background:
+                await asyncio.gather(*[background.spawn(self._work(lane, end_s)) for lane in lanes])
+        finally:
+            self._working = False
+        self._shifted_s = self._shifted_s if paused else monotonic_s()
+        return True
 
     async def _work(self, windows: Iterator[int], end_s: float) -> None:
         """Missed windows have a lane of their own, so that no backlog can hold them up."""
         for window in windows:
-            await self._turns.give_way()
+            await self._scheduler.give_way()
             await self._advance(window)
             if monotonic_s() > end_s:
                 return
@@ -116,70 +169,82 @@ class Backfill:
     def _due(self, first: int, end: int) -> list[int]:
         """The last two windows, then those with reports, the longest waiting first."""
         ahead = self._peers.ahead(self._able())
-        behind_busy = any(peer.busy for peer in ahead.values())
-        gather_s = GATHER_S * math.sqrt(self._seat.intake.cells)
-        patience_s = (STARVED_S if behind_busy else gather_s) + FAILOVER_DELAY_S * len(ahead)
+        cells, turn_s, pause_s = self._config.intake.cells, FAILOVER_DELAY_S * len(ahead), self._pause_s()
+
+        def patience_s(window: int) -> float:
+            """A backlog trickles in, and the more cells a node has, the dearer each revision of them all."""
+            backlog = window < end - 2 and window not in self._gaps
+            gather_s = GATHER_S * (cells if backlog else math.sqrt(cells))
+            return gather_s + turn_s + pause_s * (window not in self._gaps)
+
         now_s = monotonic_s()
         self._failed = {
             window: at_s for window, at_s in self._failed.items() if now_s - at_s < FAILOVER_DELAY_S
         }
-        redelivered = self._turns.taking_s() > REDELIVERY_S
-        since = self._gaps | {window: waiting.since_s for window, waiting in self._ledger.waiting.items()}
+        redelivered = self._gatherer.taking_s() > REDELIVERY_S
+        since = self._gaps | {window: waiting.since_s for window, waiting in self._state.waiting.items()}
         due = [
             window
             for window, since_s in since.items()
             if first <= window < end
-            and now_s - since_s >= patience_s
-            and window not in self._turns.live
+            and now_s - since_s >= patience_s(window)
+            and window not in self._scheduler.live
             and window not in self._failed
             and (redelivered or window not in self._gaps)
         ]
-        return sorted(due, key=lambda w: (w < end - 2, w not in self._ledger.waiting, since[w], w))
+        return sorted(due, key=lambda w: (w < end - 2, w not in self._state.waiting, since[w], w))
 
     async def _left_to_us(self, windows: list[int]) -> list[int]:
-        """Less those that a busy peer ahead of us will build, from as many reports as we have."""
-        for peer, standing in self._peers.ahead(self._able()).items():
-            if windows and standing.busy:
-                theirs = (await self._peers.ask(peer, AskLate(), Numbers)).by_window
-                ours = self._ledger.waiting
-                windows = [w for w in windows if theirs.get(w, -1) < (len(ours[w].ids) if w in ours else 0)]
-        return windows
+        """Behind a busy peer, only those that it has twice been found not to be getting to."""
+        ahead = self._peers.ahead(self._able()) if windows else {}
+        if not (busy := [peer for peer, heartbeat in ahead.items() if heartbeat.busy]):
+            self._unclaimed = {}
+            return windows
+        if monotonic_s() - self._asked_s < FAILOVER_DELAY_S:
+            return []
+        self._asked_s, waiting = monotonic_s(), self._state.waiting
+        agendas = [(await self._peers.ask(peer, AskLate(), Numbers)).by_window for peer in busy]
+        theirs = {window: max(agenda.get(window, -1) for agenda in agendas) for window in windows}
+        ours = {window: len(waiting[window].ids) if window in waiting else 0 for window in windows}
+        before, self._unclaimed = self._unclaimed, {w: ours[w] for w in windows if theirs[w] < ours[w]}
+        return [window for window in self._unclaimed if theirs[window] < before.get(window, -1)]
 
     async def _advance(self, window: int) -> None:
         gap = window in self._gaps
         try:
-            if not gap and not await self._ledger.serial(window):
-                self._gaps[window] = monotonic_s() - STARVED_S
+            if not gap and not await self._state.serial(window):
+                self._gaps[window] = float("-inf")
                 return
             await self._proposer.advance(window)
         except Unavailable as error:
-            log.debug("late window %d of cell %s waits: %s", window, self._seat.cell, error)
+            log.debug("late window %d of cell %s waits: %s", window, self._config.cell, error)
             self._failed[window] = monotonic_s()
             return
         self._progress_s = monotonic_s()
-        self._filled_s = self._progress_s if gap else self._filled_s
         self._gaps.pop(window, None)
-        if waiting := self._ledger.waiting.get(window):
+        if waiting := self._state.waiting.get(window):
             waiting.since_s = monotonic_s()
 
     async def _find_gaps(self, first: int, end: int) -> None:
         """The first plan's history begins when the site first ran, and a later plan's where it applies."""
-        ledger = self._ledger
+        state = self._state
         self._scanned_s = monotonic_s()
-        extent = await ledger.read(ledger.store.extent())
-        started = self._seat.timing.window_at(self._clock.timeline.start_s or 0)
-        first = max(first, self._seat.first_window or max(started, extent[0] if extent else end))
-        spans = await ledger.read(ledger.store.spans())
+        extent = await state.read(state.store.extent())
+        started = self._config.timing.window_at(self._clock.timeline.start_s or 0)
+        first = max(first, self._config.first_window or max(started, extent[0] if extent else end))
+        spans = await state.read(state.store.spans())
         gaps: list[int] = []
         for span in range((end - 1) // SPAN, first // SPAN - 1, -1):
             windows = range(max(first, span * SPAN), min(end, (span + 1) * SPAN))
             if windows and spans.get(span, (0, 0))[0] < SPAN and len(gaps) < GAPS_MAX:
-                held = await ledger.read(ledger.store.serials(windows.start, windows.stop))
-                gaps += [window for window in windows if window not in held]
-        slots = {(window, serial) for window, votes in ledger.votes.items() for serial in votes}
+                held = await state.read(state.store.serials(windows.start, windows.stop))
+                gaps += [
+                    window for window in windows if window not in held and window not in self._scheduler.live
+                ]
+        slots = {(window, serial) for window, votes in state.votes.items() for serial in votes}
         gaps += sorted(window for window, _ in slots & self._slots)
         self._slots = slots
         gaps += [
-            window for window in self._gaps if window in ledger.waiting and not await ledger.serial(window)
+            window for window in self._gaps if window in state.waiting and not await state.serial(window)
         ]
         self._gaps = {window: self._gaps.get(window, self._scanned_s) for window in gaps}

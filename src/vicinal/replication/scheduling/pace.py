@@ -40,12 +40,11 @@ class Pace:
             self._syncing_s.remove(began_s)
             self._syncs_s.append(monotonic_s() - began_s)
 
-    def measure(self) -> float:
-        """How long this replica would take over a window. It also updates `slow`."""
-        ours_s = sum(self._parts_s().values())
-        theirs_s = max((standing.pace_s for standing in self._peers.heard().values()), default=ours_s)
+    def measure(self) -> dict[str, float]:
+        """How long each part of this replica would take over a window. It also updates `slow`."""
+        ours_s = self._parts_s()
         now_s = monotonic_s()
-        if ours_s > SLOW_RATIO * theirs_s + SLOW_MARGIN_S:
+        if sum(self._excess_s(ours_s).values()) > SLOW_MARGIN_S:
             self._slow_since_s = self._slow_since_s if self.slow else now_s
             self._slow_until_s = now_s + min(now_s - self._slow_since_s, MEMORY_S)
         self.slow = now_s <= self._slow_until_s
@@ -54,10 +53,17 @@ class Pace:
     def problem(self) -> str:
         if not self.slow or monotonic_s() - self._slow_since_s < LASTING_S:
             return ""
-        parts_s = self._parts_s()
-        return (
-            f"this node's {max(parts_s, key=parts_s.__getitem__)} is slow, so its peers publish in its place"
-        )
+        excess_s = self._excess_s(self._parts_s())
+        part = max(excess_s, key=excess_s.__getitem__)
+        return f"this node's {part} is slow, so its peers publish in its place"
+
+    def _excess_s(self, ours_s: dict[str, float]) -> dict[str, float]:
+        """Part by part, so that long builds on all replicas do not hide a slow disk on one."""
+        peers = [heartbeat.pace_s for heartbeat in self._peers.heard().values()] or [ours_s]
+        return {
+            part: max(our_s - SLOW_RATIO * max(theirs_s[part] for theirs_s in peers), 0.0)
+            for part, our_s in ours_s.items()
+        }
 
     def _parts_s(self) -> dict[str, float]:
         stuck_s = monotonic_s() - self._syncing_s[0] - HICCUP_S if self._syncing_s else 0.0

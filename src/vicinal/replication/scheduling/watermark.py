@@ -1,7 +1,8 @@
 """Which gateways a live window is still waiting for, and for how long that is worth it."""
 
+import math
 from collections import deque
-from collections.abc import Iterable, Set
+from collections.abc import Iterable, Mapping, Set
 from statistics import median_low
 
 from vicinal.aio import Signal
@@ -14,22 +15,25 @@ GRACE_S_FIRST = 2.0
 """Until a window has shown how long the links take."""
 GRACE_S_MAX = 5.0
 FAILOVER_S = 0.35
-"""The least that is added while a peer is quiet, for its gateways to try another replica."""
+"""Added for a gateway whose replica has gone quiet, so that it can try another."""
 LULL_S = 0.1
 """Past the grace, keep waiting while expected reports are still coming in this quickly."""
 MEMORY_WINDOWS = 30
-MISSED_SHARE = 0.0004
-"""The share of reports on their way that the grace may give up on."""
+STRAGGLER_SHARE = 0.0015
+"""The grace allows for all but about this share of recent reports, and then adds a margin."""
+MARGIN_S_MAX = 0.45
+"""A long delay is mostly time in the nodes' own sockets, which are drained before a gateway is given up."""
 HABIT_WINDOWS = 5
 PATIENCE = 6.0
 """Times a link's usual delay: enough for a lost packet to be sent again, twice."""
+EXCESS, Z, SUSPECT_EXCESS, SUSPECT_Z = 0.2, 3.0, 0.02, 2.0
 
 
 class Arrivals:
     """Every gateway is expected until a window has been `concluded` without it, and again once it is heard.
 
     So a replica that was paused, cut off or behind does not come to think that the gateways are silent.
-    The grace has two limits: how slow a window's slowest report has been lately, and a multiple of the
+    The grace has two limits: how slow the slowest reports have been lately, and a multiple of the
     missing gateways' usual delay. A run of bad windows raises only the first.
     """
 
@@ -41,7 +45,10 @@ class Arrivals:
         self._last_delay_s: dict[int, float] = {}
         self._habits_s: deque[dict[str, float]] = deque(maxlen=HABIT_WINDOWS)
         self._typical_s: deque[float] = deque(maxlen=HABIT_WINDOWS)
-        self._slowest_s: deque[float] = deque(maxlen=MEMORY_WINDOWS)
+        self._slow_links_s: dict[str, float] = {}
+        """The usual delay of each gateway that is much slower than the typical one."""
+        self._slowest_s: deque[list[float]] = deque(maxlen=MEMORY_WINDOWS)
+        """Each window's few longest delays, the longest first."""
         self._limit_s = min(GRACE_S_MAX, timing.window_s * 0.8)
         self.expected: Set[str] = frozenset()
         self.stirring: set[str] = set()
@@ -52,7 +59,13 @@ class Arrivals:
         self.concluded: set[int] = set()
         """Recent windows whose missing gateways were found to be silent."""
         self.grace_s = min(GRACE_S_FIRST, self._limit_s)
-        self.complete = Signal()
+        self.changed = Signal()
+        """Fires when a window's last expected report comes, or a part of a search for it ends."""
+
+    @property
+    def informed(self) -> bool:
+        """Whether a window has shown it which gateways report, and how long they take."""
+        return bool(self._habits_s)
 
     def note(self, window: int, gateways: Iterable[str], now_s: float, fetched: bool = False) -> None:
         """Reports that had to be `fetched` from a peer say nothing of how long the links take."""
@@ -69,19 +82,19 @@ class Arrivals:
         if missing := self._missing.get(window):
             missing.difference_update(new)
             if not missing:
-                self.complete.fire()
+                self.changed.fire()
 
     def stir(self, gateways: Iterable[str], elsewhere: bool = False) -> None:
-        """These gateways show signs of life, so the next window waits for them."""
+        """Notes that these gateways show signs of life, so that the next window waits for them."""
         heard = self._delays_s.get(self._closed, {})
-        back = (gateway for gateway in gateways if gateway not in heard and gateway in self._roster)
+        back = set(gateways).difference(heard) & self._roster
         (self._stirring_elsewhere if elsewhere else self.stirring).update(back)
 
     def begin(self, window: int, roster: Set[str]) -> None:
         """Called at each window's close. `roster` has all the gateways that could report."""
         before = self._delays_s.get(window - 1, {})
         if window - 1 in self.concluded:
-            self._learn(before)
+            self.learn(window - 1)
             self.expected = frozenset(before) or roster
         else:
             self.expected = (self.expected or roster) | before.keys()
@@ -101,35 +114,63 @@ class Arrivals:
 
     def lull_s(self, window: int) -> float:
         """When, after the close, the window's reports are usually all in, and have stopped coming."""
-        usual_s = median_low(self._slowest_s or [self.grace_s])
+        usual_s = median_low([each[-1] for each in self._slowest_s] or [self.grace_s])
         return min(max(usual_s, self._last_delay_s.get(window, 0.0)) + LULL_S / 2, self._limit_s)
 
-    def due_s(self, window: int, peer_quiet: bool) -> float:
+    def due_s(self, window: int, failing_over: bool) -> float:
         """When, after the close, to stop waiting for the missing gateways."""
-        grace_s = self.grace_s
-        if self._typical_s and grace_s > GRACE_S_MIN:
-            usual_s = max([median_low(self._typical_s), *map(self._usual_s, self.missing(window))])
-            grace_s = min(grace_s, max(PATIENCE * usual_s, GRACE_S_MIN))
-        if peer_quiet:
-            grace_s += max(FAILOVER_S, grace_s - GRACE_S_MIN)
+        grace_s, missing = self.grace_s, self.missing(window)
+        if self._typical_s:
+            slow_s = [usual_s for gateway, usual_s in self._slow_links_s.items() if gateway in missing]
+            usual_s = max([median_low(self._typical_s), *slow_s])
+            grace_s = max(min(grace_s, PATIENCE * usual_s), self._with_margin(usual_s))
+        grace_s += FAILOVER_S * failing_over
         return min(max(grace_s, self._last_delay_s.get(window, 0.0) + LULL_S), self._limit_s)
 
-    def _usual_s(self, gateway: str) -> float:
-        return median_low([habit[gateway] for habit in self._habits_s if gateway in habit] or [0.0])
+    def _with_margin(self, delay_s: float) -> float:
+        margin_s = min(delay_s * (0.2 + 1 / len(self._slowest_s)) + 0.05, MARGIN_S_MAX)
+        return min(max(delay_s + margin_s, GRACE_S_MIN), self._limit_s)
 
-    def _learn(self, delays_s: dict[str, float]) -> None:
-        """A quantile of each window's slowest report, so that one bad window does not slow the rest."""
+    def learn(self, window: int) -> None:
+        """Learns the grace from a window's delays.
+
+        Each window gives only twice its share of stragglers, so bad windows count once half are bad.
+        """
+        delays_s = self._delays_s.get(window, {})
         expected, limit_s = self.expected or delays_s.keys(), self._limit_s
         habit = {gateway: s for gateway, s in delays_s.items() if s < limit_s and gateway in expected}
         if not habit:
             return
-        rising_s = list(habit.values())
+        rising_s, stragglers = list(habit.values()), STRAGGLER_SHARE * len(habit)
         self._habits_s.append(habit)
-        self._typical_s.append(rising_s[len(rising_s) // 2])
-        self._slowest_s.append(rising_s[-1])
-        seen = len(self._slowest_s)
-        usual_s = sorted(self._slowest_s)[-1 - int(seen * min(0.25, MISSED_SHARE * len(habit)))]
-        self.grace_s = min(max(usual_s * (1.2 + 1 / seen) + 0.05, GRACE_S_MIN), limit_s)
+        self._typical_s.append(typical_s := rising_s[len(rising_s) // 2])
+        self._slowest_s.append(slowest_s := rising_s[::-1][: math.ceil(2 * stragglers)])
+        pooled_s = sorted((s for each in self._slowest_s for s in each), reverse=True)
+        share = 0.5 if len(slowest_s) > 1 else stragglers
+        self.grace_s = self._with_margin(pooled_s[int(share * len(pooled_s))])
+        slow = (gateway for gateway, s in habit.items() if s > max(2 * typical_s, GRACE_S_MIN / 2))
+        self._slow_links_s = {
+            gateway: median_low([each[gateway] for each in self._habits_s if gateway in each])
+            for gateway in slow
+        }
+
+
+def stands_out(missing: Set[str], paths: Mapping[str, Set[str]], suspects: Set[str]) -> bool:
+    """Whether more of some replica's gateways are missing than the others' losses explain.
+
+    It is a two-proportion z-test, with a lower bar for the replicas that are `suspects` already.
+    """
+    lost = {replica: len(gateways & missing) for replica, gateways in paths.items()}
+    all_lost, total = sum(lost.values()), sum(map(len, paths.values()))
+    for replica, gateways in paths.items():
+        own, others, pooled = len(gateways), max(total - len(gateways), 1), all_lost / total
+        excess = lost[replica] / own - (all_lost - lost[replica]) / others
+        error = math.sqrt(pooled * (1 - pooled) * (1 / own + 1 / others))
+        if replica in suspects and excess > min(max(SUSPECT_EXCESS, SUSPECT_Z * error), 0.5):
+            return True
+        if own < total and excess > max(EXCESS, Z * error):
+            return True
+    return False
 
 
 class Regulars:

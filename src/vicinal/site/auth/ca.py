@@ -15,7 +15,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from vicinal.core.errors import InputError
 from vicinal.site import paths
-from vicinal.site.auth.tls import OPERATOR, PEER_MARK, trusting
+from vicinal.site.auth.tls import OPERATOR, PEER_PROTOCOL, trusting
 from vicinal.site.files import SECRET, write_atomic
 from vicinal.site.settings import Node, ip_address
 
@@ -29,6 +29,8 @@ _sound_keys: dict[Path, ec.EllipticCurvePublicKey] = {}
 
 @dataclass(frozen=True)
 class Authority:
+    """The key and certificate that sign nodes' certificates, configurations and credentials."""
+
     key: ec.EllipticCurvePrivateKey
     certificate: x509.Certificate
 
@@ -72,9 +74,9 @@ class Authority:
         return self.key.sign(message, ec.ECDSA(hashes.SHA256()))
 
     def operator_context(self) -> ssl.SSLContext:
-        """Proves to a node that the caller has this authority's key. Its own key lasts for one command."""
+        """A TLS context with a fresh certificate, which shows a node that the caller has this key."""
         context = trusting(self.pem)
-        context.set_alpn_protocols([PEER_MARK])
+        context.set_alpn_protocols([PEER_PROTOCOL])
         with tempfile.NamedTemporaryFile() as file:
             file.write(self._issue(OPERATOR, [x509.DNSName("operator.invalid")])[0])
             file.flush()
@@ -106,7 +108,7 @@ def is_signed(site_path: Path, message: bytes, signature: bytes) -> bool:
 
 
 def _public_key(path: Path) -> ec.EllipticCurvePublicKey:
-    """If the certificate is damaged, a process that has read it before goes on with that key."""
+    """The authority's key. If its certificate is damaged, a process that has read it keeps the old key."""
     try:
         certificate = x509.load_pem_x509_certificate(path.read_bytes())
         certificate.verify_directly_issued_by(certificate)

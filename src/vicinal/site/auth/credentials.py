@@ -19,7 +19,7 @@ from vicinal.site.site import Site
 
 
 def add_reader(site: Site, name: str) -> Path:
-    """Returns the file that holds the token."""
+    """Gives a new reader a token, and returns the file that holds it."""
     if not name.strip() or not name.isprintable():
         raise InputError("a reader's name must be printable, and not blank")
     with editing(site) as grants:
@@ -45,7 +45,7 @@ def rotate(site: Site, role: Role, name: str, overlap_s: float) -> list[Path]:
 
 
 def revoke(site: Site, role: Role, name: str, only_old: bool = False) -> None:
-    """With `only_old`, it ends the overlap of a rotation and leaves the new credential."""
+    """Ends a holder's credentials, or with `only_old` just those that a rotation has replaced."""
     with editing(site) as grants:
         _require(grants, role, name)
         kept = [g for g in grants if not _is_of(g, role, name) or (only_old and g.until_s is None)]
@@ -56,7 +56,7 @@ def revoke(site: Site, role: Role, name: str, only_old: bool = False) -> None:
 
 @contextmanager
 def editing(site: Site) -> Iterator[list[Grant]]:
-    """Yields the grants that still hold. A change to a node's copy would be lost at the next bundle."""
+    """Locks the operator's credentials, and yields those that still hold. It refuses a node's copy."""
     require_authority(site)
     with lock_folder(site.path / paths.NODES):
         yield [grant for grant in read_grants(site.path) if grant.holds()]

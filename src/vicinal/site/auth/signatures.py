@@ -1,6 +1,6 @@
-"""What shows that the site's authority made a plan: a digest of its files, and a signature.
+"""Proofs that the site's authority made a configuration: a digest of its files, and a signature.
 
-A proof can be checked without its plan, so a gateway can show a node that a plan of some number exists.
+A proof can be checked without its configuration, so a gateway can show a node that one exists.
 """
 
 from collections.abc import Callable
@@ -17,13 +17,14 @@ def make_proof(number: int, digest: bytes, sign: Sign) -> bytes:
 
 
 def proves(proof: bytes, number: int, site_path: Path) -> bool:
+    """Whether the proof is the authority's, for the configuration with this number."""
     from vicinal.site.auth.ca import is_signed
 
     return is_signed(site_path, _message(number, proof[:DIGEST_BYTES]), proof[DIGEST_BYTES:])
 
 
 def naming_recut(number: int, proof: bytes) -> bytes:
-    """What a gateway shows when its plan is an edit: the number and proof of the recut before that."""
+    """The proof that a gateway carries for an edit: the number and proof of the recut before it."""
     return _EDITED + number.to_bytes(4) + proof
 
 

@@ -1,5 +1,6 @@
 """TLS contexts. Gateways and peers verify a node by its name, so that its address is free to change."""
 
+import asyncio
 import logging
 import ssl
 from pathlib import Path
@@ -13,7 +14,9 @@ log = logging.getLogger(__name__)
 OPERATOR = "the operator"
 """The name in the operator's certificate. No node can have it, as it holds a space."""
 PEER_MARK = "vicinal-peer"
-"""Peers and the operator offer this protocol, so that a node can serve them before a crowd of gateways."""
+"""In the hello of a peer or the operator, so that a node can serve them before a crowd of gateways."""
+PEER_PROTOCOL = f"{PEER_MARK}/3"
+"""Raise its number in a release that changes the messages between nodes."""
 _Context = TypeVar("_Context", bound=ssl.SSLContext)
 
 
@@ -60,15 +63,19 @@ class _NodeContext(ssl.SSLContext):
 
 
 def link_server_context(site: _Folder, node: str) -> ssl.SSLContext:
-    """For peers and the operator. Pass the client's certificate to `Access.peer`."""
+    """The context in which a node serves peers and the operator. See `Access.peer`."""
     context = _node_context(site, node, ssl.PROTOCOL_TLS_SERVER)
     context.verify_mode = ssl.CERT_OPTIONAL
+    context.set_alpn_protocols([PEER_PROTOCOL])
     context.num_tickets = 0
     return context
 
 
 def gateway_server_context(site: _Folder, node: str) -> ssl.SSLContext:
-    """It trusts no authority, or OpenSSL would check and send the whole chain in every handshake."""
+    """The context in which a node serves gateways.
+
+    It trusts no authority, or OpenSSL would check and send the whole chain in every handshake.
+    """
     context = _NodeContext(ssl.PROTOCOL_TLS_SERVER)
     context.minimum_version, context.num_tickets = ssl.TLSVersion.TLSv1_3, 0
     context.present(paths.node_key(site.path, node))
@@ -76,31 +83,40 @@ def gateway_server_context(site: _Folder, node: str) -> ssl.SSLContext:
 
 
 def peer_context(site: _Folder, node: str) -> ssl.SSLContext:
-    """For `node` to call its peers, with the peer's name as `server_hostname`."""
+    """The context in which `node` calls a peer, whose name is the `server_hostname`."""
     context = _node_context(site, node, ssl.PROTOCOL_TLS_CLIENT)
-    context.set_alpn_protocols([PEER_MARK])
+    context.set_alpn_protocols([PEER_PROTOCOL])
     return context
 
 
 def reader_server_context(site: _Folder, node: str) -> ssl.SSLContext:
-    """For the reader port, where `Settings.reader_tls` is set."""
-    context = _node_context(site, node, ssl.PROTOCOL_TLS_SERVER)
+    """The context in which a node serves readers, where `Settings.reader_tls` is set."""
+    context = gateway_server_context(site, node)
     context.minimum_version = ssl.TLSVersion.TLSv1_2
     context.num_tickets = 1
     return context
 
 
 def client_context(site_path: Path | str) -> ssl.SSLContext:
-    """For readers. A node's certificate carries both its name and its host."""
+    """The context in which a reader calls a node, by its name or its host."""
     return trusting(_authority_pem(Path(site_path)))
 
 
 def trusting(authority_pem: str) -> ssl.SSLContext:
+    """A client's context that trusts only this authority."""
     context = _strict(ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), authority_pem)
     # The certificates' own curve. Some systems offer P-384 first, which costs a node six times as much
     # for each handshake, and thousands of gateways shake hands at once when a node starts or dies.
     context.set_ecdh_curve("prime256v1")
     return context
+
+
+def require_this_release(transport: asyncio.BaseTransport) -> None:
+    """Hangs up, and raises `ConnectionRefusedError`, unless the other end speaks `PEER_PROTOCOL`."""
+    secure = transport.get_extra_info("ssl_object")
+    if secure and secure.selected_alpn_protocol() != PEER_PROTOCOL:
+        transport.close()
+        raise ConnectionRefusedError("it runs another release of Vicinal; install the same one on both")
 
 
 def peer_name(peercert: dict[str, Any] | None) -> str | None:

@@ -14,6 +14,7 @@ from typing import Any
 import msgspec
 
 from vicinal.core.errors import InputError
+from vicinal.core.timing import time_text
 from vicinal.site import paths
 from vicinal.site.files import SECRET, check_format, make_folder, version_of, write_atomic
 from vicinal.site.settings import read_settings
@@ -33,6 +34,8 @@ class Role(StrEnum):
 
 
 class Grant(msgspec.Struct, frozen=True, omit_defaults=True):
+    """One valid credential, without its secret."""
+
     role: Role
     name: str
     proof: str
@@ -48,9 +51,9 @@ class _GrantFile(msgspec.Struct):
     format: int
     grants: msgspec.Raw
     revision: int
-    """Of two files, the higher is in force."""
+    """Of two files, the one with the higher revision is in force."""
     signature: bytes
-    """The site's authority's, so that a node can take the file from anyone."""
+    """The authority's signature, which lets a node take the file from anyone."""
 
     def message(self) -> bytes:
         return b"vicinal credentials %d %s" % (self.revision, bytes(self.grants))
@@ -66,7 +69,10 @@ def read_grants(site_path: Path) -> list[Grant]:
 
 
 def write_grants(site_path: Path, grants: list[Grant]) -> None:
-    """Revisions follow the clock, so that a folder restored from a backup still overrules the nodes."""
+    """Signs and stores the grants.
+
+    Revisions follow the clock, so that a folder restored from a backup still overrules the nodes.
+    """
     from vicinal.site.auth.ca import Authority
 
     path, earlier = site_path / paths.GRANTS, 0
@@ -79,7 +85,7 @@ def write_grants(site_path: Path, grants: list[Grant]) -> None:
 
 
 def _decode(data: bytes, source: Path, site_path: Path) -> tuple[_GrantFile, list[Grant]]:
-    """Raises `InputError` unless every bit that matters is as the site's authority signed it."""
+    """Parses a file of grants. Raises `InputError` unless the site's authority signed it."""
     from vicinal.site.auth.ca import is_signed
 
     try:
@@ -104,7 +110,7 @@ def reader_token(site_path: Path | str) -> str | None:
 
 
 def node_token(site_path: Path | str, node: str) -> str:
-    """What a node sends to read from another. Rotation changes it, so read it afresh when it is refused."""
+    """Reads the token with which a node reads from others. Rotation changes it, so do not keep it."""
     return paths.node_token(Path(site_path), node).read_text(encoding="utf-8").strip()
 
 
@@ -121,7 +127,7 @@ class Access:
         self._given = self._site_path / paths.GRANTS
         self._learned = data_dir / paths.LEARNED / paths.GRANTS if data_dir else None
         self.revision, self.data = 0, b""
-        """Of the file in force."""
+        """The revision and the bytes of the file in force."""
         self.damage: dict[Path, str] = {}
         """What is wrong with each file that cannot be used."""
         self._grants: dict[str, Grant] = {}
@@ -132,19 +138,23 @@ class Access:
 
     def gateway(self, authorization: str | None) -> str | None:
         """The gateway that this header proves."""
-        return self._holder(Role.GATEWAY, _bearer_proof(authorization))
+        return self.gateway_with(bearer_proof(authorization))
+
+    def gateway_with(self, proof: str) -> str | None:
+        """The gateway whose token has this `bearer_proof`."""
+        return self._holder(Role.GATEWAY, proof)
 
     def reader(self, authorization: str | None) -> bool:
         """Whether a request with this header may read. On a public site, any may."""
-        return self._public_reads or self._holder(Role.READER, _bearer_proof(authorization)) is not None
+        return self._public_reads or self._holder(Role.READER, bearer_proof(authorization)) is not None
 
     def node(self, authorization: str | None) -> bool:
         """Whether this header is a node's, with which its bundle may read."""
-        return self._holder(Role.NODE, _bearer_proof(authorization)) is not None
+        return self._holder(Role.NODE, bearer_proof(authorization)) is not None
 
     def refusal(self, role: Role, authorization: str | None) -> str:
         """Why this header is not admitted in that role."""
-        proof = _bearer_proof(authorization)
+        proof = bearer_proof(authorization)
         grant = self._grants.get(proof)
         if not proof:
             return f"send a {role} token as `Authorization: Bearer TOKEN`"
@@ -152,14 +162,14 @@ class Access:
             return "this token has ended, was revoked, or is not this site's; ask the operator for a new one"
         if grant.role is not role or grant.until_s is None:
             return f"this is a {grant.role}'s token, and a {role}'s is needed"
-        return f"this token was rotated, and ended at {_time_text(grant.until_s)}; use its replacement"
+        return f"this token was rotated, and ended at {time_text(grant.until_s)}; use its replacement"
 
     def warnings(self) -> list[str]:
-        """Of the credentials that have been rotated, and are about to end."""
+        """A warning for each credential that has been rotated, and is about to end."""
         ending: dict[tuple[Role, str], dict[str, None]] = defaultdict(dict)
         for grant in self._grants.values():
             if grant.until_s is not None and grant.holds():
-                ending[grant.role, _time_text(grant.until_s)][grant.name] = None
+                ending[grant.role, time_text(grant.until_s)][grant.name] = None
         return [
             f"the old credential of {role} {', '.join(islice(names, NAMES_MAX))}"
             + (f" and {len(names) - NAMES_MAX:,} more" if len(names) > NAMES_MAX else "")
@@ -172,7 +182,7 @@ class Access:
         return self._holder(Role.NODE, f"{int(peercert['serialNumber'], 16):x}") if peercert else None
 
     def reload(self) -> None:
-        """A `stat` of each file, unless it changed. A half-copied one leaves the last good one in force."""
+        """Reads each file again if it has changed. A half-copied one leaves the last good one in force."""
         self._checked_s = time.monotonic()
         for path in [self._given, *([self._learned] if self._learned and self._learned.exists() else [])]:
             try:
@@ -228,11 +238,8 @@ class Access:
         return grant.name if grant and grant.role is role and grant.holds() else None
 
 
-def _time_text(seconds: float) -> str:
-    return time.strftime("%Y-%m-%dT%H:%MZ", time.gmtime(seconds))
-
-
-def _bearer_proof(authorization: str | None) -> str:
+def bearer_proof(authorization: str | None) -> str:
+    """What the credentials hold in place of the token in this header."""
     scheme, _, token = (authorization or "").partition(" ")
     return _proof(token.strip()) if scheme.lower() == "bearer" else ""
 

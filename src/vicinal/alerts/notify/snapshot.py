@@ -1,0 +1,90 @@
+"""All that receivers should know at one moment, from the blocks committed on this node.
+
+Delivery keeps no queue. Each node works out from the states what ought to have been said, so any node can
+take over, even one with an empty disk. A committed block is already chosen, so it needs no confirming; but
+this node may have been cut off since, so what it may say depends on the block's age.
+"""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+
+from vicinal.alerts.state import Alert, Key, Link, Track
+from vicinal.alerts.status import STALE_AFTER_S, Head, Status
+from vicinal.alerts.views import AlertView, Verdicts, Views
+
+RECENT_S = 86_400
+RECENT_MAX = 5_000
+FRESH_S = 10
+"""A block is fresh until the next one is this long overdue."""
+
+
+@dataclass(frozen=True)
+class Snapshot:
+    now_s: float
+    status: Status
+    recent: list[Link]
+    """Ended alerts and corrections of the last `RECENT_S`, newest first."""
+    views: Views
+    publishing_until_s: float
+    """When some cell of the site will be overdue. Zero on a node that does not send the watchdog."""
+    _verdicts: dict[Head, Verdicts] = field(default_factory=dict)
+
+    def is_current(self, district: str) -> bool:
+        """Whether anything may be said of the district. Otherwise other nodes may know better."""
+        return self._overdue_s(district) < STALE_AFTER_S
+
+    def is_fresh(self, district: str) -> bool:
+        return self._overdue_s(district) < FRESH_S
+
+    def has_all_after(self, district: str, close_s: float) -> bool:
+        """Whether it has a checkpoint after that close, or no later window has closed."""
+        head, timing = self.status.heads.get(district), self.views.timing
+        return (
+            self.now_s < close_s + timing.window_s
+            or head is None
+            or timing.close_s(head.checkpoint) > close_s
+        )
+
+    def is_quiet(self, key: Key) -> bool:
+        return self.is_fresh(key[1]) and self.track(key).alert is None
+
+    def is_clear(self, key: Key) -> bool:
+        """Whether an all-clear is true now."""
+        verdicts = self.verdicts(key[1])
+        if verdicts is None or (series := verdicts.series(key)) is None:
+            return self.is_quiet(key)
+        return self.is_quiet(key) and verdicts.is_under(series)
+
+    def track(self, key: Key) -> Track:
+        return self.status.tracks.get(key) or Track(*key)
+
+    def verdicts(self, district: str) -> Verdicts | None:
+        if (head := self.status.heads.get(district)) is None or head.state is None:
+            return None
+        if head not in self._verdicts:
+            self._verdicts[head] = Verdicts(head.state, head.state.index, None)
+        return self._verdicts[head]
+
+    def view(self, alert: Alert) -> AlertView:
+        track = self.track((alert.rule, alert.district))
+        view = self.views.present(alert, track, self.verdicts(alert.district), stale=False)
+        head = self.status.heads.get(alert.district)
+        view.provisional = head is not None and head.is_provisional(alert)
+        return view
+
+    @property
+    def checkpoints(self) -> dict[str, int]:
+        """The window of each cell's newest on this node."""
+        return {head.cell: head.checkpoint for head in self.status.heads.values()}
+
+    def _overdue_s(self, district: str) -> float:
+        """Nothing more can happen in a retired district."""
+        if (head := self.status.heads.get(district)) is None:
+            retired = any(track.district == district for track in self.status.ended)
+            return 0.0 if retired else float("inf")
+        return self.now_s - self.views.timing.close_s(head.summary.window + 1)
+
+
+def is_behind(head: Head, checkpoints: Mapping[str, int]) -> bool:
+    """Whether a peer with these `Snapshot.checkpoints` has a later one than this node."""
+    return checkpoints.get(head.cell, -1) > head.checkpoint

@@ -1,0 +1,137 @@
+"""Ended alerts and corrections, found by walking each track's linked list of records."""
+
+import asyncio
+import math
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from cachetools import LRUCache
+
+from vicinal.alerts.state import Alert, Key, Link, State, Track, decode
+from vicinal.alerts.status import Reads, Status
+from vicinal.core.errors import VicinalError
+from vicinal.site.site import Site
+
+RECORDS_CACHED_MAX = 20_000
+READ_AHEAD = 32
+DECIDED_AFTER_S = 86_400
+"""A window that is missing after this long was deleted. Retention is always longer."""
+
+Walk = tuple[Key, bool]
+"""A track's ended alerts if true, else its corrections."""
+
+
+@dataclass
+class Page:
+    links: list[Link] = field(default_factory=list)
+    """Newest first."""
+    following: int | None = None
+    """The `end` of the next page."""
+    unread: set[str] = field(default_factory=set)
+    """Districts that have more, in a window that cannot be read now."""
+
+
+class RecordReader:
+    def __init__(self, site: Callable[[], Site], reads: Reads) -> None:
+        self._site, self._reads = site, reads
+        self._records: LRUCache[tuple[str, int], tuple[Link, ...]] = LRUCache(RECORDS_CACHED_MAX)
+        self._cells: dict[int, dict[str, str]] = {}
+
+    async def page(
+        self,
+        status: Status,
+        chosen: Callable[[str | None, str], bool],
+        first: int,
+        end: int | None,
+        limit: int,
+    ) -> Page:
+        """The records issued in windows [first, end). It stops after the window in which it passes `limit`.
+
+        `chosen` takes a rule, or None for any, and a district.
+        """
+
+        def wanted(rule: str, district: str) -> bool:
+            return chosen(rule, district) and district not in status.unavailable
+
+        page = Page(
+            unread={
+                name for s in status.unread if s.end > first for name in s.districts if chosen(None, name)
+            }
+        )
+        found = [link for link in status.orphans if wanted(link.record.rule, link.record.district)]
+        walks = await self._starts([*status.tracks.values(), *status.ended], end)
+        walks = {
+            window: kept
+            for window, starts in walks.items()
+            if window >= first and (kept := {walk for walk in starts if wanted(*walk[0])})
+        }
+        count, failed = 0, set[tuple[str, int]]()
+        while walks and count < limit:
+            window = max(walks)
+            if self._places(walks, window) - failed - self._records.keys():
+                ahead = {place for at in sorted(walks)[-READ_AHEAD:] for place in self._places(walks, at)}
+                await asyncio.gather(*(self._load(place, status.newest, failed) for place in ahead - failed))
+            links = [link for place in self._places(walks, window) for link in self._records.get(place, ())]
+            starts = walks.pop(window)
+            page.unread |= {name for (_, name), _ in starts if (self.cell_of(name, window), window) in failed}
+            for link in (link for link in links if _walk_of(link) in starts):
+                if link.previous is not None and first <= link.previous < window:
+                    walks.setdefault(link.previous, set()).add(_walk_of(link))
+                found.append(link)
+                count += end is None or window < end
+            page.following = window if walks else None
+        low, high = page.following or first, math.inf if end is None else end
+        links = [
+            link for link in {link.record.id: link for link in found}.values() if low <= link.window < high
+        ]
+        page.links = sorted(links, key=lambda link: (-link.window, link.record.id))
+        return page
+
+    async def states_at(self, window: int) -> dict[str, State]:
+        cells = [cell.id for cell in self._site().plan_at(window).cells]
+        states = await asyncio.gather(*(self._state(cell, window) for cell in cells))
+        return {cell: state for cell, state in zip(cells, states, strict=True) if state}
+
+    def cell_of(self, district: str, window: int) -> str | None:
+        site = self._site()
+        last = site.last_of(site.plan_at(window))
+        if last.number not in self._cells:
+            self._cells[last.number] = {name: cell.id for cell in last.cells for name in cell.districts}
+        return self._cells[last.number].get(district)
+
+    async def _state(self, cell: str, window: int) -> State | None:
+        entry = await self._reads.window(cell, window)
+        return decode(entry.summary.alerts) if entry else None
+
+    async def _starts(self, tracks: list[Track], end: int | None) -> dict[int, set[Walk]]:
+        """Where to start walking. A state names the newest records of its time, which saves walking to it."""
+        then = {} if end is None else await self.states_at(end - 1)
+        whole = [cell for cell, state in then.items() if state.live and not state.missed]
+        known = {name for cell in whole for name in self._site().cell(cell).districts}
+        starts: dict[int, set[Walk]] = {}
+        for track in [*tracks, *(track for state in then.values() for track in state.tracks)]:
+            for closed, window in ((True, track.closed_at), (False, track.corrected_at)):
+                if window is not None and not (end is not None and window >= end and track.district in known):
+                    starts.setdefault(window, set()).add((track.key, closed))
+        return starts
+
+    def _places(self, walks: dict[int, set[Walk]], window: int) -> set[tuple[str, int]]:
+        return {(cell, window) for key, _ in walks[window] if (cell := self.cell_of(key[1], window))}
+
+    async def _load(self, place: tuple[str, int], newest: int, failed: set[tuple[str, int]]) -> None:
+        """Records are the same in every version of a block, so they can be kept."""
+        if place in self._records:
+            return
+        try:
+            state = await self._state(*place)
+        except VicinalError:
+            failed.add(place)
+            return
+        if state or (newest - place[1]) * self._site().settings.timing.window_s >= DECIDED_AFTER_S:
+            self._records[place] = state.records if state else ()
+        else:
+            failed.add(place)
+
+
+def _walk_of(link: Link) -> Walk:
+    return (link.record.rule, link.record.district), isinstance(link.record, Alert)

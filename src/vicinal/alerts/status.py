@@ -1,0 +1,284 @@
+"""How every district's alerts stand now, from the newest block of its cell."""
+
+import asyncio
+import itertools
+import math
+from collections.abc import Awaitable, Callable, Hashable, Iterable, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field, replace
+from functools import cached_property
+from typing import Protocol
+
+from vicinal.alerts import lifecycle
+from vicinal.alerts.merge import GAP_SPANS_MAX, LOOK_BACK_WINDOWS, checkpoint_of, merged, since_checkpoint
+from vicinal.alerts.state import Alert, Event, Key, Known, Link, State, Track, decode
+from vicinal.alerts.tenure import Tenure, tenures_by_cell
+from vicinal.core.errors import Unavailable, VicinalError
+from vicinal.core.timing import DAY_S, FOREVER, SPAN
+from vicinal.results.block import Summary
+from vicinal.site.site import Site
+
+STALE_AFTER_S = 60
+READ_S_MAX = 5.0
+FIRST_PAGE_WINDOWS = 4
+
+
+class Entry(Protocol):
+    @property
+    def window(self) -> int: ...
+
+    @property
+    def summary(self) -> Summary: ...
+
+
+class Reads(Protocol):
+    """Committed blocks. Those for readers are also confirmed by a majority."""
+
+    def newest(self, cell_id: str, /) -> Awaitable[Entry | None]: ...
+
+    def window(self, cell_id: str, window: int, /) -> Awaitable[Entry | None]: ...
+
+    def windows(self, cell_id: str, first: int, end: int, /) -> Awaitable[Sequence[Entry]]: ...
+
+    def spans(self, cell_id: str, first_span: int, /) -> Awaitable[Iterable[int]]: ...
+
+
+@dataclass(eq=False)
+class Head:
+    """A cell's newest block, with the states before it that still count."""
+
+    cell: str
+    summary: Summary
+    state: State | None
+    chain: list[State]
+    """Oldest first, from the newest checkpoint if that was found."""
+    doubtful: bool = False
+    """Whether the search for that checkpoint failed."""
+    end: int = FOREVER
+    """The window from which the cell's districts belong to a later plan."""
+    number: int = field(default_factory=itertools.count().__next__)
+
+    @property
+    def checkpoint(self) -> int:
+        return checkpoint_of(self.chain)
+
+    @property
+    def is_checkpoint(self) -> bool:
+        return self.checkpoint == self.summary.window
+
+    def is_provisional(self, alert: Alert) -> bool:
+        """Whether a block that is still being decided may turn out to have opened it earlier."""
+        return alert.is_open and alert.raised_at > self.checkpoint
+
+    @cached_property
+    def tracks(self) -> dict[Key, Track]:
+        return merged(self.chain)
+
+
+@dataclass
+class Status:
+    """The city at one moment."""
+
+    heads: dict[str, Head] = field(default_factory=dict)
+    """For each district that is not retired and has been judged."""
+    newest: int = -1
+    """Of any cell. Plans begin and end by this, not by the clock, which may be wrong."""
+    as_of: int | None = None
+    """The newest window that every confirmed district has been judged in."""
+    unavailable: set[str] = field(default_factory=set)
+    """Districts whose newest block could not be read. Their tracks are the last that this node saw."""
+    doubtful: set[str] = field(default_factory=set)
+    """Districts whose newest block missed earlier ones that cannot be read."""
+    stale: set[str] = field(default_factory=set)
+    """Districts that have had no verdicts lately, or ever."""
+    tracks: dict[Key, Track] = field(default_factory=dict)
+    ended: list[Track] = field(default_factory=list)
+    """Those of retired districts."""
+    orphans: list[Link] = field(default_factory=list)
+    """Their open alerts, withdrawn."""
+    unread: list[Tenure] = field(default_factory=list)
+    """Long retired districts whose last alerts could not be read."""
+    sources: frozenset[int] = frozenset()
+    """The numbers of all the heads that it rests on, those of earlier plans too."""
+
+    @property
+    def edition(self) -> Hashable:
+        """Two with the same edition say the same."""
+        doubts = map(frozenset, (self.stale, self.unavailable, self.doubtful))
+        return self.sources, *doubts, self.as_of, len(self.ended)
+
+    @cached_property
+    def open(self) -> list[tuple[Track, Alert]]:
+        return sorted(
+            ((track, track.alert) for track in self.tracks.values() if track.alert),
+            key=lambda each: each[0].key,
+        )
+
+
+@dataclass
+class _Found:
+    """What the cells of one tenure have shown, from the newest back."""
+
+    heads: list[Head] = field(default_factory=list)
+    error: VicinalError | None = None
+    doubtful: bool = False
+    settled: bool = False
+
+    @property
+    def head(self) -> Head | None:
+        return self.heads[0] if self.heads else None
+
+    def add(self, head: Head | None, error: VicinalError | None, begins: int) -> None:
+        self.doubtful |= bool(head and head.doubtful) or bool(error and self.head)
+        self.error = self.error or (None if self.head else error)
+        if head:
+            self.heads.append(head)
+            self.settled = head.checkpoint >= 0 or head.summary.window - LOOK_BACK_WINDOWS >= begins
+        self.settled |= error is not None
+
+    @property
+    def is_whole(self) -> bool:
+        """Whether no window is missing since the last checkpoint."""
+        windows = [state.window for head in reversed(self.heads) for state in head.chain]
+        return bool(windows) and not self.doubtful and windows[-1] - windows[0] < len(windows)
+
+    def tracks(self, tenure: Tenure) -> dict[Key, Track]:
+        if len(self.heads) != 1:
+            return merged(state.of_districts(tenure.districts) for head in self.heads for state in head.chain)
+        return {key: track for key, track in self.heads[0].tracks.items() if key[1] in tenure.districts}
+
+
+class StatusReader:
+    def __init__(self, site: Callable[[], Site], reads: Reads) -> None:
+        self._site, self._reads = site, reads
+        self._tenures: tuple[int, dict[str, list[Tenure]]] = (0, {})
+        self._heads: dict[str, Head] = {}
+        self._final: set[str] = set()
+        """Ended cells whose last window has been read."""
+
+    async def status(self, now_s: float) -> Status:
+        """Reads how every district stands. `now_s` only marks what is stale.
+
+        It raises `Unavailable` only if no current district can be read. The current plan is the last with a
+        block. A later plan's cell that does not answer may have begun, so its districts are unavailable.
+        """
+        site, status = self._site(), Status()
+        found = await self._search(site, status)
+        status.sources = frozenset(head.number for each in found.values() for head in each.heads)
+        going: set[str] = set()
+        windows: list[tuple[frozenset[str], int]] = []
+        for tenure, each in sorted(found.items(), key=lambda item: item[0].first):
+            head, long_over = each.head, status.newest > tenure.end + LOOK_BACK_WINDOWS
+            ended = head is not None and head.summary.window == tenure.end - 1
+            if (each.error or each.doubtful) and long_over:
+                status.unread.append(tenure)
+            elif not each.error and (long_over or (ended and each.is_whole)):
+                _retire(status, list(each.tracks(tenure).values()), tenure.end - 1)
+            else:
+                # A district that returns waits until its earlier tenure has been settled.
+                status.unavailable |= tenure.districts & going if head or each.error else set()
+                ours = replace(tenure, districts=tenure.districts - going)
+                going |= ours.districts
+                judged = max((state.window for state in head.chain), default=0) if head else tenure.first - 1
+                windows += [] if ended else [(ours.districts, judged)]
+                status.tracks |= each.tracks(ours)
+                status.heads |= dict.fromkeys(ours.districts, head) if head else {}
+                status.unavailable |= ours.districts if each.error else set()
+                status.doubtful |= ours.districts if each.doubtful else set()
+        current = (site.cell(cell.id) for cell in site.plan_at(status.newest).cells)
+        if all(status.unavailable.issuperset(cell.districts) for cell in current):
+            errors = [each.error for each in found.values() if each.error]
+            raise errors[0] if errors else Unavailable("the districts' alerts are being handed over")
+        close_s = site.settings.timing.close_s
+        status.stale.update(*(names for names, at in windows if close_s(at + 1) + STALE_AFTER_S < now_s))
+        as_of = min((at for names, at in windows if not names <= status.unavailable), default=-1)
+        status.as_of = as_of if as_of >= 0 else None
+        return status
+
+    async def _search(self, site: Site, status: Status) -> dict[Tenure, _Found]:
+        """The newest plan first. No cell is read whose districts a later one has settled."""
+        if self._tenures[0] != len(site.configurations):
+            self._tenures = len(site.configurations), tenures_by_cell(site)
+        tenures, days = self._tenures[1], site.shared.retention_days
+        found: dict[Tenure, _Found] = {}
+        for plan in reversed(site.plans):
+            first, end = site.span(plan.cells[0].id)
+            if (status.newest - end) * site.settings.timing.window_s > (days or math.inf) * DAY_S:
+                break
+            waiting = {
+                cell.id: unsettled
+                for cell in plan.cells
+                if (unsettled := [s for s in tenures[cell.id] if not found.setdefault(s, _Found()).settled])
+            }
+            outcomes = await asyncio.gather(*(self._try(cell, first, end) for cell in waiting))
+            for unsettled, (head, error) in zip(waiting.values(), outcomes, strict=True):
+                status.newest = max(status.newest, head.summary.window if head else -1)
+                for tenure in unsettled:
+                    found[tenure].add(head, error, first)
+        return found
+
+    async def _try(self, cell: str, first: int, end: int) -> tuple[Head | None, VicinalError | None]:
+        """Reads a cell's head. With an error, it gives the last head that was seen."""
+        if cell in self._final:
+            return self._heads[cell], None
+        try:
+            async with asyncio.timeout(READ_S_MAX):
+                return await self._read(cell, first, end), None
+        except TimeoutError:
+            return self._heads.get(cell), Unavailable(f"cell {cell} did not answer in {READ_S_MAX:g} s")
+        except VicinalError as error:
+            return self._heads.get(cell), error
+
+    async def _read(self, cell: str, first: int, end: int) -> Head | None:
+        if (newest := await self._reads.newest(cell)) is None:
+            return None
+        last = self._heads.get(cell)
+        same = last is not None and last.summary.window == newest.window
+        if last and same and last.is_checkpoint and last.end == end:
+            return last
+        state = decode(newest.summary.alerts)
+        head = Head(cell, newest.summary, state, since_checkpoint([state] if state else []), end=end)
+        if not head.is_checkpoint:
+            _extend(head, (each for each in (last.chain if last else ()) if each.window < newest.window))
+            head.doubtful = True
+            with suppress(VicinalError, TimeoutError):
+                async with asyncio.timeout(READ_S_MAX / 2):
+                    await self._look_back(head, first, far=not same or bool(last and last.doubtful))
+                head.doubtful = False
+        if last and same and (last.chain, last.doubtful, last.end) == (head.chain, head.doubtful, end):
+            return last
+        if cell not in self._final:
+            self._heads[cell] = head
+            self._final |= {cell} if head.is_checkpoint and newest.window == end - 1 else set()
+        return head
+
+    async def _look_back(self, head: Head, begins: int, far: bool) -> None:
+        """Looks for missing windows that have been decided since. With `far`, past a long gap too."""
+        window = head.summary.window
+        end = max(begins, window - LOOK_BACK_WINDOWS, head.checkpoint + 1)
+        await self._read_back(head, end, window)
+        if far and begins < end and head.checkpoint < end - 1:
+            spans = (span for span in await self._reads.spans(head.cell, begins // SPAN) if span * SPAN < end)
+            for span in sorted(spans, reverse=True)[:GAP_SPANS_MAX]:
+                await self._read_back(head, max(begins, span * SPAN), min(end, (span + 1) * SPAN))
+
+    async def _read_back(self, head: Head, first: int, end: int) -> None:
+        """Reads older blocks as far as a checkpoint, which is mostly near the end."""
+        count = FIRST_PAGE_WINDOWS
+        while end > (first := max(first, head.checkpoint + 1)):
+            start = max(first, end - count)
+            states = (
+                decode(each.summary.alerts) for each in await self._reads.windows(head.cell, start, end)
+            )
+            _extend(head, filter(None, states))
+            end, count = start, 2 * count
+
+
+def _extend(head: Head, states: Iterable[State]) -> None:
+    head.chain = since_checkpoint({state.window: state for state in (*states, *head.chain)}.values())
+
+
+def _retire(status: Status, tracks: list[Track], last: int) -> None:
+    status.ended += tracks
+    closed = (lifecycle.close(track, Event.WITHDRAWN, Known(last))[1] for track in tracks)
+    status.orphans += filter(None, closed)

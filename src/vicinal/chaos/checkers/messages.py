@@ -1,0 +1,145 @@
+"""Works out what each receiver knew, and from when, from the messages that it got."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from datetime import datetime
+from typing import NamedTuple, TypeVar
+
+import msgspec
+
+from vicinal.chaos.checkers.verdict import Findings, Promise
+from vicinal.chaos.history import Received
+
+WARNED, OPENED, CLEARED = "warned", "opened", "cleared"
+ENDINGS = (CLEARED, "warning_ended", "withdrawn")
+_T = TypeVar("_T")
+
+
+class Step(NamedTuple):
+    time_s: float
+    """The close of the window that it is about."""
+    got_s: float
+
+
+@dataclass
+class Episode:
+    """One warning or alert, from its beginning to its end."""
+
+    name: str
+    steps: dict[str, Step]
+    end_s: float = math.inf
+    ended_s: float = math.inf
+    """When the receiver took it to have ended."""
+    opened_s: float = math.inf
+    """The earliest opening that a message gave. Windows that are decided out of turn may each give one."""
+
+
+class Correction(NamedTuple):
+    start_s: float
+    end_s: float
+    now: str
+    issued_s: float
+    got_s: float
+
+
+@dataclass
+class Told:
+    """What one receiver was told of one rule in one district."""
+
+    episodes: list[Episode] = field(default_factory=list)
+    corrections: list[Correction] = field(default_factory=list)
+
+
+Knowledge = defaultdict[tuple[str, str], Told]
+"""By rule and district."""
+
+
+class _Alert(msgspec.Struct):
+    id: str
+    rule: str
+    district: str
+
+
+class _Correction(msgspec.Struct):
+    rule: str
+    district: str
+    start: datetime
+    end: datetime
+    now: str
+
+
+class _Message(msgspec.Struct):
+    key: str
+    event: str
+    time: datetime
+    alert: _Alert | None = None
+    correction: _Correction | None = None
+
+
+class _Post(msgspec.Struct, rename="camel"):
+    labels: dict[str, str]
+    starts_at: datetime
+    ends_at: datetime
+
+
+def webhook_knowledge(received: Iterable[Received], findings: Findings) -> Knowledge:
+    """Repeats of a key are dropped, as receivers are told to. No id may be used again after its end."""
+    knowledge, by_id, keys = Knowledge(Told), dict[str, Episode](), set[str]()
+    for got_s, message in _decoded((each for each in received if not each.alertmanager), _Message, findings):
+        if message.key in keys:
+            continue
+        keys.add(message.key)
+        time_s = message.time.timestamp()
+        if news := message.correction:
+            correction = Correction(news.start.timestamp(), news.end.timestamp(), news.now, time_s, got_s)
+            knowledge[news.rule, news.district].corrections.append(correction)
+        if not (alert := message.alert):
+            continue
+        episode = by_id.get(alert.id)
+        if episode and message.event in (WARNED, OPENED) and time_s > episode.end_s:
+            what = f"{alert.id} ended at {episode.end_s:.0f}, and was {message.event} at {time_s:.0f}"
+            findings.broke(Promise.ALERTS, what)
+            episode = None
+        if episode is None:
+            episode = by_id[alert.id] = Episode(alert.id, {})
+            knowledge[alert.rule, alert.district].episodes.append(episode)
+        episode.steps.setdefault(message.event, Step(time_s, got_s))
+        if message.event == OPENED:
+            findings.evidence["openings told with a second time"] += episode.opened_s not in (
+                time_s,
+                math.inf,
+            )
+            episode.opened_s = min(episode.opened_s, time_s)
+        if message.event in ENDINGS:
+            episode.end_s, episode.ended_s = time_s, min(episode.ended_s, got_s)
+    return knowledge
+
+
+def alertmanager_knowledge(received: Iterable[Received], findings: Findings) -> Knowledge:
+    """A set of labels fires until the end that was last posted for it, whichever node posted that."""
+    knowledge, firing = Knowledge(Told), dict[tuple[str, str, str], Episode]()
+    for got_s, posts in _decoded((each for each in received if each.alertmanager), list[_Post], findings):
+        for post in posts:
+            event = WARNED if post.labels.get("severity") == "warning" else OPENED
+            rule, district = post.labels.get("alertname", ""), post.labels.get("district", "")
+            start_s, end_s = post.starts_at.timestamp(), post.ends_at.timestamp()
+            episode = firing.get((rule, district, event))
+            if episode is None or episode.end_s <= got_s:
+                episode = firing[rule, district, event] = Episode(rule, {event: Step(start_s, got_s)})
+                knowledge[rule, district].episodes.append(episode)
+                episode.end_s = end_s
+                episode.ended_s = end_s if end_s > got_s else -math.inf  # then it never fired
+            else:  # it has fired until now, even if this end is dated back
+                episode.end_s = episode.ended_s = max(end_s, got_s)
+    return knowledge
+
+
+def _decoded(received: Iterable[Received], shape: type[_T], findings: Findings) -> Iterator[tuple[float, _T]]:
+    for each in received:
+        findings.evidence["messages"] += 1
+        try:
+            yield each.time_s, msgspec.json.decode(each.body, type=shape)
+        except msgspec.DecodeError as error:
+            findings.broke(Promise.WELL_FORMED, f"the message that came at {each.time_s:.3f}: {error}")

@@ -1,0 +1,40 @@
+"""Sets up a long-running process: its logging, and its limits on files and cores."""
+
+import logging
+import math
+import os
+import resource
+from contextlib import suppress
+from pathlib import Path
+
+
+def start_logging(name: str, level: int = logging.INFO) -> None:
+    logging.basicConfig(
+        level=level, format=f"%(asctime)s %(levelname)s {name.replace('%', '%%')}: %(message)s"
+    )
+    logging.getLogger("asyncio").addFilter(_is_news)
+
+
+def raise_file_limit() -> int:
+    """Raises the soft limit on open files to the hard one, and returns the limit that then holds."""
+    _, files_max = resource.getrlimit(resource.RLIMIT_NOFILE)
+    with suppress(ValueError, OSError):
+        resource.setrlimit(resource.RLIMIT_NOFILE, (files_max, files_max))
+    return resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+
+
+def core_count() -> int:
+    """How many cores this process may run on, or fewer if its container has a quota."""
+    cores = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+    with suppress(OSError, ValueError):
+        quota, period = map(int, Path("/sys/fs/cgroup/cpu.max").read_text().split())
+        cores = min(cores, math.ceil(quota / period))
+    return cores
+
+
+def _is_news(record: logging.LogRecord) -> bool:
+    """Filters out the traceback that uvloop logs when the other end of a TLS connection hangs up first."""
+    error = record.exc_info[1] if record.exc_info else None
+    if isinstance(error, ConnectionResetError):
+        return not record.getMessage().startswith("Future exception was never retrieved")
+    return not (isinstance(error, RuntimeError) and str(error).endswith("the handler is closed"))

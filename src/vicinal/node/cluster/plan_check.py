@@ -1,0 +1,97 @@
+"""Decides whether a node may act on its plan, which an old or empty disk could have left out of date.
+
+| A node that                                 | may store and serve                             |
+|---------------------------------------------|-------------------------------------------------|
+| has heard all that share a cell with it     | at once, since a recut fences every replica     |
+| has not, or is the only node                | `GATEWAY_WAIT_S` after its start                |
+| is the only node, and runs from a bundle    | only once a gateway has reported                |
+| has been told of a newer plan               | only once it has fetched that plan              |
+
+It can be told by most of its gateways or, until it has heard all its peers, by one peer. The only node
+also believes one gateway that shows the plan's signature.
+"""
+
+from statistics import median_low
+
+from vicinal.aio import monotonic_s
+from vicinal.core.errors import Unavailable
+from vicinal.replication.clock import GATEWAY_MEMORY_S
+from vicinal.replication.reconfiguration.protocol import Reconfiguration
+from vicinal.replication.recovery.voting_floor import GATEWAY_WAIT_S
+from vicinal.site import paths
+from vicinal.site.auth.signatures import proves, recut_named
+from vicinal.site.site import Site
+
+RECOUNT_S = 0.1
+"""The gateways' median plan is worked out at most this often."""
+
+
+class PlanCheck:
+    def __init__(self, site: Site, name: str, reconfiguration: Reconfiguration) -> None:
+        self._site, self._name, self._reconfiguration = site, name, reconfiguration
+        self._peers_heard = False
+        self._gateway_needed = not (site.path / paths.AUTHORITY_KEY).exists()
+        """The operator's own folder is rewritten by every change, so it needs no gateway's word."""
+        self._gateway_plans: dict[str, tuple[float, int]] = {}
+        """When each gateway was last heard, and the newest plan that it knows."""
+        self._highest_plan = self._median_plan = 0
+        self._counted_s = float("-inf")
+
+    def require(self, running_s: float) -> None:
+        """Raises `Unavailable` unless the node, which started `running_s` ago, may act on its plan."""
+        self._peers_heard = self._peers_heard or (
+            self._reconfiguration.has_heard_peers() and not self._alone()
+        )
+        if not self._peers_heard and running_s < GATEWAY_WAIT_S:
+            raise Unavailable(f"{self._name} is asking its peers for the newest plan")
+        if self._outdated():
+            raise Unavailable(f"{self._name} has yet to fetch the newest plan")
+        if self._gateway_needed and self._alone():
+            raise Unavailable(f"{self._name} is alone, and waits until a gateway confirms its plan")
+
+    def problem(self) -> str | None:
+        """What keeps the node from acting, for the operator."""
+        if self._outdated() or self._reconfiguration.rumoured_plan > self._plan():
+            return "a newer plan exists, which this node has yet to fetch from a peer or a fresh bundle"
+        if self._gateway_needed and self._alone():
+            return "this node is alone, and publishes and serves nothing until a gateway confirms its plan"
+        return None
+
+    def hear_gateway(self, gateway: str, number: int, proof: bytes) -> None:
+        """Notes the configuration that a gateway knows. Only a connection's first batch has a proof."""
+        self._gateway_needed = False
+        if not number:
+            return
+        if not proof and (heard := self._gateway_plans.get(gateway)):
+            self._gateway_plans[gateway] = (monotonic_s(), heard[1])
+            return
+        plan, proof = recut_named(number, proof)
+        known = max(self._plan(), self._reconfiguration.rumoured_plan)
+        if plan > known and proof and self._alone() and proves(proof, plan, self._site.path):
+            self._reconfiguration.rumoured_plan = plan
+        self._gateway_plans[gateway] = (monotonic_s(), plan)
+        self._highest_plan = max(self._highest_plan, plan)
+
+    def hear_peer(self, plans: int) -> None:
+        """Notes how many plans a peer has. The only node makes its own, so it has lost any it lacks."""
+        if plans > len(self._site.plans) and self._alone():
+            self._reconfiguration.rumoured_plan = max(self._reconfiguration.rumoured_plan, self._plan() + 1)
+
+    def note_recut(self) -> None:
+        """Starts again with the new plan's peers."""
+        self._peers_heard = False
+
+    def _outdated(self) -> bool:
+        """Whether a newer plan exists. Without a proof, a single gateway cannot stop a node."""
+        plan, now_s = self._plan(), monotonic_s()
+        if self._highest_plan > plan and now_s - self._counted_s > RECOUNT_S:
+            plans = [each for at_s, each in self._gateway_plans.values() if now_s - at_s < GATEWAY_MEMORY_S]
+            self._counted_s, self._median_plan = now_s, median_low(plans) if plans else self._median_plan
+        rumoured = not self._peers_heard and self._reconfiguration.rumoured_plan > plan
+        return self._median_plan > plan or rumoured
+
+    def _plan(self) -> int:
+        return self._site.plans[-1].number
+
+    def _alone(self) -> bool:
+        return self._site.is_alone(self._name)

@@ -1,0 +1,1 @@
+"""Reads CSV, Parquet and GeoJSON tables as people save them."""

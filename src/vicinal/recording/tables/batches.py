@@ -1,0 +1,247 @@
+"""Streams a large CSV or Parquet table, and turns its columns into arrays."""
+
+import math
+import re
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
+from datetime import UTC, tzinfo
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.csv as pv
+import pyarrow.parquet as pq
+
+from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.core.errors import InputError
+from vicinal.recording.tables.table import TableHeader, column_name, not_utf8, read_header
+from vicinal.recording.tables.times import YEAR_2255_S, UnclearTime, parse_time_s
+
+BATCH_ROWS = 1 << 20
+BATCH_BYTES = 4 << 20
+NO_TIME = -(1 << 62)
+
+_UTC_US = pa.timestamp("us", "UTC")
+_MEANT_AS_NUMBER = re.compile(r"[-+−'(]?[.,]?\d")
+_MAYBE_THOUSANDS = re.compile(r"-?[1-9]\d{0,2},\d{3}")
+
+
+@dataclass(frozen=True)
+class TableBatch:
+    """Some rows of a table. Columns go by the names that they were asked for by."""
+
+    path: Path
+    columns: dict[str, pa.Array]
+    rows: Ints  # as a spreadsheet numbers them; in Parquet, from 1
+    decimal_comma: bool
+
+    def mistake(self, index: int, problem: object) -> InputError:
+        return InputError(f"{self.path} row {self.rows[index]}: {problem}")
+
+    def distinct(self, name: str) -> tuple[pa.Array, Ints]:
+        """A column's different values as stripped text, and which of them each row has."""
+        column = self.columns[name]
+        if not pa.types.is_dictionary(column.type) or column.null_count:
+            column = self._cast(name, pa.string()).fill_null("").dictionary_encode()
+        return pc.utf8_trim_whitespace(column.dictionary.cast(pa.string())), column.indices.to_numpy()
+
+    def times_us(
+        self, name: str, zone: tzinfo = UTC, pattern: str | None = None, unclear: set[str] | None = None
+    ) -> Ints:
+        """Microseconds since 1970. A time with no zone of its own is in `zone`.
+
+        With `unclear`, a time that a change of the clocks repeats or skips is added to it, and is `NO_TIME`.
+        """
+        column = self.columns[name]
+        if column.null_count:
+            raise self.mistake(pc.index(column.is_null(), True).as_py(), f"{name} is empty")
+        if pa.types.is_integer(column.type) or pa.types.is_floating(column.type):
+            return self._counts_us(name, column.to_numpy())
+        if pa.types.is_timestamp(column.type) and (column.type.tz or zone is UTC):
+            ticks = column.cast(pa.int64()).to_numpy()
+            per_second = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}[column.type.unit]
+            self._refuse(np.abs(ticks) > YEAR_2255_S * per_second, f"{name} is centuries from now")
+            return np.asarray(ticks // 1000 if per_second > 10**6 else ticks * (10**6 // per_second))
+        for kind in () if pattern else (_UTC_US, pa.timestamp("us")) if zone is UTC else (_UTC_US,):
+            if (quick := _try_cast(column, kind)) is not None:
+                time_us = quick.cast(pa.int64()).to_numpy()
+                self._refuse(np.abs(time_us) > YEAR_2255_S * 1e6, f"{name} is centuries from now")
+                return np.asarray(time_us)
+
+        def parse(text: str) -> float:
+            try:
+                return parse_time_s(text, zone, pattern)
+            except UnclearTime:
+                if unclear is None:
+                    raise
+                unclear.add(text)
+                return math.nan
+
+        return np.asarray(
+            np.nan_to_num(np.round(self._parsed(name, parse) * 1e6), nan=NO_TIME).astype(np.int64)
+        )
+
+    def only(self, chosen: Bools) -> "TableBatch":
+        columns = {name: column.filter(chosen) for name, column in self.columns.items()}
+        return TableBatch(self.path, columns, self.rows[chosen], self.decimal_comma)
+
+    def numbers(self, name: str) -> Floats:
+        """A column as floats, with NaN for an empty cell or a word such as NA.
+
+        An unclear number is refused.
+        """
+        column = self.columns[name]
+        if pa.types.is_floating(column.type) or pa.types.is_integer(column.type):
+            return np.asarray(column.to_numpy(zero_copy_only=False), np.float64)
+        text = self._cast(name, pa.string())
+        text = pc.if_else(pc.equal(text, ""), None, text)
+        quick = _try_cast(pc.replace_substring(text, ",", ".") if self.decimal_comma else text, pa.float64())
+        if quick is not None:
+            return np.asarray(quick.to_numpy(zero_copy_only=False))
+        return self._parsed(name, lambda cell: self._number(name, cell))
+
+    def _number(self, name: str, text: str) -> float:
+        if not self.decimal_comma and _MAYBE_THOUSANDS.fullmatch(text):
+            raise InputError(f"{name} {text!r} could be thousands or decimals; write it with no comma")
+        try:
+            return float(text.replace(",", ".").replace("−", "-"))
+        except ValueError:
+            if _MEANT_AS_NUMBER.match(text):
+                raise InputError(f"{name} {text!r} is not a plain number; write it like 1234.5") from None
+            return math.nan
+
+    def _parsed(self, name: str, parse: Callable[[str], float]) -> Floats:
+        texts, which = self.distinct(name)
+        values = np.full(len(texts), math.nan)
+        used, first = np.unique(which, return_index=True)
+        for index, text in zip(used.tolist(), texts.take(used).to_pylist(), strict=True):
+            try:
+                values[index] = parse(text)
+            except InputError as error:
+                raise self.mistake(first[np.searchsorted(used, index)], error) from None
+        return values[which]
+
+    def _counts_us(self, name: str, counts: Floats) -> Ints:
+        """Converts counts since 1970.
+
+        They are seconds, or a finer unit if seconds would be centuries ahead.
+        """
+        self._refuse(~((counts >= 0) & (counts < YEAR_2255_S * 1e9)), f"{name} is not a time since 1970")
+        finer = np.searchsorted(YEAR_2255_S * np.array([1, 1e3, 1e6]), counts)
+        scaled = counts * np.array([10**6, 10**3, 1, 1])[finer]
+        whole = (scaled.round() if scaled.dtype.kind == "f" else scaled).astype(np.int64)
+        return np.asarray(np.where(finer == 3, whole // 1000, whole))
+
+    def _refuse(self, wrong: Any, problem: str) -> None:
+        if wrong.any():
+            raise self.mistake(wrong.argmax(), problem)
+
+    def _cast(self, name: str, kind: pa.DataType) -> pa.Array:
+        if (column := _try_cast(self.columns[name], kind)) is None:
+            raise InputError(f"{self.path}: column {name} cannot be of type {self.columns[name].type}")
+        return column
+
+
+def header_of(path: Path, wanted: Sequence[str]) -> TableHeader:
+    if path.suffix.lower() != ".parquet":
+        return read_header(path, wanted)
+    try:
+        return TableHeader([column_name(name) for name in pq.read_schema(path).names], "", 0)
+    except pa.ArrowException as error:
+        raise InputError(f"{path} is not a whole Parquet file: {error}") from None
+
+
+def read_batches(path: Path, names: Sequence[str], repetitive: Sequence[str] = ()) -> Iterator[TableBatch]:
+    """The named columns. `repetitive` are those that will be read through `TableBatch.distinct`."""
+    header = header_of(path, names)
+    positions = {name: header.position(path, name) for name in names}
+    try:
+        if header.separator:
+            yield from _csv_batches(path, header, positions)
+        else:
+            yield from _parquet_batches(path, positions, repetitive)
+    except (pa.ArrowException, OSError) as error:
+        if "invalid UTF8" in str(error):
+            raise not_utf8(path) from None
+        raise InputError(f"{path} cannot be read: {error}") from None
+
+
+def dictionary_columns(path: Path) -> set[str]:
+    """The columns of a Parquet file that Arrow can read as dictionaries: all but the delta-encoded ones."""
+    metadata = pq.read_metadata(path)
+    groups = map(metadata.row_group, range(metadata.num_row_groups))
+    chunks = [group.column(at) for group in groups for at in range(group.num_columns)]
+    delta = {chunk.path_in_schema for chunk in chunks if "DELTA" in "".join(chunk.encodings)}
+    return set(metadata.schema.names) - delta
+
+
+def _parquet_batches(
+    path: Path, positions: dict[str, int], repetitive: Sequence[str]
+) -> Iterator[TableBatch]:
+    spelled = pq.read_schema(path).names
+    stored = {name: spelled[position] for name, position in positions.items()}
+    coded = list({stored[name] for name in repetitive} & dictionary_columns(path))
+    first = 1
+    with pq.ParquetFile(path, read_dictionary=coded, buffer_size=BATCH_BYTES, pre_buffer=False) as file:
+        for batch in file.iter_batches(BATCH_ROWS, columns=list(set(stored.values()))):
+            columns = {name: batch[column] for name, column in stored.items()}
+            yield TableBatch(path, columns, np.arange(first, first + len(batch)), decimal_comma=False)
+            first += len(batch)
+
+
+def _csv_batches(path: Path, header: TableHeader, positions: dict[str, int]) -> Iterator[TableBatch]:
+    ragged: list[Any] = []
+
+    def on_ragged(row: Any) -> str:
+        ragged.append(row)
+        return "error" if row.text.strip(header.separator + ' "') else "skip"
+
+    names = [str(position) for position in range(len(header.names))]
+    wanted = sorted({names[position] for position in positions.values()})
+    first = header.lines + 1
+    try:
+        with pv.open_csv(
+            path,
+            pv.ReadOptions(
+                use_threads=False, block_size=BATCH_BYTES, skip_rows=header.lines, column_names=names
+            ),
+            pv.ParseOptions(
+                delimiter=header.separator,
+                newlines_in_values=True,
+                ignore_empty_lines=False,
+                invalid_row_handler=on_ragged,
+            ),
+            pv.ConvertOptions(column_types=dict.fromkeys(wanted, pa.string()), include_columns=wanted),
+        ) as reader:
+            for batch in reader:
+                cells = {name: pc.utf8_trim_whitespace(batch[names[at]]) for name, at in positions.items()}
+                rows = np.arange(first, first + len(batch) + len(ragged))
+                rows = np.setdiff1d(rows, [row.number for row in ragged], assume_unique=True)[: len(batch)]
+                first = int(rows[-1]) + 1 if len(rows) else first
+                filled = sum(pc.binary_length(column).to_numpy() for column in cells.values()) > 0
+                if not np.all(filled):
+                    cells, rows = (
+                        {name: column.filter(filled) for name, column in cells.items()},
+                        rows[filled],
+                    )
+                if len(rows):
+                    yield TableBatch(path, cells, rows, decimal_comma=header.separator == ";")
+    except pa.ArrowInvalid as error:
+        if ragged and "columns, got" in str(error):
+            row = ragged[-1]
+            raise InputError(
+                f"{path} row {row.number}: it has {row.actual_columns} cells, "
+                f"but the header names {row.expected_columns}"
+            ) from None
+        if "Empty CSV" not in str(error) and "Could not skip initial" not in str(error):
+            raise
+
+
+def _try_cast(column: pa.Array, kind: pa.DataType) -> pa.Array | None:
+    try:
+        column[:8].cast(kind)  # Arrow is slow to fail, since it builds an error for every cell
+        return column.cast(kind)
+    except (pa.ArrowInvalid, pa.ArrowNotImplementedError):
+        return None

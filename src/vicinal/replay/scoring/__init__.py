@@ -1,0 +1,1 @@
+"""The parts of `scorer`: reading results, the truth, and what a run found."""

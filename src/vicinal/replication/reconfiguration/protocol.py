@@ -1,0 +1,303 @@
+"""Decides which configuration follows the newest one, so that all nodes have the same chain.
+
+Attempts are numbered. The *registrars*, who are the first cell's replicas, choose by single-decree Paxos
+between the configuration and no change. No change may be proposed at any time, which is how an abandoned
+attempt ends. An edit needs nothing more, since each block names the configuration that it was built under.
+
+A recut must give each window to exactly one plan's cells. So nodes first *fence* the old cells: they promise
+to leave alone every window from the new plan's first, until the attempt is decided. A recut may be proposed
+only once every replica of every old cell is fenced. A majority's fences would not do. A replica that missed
+the change and one that has since lost its disk are a majority too, and to them it would look like a power
+cut, after which they must publish.
+"""
+
+import asyncio
+from collections.abc import Sequence
+from contextlib import suppress
+from functools import partial
+from random import Random
+from typing import Any, Protocol
+
+from msgspec.structs import replace
+
+from vicinal.aio import Background, Signal, first_good, monotonic_s, outcome, until_tick_s
+from vicinal.core.errors import Unavailable
+from vicinal.replication import acceptor
+from vicinal.replication.messages import Done, Nack, Promise
+from vicinal.replication.reconfiguration.messages import (
+    NO_VOTE,
+    AskNotes,
+    AskPlan,
+    Attempt,
+    Fence,
+    Fenced,
+    Notes,
+    Nudge,
+    Packed,
+    Poll,
+    Reply,
+    Request,
+)
+from vicinal.replication.store import FOREVER, Ballot, Value
+
+ASK_S = 10.0
+TRANSFER_S = 60.0
+HEAR_S = 1.5
+GOSSIP_S = 1.0
+RETRY_S = 0.25
+PATIENCE_S = 4.0
+PATIENCE_S_MAX = 30.0
+"""A fence is taken to be abandoned halfway to its window, within these limits."""
+FAILOVER_DELAY_S = 2.0
+"""Each registrar waits this much longer than the one before."""
+
+
+class Host(Protocol):
+    """What the protocol needs from its node. Whatever fails raises `Unavailable`."""
+
+    def newest_configuration(self) -> int:
+        """The newest configuration's number."""
+
+    def newest_plan(self) -> int:
+        """The newest recut's number."""
+
+    def quorums(self) -> Sequence[tuple[str, ...]]:
+        """The replicas of each of that plan's cells."""
+
+    def until_s(self, window: int) -> float:
+        """How long until the window begins. Only speed depends on it."""
+
+    def check_untouched(self, window: int) -> None:
+        """Raises unless it is sure that its cells have no report or vote of this window or a later one."""
+
+    async def call(self, peer: str, request: Request, timeout_s: float) -> Any: ...
+
+    async def save(self, notes: Notes) -> None: ...
+
+    async def packed(self, number: int) -> bytes: ...
+
+    async def install(self, packed: bytes) -> None:
+        """Stores the next configuration. A recut ends the old cells where it begins."""
+
+
+class Reconfiguration:
+    """The protocol, for one boot of one node. Like a replica, it assumes that its disk may be old."""
+
+    def __init__(self, name: str, notes: Notes | None, host: Host, background: Background, random: Random):
+        self.notes = (
+            notes
+            if notes and notes.attempt[0] == host.newest_configuration()
+            else Notes((host.newest_configuration(), 0))
+        )
+        self.rumoured_plan = 0
+        """The number of the newest plan that others are known to have."""
+        self._saved = self.notes
+        self._name = name
+        self._host = host
+        self._background = background
+        self._boot = f"{name}.{random.getrandbits(64):x}"
+        self._round = 0
+        self._heard = {name}
+        """The nodes whose fence and vote it has taken over since the boot."""
+        self._abandoned: tuple[Attempt, float] | None = None
+        """An attempt with fences or an accepted value, and when to give it up."""
+        self._news: dict[str, Signal] = {}
+        self._writing = asyncio.Lock()
+        self._proposing = asyncio.Lock()
+
+    @property
+    def registrars(self) -> tuple[str, ...]:
+        return self._host.quorums()[0]
+
+    def unheard(self) -> list[str]:
+        """The registrars that this one must hear before it may vote."""
+        return sorted(set(self.registrars) - self._heard) if self._name in self.registrars else []
+
+    def hurry(self) -> None:
+        """Asks every peer for its news now."""
+        for news in self._news.values():
+            news.fire()
+
+    def has_heard_peers(self) -> bool:
+        """Whether it has heard every node that shares a cell with it, so that no lost fence is still lost."""
+        return all(self._heard.issuperset(cell) for cell in self._host.quorums() if self._name in cell)
+
+    async def handle(self, request: Request) -> Reply | Promise | Nack | Done:
+        match request:
+            case AskNotes(with_vote):
+                vote = self.notes.vote if with_vote else NO_VOTE
+                return replace(self.notes, vote=vote, recut=self._host.newest_plan())
+            case AskPlan(number):
+                return Packed(await self._host.packed(number))
+            case Fence(attempt, window):
+                async with self._writing:
+                    self._check_attempt(attempt)
+                    self._host.check_untouched(window)
+                    self.notes = replace(self.notes, fence=min(self.notes.fence, window))
+                    await self._save()
+                return Fenced(self._boot)
+            case Poll():
+                return await self._vote(request)
+            case Nudge(sender):
+                self._news.get(sender, Signal()).fire()
+                return Done()
+
+    async def propose(self, attempt: Attempt, fence: int | None, packed: bytes) -> None:
+        """Tries to make `packed` the next configuration, and returns once the attempt is decided either way.
+
+        An error leaves the outcome open. `fence` is a recut's first window, and None for an edit.
+        """
+        async with self._proposing:
+            ballot, choice = await self._prepare(attempt)
+            if choice is None and fence is not None:
+                try:
+                    await self._fence_cells(Fence(attempt, fence))
+                except Unavailable:
+                    await self._decide(attempt, ballot, b"")
+                    raise
+            await self._decide(attempt, ballot, packed if choice is None else choice)
+
+    async def follow(self, peer: str) -> None:
+        """Learns from one peer, for ever."""
+        news = self._news[peer] = Signal()
+        while True:
+            with suppress(Unavailable):
+                await self.learn_from(peer)
+            await news.wait(until_tick_s(GOSSIP_S) if peer in self._heard else RETRY_S)
+
+    async def learn_from(self, peer: str) -> None:
+        """Fetches a peer's newer configurations and, the first time, takes over its fence and vote."""
+        first = peer not in self._heard
+        theirs: Notes = await self._host.call(peer, AskNotes(first), ASK_S if first else HEAR_S)
+        self.rumoured_plan = max(self.rumoured_plan, theirs.recut)
+        while (number := self._host.newest_configuration() + 1) <= theirs.attempt[0]:
+            packed: Packed = await self._host.call(peer, AskPlan(number), TRANSFER_S)
+            await self._install(number, packed.plan)
+        async with self._writing:
+            ours = self.notes if self.notes.attempt >= theirs.attempt else Notes(theirs.attempt)
+            if first and ours.attempt == theirs.attempt:
+                ours = _taken_over(ours, theirs)
+            if ours != self.notes:
+                self.notes = ours
+                await self._save()
+        self._heard.add(peer)
+        self._note_open_attempt(theirs)
+
+    async def end_abandoned_attempts(self) -> None:
+        """Finishes or undoes each attempt that its proposer has left, for ever.
+
+        A fence stops publishing at its window, and a half-made edit must not surface later.
+        """
+        while True:
+            is_open = self._abandoned and self._abandoned[0] == self.notes.attempt
+            await asyncio.sleep(RETRY_S if is_open else until_tick_s(GOSSIP_S))
+            self._note_open_attempt(self.notes)
+            attempt, due_s = self._abandoned or ((0, 0), 0.0)
+            if attempt != self.notes.attempt or self._name not in self.registrars or self._proposing.locked():
+                continue
+            if monotonic_s() > due_s + FAILOVER_DELAY_S * self.registrars.index(self._name):
+                self._abandoned = (attempt, monotonic_s() + PATIENCE_S)
+                with suppress(Unavailable):
+                    async with self._proposing:
+                        ballot, choice = await self._prepare(attempt)
+                        await self._decide(attempt, ballot, choice or b"")
+
+    def _note_open_attempt(self, notes: Notes) -> None:
+        known = self._abandoned is not None and self._abandoned[0] == notes.attempt
+        fenced = notes.fence < FOREVER
+        if (fenced or notes.vote.value) and notes.attempt == self.notes.attempt and not known:
+            until_s = self._host.until_s(notes.fence) if fenced else 0.0
+            patience_s = min(max(until_s / 2, PATIENCE_S), PATIENCE_S_MAX)
+            self._abandoned = (notes.attempt, monotonic_s() + patience_s)
+
+    async def _fence_cells(self, asked: Fence) -> None:
+        """Fences every replica, asking each twice.
+
+        A node that answers both times in one boot and then loses its disk finds the fence again on a peer's,
+        because every fence that counts was on disk before its second answer.
+        """
+        nodes = sorted({node for cell in self._host.quorums() for node in cell})
+        once, twice = await self._ask_for(asked, nodes), await self._ask_for(asked, nodes)
+        if restarted := [node for node in nodes if once[node] != twice[node]]:
+            raise Unavailable(f"{' and '.join(restarted)} restarted during the change")
+
+    async def _ask_for(self, asked: Fence, nodes: list[str]) -> dict[str, Fenced]:
+        """Sends the fence to all these nodes, and raises as soon as one fails."""
+
+        async def ask(node: str) -> Any:
+            return await (self.handle(asked) if node == self._name else self._host.call(node, asked, ASK_S))
+
+        answers = await asyncio.gather(*(outcome(self._background.spawn(ask(node))) for node in nodes))
+        return dict(zip(nodes, answers, strict=True))
+
+    async def _prepare(self, attempt: Attempt) -> tuple[Ballot, bytes | None]:
+        """Runs Paxos's first phase. Returns the ballot, and the choice that may already have been made."""
+        self._round = max(self._round, self.notes.vote.promised[0]) + 1
+        ballot = (self._round, self._boot)
+        promises: list[Promise] = await self._majority(Poll(attempt, ballot))
+        value = max(promises, key=lambda promise: promise.accepted).value
+        return ballot, value.detail if value else None
+
+    async def _decide(self, attempt: Attempt, ballot: Ballot, choice: bytes) -> None:
+        await self._majority(Poll(attempt, ballot, choice))
+        if choice:
+            await self._install(attempt[0] + 1, choice)
+        async with self._writing:
+            if self.notes.attempt == attempt:
+                self.notes = Notes((attempt[0], attempt[1] + 1))
+                await self._save()
+        for peer in self._news:
+            self._background.spawn(self._host.call(peer, Nudge(self._name), ASK_S))
+
+    async def _majority(self, poll: Poll) -> list[Any]:
+        """Collects a majority's replies. Our vote is on disk before a peer hears of it."""
+        peers = [peer for peer in self.registrars if peer != self._name]
+        replies: list[Any] = [await self._vote(poll)]
+        if peers and not isinstance(replies[0], Nack):
+            timeout_s = TRANSFER_S if poll.choice else ASK_S
+            calls = [partial(self._host.call, peer, poll, timeout_s) for peer in peers]
+            replies.append(await first_good(self._background, calls, lambda r: not isinstance(r, Nack)))
+        if isinstance(replies[-1], Nack):
+            self._round = max(self._round, replies[-1].promised[0])
+            raise Unavailable("another change is being decided")
+        return replies
+
+    async def _vote(self, poll: Poll) -> Promise | Done | Nack:
+        async with self._writing:
+            self._check_attempt(poll.attempt)
+            if self._name not in self.registrars:
+                raise Unavailable(f"{self._name} does not decide changes")
+            if unheard := self.unheard():
+                raise Unavailable(f"{self._name} has not heard {' or '.join(unheard)} since it started")
+            reply: Promise | Done | Nack
+            if poll.choice is None:
+                vote, reply = acceptor.on_prepare(self.notes.vote, poll.ballot)
+            else:
+                vote, reply = acceptor.on_accept(
+                    self.notes.vote, poll.ballot, Value(0, 0, b"", b"", poll.choice)
+                )
+            self.notes = replace(self.notes, vote=vote)
+            await self._save()
+            return reply
+
+    async def _install(self, number: int, packed: bytes) -> None:
+        async with self._writing:
+            if number == self._host.newest_configuration() + 1:
+                await self._host.install(packed)
+                self.notes = Notes((self._host.newest_configuration(), 0))
+
+    async def _save(self) -> None:
+        if self.notes != self._saved:
+            await self._host.save(self.notes)
+            self._saved = self.notes
+
+    def _check_attempt(self, attempt: Attempt) -> None:
+        if attempt != self.notes.attempt:
+            raise Unavailable(
+                f"{self._name} is {'behind' if attempt > self.notes.attempt else 'past'} that change"
+            )
+
+
+def _taken_over(ours: Notes, theirs: Notes) -> Notes:
+    """Merges a peer's notes into ours, in case we have forgotten part of this attempt."""
+    return Notes(ours.attempt, min(ours.fence, theirs.fence), acceptor.merged(ours.vote, theirs.vote))

@@ -1,0 +1,288 @@
+"""Gathers a live window's reports, and decides when the gateways that are missing are silent.
+
+A report that has not been seen may be from a silent gateway, or may wait in this node's sockets or on a
+peer. So no first block goes without a gateway until a majority of the replicas have been found to lack its
+report. If the gateway is expected, they must lack it after the grace, having read all that has reached them.
+"""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Callable, Collection, Coroutine
+from contextlib import suppress
+from typing import Any
+
+from vicinal.aio import Background, monotonic_s
+from vicinal.core.errors import Unavailable
+from vicinal.replication.clock import AgreedClock
+from vicinal.replication.durable_state import DurableState
+from vicinal.replication.interfaces import ReplicaConfig
+from vicinal.replication.messages import AskMissing, Found, Share
+from vicinal.replication.peers import Peers
+from vicinal.replication.recovery.voting_floor import VotingFloor
+from vicinal.replication.scheduling.watermark import LIVE_S, Arrivals, stands_out
+from vicinal.replication.store import StoredReport
+
+BEHIND_S = 6.0
+"""After a close. Past this, a replica that is behind builds from what it has."""
+RECONNECT_S = 3.5
+"""A gateway that could not deliver, or has had no answer, tries again or elsewhere within this."""
+RECONNECT_UNTIL_S = 12.0
+"""After a close. The rest of the time is for a build without estimates."""
+PRESSED_UNTIL_S = 7.0
+"""The same under overload, when breaks keep coming, and building, voting and reading take seconds."""
+SLOW_PEER_S = 1.5
+"""After a close. Until then, reports may be on their way through a slow replica, or one that is just back."""
+SETTLING_WINDOWS = 2.5
+"""After a replica has recovered, its gateways move back to it, and some must try twice."""
+CUT_OFF_S = 1.5
+"""Added while a neighbouring cell is cut off, for the gateways on its border to come to this one."""
+LACKING_SHARE, LACKING_MIN = 0.3, 50
+"""With more expected gateways than both missing, estimating them would put the node further behind.
+
+For a live window that was cut short, the second is enough.
+"""
+PRESSED_S = BEHIND_S + LIVE_S
+"""After the close of a window that was cut short. Until then, live windows are short of time."""
+POLL_S, RECHECK_S = 0.05, 0.2
+
+
+class Gatherer:
+    def __init__(
+        self,
+        config: ReplicaConfig,
+        clock: AgreedClock,
+        state: DurableState,
+        peers: Peers,
+        voting: VotingFloor,
+        drained: Callable[[], Coroutine[Any, Any, None]],
+    ) -> None:
+        self._config = config
+        self._clock = clock
+        self._state = state
+        self._peers = peers
+        self._voting = voting
+        self._drained = drained
+        self._cut_short = -1
+        """The newest window whose reports could not be waited for."""
+        self._late = -1
+        """The newest that took as long, whoever published it, with no break to blame."""
+        self._reports: defaultdict[int, dict[str, StoredReport]] = defaultdict(dict)
+        """Of recent windows, by gateway. They need not be on disk yet."""
+        self._via: dict[int, dict[str, set[str]]] = {}
+        """By window and replica: the gateways whose reports it took."""
+        self._homes: dict[str, set[str]] = {}
+        """The same for the last calm window. Gateways return to those, and a slow one passes theirs on."""
+        self.resumed_s = monotonic_s()
+        """When this process last started, or went on after a pause or a leap of the clocks."""
+        self._troubled_s: dict[str, float] = {}
+        """When each replica of the cell, this one included, was last out of action."""
+        self.backlog_taken = 0
+        """How many reports of older windows the cell has taken since the last close."""
+        self.arrivals = Arrivals(config.timing)
+
+    def hear(self, share: Share, fetched: bool = False) -> bool:
+        """Takes note of reports as they arrive. Returns whether any is recent."""
+        if (now_s := self._clock.now_s(monotonic_s())) is None:
+            return False
+        first = self._config.timing.window_at(now_s - LIVE_S)
+        recent: defaultdict[int, dict[str, StoredReport]] = defaultdict(dict)
+        for report, gateway in zip(share.reports, share.gateways, strict=True):
+            if report.window >= first:
+                recent[report.window][gateway] = report
+        self.backlog_taken += len(share.reports) - sum(map(len, recent.values()))
+        if not recent:
+            self.arrivals.stir(set(share.gateways))
+        for window, reports in recent.items():
+            self._reports[window] |= reports
+            if share.via:
+                self._via.setdefault(window, {}).setdefault(share.via, set()).update(reports)
+            self.arrivals.note(window, reports, now_s, fetched)
+        return bool(recent)
+
+    async def find(self, asked: AskMissing) -> Found:
+        """Answers a peer's request for reports.
+
+        A replica that may not vote refuses, as it may have lost some.
+        """
+        window, state = asked.window, self._state
+        if asked.drain:
+            await self._drained()
+        self._voting.check_vote(window, monotonic_s())
+        reports, stored = self._reports.get(window, {}), []
+        waiting = state.waiting.get(window)
+        if unnamed := waiting and waiting.ids.difference([report.id for report in reports.values()]):
+            stored = [each for each in await state.read(state.store.reports(window)) if each.id in unnamed]
+        return Found(Share.of([(reports[name], name) for name in asked.gateways if name in reports]), stored)
+
+    def note_trouble(self, able: bool) -> None:
+        """Call it every few seconds, with whether this replica is able to publish."""
+        fit = {self._config.node: able} | {name: peer.able for name, peer in self._peers.heard().items()}
+        self._troubled_s |= {name: monotonic_s() for name in self._config.replicas if not fit.get(name)}
+
+    def begin(self, window: int, live: Collection[int]) -> None:
+        """Called at the window's close, with the earlier windows that are still being published."""
+        if self.taking_s() < self.age_s(window - 1):  # It was away when that window's reports came.
+            self.arrivals.concluded.discard(window - 1)
+        elif window == self._config.first_window:
+            # A new cell is passed that window's reports, but with no promise that it gets them all.
+            self.arrivals.learn(window - 1)
+        elif self._saw_all_of(window - 1):
+            self.arrivals.concluded.add(window - 1)
+        if window - 1 in self.arrivals.concluded and not self._troubled(window):
+            self._homes = self._via.get(window - 1, {})
+        self.arrivals.begin(window, self._config.intake.gateways(window)[1])
+        for old in [each for each in self._reports if each < window and each not in live]:
+            del self._reports[old]
+        for old in [each for each in self._via if each + 1 < window and each + 1 not in live]:
+            del self._via[old]
+        self.backlog_taken = 0
+
+    def end(self, window: int) -> None:
+        """Called when the window is no longer live."""
+        if BEHIND_S < self.age_s(window) < self.taking_s():
+            self._late = window
+
+    def reports(self, window: int) -> list[StoredReport]:
+        return list(self._reports[window].values())
+
+    def progress(self, window: int) -> tuple[int, int]:
+        """A value that changes with each gateway that is heard, of the cell or of its halo."""
+        return len(self._reports[window]), len(self.arrivals.missing(window))
+
+    async def gather(self, window: int, draft: bool) -> None:
+        """Returns when a block is worth building. For a `draft`, that is as soon as reports stop coming."""
+        await self._gather(window, self._lull_s if draft else self._due_s)
+
+    async def conclude(self, window: int) -> None:
+        """Returns once a majority lack the reports that this replica lacks, or time has run out."""
+        await self._gather(window, self._due_s)
+        if not self.is_over(window):
+            await self._search(window, drain=False)
+            self.arrivals.concluded.add(window)
+
+    def is_over(self, window: int) -> bool:
+        """Whether no more reports are waited for."""
+        return window in self.arrivals.concluded or window == self._cut_short
+
+    def lacks(self, window: int, reports: int, live: bool) -> bool:
+        """Whether a first block from so many reports would estimate many gateways that are alive."""
+        if window in self.arrivals.concluded or (live and window != self._cut_short):
+            return False
+        expected = len(self.arrivals.expected & self._config.intake.gateways(window)[0])
+        return expected - reports > max(LACKING_SHARE * expected * (not live), LACKING_MIN)
+
+    def pressed(self) -> bool:
+        """Whether live windows are short of time, so that late work should keep to its share."""
+        late = max(self._cut_short, self._late)
+        return self._config.intake.crowded() or 0 <= self.age_s(late) < PRESSED_S
+
+    def taking_s(self) -> float:
+        """For how long gateways have been able to deliver here without a break."""
+        return monotonic_s() - max(self.resumed_s, self._peers.reachable_since_s())
+
+    def age_s(self, window: int) -> float:
+        """How long ago the window closed."""
+        return (self._clock.now_s(monotonic_s()) or 0.0) - self._config.timing.close_s(window)
+
+    def _saw_all_of(self, window: int) -> bool:
+        """Whether it has heard as many reports as a peer's block took."""
+        state = self._state
+        if window != state.newest_window or window == self._cut_short or self._config.intake.crowded():
+            return False
+        return 0 < state.newest_reports <= len(self._reports.get(window, ()))
+
+    async def _gather(self, window: int, until_s: Callable[[int], float]) -> None:
+        """Waits for the expected reports, until a search after that age finds none, or time runs out."""
+        arrivals = self.arrivals
+        while (missing := len(arrivals.missing(window))) and not self.is_over(window):
+            if await self._state.serial(window):
+                raise Unavailable("a peer has published it meanwhile")
+            age_s, due_s = self.age_s(window), self._due_s(window)
+            limit_s = PRESSED_UNTIL_S if self.pressed() else RECONNECT_UNTIL_S
+            if (left_s := min(max(BEHIND_S, due_s + 0.5), limit_s) - age_s) <= 0:
+                self._cut_short = window
+            elif (wait_s := until_s(window) - age_s) > 0:
+                await arrivals.changed.wait(min(wait_s + 0.001, RECHECK_S))
+            else:
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(left_s + 0.001):
+                        await self._search(window, drain=True)
+                    if len(arrivals.missing(window)) == missing and until_s(window) <= age_s:
+                        if self._due_s(window) <= age_s:
+                            arrivals.concluded.add(window)
+                        return
+                await asyncio.sleep(0.001)
+
+    def _lull_s(self, window: int) -> float:
+        """The age from which a draft is likely to stand."""
+        if self._config.intake.crowded():
+            return self._due_s(window)
+        return min(max(self.arrivals.lull_s(window), self._moving_until_s(window)), self._due_s(window))
+
+    def _due_s(self, window: int) -> float:
+        """The age from which the missing gateways may be called silent."""
+        missing, heard = self.arrivals.missing(window), self._peers.heard().values()
+        paths = self._via.get(window - 1, {})
+        failing_over = any(not missing.isdisjoint(paths[name]) for name in paths.keys() - self._healthy())
+        due_s = max(self.arrivals.due_s(window, failing_over), self._moving_until_s(window))
+        if any(peer.slow for peer in heard) or self._settling(window):
+            due_s = max(due_s, SLOW_PEER_S)
+        return due_s + CUT_OFF_S * self._config.intake.neighbour_cut_off()
+
+    def _troubled(self, window: int) -> set[str]:
+        """The replicas that were out of action shortly before the window closed, or since."""
+        since_s = monotonic_s() - self.age_s(window) - SETTLING_WINDOWS * self._config.timing.window_s
+        return {replica for replica, at_s in self._troubled_s.items() if at_s > since_s}
+
+    def _settling(self, window: int) -> set[str]:
+        """The same, if all replicas are there now."""
+        return self._troubled(window) if len(self._peers.heard()) == len(self._config.peers) > 0 else set()
+
+    def _moving_until_s(self, window: int) -> float:
+        """The age until which gateways may still be coming by another path, after theirs broke.
+
+        A gateway's replica has nothing to do with its place, so an outage strikes all paths alike.
+        Gateways on a slow link have learned to wait long, and no replica can see what is still on it.
+        """
+        until_s = self.age_s(window) - self.taking_s() + RECONNECT_S
+        missing, paths = self.arrivals.missing(window), self._via.get(window - 1, {})
+        broken = self._peers.has_slow_link() or stands_out(
+            missing, paths, suspects=paths.keys() - self._healthy()
+        )
+        if broken or ((settling := self._settling(window)) and stands_out(missing, self._homes, settling)):
+            return max(until_s, RECONNECT_S)
+        return until_s
+
+    def _healthy(self) -> set[str]:
+        return {self._config.node, *(peer for peer, said in self._peers.prompt().items() if not said.slow)}
+
+    async def _search(self, window: int, drain: bool) -> None:
+        """Fetches the reports that it lacks. One peer's answer shows every one that was acknowledged.
+
+        To `drain`, each replica first reads all that has reached it, and every healthy one is awaited.
+        """
+        reports = self._reports[window]
+        lacking = self._config.intake.gateways(window)[0] - reports.keys() | self.arrivals.missing(window)
+        if not lacking:
+            return
+        asked = AskMissing(window, list(lacking), drain)
+
+        async def ask(peer: str) -> None:
+            found = await self._peers.ask(peer, asked, Found, RECONNECT_UNTIL_S)
+            self.hear(found.share, fetched=True)
+            known = {report.id for report in reports.values()} if found.stored else set()
+            reports.update({each.id.hex(): each for each in found.stored if each.id not in known})
+
+        async with Background() as background:
+            asks = {peer: background.spawn(ask(peer)) for peer in self._peers.heard()}
+            work = [*asks.values(), *([background.spawn(self._drained())] if drain else [])]
+            for task in work:
+                task.add_done_callback(lambda _: self.arrivals.changed.fire())
+            while not drain or self.arrivals.missing(window):
+                open_ = {peer for peer, task in asks.items() if not task.done()}
+                if self._config.peers and all(peer in open_ or asks[peer].exception() for peer in asks):
+                    if not open_:
+                        raise Unavailable("no peer has said which reports it holds")
+                elif not drain or (work[-1].done() and open_.isdisjoint(self._healthy())):
+                    return
+                await self.arrivals.changed.wait(POLL_S)

@@ -1,0 +1,165 @@
+"""Makes a new site's folder."""
+
+import secrets
+from collections.abc import Sequence
+from pathlib import Path
+
+import numpy as np
+
+from vicinal.core.city import City
+from vicinal.core.errors import InputError
+from vicinal.core.kinds import Kinds, KindSettings, Ranges
+from vicinal.core.report import check_gateway_size
+from vicinal.core.roster import Roster
+from vicinal.core.timing import Timing
+from vicinal.site import gateway_file, paths
+from vicinal.site.auth.tokens import Grant, Role, new_token, write_grants
+from vicinal.site.cells import CELL_SENSORS, REPLICAS, cut_cells, gateway_replicas
+from vicinal.site.files import SECRET, new_folder, write_new
+from vicinal.site.gateway_file import GatewayFile
+from vicinal.site.plan import (
+    Contents,
+    Header,
+    Plan,
+    write_configuration,
+)
+from vicinal.site.provisioning import port_allocation
+from vicinal.site.settings import Node, Settings, is_loopback, write_settings
+from vicinal.site.site import Site
+
+
+def create_site(
+    path: Path | str,
+    contents: City | Contents,
+    nodes: Sequence[str] | None = None,
+    *,
+    sensors_max: int = CELL_SENSORS,
+    timing: Timing | None = None,
+    ranges: Ranges | None = None,
+    kinds: dict[str, KindSettings] | None = None,
+    simulated: bool = False,
+) -> Site:
+    """Writes the whole site or nothing. `nodes` are HOST:PORT, by default three on this machine."""
+    from vicinal.site.auth.ca import Authority
+
+    contents = Contents(contents) if isinstance(contents, City) else contents
+    city = contents.city
+    assert city is not None
+    check_city(city, sensors_max)
+    named = port_allocation.name_nodes(
+        port_allocation.loopback_addresses(REPLICAS) if nodes is None else nodes
+    )
+    local = is_local(named)
+    settings = Settings(
+        named,
+        timing=timing or Timing(),
+        ranges=ranges or Ranges(),
+        reader_tls=not local,
+        public_reads=local,
+        simulated=simulated,
+        kinds=kinds or {},
+    )
+    check_contents(contents, settings.kind_table)
+    with new_folder(Path(path)) as draft:
+        cells = cut_cells(city, [node.name for node in named], 1, sensors_max)
+        header = Header(
+            secrets.token_hex(8),
+            settings.timing,
+            1,
+            0,
+            cells,
+            tuple(named),
+            sensors_max,
+            kinds=settings.kind_table if kinds else None,
+        )
+        for secret in (paths.NODES, paths.GATEWAYS, paths.READERS):
+            (draft / secret).mkdir(0o700)
+        issuer = Authority.create(draft, header.site)
+        write_configuration(draft, header, contents, issuer.sign)
+        token, grant = new_token(Role.READER, paths.DEFAULT_READER)
+        write_new(paths.reader_file(draft, paths.DEFAULT_READER), f"{token}\n".encode(), SECRET)
+        grants = [grant, *_write_gateways(draft, header, city, settings, issuer.pem)]
+        for node in named:
+            pem, serial = issuer.issue(node)
+            write_new(paths.node_key(draft, node.name), pem, SECRET)
+            token, grant = new_token(Role.NODE, node.name)
+            write_new(paths.node_token(draft, node.name), f"{token}\n".encode(), SECRET)
+            grants += [grant, Grant(Role.NODE, node.name, serial)]
+        write_grants(draft, grants)
+        write_settings(draft, settings)
+    return Site.open(path)
+
+
+def check_city(city: City, sensors_max: int) -> None:
+    if not len(city):
+        raise InputError("a site needs at least one sensor")
+    for gateway in range(len(city.gateway_ids)):
+        check_gateway_size(city.gateway_ids[gateway], city.kind[city.members[gateway]].tolist())
+    sizes, limit = np.bincount(city.district), max(sensors_max, CELL_SENSORS)
+    if sizes.max() > limit:
+        raise InputError(
+            f"district {city.district_ids[sizes.argmax()]!r} has {sizes.max():,} sensors, but a district "
+            f"must fit in one cell of {limit:,}; split it"
+        )
+
+
+def check_contents(contents: Contents, kinds: Kinds) -> None:
+    for each in contents.corrections or ():
+        if each.gain != 1 and kinds[each.kind].has_leq:
+            raise InputError(
+                f"sensor {each.sensor!r} reads decibels, which take an offset but no gain, as their Leq "
+                "cannot be scaled"
+            )
+    if (
+        contents.city
+        and contents.districts
+        and contents.districts.keys().isdisjoint(contents.city.district_ids)
+    ):
+        raise InputError(
+            f"the boundaries have ids such as {min(contents.districts)!r}, and the sensor list has districts "
+            f"such as {contents.city.district_ids[0]!r}; name the property with --district-id-property"
+        )
+
+
+def _write_gateways(folder: Path, plan: Header, city: City, settings: Settings, ca_pem: str) -> list[Grant]:
+    udp_ports = port_allocation.radio_ports(len(city.gateway_ids), is_local(settings.nodes))
+    grants = []
+    for gateway, replicas in enumerate(gateway_replicas(city, plan.cells)):
+        file, grant = new_gateway(plan, city.roster(gateway), replicas, udp_ports[gateway], settings, ca_pem)
+        write_new(
+            paths.gateway_file(folder, grant.name), file.with_kinds(settings.kind_table).encode(), SECRET
+        )
+        grants.append(grant)
+    return grants
+
+
+def new_gateway(
+    plan: Header | Plan,
+    roster: Roster,
+    replicas: Sequence[str],
+    udp_port: int,
+    settings: Settings,
+    ca_pem: str,
+) -> tuple[GatewayFile, Grant]:
+    token, grant = new_token(Role.GATEWAY, roster.gateway)
+    file = GatewayFile(
+        format=gateway_file.FORMAT,
+        site=plan.site,
+        plan=plan.number,
+        roster=roster,
+        token=token,
+        ca_pem=ca_pem,
+        links=gateway_file.links_to(replicas, settings),
+        udp_host=port_allocation.LOOPBACK,
+        udp_port=udp_port,
+        timing=settings.timing,
+        ranges=settings.ranges,
+        lateness_days=settings.lateness_days,
+        first_window=plan.first_window,
+        proof=plan.proof,
+    )
+    return file, grant
+
+
+def is_local(nodes: Sequence[Node]) -> bool:
+    return all(is_loopback(node.host) for node in nodes)

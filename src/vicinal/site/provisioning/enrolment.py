@@ -1,0 +1,87 @@
+"""Brings the nodes' and gateways' files in the operator's folder up to a change."""
+
+import re
+import tomllib
+from collections.abc import Sequence
+from pathlib import Path
+
+import msgspec
+
+from vicinal.site import paths
+from vicinal.site.auth.credentials import editing, rotate
+from vicinal.site.auth.tokens import Role, write_grants
+from vicinal.site.cells import gateway_replicas
+from vicinal.site.files import SECRET, write_atomic
+from vicinal.site.gateway_file import GatewayFile, links_to
+from vicinal.site.provisioning import port_allocation
+from vicinal.site.provisioning.create import is_local, new_gateway
+from vicinal.site.settings import Node, append_nodes, read_settings
+from vicinal.site.site import Site
+
+_NODE_TABLE = re.compile(r"^\[\[nodes\]\].*?(?=^\[|\Z)", re.MULTILINE | re.DOTALL)
+
+
+def admit_nodes(site: Site, nodes: Sequence[Node]) -> list[str]:
+    """Gives new nodes their place in the settings, and credentials. Returns their names."""
+    new = [node for node in nodes if node not in site.settings.nodes]
+    site.settings = msgspec.structs.replace(site.settings, nodes=[*site.settings.nodes, *new])
+    joining = [node.name for node in nodes if node not in site.placed_on()]
+    site.gone.difference_update(joining)
+    _list_nodes(site)
+    for name in joining:
+        if not paths.node_token(site.path, name).exists():
+            rotate(site, Role.NODE, name, 0)
+    return joining
+
+
+def update_gateways(site: Site) -> list[str]:
+    """Brings the gateways' files up to the newest configuration. Returns those that got their first."""
+    _list_nodes(site)
+    newest, settings = site.listing, site.settings
+    if newest.number == 1:
+        return []
+    city, proof, kinds, new, taken = newest.city, site.gateway_proof(), site.shared.kinds, [], set()
+    for gateway, replicas in enumerate(gateway_replicas(city, newest.cells)):
+        roster = city.roster(gateway)
+        path = paths.gateway_file(site.path, roster.gateway)
+        if not path.exists():
+            new.append((roster, replicas))
+            continue
+        stored, links = GatewayFile.read(site.path, roster.gateway), links_to(replicas, settings)
+        taken.add(stored.udp_port)
+        file = stored
+        if (file.roster, {link.name for link in file.links}) != (roster, set(replicas)):
+            file = file.assigned(newest.number, proof, newest.first_window, roster, links)
+        if (file := file.with_kinds(kinds)) != stored:
+            write_atomic(path, file.encode(), SECRET)
+    if new:
+        ca_pem = (site.path / paths.AUTHORITY).read_text(encoding="latin-1")
+        udp_ports = port_allocation.radio_ports(len(new), is_local(settings.nodes), taken)
+        made = [
+            new_gateway(newest, *each, port, settings, ca_pem)
+            for each, port in zip(new, udp_ports, strict=True)
+        ]
+        with editing(site) as grants:
+            write_grants(site.path, grants + [grant for _, grant in made])
+        for file, grant in made:
+            file = msgspec.structs.replace(file.with_kinds(kinds), proof=proof)
+            write_atomic(paths.gateway_file(site.path, grant.name), file.encode(), SECRET)
+    return [roster.gateway for roster, _ in new]
+
+
+def _list_nodes(site: Site) -> None:
+    """Brings the nodes in `site.toml` up to date, since readers and `vicinal status` go by them."""
+    listed = {node.name for node in read_settings(site.path).nodes}
+    if missing := [node for node in site.settings.nodes if node.name not in listed | site.gone]:
+        append_nodes(site.path, missing)
+    if listed & site.gone:
+        _remove_nodes(site.path / paths.SETTINGS, site.gone)
+
+
+def _remove_nodes(path: Path, names: set[str]) -> None:
+    """Takes nodes out of `site.toml`, and keeps the rest of the file as the operator wrote it."""
+
+    def unless_named(table: re.Match[str]) -> str:
+        return "" if tomllib.loads(table[0])["nodes"][0]["name"] in names else table[0]
+
+    write_atomic(path, _NODE_TABLE.sub(unless_named, path.read_text("utf-8-sig")).encode())

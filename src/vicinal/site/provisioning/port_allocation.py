@@ -1,0 +1,100 @@
+"""Chooses ports for a new site. On loopback, it checks that they are free."""
+
+import errno
+import itertools
+import random
+import socket
+from collections.abc import Collection, Iterator, Sequence
+from pathlib import Path
+
+from vicinal.core.errors import InputError
+from vicinal.site.settings import Node, is_loopback
+
+LOOPBACK = "127.0.0.1"
+PORTS = range(10_000, 32_768)
+"""Below the usual ephemeral range, so that no outgoing connection can take one first."""
+EPHEMERAL = Path("/proc/sys/net/ipv4/ip_local_port_range")
+LINK_OFFSET = 1000
+_BANDS = (16_384, 32_768, 65_536)
+"""A link port stays below the same one of these as its reader port, to suit firewalls and that range."""
+
+
+def loopback_addresses(count: int) -> list[str]:
+    """HOST:PORT for this many nodes on this machine."""
+    lowest = int(EPHEMERAL.read_text().split()[0]) if EPHEMERAL.exists() else PORTS.stop
+    ports = _from_random_start(range(PORTS.start, min(lowest, PORTS.stop)) or PORTS)
+    free = (port for port in ports if _is_free(LOOPBACK, port, socket.SOCK_STREAM))
+    return [f"{LOOPBACK}:{port}" for port in itertools.islice(free, count)]
+
+
+def name_nodes(addresses: Sequence[str], existing: Sequence[Node] = ()) -> list[Node]:
+    """Makes nodes of addresses. They are named n1, n2, ..., after any that exist, and get link ports."""
+    places = [parse_address(address) for address in addresses]
+    used = {(_machine(node.host), port) for node in existing for port in (node.port, node.link_port)}
+    taken = used | {(_machine(host), port) for host, port in places}
+    if len(taken) < len(used) + len(places):
+        raise InputError("two nodes have the same address; give each its own host or port")
+    nodes = []
+    names = (f"n{number}" for number in itertools.count(len(existing) + 1))
+    unused = (name for name in names if name not in {node.name for node in existing})
+    for name, (host, port) in zip(unused, places, strict=False):
+        link_port = next(
+            candidate
+            for candidate in _link_ports(port)
+            if (_machine(host), candidate) not in taken
+            and (not is_loopback(host) or _is_free(host, candidate, socket.SOCK_STREAM))
+        )
+        taken.add((_machine(host), link_port))
+        nodes.append(Node(name, host, port, link_port))
+    return nodes
+
+
+def parse_address(address: str) -> tuple[str, int]:
+    host, _, port = address.strip().rpartition(":")
+    bracketed = host.startswith("[") and host.endswith("]")
+    if not host or (":" in host and not bracketed) or not port.isdecimal() or not 0 < int(port) < 65536:
+        raise InputError(f"{address!r} is not HOST:PORT, such as central1:8400 or [fd00::1]:8400")
+    return host[1:-1] if bracketed else host, int(port)
+
+
+def radio_ports(count: int, loopback: bool, taken: Collection[int] = ()) -> list[int]:
+    """A UDP port for each gateway, so that any of them can share a machine."""
+    if not loopback:
+        return list(itertools.islice(itertools.cycle([p for p in PORTS if p not in taken] or PORTS), count))
+    free = (
+        port
+        for port in _from_random_start(PORTS)
+        if port not in taken and _is_free(LOOPBACK, port, socket.SOCK_DGRAM)
+    )
+    ports = list(itertools.islice(free, count))
+    if len(ports) < count:
+        raise InputError(
+            f"this machine has UDP ports for {len(ports)} gateways, not {count}; name real hosts in --nodes"
+        )
+    return ports
+
+
+def _machine(host: str) -> str:
+    return LOOPBACK if host == "localhost" else host.lower()
+
+
+def _link_ports(port: int) -> Iterator[int]:
+    end = next(band for band in _BANDS if port < band)
+    return itertools.chain(range(port + LINK_OFFSET, end), range(port - LINK_OFFSET, 1023, -1))
+
+
+def _from_random_start(ports: range) -> Iterator[int]:
+    """The ports from a random one on, so that sites that are not yet running choose different ones."""
+    start = random.SystemRandom().randrange(len(ports))
+    return itertools.chain(ports[start:], ports[:start])
+
+
+def _is_free(host: str, port: int, kind: socket.SocketKind) -> bool:
+    try:
+        with socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET, kind) as probe:
+            probe.bind((host, port))
+    except OSError as error:
+        if error.errno not in (errno.EADDRINUSE, errno.EACCES):
+            raise InputError(f"cannot listen on {host}: {error.strerror}") from None
+        return False
+    return True

@@ -1,0 +1,262 @@
+"""Copies a running node's data, and puts a copy back. Both check every byte."""
+
+import hashlib
+import os
+import shutil
+import time
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import closing, suppress
+from pathlib import Path
+
+import msgspec
+
+from vicinal.core.errors import Damaged, InputError
+from vicinal.core.timing import time_text
+from vicinal.replication.store import SPAN
+from vicinal.site.auth.tokens import Access
+from vicinal.site.files import SECRET, new_folder, unwrap, wrap, write_new
+from vicinal.site.plan import copy_learned, keep_configurations, read_configurations
+from vicinal.site.site import Site
+from vicinal.storage import checkpoint, damage, history
+from vicinal.storage.archive import Archive
+from vicinal.storage.database import Database, File, connect, explained
+from vicinal.storage.datadir import TIMELINE, Stamp, check_stamp, read_stamp, write_stamp
+from vicinal.storage.disk import Disk
+from vicinal.storage.files import CellFiles
+from vicinal.storage.maintenance.restoration import note_restoration
+from vicinal.storage.serials import Span
+
+FORMAT = 2
+MANIFEST = "manifest"
+_MAGIC = b"VICIBACK"
+
+Progress = Callable[[Sequence[int], str], Iterable[int]]
+"""Wraps one cell's spans, given the cell's id."""
+
+
+class SavedSpan(msgspec.Struct, frozen=True):
+    windows: int
+    digest: int
+    sha256: str
+
+
+class SavedCell(msgspec.Struct, frozen=True):
+    hot_sha256: str
+    spans: dict[int, SavedSpan]
+
+    @property
+    def windows(self) -> int:
+        return sum(span.windows for span in self.spans.values())
+
+
+class Manifest(msgspec.Struct, frozen=True):
+    """What a backup holds, with a checksum for each file."""
+
+    stamp: Stamp
+    taken_s: float
+    """The backup holds all that the node had stored by this time."""
+    cells: dict[str, SavedCell]
+    credentials: bytes = b""
+    """The list in force, which may be newer than the bundle of the node that is restored. From format 2."""
+
+
+def _quietly(spans: Sequence[int], _: str) -> Iterable[int]:
+    return spans
+
+
+def back_up(
+    site: Site,
+    node: str,
+    data_dir: Path,
+    out: Path,
+    link_to: Path | None = None,
+    progress: Progress = _quietly,
+) -> Manifest:
+    """Copies a node's data to `out`. Sound files that are unchanged since `link_to` become hard links."""
+    stamp = read_stamp(data_dir)
+    if stamp is None:
+        raise InputError(f"{data_dir} holds no node's data; name the node's folder with --data")
+    check_stamp(data_dir, stamp, Stamp(site.id, site.node(node).name))
+    earlier = _read_manifest(link_to, site).cells if link_to else {}
+    manifest = Manifest(stamp, time.time(), {}, Access(site.path, data_dir).data)
+    with new_folder(out) as draft:
+        for cell in site.cells_of(node):
+            source, target = CellFiles(data_dir, cell.id), CellFiles(draft, cell.id)
+            if source.folder.exists():
+                saved = earlier[cell.id].spans if cell.id in earlier else {}
+                linkable = _Linkable(CellFiles(link_to or draft, cell.id), saved)
+                manifest.cells[cell.id] = _back_up_cell(source, target, linkable, progress)
+        keep_configurations(site.configurations, draft)
+        _copy_timeline(data_dir, draft)
+        write_new(draft / MANIFEST, wrap(_MAGIC, FORMAT, msgspec.json.encode(manifest)), SECRET)
+    return manifest
+
+
+class Restored(msgspec.Struct, frozen=True):
+    taken_s: float | None
+    windows: dict[str, int]
+    """By cell."""
+    losses: list[str]
+    """What was damaged or missing in the backup, and so has been left out."""
+
+
+def restore(site: Site, node: str, backup: Path, data_dir: Path, progress: Progress = _quietly) -> Restored:
+    """Fills a new or empty folder with all that is sound of the node's cells, from any node's backup."""
+    losses: list[str] = []
+    try:
+        manifest = _read_manifest(backup, site)
+    except Damaged as error:
+        manifest = _listing(backup, site)
+        losses.append(f"{error}, so files that are missing go unnamed, and the bundle's credentials apply")
+    cells = [cell.id for cell in site.cells_of(site.node(node).name) if cell.id in manifest.cells]
+    if not cells:
+        raise InputError(f"{backup} is of node {manifest.stamp.node}, and has none of the cells of {node}")
+    windows = {}
+    with new_folder(data_dir) as draft:
+        write_stamp(draft, Stamp(site.id, node))
+        for cell in cells:
+            source, target, saved = CellFiles(backup, cell), CellFiles(draft, cell), manifest.cells[cell]
+            if not _put_back(source.hot, target, target.hot, saved.hot_sha256):
+                losses.append(f"{source.hot.path} is damaged: reports that were waiting may be missing")
+            unsound = [
+                number
+                for number in progress(sorted(saved.spans), cell)
+                if not _put_back(
+                    source.history(number), target, target.history(number), saved.spans[number].sha256
+                )
+            ]
+            _copy_checkpoint(source, target)
+            with closing(Disk(target)) as disk:  # Builds the index, so that the node starts quickly.
+                windows[cell] = sum(span.count for span in disk.spans.values())
+                losses += [_loss(site, source, disk.spans[number], saved.spans[number]) for number in unsound]
+            shutil.rmtree(target.folder / damage.FOLDER, ignore_errors=True)  # The backup keeps them.
+        keep_configurations(read_configurations(site.path), draft)
+        cure = "unless a peer sends it, the node needs a fresh bundle"
+        losses += [f"{path} is damaged: {cure}" for path in copy_learned(backup, draft)]
+        _copy_timeline(backup, draft)
+        note_restoration(draft, manifest.taken_s)
+        if manifest.credentials:
+            Access(site.path, draft).adopt(manifest.credentials)
+    return Restored(manifest.taken_s or None, windows, losses)
+
+
+def _loss(site: Site, source: CellFiles, found: Span, saved: SavedSpan) -> str:
+    start = time_text(site.settings.timing.start_s(found.number * SPAN))
+    return (
+        f"{source.history(found.number).path} is damaged or missing: {found.count} of its "
+        f"{saved.windows} windows from {start} were restored"
+    )
+
+
+def _listing(backup: Path, site: Site) -> Manifest:
+    """Stands in for a damaged manifest. Each file's rows still have their own checksums."""
+    cells = {}
+    for cell in (cell for plan in site.plans for cell in plan.cells):
+        if (files := CellFiles(backup, cell.id)).folder.exists():
+            spans = {number: SavedSpan(0, 0, "") for number in files.history_spans()}
+            cells[cell.id] = SavedCell("", spans)
+    return Manifest(Stamp(site.id, "unknown"), 0.0, cells)
+
+
+class _Linkable(msgspec.Struct, frozen=True):
+    files: CellFiles
+    spans: dict[int, SavedSpan]
+
+    def link(self, span: Span, target: File) -> SavedSpan | None:
+        saved, path = self.spans.get(span.number), self.files.history(span.number).path
+        with suppress(OSError):  # It is gone, or on another file system.
+            if saved and saved.digest == span.digest and _sha256(path) == saved.sha256:
+                target.path.parent.mkdir(exist_ok=True)
+                os.link(path, target.path)
+                return saved
+        return None
+
+
+def _back_up_cell(source: CellFiles, target: CellFiles, earlier: _Linkable, progress: Progress) -> SavedCell:
+    # Reports go first: one that is dropped meanwhile was absorbed by a block that is copied later.
+    _snapshot(source.hot, target.hot)
+    with closing(Database(target.hot)) as copy:
+        _blaming(source.hot, copy.verify)
+    saved = SavedCell(_finish(target.hot), {})
+    with closing(Archive(source.data_dir, source.cell)) as archive:
+        for number in progress(sorted({*archive.spans(), *source.history_spans()}), source.cell):
+            span = Span.empty(number).raised(archive.serials(number * SPAN, (number + 1) * SPAN))
+            file, copied = source.history(number), target.history(number)
+            if span.count or file.path.exists():  # Else retention has just deleted it.
+                saved.spans[number] = earlier.link(span, copied) or _back_up_span(span, file, copied)
+    _copy_checkpoint(source, target)
+    return saved
+
+
+def _back_up_span(expected: Span, source: File, target: File) -> SavedSpan:
+    _snapshot(source, target)
+    _blaming(source, lambda: history.verify(target, expected))
+    with closing(Database(target)) as copy:
+        found = history.survey(copy, expected.number)
+    return SavedSpan(found.count, found.digest, _finish(target))
+
+
+def _snapshot(source: File, target: File) -> None:
+    """Copies a database as of one instant, without holding up its writer."""
+    target.path.parent.mkdir(parents=True, exist_ok=True)
+    with (
+        closing(Database(source)) as live,
+        explained(target.path),
+        closing(connect(target.path, "rwc")) as copy,
+    ):
+        live.connection.backup(copy)
+
+
+def _blaming(source: File, verify_copy: Callable[[], None]) -> None:
+    try:
+        verify_copy()
+    except Damaged as error:
+        raise Damaged(f"{source.path} is damaged; back up another node, or wait for its repair") from error
+
+
+def _finish(copy: File) -> str:
+    copy.wal.unlink(missing_ok=True)
+    copy.shm.unlink(missing_ok=True)
+    return _sha256(copy.path)
+
+
+def _put_back(source: File, cell: CellFiles, target: File, sha256: str) -> bool:
+    """Copies a file back, and returns whether it was sound. If not, its sound rows are kept."""
+    target.path.parent.mkdir(parents=True, exist_ok=True)
+    try:
+        with suppress(FileNotFoundError):
+            shutil.copyfile(source.path, target.path)
+        with closing(Database(target)) as copy:
+            if not sha256:
+                copy.verify()
+        if sha256 in ("", _finish(target)):
+            return True
+    except Damaged:
+        pass
+    damage.remake(target, cell.folder, "it fails its checksum")
+    return False
+
+
+def _copy_timeline(source: Path, target: Path) -> None:
+    with suppress(FileNotFoundError):
+        shutil.copyfile(source / TIMELINE, target / TIMELINE)
+
+
+def _copy_checkpoint(source: CellFiles, target: CellFiles) -> None:
+    if state := checkpoint.load(source.data_dir, source.cell):
+        checkpoint.save(target.data_dir, target.cell, state)
+
+
+def _read_manifest(backup: Path, site: Site) -> Manifest:
+    path = backup / MANIFEST
+    if not path.is_file():
+        raise InputError(f"{backup} is not a backup: it has no {MANIFEST}")
+    manifest = msgspec.json.decode(unwrap(_MAGIC, FORMAT, path.read_bytes(), path), type=Manifest)
+    if manifest.stamp.site != site.id:
+        raise InputError(f"{backup} is a backup of another site")
+    return manifest
+
+
+def _sha256(path: Path) -> str:
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").hexdigest()

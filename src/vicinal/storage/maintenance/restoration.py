@@ -1,0 +1,31 @@
+"""Notes in a restored data folder which acknowledgements its backup may lack."""
+
+import time
+from pathlib import Path
+
+import msgspec
+
+from vicinal.core.errors import Damaged
+from vicinal.site.files import unwrap, wrap, write_atomic
+
+FORMAT = 1
+NAME = "restored"
+SLACK_S = 60.0
+"""For the clocks of the machines that took the backup and restored it."""
+_MAGIC = b"VICIREST"
+
+
+def note_restoration(data_dir: Path, backup_taken_s: float) -> None:
+    span_s = backup_taken_s - SLACK_S, time.time() + SLACK_S
+    write_atomic(data_dir / NAME, wrap(_MAGIC, FORMAT, msgspec.json.encode(span_s)))
+
+
+def read_restoration(data_dir: Path) -> tuple[float, float] | None:
+    """The times of the backup and of the restore. A damaged note covers all time until it was written."""
+    path = data_dir / NAME
+    try:
+        return msgspec.json.decode(unwrap(_MAGIC, FORMAT, path.read_bytes(), path), type=tuple[float, float])
+    except FileNotFoundError:
+        return None
+    except Damaged:
+        return 0.0, path.stat().st_mtime + SLACK_S

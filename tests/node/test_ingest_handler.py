@@ -1,0 +1,53 @@
+"""Batches share their steps, so one gateway's nonsense must not cost another its receipt."""
+
+import asyncio
+import time
+from random import Random
+
+import msgspec
+import pytest
+
+from tests.gateway.street import make_readings
+from tests.gateway.test_parsers import ODD, mutants
+from tests.node.test_upkeep import Lone
+from vicinal.core.report import Batch, Outcome, Receipt
+from vicinal.gateway.windowing.aggregate import Aggregator
+from vicinal.site.gateway_file import GatewayFile
+
+pytestmark = pytest.mark.live
+encode = msgspec.msgpack.encode
+
+
+def report_of(file, window):
+    readings = make_readings(file.roster, file.timing.readings)
+    return Aggregator(file.roster, file.timing, file.kind_table).close(window, readings)
+
+
+def spoiled_batches(file, report, seed):
+    random = Random(seed)
+    for body in mutants(report, seed, 60):
+        fields = msgspec.structs.asdict(Batch(file.roster.gateway, time.time(), [body], plan=1))
+        if random.random() < 0.5:
+            fields[random.choice(list(fields))] = random.choice([*ODD, 2**64 - 1, -(2**63), b"\xff" * 70])
+        yield encode(fields)
+
+
+def test_good_reports_are_stored_among_spoiled_batches(tmp_path, monkeypatch, caplog):
+    lone = Lone(tmp_path / "site", monkeypatch)
+    good, bad = (GatewayFile.load(lone.site.path, name) for name in lone.site.plans[0].cells[0].gateways[:2])
+
+    async def story():
+        async with lone.running():
+            await lone.publishes()
+            for seed in range(20):
+                window = good.timing.window_at(time.time()) - 1
+                bodies = [(bad, body) for body in spoiled_batches(bad, report_of(bad, window), seed)]
+                batch = Batch(good.roster.gateway, time.time(), [report_of(good, window)])
+                bodies.insert(30, (good, encode(batch)))
+                submit = lone.node._ingest.submit
+                answers = await asyncio.gather(*(submit(f"Bearer {f.token}", body) for f, body in bodies))
+                assert msgspec.msgpack.decode(answers[30][1], type=Receipt).outcomes == [Outcome.STORED]
+                assert {400, 422} <= {status for status, _ in answers} <= {200, 400, 403, 422, 503}
+
+    asyncio.run(asyncio.wait_for(story(), 120))
+    assert not [record for record in caplog.records if record.exc_info]

@@ -1,0 +1,101 @@
+"""While live windows are short of time, late reports still get their share."""
+
+import asyncio
+
+import pytest
+
+from tests.replication.test_recovery import count_builds, miss_windows, play
+from tests.replication.test_silence import Fleet
+from verification.simulation import clients
+from verification.simulation.world import TIMING, true_s
+from vicinal.aio import outcome
+from vicinal.replication.store import StoredReport
+
+
+class CrowdedFleet(Fleet):
+    cells = 18
+
+    def crowded(self):
+        return True
+
+
+async def send_backlog(world, host, name, windows):
+    """As a gateway does: it keeps its reports for one or two of the pauses that it is told."""
+    await asyncio.sleep(world.random.uniform(0, 2))
+    while pause_s := host.replica.backlog_pause_s():
+        await asyncio.sleep(pause_s * world.random.uniform(1, 2))
+    reports = [StoredReport.of(window, f"{name} {window}".encode()) for window in windows]
+    await clients.on(host, lambda replica: outcome(replica.take([(report, name) for report in reports])))
+    return reports
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_backlog_is_taken_and_published_under_lasting_overload(seed):
+    async def story(world, *hosts):
+        fleet = CrowdedFleet(world, 6)
+        await asyncio.sleep(50)
+        now = TIMING.window_at(true_s())
+        builds, late = count_builds(world, 0.1), range(now - 20, now - 10)
+        sending = [send_backlog(world, hosts[at % 3], f"late{at}", late) for at in range(40)]
+        sent = await asyncio.wait_for(asyncio.gather(*sending), 45)
+        wait_s, lacking = await fleet.watch(30)
+        assert wait_s < 2 and lacking == 0
+        for host in hosts:
+            values = host.platter.values
+            assert all(report.id in values[report.window].used_ids() for each in sent for report in each)
+        assert sum(builds[window] for window in late) <= 3 * len(late)
+
+    play(story, seed)
+
+
+def test_under_overload_no_more_backlog_is_taken_in_a_window_than_its_share():
+    async def story(world, host, *_):
+        CrowdedFleet(world, 6)
+        await asyncio.sleep(20)
+        now = TIMING.window_at(true_s()) + 1
+        await asyncio.sleep(TIMING.start_s(now) + 1.1 - true_s())
+        assert host.replica.backlog_pause_s() == 0
+        reports = [(StoredReport.of(now - 9, b"%d" % number), "g0") for number in range(300)]
+        await clients.on(host, lambda replica: outcome(replica.take(reports)))
+        await asyncio.sleep(0.1)
+        assert all(each.replica.backlog_pause_s() >= 10 for each in world.hosts.values())
+
+    play(story)
+
+
+def test_a_report_that_the_busy_replica_lacks_is_published_within_seconds():
+    async def story(world, busy, second, third):
+        _, missed = count_builds(world, 0.3), await miss_windows(world, 400)
+        await asyncio.sleep(10)
+        world.deaf = {(busy.name, "Share")}
+        report = StoredReport.of(missed.start - 2, b"late")
+        await clients.on(second, lambda replica: outcome(replica.take([(report, "g")])))
+        await asyncio.sleep(10)
+        assert report.id in third.platter.values[report.window].used_ids()
+
+    play(story)
+
+
+def test_standbys_keep_to_the_share_too_while_windows_are_late():
+    async def story(world, *hosts):
+        Fleet(world, 6)
+        await asyncio.sleep(20)
+        assert not any(host.replica.gatherer.pressed() for host in hosts)
+        count_builds(world, 7)
+        await asyncio.sleep(20)
+        assert all(host.replica.gatherer.pressed() for host in hosts)
+
+    play(story)
+
+
+@pytest.mark.parametrize(("build_s", "paused"), [(0.5, False), (9.0, True)])
+def test_no_reports_are_taken_while_a_block_is_about_to_miss_its_deadline(build_s, paused):
+    async def story(world, *_):
+        fleet, pauses_s = CrowdedFleet(world, 6), []
+        fleet.pause = pauses_s.append
+        await asyncio.sleep(20)
+        count_builds(world, build_s)
+        assert (await fleet.watch(2))[0] < 15
+        assert bool(pauses_s) == paused
+
+    play(story)

@@ -1,0 +1,234 @@
+"""A first block goes without a gateway only if a majority lack its report, and does not wait for long."""
+
+import asyncio
+
+import pytest
+
+from tests.replication.test_recovery import play
+from tests.replication.test_slow_replicas import deliver
+from verification.simulation.faults import Faults
+from verification.simulation.world import TIMING, true_s
+from vicinal.aio import monotonic_s
+from vicinal.replication.interfaces import Intake
+from vicinal.replication.store import StoredReport
+
+
+class Fleet(Intake):
+    """Gateways that report within 0.2 s of each close, unless they are `silent`."""
+
+    def __init__(self, world, size, first_window=0):
+        self.world, self.first_window = world, first_window
+        self.names = [f"g{number}" for number in range(size)]
+        self.silent, self.avoided, self.detours_s = set(), None, {}
+        """The detours are by gateway, or by its first replica."""
+        self.sent, self.first = {}, {}
+        """By window: how many reports were sent, and the first block's wait and number of reports."""
+        judged = world.judge.commit
+
+        def commit(value, now_s):
+            judged(value, now_s)
+            self.first.setdefault(value.window, (now_s - TIMING.close_s(value.window), len(value.used_ids())))
+
+        world.judge.commit = commit
+        world.settings = {"intake": self, "first_window": first_window}
+        for host in world.hosts.values():
+            host.crash()
+            host.boot()
+        world.tasks.spawn(self._report())
+
+    def gateways(self, window):
+        return frozenset(self.names), frozenset(self.names)
+
+    async def _report(self):
+        while True:
+            window = TIMING.window_at(true_s())
+            await asyncio.sleep(TIMING.close_s(window) - true_s() + 0.001)
+            talking = [at for at, name in enumerate(self.names) if name not in self.silent]
+            self.sent[window] = len(talking)
+            for at in talking if window >= self.first_window else ():
+                self.world.tasks.spawn(self._send(at, window))
+
+    async def _send(self, at, window):
+        name, hosts = self.names[at], (list(self.world.hosts.values()) * 2)[at % 3 :][:3]
+        detour_s = self.detours_s.get(name) or self.detours_s.get(hosts[0].name, 0.0)
+        await asyncio.sleep(0.2 * at / len(self.names) + detour_s)
+        hosts.sort(key=lambda host: host is self.avoided)
+        await deliver(self.world, hosts, name, StoredReport.of(window, f"{name} {window}".encode()), 0.3)
+
+    async def watch(self, count):
+        """Of so many windows from the present one: the worst wait, and the reports that first blocks lack."""
+        first = TIMING.window_at(true_s())
+        await asyncio.sleep(count * TIMING.window_s + 15)
+        windows = range(max(first, self.first_window), first + count)
+        return max(self.first[w][0] for w in windows), sum(self.sent[w] - self.first[w][1] for w in windows)
+
+    async def keep_falling_silent(self):
+        while True:
+            await asyncio.sleep(TIMING.window_s)
+            self.silent = {*self.names[-6:], self.world.random.choice(self.names)}
+
+
+@pytest.mark.parametrize("before_s", [0.5, 1.0, 1.5, 1.9])
+def test_a_new_cell_does_not_take_the_few_gateways_that_a_restarted_replica_heard_for_all(before_s):
+    async def story(world, restarted, *_):
+        first = TIMING.window_at(true_s()) + 8
+        fleet = Fleet(world, 30, first)
+        await asyncio.sleep(TIMING.close_s(first) - before_s - true_s())
+        restarted.crash()
+        restarted.boot()
+        await asyncio.sleep(0.3)
+        restarted.replica.hear_halo(first - 1, fleet.names[:2])
+        assert (await fleet.watch(3))[1] == 0
+
+    play(story)
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_no_single_fault_keeps_a_prompt_report_out_of_the_first_block(seed):
+    async def story(world, *hosts):
+        fleet, faults = Fleet(world, 18), Faults(world)
+        fleet.silent = set(fleet.names[:2])
+        await asyncio.sleep(20 + world.random.uniform(0, 2))
+        kinds = [
+            faults.kill,
+            faults.wipe,
+            faults.pause,
+            faults.isolate,
+            faults.cut_one_way,
+            faults.cut_one_link,
+        ]
+        faults.start(kinds[seed % 6], hosts[seed // 6 % 3], world.random.uniform(0, 9))
+        assert (await fleet.watch(10))[1] == 0
+
+    play(story, seed)
+
+
+def test_an_acknowledged_report_of_a_gateway_that_was_silent_is_in_the_first_block():
+    async def story(world, first, *_):
+        fleet = Fleet(world, 30)
+        fleet.silent = set(fleet.names) - set(fleet.names[::3])
+        await asyncio.sleep(20)
+        world.deaf = {(first.name, "Share")}
+        fleet.silent -= {"g1"}
+        assert (await fleet.watch(3))[1] == 0
+
+    play(story)
+
+
+@pytest.mark.parametrize("slow", ["a", "b"])
+def test_gateways_are_waited_for_when_the_path_to_one_healthy_replica_turns_slow(slow):
+    async def story(world, *_):
+        fleet = Fleet(world, 60)
+        await asyncio.sleep(20)
+        fleet.detours_s = {slow: 1.3}
+        wait_s, lacking = await fleet.watch(5)
+        assert wait_s < 2 and lacking == 0
+
+    play(story)
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause", "isolate"])
+@pytest.mark.parametrize("node", range(2))
+def test_a_failover_takes_under_a_second_while_gateways_keep_falling_silent(fault, node):
+    async def story(world, *hosts):
+        fleet = Fleet(world, 180)
+        world.tasks.spawn(fleet.keep_falling_silent())
+        await asyncio.sleep(16.05 - monotonic_s() % TIMING.window_s)
+        world.tasks.spawn(getattr(Faults(world), fault)(hosts[node], 60))
+        wait_s, lacking = await fleet.watch(4)
+        assert wait_s < 1 and lacking == 0
+
+    play(story)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_replica_that_returns_does_not_wait_for_gateways_that_have_long_been_silent(seed):
+    async def story(world, first, *_):
+        fleet = Fleet(world, 18)
+        fleet.silent = set(fleet.names[:2])
+        await asyncio.sleep(20)
+        await Faults(world).kill(first, 10 + seed / 2)
+        wait_s, lacking = await fleet.watch(8)
+        assert wait_s < 1 and lacking == 0 and first.replica.able()
+
+    play(story, seed)
+
+
+@pytest.mark.parametrize("others_busy", [False, True])
+def test_a_slow_build_is_repeated_only_by_a_replica_that_has_nothing_else_to_build(others_busy):
+    async def story(world, slow, *others):
+        fleet = Fleet(world, 18)
+        world.tasks.spawn(fleet.keep_falling_silent())
+        await asyncio.sleep(20)
+        builders = set()
+        for host in (slow, *others):
+
+            async def build(*given, host=host, quick=host.build):
+                builders.add(host)
+                await asyncio.sleep(4 * (host is slow))
+                return await quick(*given)
+
+            host.build, host.busy = build, others_busy
+        wait_s, lacking = await fleet.watch(5)
+        assert lacking == 0
+        assert builders == {slow} if others_busy else wait_s < 2
+
+    play(story)
+
+
+def test_gateways_that_hedge_late_are_waited_for_though_their_slow_replica_passed_on_their_last_reports():
+    async def story(world, _, slow, __):
+        fleet = Fleet(world, 180)
+        await asyncio.sleep(14.5)
+        slow.ready, fleet.avoided = False, slow
+        await asyncio.sleep(2 * TIMING.window_s)
+        fleet.detours_s = dict.fromkeys(fleet.names[1:15:3], 2.8)
+        assert (await fleet.watch(1))[1] == 0
+
+    play(story)
+
+
+def test_one_gateway_that_falls_silent_at_a_failover_does_not_hold_up_a_small_cell():
+    async def story(world, first, *_):
+        fleet = Fleet(world, 90)
+        await asyncio.sleep(16.5)
+        fleet.silent = {"g0"}
+        first.crash()
+        wait_s, lacking = await fleet.watch(2)
+        assert wait_s < 1 and lacking == 0
+
+    play(story)
+
+
+def test_a_window_that_becomes_complete_does_not_wait_for_other_cells_reports_to_be_read():
+    async def story(world, *_):
+        fleet = Fleet(world, 18)
+        await asyncio.sleep(20.5)
+        fleet.drained, fleet.detours_s = lambda: asyncio.sleep(4), {"g0": 0.4}
+        wait_s, lacking = await fleet.watch(1)
+        assert wait_s < 0.7 and lacking == 0
+
+    play(story)
+
+
+@pytest.mark.parametrize("full", [False, True])
+@pytest.mark.parametrize("place", range(3))
+def test_gateways_are_waited_for_while_their_reports_may_be_on_a_slow_link(place, full):
+    async def story(world, *hosts):
+        fleet, slow, send = Fleet(world, 180), hosts[place], world.send
+
+        def crawl(source, target, message, arrive, held_s=0.0):
+            send(source, target, message, arrive, held_s + 0.3 * (slow in (source, target)))
+
+        fleet.avoided = slow  # So nothing shows whose gateways they are.
+        await asyncio.sleep(14.5)
+        world.send = crawl
+        wait_s, lacking = await fleet.watch(5)
+        assert wait_s < 2 and lacking == 0
+        if full:
+            world.cut.update((slow.name, host.name) for host in hosts)
+            await asyncio.sleep(5)
+        fleet.detours_s = dict.fromkeys(fleet.names[1:6], 2.9)
+        assert (await fleet.watch(1))[1] == 0
+
+    play(story)
