@@ -1,7 +1,6 @@
 """Reads one device's JSON message by a mapping of its fields, with presets for LoRaWAN network servers."""
 
 import re
-from collections import OrderedDict
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from datetime import datetime
@@ -10,11 +9,10 @@ from typing import Any
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
 from vicinal.core.timing import TIME_S_MAX
+from vicinal.gateway.inputs.frames import Frames
 from vicinal.gateway.inputs.readings import Message, Parsed, Reading, Sensors, is_number
 from vicinal.gateway.inputs.settings import Field, PayloadSettings
 
-FRAME_MEMORY_S = 3600.0
-FRAMES_MAX = 10_000
 _TOPIC_LEVEL = re.compile(r"topic\[(-?\d+)\]")
 _ALIASES = {"pm2_5": "pm25", "pm2.5": "pm25", "o3": "ozone"}
 
@@ -29,27 +27,36 @@ class _Paths:
     history_time: str = "timestamp"
     port: str = ""
     """Where it is given, a message without it is the network's own business, and not an uplink."""
-    frame: tuple[str, str] | None = None
-    """The counter and the bytes, by which a frame that returns under a new stamp is known."""
+    frame: tuple[str, ...] = ()
+    """The bytes, the counter and the session, by which a frame that returns under a new stamp is known."""
 
 
 _PRESETS = {
     "json": _Paths(),
     "chirpstack": _Paths(
-        ("deviceInfo.devEui", "deviceInfo.deviceName"), "time", "object", port="fPort", frame=("fCnt", "data")
+        ("deviceInfo.devEui", "deviceInfo.deviceName"),
+        "time",
+        "object",
+        port="fPort",
+        frame=("data", "fCnt", "devAddr"),
     ),
     "tts": _Paths(
         ("end_device_ids.device_id", "end_device_ids.dev_eui"),
         "uplink_message.received_at",
         "uplink_message.decoded_payload",
         port="uplink_message.f_port",
-        frame=("uplink_message.f_cnt", "uplink_message.frm_payload"),
+        frame=(
+            "uplink_message.frm_payload",
+            "uplink_message.f_cnt",
+            "uplink_message.session_key_id",
+            "end_device_ids.dev_addr",
+        ),
     ),
 }
 
 
 class MappedParser:
-    def __init__(self, settings: PayloadSettings, kind_table: Kinds) -> None:
+    def __init__(self, settings: PayloadSettings, kind_table: Kinds, frames: Frames) -> None:
         names = "time", "values", "history", "history_time"
         given: dict[str, Any] = {
             name: path for name in names if (path := getattr(settings, name)) is not None
@@ -64,7 +71,7 @@ class MappedParser:
         }
         for each in self._fields.values():
             kind_table.named(each.kind)
-        self._frames: OrderedDict[tuple[str, str, str], float] = OrderedDict()
+        self._frames = frames
 
     def __call__(self, message: Message, sensors: Sensors) -> Parsed:
         """Parses a message. Raises `InputError` if it is wrong as a whole."""
@@ -92,8 +99,11 @@ class MappedParser:
             raise InputError(f"{device!r} sent a simulated message")
         if not isinstance(values := _at(document, paths.values), dict):
             raise InputError(f"{device!r} sent no {paths.values!r}: its decoder is missing, or failed")
-        if not self._is_repeat(device, document, message.received_s):
-            self._add_values(parsed, device, values, _at(document, paths.time), message, sensors)
+        stamp = _at(document, paths.time)
+        if paths.frame and _at(document, paths.frame[0]) is not None and (time_s := _time_s(stamp)):
+            frame = device, *(_at(document, path) for path in paths.frame)
+            stamp = self._frames.first_time_s(frame, time_s, message.received_s)
+        self._add_values(parsed, device, values, stamp, message, sensors)
 
     def _add_values(
         self,
@@ -114,6 +124,8 @@ class MappedParser:
             entries += [(each, _at(each, paths.history_time), paths.history_time, True) for each in history]
         found = False
         for entry, stamp, time_path, needs_time in entries:
+            dated = needs_time or stamp is not None
+            time_s = _time_s(stamp) if dated else message.received_s
             for path, field in fields.items():
                 if field.kind not in kinds or (value := _at(entry, path)) is None:
                     continue
@@ -122,31 +134,21 @@ class MappedParser:
                     parsed.problems.append(
                         f"{device!r} sent {path!r} as {value!r:.40}, which is not a number"
                     )
-                elif stamp is None and not needs_time and message.replayed:
+                elif time_s is None:
+                    parsed.problems.append(
+                        f"{device!r} sent {time_path!r} as {stamp!r:.40}, "
+                        "and not a time since 1970, as Unix time or ISO 8601 with a zone"
+                    )
+                elif message.replayed and not dated:
                     parsed.undated += 1
                 else:
-                    time_s = (
-                        _time_s(stamp, device, time_path)
-                        if needs_time or stamp is not None
-                        else message.received_s
-                    )
                     parsed.readings.append(
                         Reading(device, field.kind, time_s, number * field.scale + field.offset)
                     )
         if not found and not values.keys() & fields.keys():
             raise InputError(
-                f"{device!r} sent none of its kinds ({', '.join(kinds)}), only {', '.join(values):.80}"
+                f"{device!r} sent none of its kinds ({', '.join(kinds)}), only {list(values)!r:.80}"
             )
-
-    def _is_repeat(self, device: str, document: Any, now_s: float) -> bool:
-        if self._paths.frame is None or (data := _at(document, self._paths.frame[1])) is None:
-            return False
-        key, frames = (device, str(_at(document, self._paths.frame[0])), str(data)[:400]), self._frames
-        while frames and (len(frames) >= FRAMES_MAX or next(iter(frames.values())) < now_s - FRAME_MEMORY_S):
-            frames.popitem(last=False)
-        repeat = key in frames
-        frames.setdefault(key, now_s)
-        return repeat
 
 
 def _at(document: Any, path: str) -> Any:
@@ -176,13 +178,11 @@ def _number(value: Any) -> float | None:
     return float(value) if is_number(value) else None
 
 
-def _time_s(stamp: Any, device: str, path: str) -> float:
+def _time_s(stamp: Any) -> float | None:
     """Parses Unix seconds or milliseconds, whose ranges do not overlap, or ISO 8601 with a zone."""
     if (number := _number(stamp)) is not None and 0 < number < 1000 * TIME_S_MAX:
         return number if number < TIME_S_MAX else number / 1000
     with suppress(ValueError, TypeError, OverflowError):
-        if (moment := datetime.fromisoformat(stamp)).tzinfo:
+        if (moment := datetime.fromisoformat(stamp)).tzinfo and 0 < moment.timestamp() < TIME_S_MAX:
             return moment.timestamp()
-    raise InputError(
-        f"{device!r} sent {path!r} as {stamp!r:.40}, and not a Unix time or ISO 8601 with a zone"
-    )
+    return None

@@ -1,10 +1,11 @@
 """What a parser makes of one message, and what it needs to know of the gateway's sensors."""
 
+import json
+import re
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple, TypeGuard
 
-import msgspec
 import numpy as np
 
 from vicinal.core.errors import InputError
@@ -14,6 +15,9 @@ from vicinal.site.gateway_file import GatewayFile
 
 MESSAGE_BYTES_MAX = 256 << 10
 _FLOAT32_MAX = float(np.finfo(np.float32).max)
+_TEXT_OR_NAN = re.compile(r'("(?:[^"\\]++|\\.)*+"?)|[-+]?\b(?:nan|inf(?:inity)?)\b', re.IGNORECASE)
+_EUI = re.compile(r"[0-9a-f]{2}(?:[:-]?[0-9a-f]{2}){5,7}", re.IGNORECASE)
+"""An EUI-64 or a MAC address."""
 
 
 class Message(NamedTuple):
@@ -24,11 +28,13 @@ class Message(NamedTuple):
     """It was retained, queued or delivered again, so `received_s` says nothing of its age."""
 
     def json(self) -> Any:
+        """Reads it as firmware writes it: a failed probe's bare NaN is null, and a C string's end is cut."""
         if len(self.payload) > MESSAGE_BYTES_MAX:
             raise InputError(f"a message has {MESSAGE_BYTES_MAX:,} bytes at most, not {len(self.payload):,}")
+        text = self.payload.decode("utf-8-sig", "replace").rstrip("\0")
         try:
-            return msgspec.json.decode(self.payload)
-        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+            return json.loads(_TEXT_OR_NAN.sub(lambda found: found[1] or "null", text))
+        except (ValueError, RecursionError) as error:
             raise InputError(f"not JSON: {error}") from None
 
 
@@ -71,7 +77,7 @@ class Sensors:
             for sensor, code in zip(roster.sensors, roster.kinds, strict=True):
                 kinds.setdefault(sensor, {})[self.kind_table[code].name] = self.kind_table[code]
             self.kinds |= kinds
-        self._folded = {sensor.casefold(): sensor for sensor in self.kinds}
+        self._folded = {sensor.lower(): sensor for sensor in self.kinds if _EUI.fullmatch(sensor)}
 
     def named(self, name: str) -> tuple[str, KindSpec] | None:
         """The sensor that `ID` or `ID/KIND` names."""
@@ -84,8 +90,8 @@ class Sensors:
         return (sensor, spec) if spec else None
 
     def device(self, name: str) -> str | None:
-        """The id, whatever its case: network servers differ in how they write an EUI."""
-        return name if name in self.kinds else self._folded.get(name.casefold())
+        """The id. An EUI matches in either case, as network servers differ in how they write one."""
+        return name if name in self.kinds else self._folded.get(name.lower())
 
 
 def is_number(value: object) -> TypeGuard[float]:

@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 from vicinal.core.errors import InputError
 from vicinal.gateway.core import GatewayCore
+from vicinal.gateway.inputs.frames import Frames
 from vicinal.gateway.inputs.mapping import MappedParser
 from vicinal.gateway.inputs.readings import Message, Parsed, Sensors
 from vicinal.gateway.inputs.senml import parse_senml
@@ -20,7 +21,9 @@ class Receiver:
         self._nudge = nudge
         self._file, self._sensors = core.file, Sensors(core.file)
         self._parse = (
-            parse_senml if settings.format == "senml" else MappedParser(settings, core.file.kind_table)
+            parse_senml
+            if settings.format == "senml"
+            else MappedParser(settings, core.file.kind_table, Frames())
         )
         self._heard_own = False
 
