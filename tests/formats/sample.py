@@ -18,7 +18,8 @@ from tests.publisher.town import WINDOW, make_publisher, make_readings, reports
 from tests.site.cities import grid_city
 from vicinal.core.report import Assignment, Outcome
 from vicinal.core.rules import DEFAULT_RULES
-from vicinal.gateway.config import Kept
+from vicinal.core.schedule import Schedule
+from vicinal.gateway.config import FORMAT, Kept
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool.spool import Spool
 from vicinal.node.cluster.fence_file import write_notes
@@ -83,7 +84,10 @@ def write_gateway(site, layout):
     entries = [spool.add(WINDOW + n, ORIGIN, body, b"") for n, body in enumerate(bodies)]
     spool.trust(ORIGIN)
     spool.settle([(entries[0], Outcome.STORED)], 77.0)
-    Kept.of(Assignment(2, WINDOW, file.roster, (("n9", "127.0.0.1", 9),)), file, WINDOW).save(data)
+    kept = Kept(FORMAT, file.site).assigned(
+        Assignment(2, WINDOW, file.roster, (("n9", "127.0.0.1", 9),)), file
+    )
+    kept.scheduled(Schedule(2, file.terms), file).save(data)
 
 
 def main(name):

@@ -18,6 +18,7 @@ from tests.gateway.street import make_file, make_readings, make_roster
 from tests.site.cities import vicinal
 from vicinal.core.errors import Damaged, InputError
 from vicinal.core.report import Assignment, Outcome, decode_report
+from vicinal.core.schedule import Schedule
 from vicinal.core.timing import Timing
 from vicinal.gateway import control, service
 from vicinal.gateway.config import Kept, read_kept
@@ -343,7 +344,8 @@ def test_the_command_runs_light_and_stops_cleanly(play):
 
 def test_no_flipped_bit_in_the_kept_plan_is_taken_for_a_plan(tmp_path):
     file = make_file(make_roster(3))
-    Kept.of(Assignment(2, 5, make_roster(4), (("n1", "127.0.0.1", 9),)), file, 0).save(tmp_path)
+    kept = Kept(3, file.site).assigned(Assignment(2, 5, make_roster(4), (("n1", "127.0.0.1", 9),)), file)
+    kept.scheduled(Schedule(2, file.terms), file).save(tmp_path)
     good, whole = read_kept(tmp_path), (tmp_path / "plan.json").read_bytes()
     for place, bit in itertools.product(range(len(whole)), (1, 2, 16)):
         (tmp_path / "plan.json").write_bytes(whole[:place] + bytes([whole[place] ^ bit]) + whole[place + 1 :])
@@ -354,7 +356,9 @@ def test_no_flipped_bit_in_the_kept_plan_is_taken_for_a_plan(tmp_path):
 def test_with_a_damaged_plan_it_says_so_and_reports_by_its_own_file(play):
     async def story(centre):
         centre.data.mkdir()
-        Kept.of(Assignment(2, 0, make_roster(9), ()), centre.file, 0).save(centre.data)
+        Kept(3, centre.file.site).assigned(Assignment(2, 0, make_roster(9), ()), centre.file).save(
+            centre.data
+        )
         path = centre.data / "plan.json"
         path.write_bytes(path.read_bytes().replace(b"s008", b"s009"))
         async with gateway_of(centre):

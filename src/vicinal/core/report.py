@@ -12,6 +12,7 @@ from vicinal.core.arrays import Ints
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
 from vicinal.core.roster import SENSORS_MAX, Roster
+from vicinal.core.schedule import Schedule
 
 FORMAT = 2
 CONTENT_TYPE = "application/msgpack"
@@ -109,6 +110,8 @@ class Batch(msgspec.Struct, frozen=True, omit_defaults=True):
     """The newest format that the gateway reads."""
     withheld: int = 0
     """Reports that it will not send unless it is ordered to, since their clock was never verified."""
+    schedule: int | None = None
+    """The number of the `Schedule` that it has, or 0. Without this it is sent none."""
 
 
 class Outcome(StrEnum):
@@ -156,6 +159,8 @@ class Receipt(msgspec.Struct, frozen=True):
     """What was acknowledged between these times may have been lost with the nodes' disks. Send it again."""
     patience_s: float = 0.0
     """How long a live report may wait behind the other gateways' at a healthy node. Hedge no sooner."""
+    schedule: Schedule | None = None
+    """For a gateway that has an older one."""
 
 
 def content_type(answer: bytes) -> str:

@@ -1,4 +1,4 @@
-"""A gateway's own file, and the roster and replicas that the centre has given it since that was made."""
+"""A gateway's own file, and the replicas and schedule that the centre has given it since that was made."""
 
 import zlib
 from functools import lru_cache
@@ -9,37 +9,52 @@ import msgspec
 from vicinal.core.errors import Damaged, InputError
 from vicinal.core.report import Assignment
 from vicinal.core.roster import Roster
+from vicinal.core.schedule import Schedule
 from vicinal.site import paths
 from vicinal.site.files import version_of, write_atomic
 from vicinal.site.gateway_file import GatewayFile, Link
 from vicinal.site.settings import Settings, read_settings
 
-FORMAT = 2
+FORMAT = 3
 NAME = "plan.json"
+PAST_TERMS = 2
+"""Kept from before a schedule's first, since a gateway that was cut off went on filing under those."""
 
 
 class Kept(msgspec.Struct, frozen=True, omit_defaults=True):
     format: int
     site: str
-    assignment: Assignment
-    previous: Roster | None
+    assignment: Assignment | None = None
+    previous: Roster | msgspec.UnsetType | None = msgspec.UNSET
     checksum: int = 0
     """A CRC-32 of the file as it is without this field. Format 1 has none."""
+    schedule: Schedule | None = None
+    """Formats 1 and 2 have none."""
 
-    @classmethod
-    def of(cls, assignment: Assignment, file: GatewayFile, window: int) -> "Kept":
-        """A roster that comes late starts with the next window. The centre translates the reports before."""
-        first_window, previous = max(assignment.first_window, window + 1), file.roster
+    def assigned(self, assignment: Assignment, file: GatewayFile) -> "Kept":
+        """A copy with a later plan than that of `file`, which is the one in use."""
+        previous: Roster | None = file.roster
         if assignment.roster == file.roster:
-            return cls(FORMAT, file.site, _from(assignment, file.first_window), file.previous)
-        if file.previous and window < file.first_window:
+            assignment = msgspec.structs.replace(assignment, first_window=file.first_window)
             previous = file.previous
-        return cls(FORMAT, file.site, _from(assignment, first_window), previous)
+        return msgspec.structs.replace(self, format=FORMAT, assignment=assignment, previous=previous)
+
+    def scheduled(self, schedule: Schedule, file: GatewayFile) -> "Kept":
+        """A copy with a later schedule than that of `file`, which is the one in use."""
+        past = [term for term in file.terms if term.first_window < schedule.terms[0].first_window]
+        schedule = Schedule(schedule.number, (*past[-PAST_TERMS:], *schedule.terms))
+        return msgspec.structs.replace(self, format=FORMAT, schedule=schedule)
+
+    def is_for(self, file: GatewayFile) -> bool:
+        given = self.assignment or (self.schedule.terms[-1] if self.schedule else None)
+        return self.site == file.site and (given is None or given.roster.gateway == file.roster.gateway)
 
     def over(self, file: GatewayFile) -> GatewayFile:
         """The file's own address for a node wins, as it may lead through a relay."""
-        given = self.assignment
-        if (self.site, given.roster.gateway) != (file.site, file.roster.gateway) or given.plan <= file.plan:
+        if not self.is_for(file):
+            return file
+        file, given = msgspec.structs.replace(file, schedule=self.schedule), self.assignment
+        if given is None or given.plan <= file.plan:
             return file
         known = {link.name: link for link in file.links}
         return msgspec.structs.replace(
@@ -49,7 +64,7 @@ class Kept(msgspec.Struct, frozen=True, omit_defaults=True):
             roster=given.roster,
             links=tuple(known.get(link[0], Link(*link)) for link in given.links),
             first_window=given.first_window,
-            previous=self.previous,
+            previous=self.previous or None,
             kinds=given.kinds or file.kinds,
         )
 
@@ -61,7 +76,7 @@ class Kept(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 def read_kept(data_dir: Path) -> Kept | None:
-    """Reads the assignment that the centre last sent.
+    """Reads what the centre last sent.
 
     If it is missing or `Damaged`, the centre resends it.
     """
@@ -75,10 +90,6 @@ def read_kept(data_dir: Path) -> Kept | None:
     if kept.checksum != (0 if kept.format == 1 else kept.sum()):
         raise Damaged(f"{path} fails its checksum")
     return kept
-
-
-def _from(assignment: Assignment, first_window: int) -> Assignment:
-    return msgspec.structs.replace(assignment, first_window=first_window)
 
 
 def current_file(site_path: Path, gateway_id: str) -> GatewayFile:

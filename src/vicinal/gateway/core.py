@@ -6,17 +6,20 @@ It touches the spool's files but no socket or timer, so a test can drive it by h
 import math
 import sys
 from collections.abc import Iterator
+from itertools import groupby
 
 from vicinal.core.errors import InputError
 from vicinal.core.report import Assignment, Outcome, Receipt
+from vicinal.core.schedule import Schedule
 from vicinal.gateway import datagram
 from vicinal.gateway.clock import DELAY_S, JUMP_S, Clock
 from vicinal.gateway.datagram import Datagram
 from vicinal.gateway.notices import Notices, Tally, listed
 from vicinal.gateway.spool.spool import Entry, Spool
 from vicinal.gateway.windowing.fair_queue import TURN_GAP_S, FairQueue
-from vicinal.gateway.windowing.open_windows import OpenWindows
+from vicinal.gateway.windowing.open_windows import OpenWindows, filed_by
 from vicinal.gateway.windowing.quarantine import Quarantine
+from vicinal.gateway.windowing.sheet import UNDATED, Sheet
 from vicinal.site.gateway_file import GatewayFile
 
 NAME_BYTES = 60
@@ -34,12 +37,16 @@ class GatewayCore:
         self.counters = self.tally.counts
         self.last_error = ""
         self.assignment: Assignment | None = None
-        """From a receipt, until the service takes it up."""
+        self.schedule: Schedule | None = None
+        """Both are from a receipt, until the service takes them up."""
+        self.schedule_number = file.schedule.number if file.schedule and file.schedule.number > 1 else 0
+        """The first is asked for at each start, since it has the settings that the nodes started with."""
+        self._nodes_plan = 0
         self._quarantine = Quarantine(spool, self._lists_under, now_s)
         self.clock = self._quarantine.present
         self._swept_under: Clock | None = None
         self.lists: list[OpenWindows] = []
-        """One for each list of sensors: the file's own, and the one before it if there is one."""
+        """One for each run of terms with the same sensors and ranges, oldest first."""
         self._queue = FairQueue(self._file_piece)
         self._made: list[Entry] = []
         self._next = self.timing.window_at(now_s)
@@ -62,27 +69,44 @@ class GatewayCore:
         return self.spool.trusts(self.clock.origin)
 
     def follow(self, file: GatewayFile, now_s: float) -> None:
-        """Takes up a new list of sensors from its first window on. Earlier windows keep the old list."""
-        self.file, self._names = file, frozenset(file.roster.sensors + file.roster.names(file.kind_table))
-        old = {(each.roster, each.kind_table): each for each in self.lists}
-        spans = {file.roster: range(sys.maxsize)}
-        if file.previous and file.previous != file.roster:
-            first = file.first_window
-            spans = {file.roster: range(first, sys.maxsize), file.previous: range(first)}
-        self.lists = []
-        for roster, windows in spans.items():
-            kept = old.pop((roster, file.kind_table), None)
-            self.lists.append(
-                kept or OpenWindows(roster, file, self.spool, self.clock, self.tally, self._made)
-            )
-            self.lists[-1].buffer.windows = windows
-        for each in old.values():
+        """Takes up new terms. Windows that now fall under another are reported, and opened again there."""
+        self.file, self._allowed_s, old, self.lists = file, -math.inf, self.lists, []
+        self._names = {name for t in file.terms for name in t.roster.sensors + t.roster.names(t.kinds)}
+        terms = [next(run) for _, run in groupby(file.terms, filed_by)]
+        edges = [0, *(term.first_window for term in terms[1:]), sys.maxsize]
+        for term, first, end in zip(terms, edges, edges[1:], strict=False):
+            kept = next((each for each in old if each.suits(term, first, end)), None)
+            windows = kept or OpenWindows(term, file, self.spool, self.clock, self.tally, self._made)
+            old = [each for each in old if each is not kept]
+            windows.confine(range(first, end), file, now_s)
+            self.lists.append(windows)
+        for each in old:
             each.flush(now_s)
 
+    def windows_at(self, window: int) -> OpenWindows:
+        return next((each for each in self.lists if window < each.buffer.windows.stop), self.lists[-1])
+
+    def refile(
+        self, stored: OpenWindows, window: int, sheet: Sheet, shifts_s: dict[int, float], now_s: float
+    ) -> set[int]:
+        """Files these rows of a sheet of `stored`'s roster again, each moved in time. Returns the windows."""
+        window_ms, windows = 1000 * self.timing.window_s, set()
+        for row, shift_s in shifts_s.items():
+            name = stored.buffer.full_names[row]
+            for stamp, value in sheet.readings(row):
+                if stamp == UNDATED:
+                    continue
+                onward, moved = divmod(stamp + round(1000 * shift_s), window_ms) if shift_s else (0, stamp)
+                buffer = self.windows_at(window + onward).buffer
+                if (place := buffer.rows.get(name)) is None:
+                    self.tally.add("unknown_sensor", name)
+                    continue
+                buffer.file(place, window + onward, moved, value, now_s, sheet.simulated)
+                windows.add(window + onward)
+        return windows
+
     def _lists_under(self, clock: Clock) -> list[OpenWindows]:
-        lists = [
-            OpenWindows(each.roster, self.file, self.spool, clock, self.tally, []) for each in self.lists
-        ]
+        lists = [OpenWindows(each.term, self.file, self.spool, clock, self.tally, []) for each in self.lists]
         for each, present in zip(lists, self.lists, strict=True):
             each.buffer.windows = present.buffer.windows
         return lists
@@ -131,7 +155,7 @@ class GatewayCore:
     def _allow(self, now_s: float) -> range:
         """A clock that seems wrong accepts what is stamped by the right one too, for `recovery` to place."""
         right_s, window_at = now_s - self.clock.error_s, self.timing.window_at
-        oldest_s = min(now_s, right_s) - self.file.lateness_days * 86_400
+        oldest_s = min(now_s, right_s) - self.file.term_at(window_at(right_s)).lateness_days * 86_400
         if now_s < self._jumped_s + DELAY_S:
             oldest_s = self._jumped_s
         return range(max(window_at(oldest_s), 0), window_at(max(now_s, right_s)) + 2)
@@ -141,12 +165,10 @@ class GatewayCore:
         if not 0 <= now_s - self._allowed_s < 0.5:
             self._allowed_s, self._allowed = now_s, self._allow(now_s)
         work, piece = PIECE_WORK + len(piece.sensors) // 8, self._quarantine.screen(piece, now_s)
-        for each in self.lists:
-            buffer = each.buffer
-            sheets, filings = len(buffer.sheets), buffer.filings
-            buffer.hear(piece, now_s, self._allowed)
-            work += buffer.filings - filings + WINDOW_WORK * (len(buffer.sheets) - sheets)
-        return work
+        buffer = self.windows_at(round(1000 * piece.time_s) // (1000 * self.timing.window_s)).buffer
+        sheets, filings = len(buffer.sheets), buffer.filings
+        buffer.hear(piece, now_s, self._allowed)
+        return work + buffer.filings - filings + WINDOW_WORK * (len(buffer.sheets) - sheets)
 
     def step(self, now_s: float) -> tuple[list[Entry], float]:
         """Closes what is due. Returns the reports that were spooled, and when to step again."""
@@ -156,7 +178,7 @@ class GatewayCore:
         self._next = max(self._next, self.timing.window_at(now_s) - 1)
         if self._queue and not self._is_crowded():
             self._queue.work()
-        windows = next(each for each in self.lists if max(self._next, 0) in each.buffer.windows)
+        windows = self.windows_at(self._next)
         again_s: float = self.timing.close_s(self._next)
         if again_s <= now_s:
             again_s += windows.buffer.arrivals.wait_s()
@@ -188,7 +210,7 @@ class GatewayCore:
     def tell_troubles(self, now_s: float) -> None:
         """Brings the notices up to date."""
         self.tally.tell(self.notices)
-        buffer = self.lists[0].buffer
+        buffer = self.windows_at(self._next).buffer
         if len(rows := buffer.arrivals.offset(now_s).nonzero()[0]):
             lag_s = max(buffer.arrivals.lag_s[rows].tolist(), key=abs)
             when = f"up to {abs(lag_s):,.0f} s {'after' if lag_s > 0 else 'before'} their stamps"
@@ -217,6 +239,11 @@ class GatewayCore:
         """Records the outcomes, and returns the entries that were stored."""
         pairs = [pair for pair in zip(entries, receipt.outcomes, strict=True) if pair[1] is not Outcome.RETRY]
         self.assignment = receipt.assignment or self.assignment
+        if receipt.schedule and receipt.schedule.terms and receipt.schedule.number > self.schedule_number:
+            self.schedule, self.schedule_number = receipt.schedule, receipt.schedule.number
+        if self.is_new_plan(receipt):
+            self._nodes_plan = receipt.plan
+            self.spool.offer_refused()
         if receipt.resend and self.is_new_order(receipt):
             self._resent.add(receipt.resend)
             self.spool.resend(*receipt.resend)
@@ -235,6 +262,10 @@ class GatewayCore:
     def is_new_order(self, receipt: Receipt) -> bool:
         """A node repeats `resend` in every receipt."""
         return receipt.resend is not None and receipt.resend not in self._resent
+
+    def is_new_plan(self, receipt: Receipt) -> bool:
+        """A new configuration may admit what the last one refused."""
+        return receipt.plan > self._nodes_plan
 
     def unreachable(self, error: str) -> None:
         self.counters["failed_requests"] += 1

@@ -47,14 +47,16 @@ def place_withheld(core: GatewayCore) -> Iterator[Entry | None]:
             yield None if any(decode_report(entry.report).counts) else entry
             continue
         windows, shifts_s, now_s = found.windows, {}, time.time()
+        present = core.windows_at(core.timing.window_at(now_s)).buffer
         for row in found.runs.keys() - found.sheet.doubtful:
             run, evidence = found.runs[row], sensors[entry.origin, windows.digest, row]
-            prompt_now = is_prompt(windows.buffer.arrivals.latest_lag_s[row])
+            place = present.rows.get(windows.buffer.full_names[row])
+            prompt_now = place is not None and is_prompt(present.arrivals.latest_lag_s[place])
             if stamper := run.proven() or (prompt_now and evidence.steady(entry.window, run)):
                 shifts_s[row] = 0.0 if stamper == "own" else -run.ahead_s
-        touched = windows.refile(entry.window, found.sheet, shifts_s, now_s)
-        for window in sorted(touched & windows.buffer.changed.keys()):
-            windows.report(window, now_s)
+        for window in sorted(core.refile(windows, entry.window, found.sheet, shifts_s, now_s)):
+            if window in (each := core.windows_at(window)).buffer.changed:
+                each.report(window, now_s)
         yield entry if len(shifts_s) == len(found.runs) else None
 
 
@@ -179,4 +181,4 @@ def restore_draft(core: GatewayCore, path: Path, now_s: float) -> None:
             for each in core.lists:
                 if each.digest == digest and draft.timing == core.timing:
                     shifts_s = dict.fromkeys(range(each.shape[0]), 0.0)
-                    each.refile(window, Sheet.from_bytes(data, each.shape), shifts_s, now_s)
+                    core.refile(each, window, Sheet.from_bytes(data, each.shape), shifts_s, now_s)

@@ -17,7 +17,7 @@ import uvloop
 from vicinal.aio import Background, together
 from vicinal.core.errors import Damaged, InputError, VicinalError
 from vicinal.gateway import control, recovery
-from vicinal.gateway.config import Kept, current_file, read_kept
+from vicinal.gateway.config import FORMAT, Kept, current_file, read_kept
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.inputs.receiver import Receiver
 from vicinal.gateway.inputs.settings import Inputs, read_inputs
@@ -56,12 +56,12 @@ class Gateway(asyncio.DatagramProtocol):
         inputs: Inputs | None = None,
     ) -> None:
         self._given, self._data_dir, self._notices = file, data_dir, Notices(file.roster.gateway)
-        self._kept: Kept | None = None
+        self._kept = Kept(FORMAT, file.site)
         try:
-            self._kept = read_kept(data_dir)
+            self._kept = read_kept(data_dir) or self._kept
         except Damaged as error:
             self._notices.tell("plan", f"{error}; the centre will send the plan again")
-        self._file = self._kept.over(file) if self._kept else file
+        self._file = self._kept.over(file)
         self._on_stored, self._listen, self._reload = on_stored, listen, reload
         self._inputs = inputs or Inputs()
         self._core: GatewayCore | None = None
@@ -208,14 +208,23 @@ class Gateway(asyncio.DatagramProtocol):
             core.notices.tell("disk", f"cannot write the spool: {error.strerror}")
 
     async def _take_assignment(self, core: GatewayCore) -> None:
-        if self._kept and self._kept.format == 1 and core.counters["refused"]:
-            self._kept = None  # It has no checksum, and may be the cause. The centre sends the plan again.
-        given, core.assignment = core.assignment, None
-        if given and given.plan > self._file.plan:
-            self._kept = Kept.of(given, self._file, core.timing.window_at(time.time()))
+        kept, file = self._kept, self._file
+        # Format 1 has no checksum, and may be the cause. The centre sends the plan again.
+        if not kept.is_for(file) or (kept.format == 1 and core.counters["refused"]):
+            kept = self._kept = Kept(FORMAT, file.site)
+        given, schedule, core.assignment, core.schedule = core.assignment, core.schedule, None, None
+        if given and given.plan > file.plan:
+            kept = kept.assigned(given, file)
+        if schedule:
+            kept = kept.scheduled(schedule, file)
+        if kept != self._kept:
+            self._kept = kept
             self._follow_file(core)
-            with contextlib.suppress(OSError):  # after a restart the centre sends it again
-                await asyncio.to_thread(self._kept.save, self._data_dir)
+            await self._save_kept()
+
+    async def _save_kept(self) -> None:
+        with contextlib.suppress(OSError):  # after a restart the centre sends it again
+            await asyncio.to_thread(self._kept.save, self._data_dir)
 
     def _follow_file(self, core: GatewayCore) -> None:
         try:
@@ -225,7 +234,7 @@ class Gateway(asyncio.DatagramProtocol):
             core.notices.withdraw("file")
         except (VicinalError, OSError) as error:
             core.notices.tell("file", f"carrying on with the old settings: {error}")
-        file = self._kept.over(self._given) if self._kept else self._given
+        file = self._kept.over(self._given)
         old, self._file = self._file, file
         if file != old:
             core.follow(file, time.time())

@@ -2,6 +2,7 @@
 
 import ssl
 from collections.abc import Sequence
+from functools import cached_property
 from pathlib import Path
 
 import msgspec
@@ -9,6 +10,7 @@ import msgspec
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import DEFAULT_KINDS, Kind, Kinds, KindSpec, Ranges
 from vicinal.core.roster import Roster
+from vicinal.core.schedule import Schedule, Term, place_of
 from vicinal.core.timing import Timing
 from vicinal.site import paths
 from vicinal.site.auth.tls import trusting
@@ -46,7 +48,7 @@ class _Format(msgspec.Struct):
     format: int
 
 
-class GatewayFile(msgspec.Struct, frozen=True, omit_defaults=True):
+class GatewayFile(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
     """A gateway's sensors, token and nodes, as `gateways/ID.json` stores them."""
 
     format: int
@@ -71,6 +73,26 @@ class GatewayFile(msgspec.Struct, frozen=True, omit_defaults=True):
     """The signature of configuration `plan`. See `vicinal.site.auth.signatures`."""
     kinds: Kinds | None = None
     """The site's table, where it is more than the shipped one with `ranges`."""
+    schedule: Schedule | None = None
+    """From the nodes, and never in the file itself. It wins over the sensors and limits above."""
+
+    @cached_property
+    def terms(self) -> tuple[Term, ...]:
+        """What the gateway files readings under, oldest first."""
+        own = Term(self.first_window, self.roster, self.kind_table, self.lateness_days)
+        if self.schedule:
+            last = self.schedule.terms[-1]
+            if self.schedule.number >= self.plan or last.roster == self.roster:
+                return self.schedule.terms
+            earlier = (term for term in self.schedule.terms if term.first_window < own.first_window)
+            return *earlier, msgspec.structs.replace(own, lateness_days=last.lateness_days)
+        # 0.2.0 left the site's kinds out of a file where only `previous` had any.
+        if self.previous and {spec.code for spec in own.kinds}.issuperset(self.previous.kinds):
+            return msgspec.structs.replace(own, first_window=0, roster=self.previous), own
+        return (own,)
+
+    def term_at(self, window: int) -> Term:
+        return self.terms[place_of(window, self.terms)]
 
     @property
     def kind_table(self) -> Kinds:
@@ -80,13 +102,20 @@ class GatewayFile(msgspec.Struct, frozen=True, omit_defaults=True):
     def load(cls, site_path: Path | str, gateway_id: str, settings: Settings | None = None) -> "GatewayFile":
         """Reads a gateway's file, and applies the folder's `site.toml` if there is one.
 
-        To load many quickly, pass `settings`.
+        Its limits are what nodes start with, so they count only until the first `apply`, which writes its
+        own here. To load many quickly, pass `settings`.
         """
         site_path = Path(site_path)
         stored = cls.read(site_path, gateway_id)
         if settings is None and (site_path / paths.SETTINGS).exists():
             settings = read_settings(site_path)
-        return stored.under(settings) if settings else stored
+        if settings is None:
+            return stored
+        if not paths.plan_file(site_path, 2).exists():
+            stored = stored.with_limits(settings.kinds_after(stored.kind_table), settings.lateness_days)
+        current = {node.name: Link(node.name, node.host, node.link_port) for node in settings.nodes}
+        links = tuple(current.get(link.name, link) for link in stored.links)
+        return msgspec.structs.replace(stored, links=links)
 
     @classmethod
     def read(cls, site_path: Path, gateway_id: str) -> "GatewayFile":
@@ -104,24 +133,11 @@ class GatewayFile(msgspec.Struct, frozen=True, omit_defaults=True):
             raise InputError(f"{path} belongs to gateway {stored.roster.gateway!r}, not {gateway_id!r}")
         return stored
 
-    def under(self, settings: Settings) -> "GatewayFile":
-        """A copy with the addresses, kinds and limits of these settings."""
-        current = {node.name: Link(node.name, node.host, node.link_port) for node in settings.nodes}
-        return msgspec.structs.replace(
-            self.with_kinds(settings.kinds_after(self.kind_table)),
-            links=tuple(current.get(link.name, link) for link in self.links),
-            lateness_days=settings.lateness_days,
-        )
-
-    def with_kinds(self, kinds: Kinds) -> "GatewayFile":
-        """A copy for this table of kinds. It stores the whole table only if `ranges` are not enough."""
+    def with_limits(self, kinds: Kinds, lateness_days: int) -> "GatewayFile":
+        """A copy with these settings. It stores the whole table of kinds unless `ranges` say it all."""
         ranges = Ranges(*(kinds.of(code) for code in Kind))
-        plain = ranges.applied_to(DEFAULT_KINDS)
-        needed = any(
-            plain.by_name.get(kinds[code].name) is None or _read_by(plain[code]) != _read_by(kinds[code])
-            for code in set(self.roster.kinds)
-        )
-        return msgspec.structs.replace(self, ranges=ranges, kinds=kinds if needed else None)
+        table = None if kinds == ranges.applied_to(DEFAULT_KINDS) else kinds
+        return msgspec.structs.replace(self, ranges=ranges, kinds=table, lateness_days=lateness_days)
 
     def assigned(
         self, plan: int, proof: bytes, first_window: int, roster: Roster, links: tuple[Link, ...]
@@ -133,8 +149,11 @@ class GatewayFile(msgspec.Struct, frozen=True, omit_defaults=True):
         return msgspec.structs.replace(file, roster=roster, first_window=first_window, previous=self.roster)
 
     def encode(self) -> bytes:
-        needed = max(roster.format() for roster in (self.roster, self.previous) if roster)
-        return msgspec.json.encode(msgspec.structs.replace(self, format=2 if self.kinds else needed)) + b"\n"
+        rosters, plain = [*filter(None, (self.roster, self.previous))], self.ranges.applied_to(DEFAULT_KINDS)
+        plain_will_do = all(roster.format() == 1 for roster in rosters) and all(
+            _read_by(plain[code]) == _read_by(self.kind_table[code]) for code in set(self.roster.kinds)
+        )
+        return msgspec.json.encode(msgspec.structs.replace(self, format=1 if plain_will_do else 2)) + b"\n"
 
     def ssl_context(self) -> ssl.SSLContext:
         """A TLS context that trusts only this site's nodes. All gateways of a site can share one."""

@@ -33,6 +33,10 @@ def node_token(site: Path, node: str) -> Path:
     return site / NODES / f"{node}.token"
 
 
+def plan_file(site_path: Path, number: int) -> Path:
+    return site_path / PLANS / f"{number:06d}.plan"
+
+
 def gateway_file(site: Path, gateway: str) -> Path:
     return site / GATEWAYS / f"{safe_name(gateway)}.json"
 

@@ -221,7 +221,7 @@ def read_configurations(site_path: Path) -> list[Configuration]:
 def read_learned(data_dir: Path, after: Configuration) -> list[Configuration]:
     """Reads the later configurations in a node's data, up to the first missing or damaged one."""
     chain = [after]
-    while (path := _path(data_dir / paths.LEARNED, chain[-1].number + 1)).exists():
+    while (path := paths.plan_file(data_dir / paths.LEARNED, chain[-1].number + 1)).exists():
         try:
             learned = Configuration.read(path, chain[-1])
         except Damaged as damage:
@@ -272,7 +272,7 @@ def write_packed(site_path: Path, packed: bytes) -> Path:
 def keep_configurations(chain: list[Configuration], data_dir: Path) -> None:
     """Copies all but the first to a node's data, which can then be read with a bundle of any age."""
     for each in chain[1:]:
-        if not _path(data_dir / paths.LEARNED, each.number).exists():
+        if not paths.plan_file(data_dir / paths.LEARNED, each.number).exists():
             _write(data_dir / paths.LEARNED, each.checked_files())
 
 
@@ -288,10 +288,6 @@ def copy_learned(source: Path, data_dir: Path) -> list[Path]:
             except Damaged:
                 damaged.append(path)
     return damaged
-
-
-def _path(site_path: Path, number: int) -> Path:
-    return site_path / paths.PLANS / f"{number:06d}.plan"
 
 
 def _header(data: bytes, source: Path) -> Header:
@@ -344,7 +340,7 @@ def _encode_part(value: Any) -> bytes:
 def _write(site_path: Path, files: list[bytes]) -> Path:
     """Writes the parts and then the header, since a configuration exists once its header does."""
     header = _header(files[0], site_path)
-    path = _path(site_path, header.number)
+    path = paths.plan_file(site_path, header.number)
     make_folder(path.parent)
     for part, data in zip(_own_parts(header), files[1:], strict=True):
         write_atomic(path.with_suffix(f".{part}"), data)

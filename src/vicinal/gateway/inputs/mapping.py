@@ -7,7 +7,7 @@ from datetime import datetime
 from typing import Any
 
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import Kinds
+from vicinal.core.kinds import Kinds, KindSpec
 from vicinal.core.timing import TIME_S_MAX
 from vicinal.gateway.inputs.frames import Frames
 from vicinal.gateway.inputs.readings import Message, Parsed, Reading, Sensors, is_number
@@ -115,18 +115,15 @@ class MappedParser:
         sensors: Sensors,
     ) -> None:
         paths, history = self._paths, _at(values, self._paths.history) if self._paths.history else None
-        kinds = sensors.kinds[device]
-        fields = self._fields or {
-            path: Field(kind) for path, kind in (_ALIASES | {k: k for k in kinds}).items()
-        }
         entries = [(values, stamp, paths.time, self._needs_time)]
         if isinstance(history, list):
             entries += [(each, _at(each, paths.history_time), paths.history_time, True) for each in history]
-        found = False
+        found, listed = False, dict[str, KindSpec]()
         for entry, stamp, time_path, needs_time in entries:
             dated = needs_time or stamp is not None
             time_s = _time_s(stamp) if dated else message.received_s
-            for path, field in fields.items():
+            listed |= (kinds := sensors.kinds_at(device, time_s or message.received_s))
+            for path, field in self._fields_for(kinds).items():
                 if field.kind not in kinds or (value := _at(entry, path)) is None:
                     continue
                 found = True
@@ -145,10 +142,17 @@ class MappedParser:
                     parsed.readings.append(
                         Reading(device, field.kind, time_s, number * field.scale + field.offset)
                     )
-        if not found and not values.keys() & fields.keys():
+        if not listed:
+            parsed.unknown.append(device)
+        elif not found and not values.keys() & self._fields_for(listed).keys():
             raise InputError(
-                f"{device!r} sent none of its kinds ({', '.join(kinds)}), only {list(values)!r:.80}"
+                f"{device!r} sent none of its kinds ({', '.join(listed)}), only {list(values)!r:.80}"
             )
+
+    def _fields_for(self, kinds: dict[str, KindSpec]) -> dict[str, Field]:
+        return self._fields or {
+            path: Field(kind) for path, kind in (_ALIASES | {k: k for k in kinds}).items()
+        }
 
 
 def _at(document: Any, path: str) -> Any:

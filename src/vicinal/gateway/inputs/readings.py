@@ -10,6 +10,7 @@ import numpy as np
 
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import KindSpec
+from vicinal.core.schedule import place_of
 from vicinal.gateway.datagram import Datagram
 from vicinal.site.gateway_file import GatewayFile
 
@@ -66,32 +67,35 @@ class Parsed:
 
 
 class Sensors:
-    """Those of the gateway's present list, and of the one before."""
+    """The gateway's sensors. A name means what it did in the window of its reading."""
 
     def __init__(self, file: GatewayFile) -> None:
-        self.kind_table = file.kind_table
-        self.kinds: dict[str, dict[str, KindSpec]] = {}
-        """By id, and then by name."""
-        for roster in filter(None, (file.previous, file.roster)):
-            kinds: dict[str, dict[str, KindSpec]] = {}
-            for sensor, code in zip(roster.sensors, roster.kinds, strict=True):
-                kinds.setdefault(sensor, {})[self.kind_table[code].name] = self.kind_table[code]
-            self.kinds |= kinds
-        self._folded = {sensor.lower(): sensor for sensor in self.kinds if _EUI.fullmatch(sensor)}
+        self._terms, self._timing = file.terms, file.timing
+        self._kinds: list[dict[str, dict[str, KindSpec]]] = [{} for _ in self._terms]
+        """For each term: by id, and then by name."""
+        for term, kinds in zip(self._terms, self._kinds, strict=True):
+            for sensor, code in zip(term.roster.sensors, term.roster.kinds, strict=True):
+                kinds.setdefault(sensor, {})[term.kinds[code].name] = term.kinds[code]
+        self._ids = set[str]().union(*self._kinds)
+        self._folded = {sensor.lower(): sensor for sensor in sorted(self._ids) if _EUI.fullmatch(sensor)}
 
-    def named(self, name: str) -> tuple[str, KindSpec] | None:
+    def kinds_at(self, sensor: str, time_s: float) -> dict[str, KindSpec]:
+        """By name. Empty if the gateway did not have the sensor then."""
+        return self._kinds[place_of(self._timing.window_at(time_s), self._terms)].get(sensor, {})
+
+    def named(self, name: str, time_s: float) -> tuple[str, KindSpec] | None:
         """The sensor that `ID` or `ID/KIND` names."""
-        if kinds := self.kinds.get(name):
+        if kinds := self.kinds_at(name, time_s):
             if len(kinds) > 1:
                 raise InputError(f"{name!r} has several kinds, so name it as in '{name}/{min(kinds)}'")
             return name, next(iter(kinds.values()))
         sensor, _, kind = name.rpartition("/")
-        spec = self.kinds.get(sensor, {}).get(kind)
+        spec = self.kinds_at(sensor, time_s).get(kind)
         return (sensor, spec) if spec else None
 
     def device(self, name: str) -> str | None:
         """The id. An EUI matches in either case, as network servers differ in how they write one."""
-        return name if name in self.kinds else self._folded.get(name.lower())
+        return name if name in self._ids else self._folded.get(name.lower())
 
 
 def is_number(value: object) -> TypeGuard[float]:

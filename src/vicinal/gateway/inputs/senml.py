@@ -72,11 +72,13 @@ def _add_record(parsed: Parsed, record: dict[str, Any], message: Message, sensor
     """`record` includes its bases, so a bad base spoils the records that it applies to."""
     name = f"{record['bn']}{record.get('n', '')}"
     _check_type(record, name, "bn", "n")
-    if (found := sensors.named(name)) is None:
+    time_s = sum(part for part in (record["bt"], record.get("t", 0)) if is_number(part))
+    stamp_s = time_s + message.received_s * (time_s < RELATIVE_S)
+    if (found := sensors.named(name, stamp_s)) is None:
         parsed.unknown.append(name)
         return
     _check_type(record, name, "bu", "u", *_NUMBERS)
-    (sensor, kind), time_s = found, record["bt"] + record.get("t", 0)
+    sensor, kind = found
     value = _converted(record["bv"] + record["v"], record.get("u", record.get("bu")), name, kind)
     if time_s >= TIME_S_MAX:
         raise InputError(f"{name!r} has the time {time_s:.0f}, but SenML times are in seconds")
@@ -87,9 +89,7 @@ def _add_record(parsed: Parsed, record: dict[str, Any], message: Message, sensor
     if time_s < RELATIVE_S and message.replayed:
         parsed.undated += 1
     else:
-        parsed.readings.append(
-            Reading(sensor, kind.name, time_s + message.received_s * (time_s < RELATIVE_S), value)
-        )
+        parsed.readings.append(Reading(sensor, kind.name, stamp_s, value))
 
 
 def _converted(value: float, unit: str | None, name: str, kind: KindSpec) -> float:

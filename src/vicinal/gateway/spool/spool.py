@@ -86,12 +86,8 @@ class Spool:
         )
 
     def _open(self, segment: Segment) -> None:
-        items = segment.items.values()
         self._tell_damage(segment)
-        if segment.refused:
-            # Whatever the operator fixed, a restart is the moment to ask again.
-            refused = [item for item in items if item.outcome is Outcome.REFUSED]
-            segment.mark([OutcomeRecord(item.offset, Outcome.RETRY, 0.0) for item in refused])
+        _offer_refused(segment)  # Whatever the operator fixed, a restart is the moment to ask again.
         self._trusted |= segment.trusted
         segment.unload()
 
@@ -175,6 +171,11 @@ class Spool:
                 if after_s <= i.settled_s < before_s
             ]:
                 segment.mark(marks)
+
+    def offer_refused(self) -> None:
+        """Makes the refused reports due again."""
+        for number in [number for number, segment in self._segments.items() if segment.refused]:
+            _offer_refused(self._segment(number))
 
     def withheld(self) -> Iterator[tuple[Entry, ReportRecord]]:
         """The undelivered reports that an unverified clock filed. Others may write meanwhile."""
@@ -328,6 +329,11 @@ class Spool:
             self._notices.tell("unreadable", f"cannot read spool file {name}: {segment.error}")
         elif size := segment.damaged_bytes:
             self._notices.tell("damage", f"spool file {name} has {size} damaged bytes; the rest is delivered")
+
+
+def _offer_refused(segment: Segment) -> None:
+    if refused := [item for item in segment.items.values() if item.outcome is Outcome.REFUSED]:
+        segment.mark([OutcomeRecord(item.offset, Outcome.RETRY, 0.0) for item in refused])
 
 
 def sync(paths: Collection[Path]) -> None:

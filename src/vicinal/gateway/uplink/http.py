@@ -26,7 +26,7 @@ CONNECT_S_MAX = 5.0
 HANDSHAKE_S_MAX = 20.0
 QUEUE_WAIT_S = 0.1
 """When another request takes the new connection, wait this long for it before opening one more."""
-ANSWER_BYTES_MAX = 1 << 19
+ANSWER_BYTES_MAX = 4 << 20
 
 _decode = msgspec.msgpack.Decoder(Receipt).decode
 

@@ -172,6 +172,7 @@ class Uplink:
                 core.proof,
                 FORMAT,
                 core.withheld(),
+                core.schedule_number,
             )
             started_s = time.monotonic()
             receipt = await link.post(replica, batch)
@@ -184,7 +185,7 @@ class Uplink:
         ahead_s = clock.judge(batch.sent_s, now_s - started_s, receipt.now_s)
         if core.judge_clock(clock.origin, ahead_s):
             self.wake()
-        ordered = receipt.release or core.is_new_order(receipt)
+        ordered = receipt.release or core.is_new_order(receipt) or core.is_new_plan(receipt)
         for entry in core.settle(entries, receipt):
             if self._on_stored:
                 self._on_stored(entry)

@@ -27,8 +27,7 @@ EXTRA_BYTES = 100
 class ReadingBuffer:
     """The windows that are in memory.
 
-    `recall` gives what was already reported of one that is not: a blank sheet if nothing was, and None
-    if it was complete.
+    `recall` gives what was already reported of one that is not: a blank sheet if nothing was.
     """
 
     def __init__(
@@ -36,7 +35,7 @@ class ReadingBuffer:
         roster: Roster,
         timing: Timing,
         kind_table: Kinds,
-        recall: Callable[[int], Sheet | None],
+        recall: Callable[[int], Sheet],
         tally: Tally,
     ) -> None:
         self.windows = range(sys.maxsize)
@@ -47,9 +46,9 @@ class ReadingBuffer:
         self.names = roster.names(kind_table)
         self._numbers = np.arange(len(self.names))
         self.arrivals = Arrivals(len(self.names), timing)
-        pairs = enumerate(zip(roster.sensors, roster.kinds, strict=True))
-        self._row = {f"{sensor}/{kind_table[code].name}": row for row, (sensor, code) in pairs}
-        self._row |= {name: row for row, name in enumerate(self.names)}
+        pairs = zip(roster.sensors, roster.kinds, strict=True)
+        self.full_names = [f"{sensor}/{kind_table[code].name}" for sensor, code in pairs]
+        self.rows = {name: row for names in (self.full_names, self.names) for row, name in enumerate(names)}
         self._low, self._high = limits_of(kind_table)[list(roster.kinds)].T.copy()
         self._timing, self._recall, self._tally = timing, recall, tally
         self._period_ms, self._window_ms = 1000 * timing.period_s, 1000 * timing.window_s
@@ -75,7 +74,7 @@ class ReadingBuffer:
         if window not in allowed:
             cause = "too_old" if window < allowed.start else "too_early"
             self._tally.add(cause, piece.sensors[0], piece.values.size)
-        elif piece.values.size == 1 and (row := self._row.get(piece.sensors[0])) is not None:
+        elif piece.values.size == 1 and (row := self.rows.get(piece.sensors[0])) is not None:
             if not math.isnan(value := piece.values.item()):
                 self.arrivals.note(row, *(piece.span_s or (piece.time_s, piece.time_s)), now_s)
                 if not self._low.item(row) <= value <= self._high.item(row):
@@ -115,11 +114,11 @@ class ReadingBuffer:
             return
         self.arrivals.note(heard, *(piece.span_s or (piece.time_s, piece.time_s)), now_s)
         sheet, first, instants = self._sheet(window), stamp // self._period_ms, values.shape[1]
-        if sheet is None:
+        if (spent := np.count_nonzero(sheet.spent)) == len(self.names):
             self._tally.add("repeats", count=count)
             return
         where = rows, slice(first, first + instants)
-        plain = distinct and not (sheet.extra or self._may_straddle(stamp))
+        plain = distinct and not (spent or sheet.extra or self._may_straddle(stamp))
         if plain and np.count_nonzero(np.isnan(sheet.values[where])) == given.size:
             sheet.values[where] = values
             sheet.stamps[where] = stamp if instants == 1 else stamp + self._period_ms * np.arange(instants)
@@ -148,7 +147,7 @@ class ReadingBuffer:
         rows: Ints | slice = slice(None)
         values, distinct = piece.values, True
         if piece.sensors != self.names:
-            places = [self._row.get(sensor, -1) for sensor in piece.sensors]
+            places = [self.rows.get(sensor, -1) for sensor in piece.sensors]
             rows = np.array(places)
             if -1 in places:
                 self._tally.add("unknown_sensor", piece.sensors[places.index(-1)], places.count(-1))
@@ -164,7 +163,7 @@ class ReadingBuffer:
         """Files one reading, unless it is a copy. An infinite value only marks its period as rejected."""
         self.filings += 1
         sheet, column = self._sheet(window), max(stamp, 0) // self._period_ms
-        if sheet is None:
+        if sheet.spent[row]:
             self._tally.add("repeats")
             return
         held = sheet.values.item(row, column)
@@ -235,7 +234,7 @@ class ReadingBuffer:
             return False
         return True
 
-    def _sheet(self, window: int) -> Sheet | None:
+    def _sheet(self, window: int) -> Sheet:
         return self.sheets.get(window) or self._recall(window)
 
     def _note(

@@ -1,15 +1,17 @@
 """The open windows of one list of sensors, and their way into the spool."""
 
+from functools import cached_property
+
 import numpy as np
 
 from vicinal.core.report import decode_report
-from vicinal.core.roster import Roster
+from vicinal.core.schedule import Term
 from vicinal.gateway.clock import Clock
 from vicinal.gateway.notices import Tally
 from vicinal.gateway.spool.spool import Entry, Spool
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.gateway.windowing.buffer import ReadingBuffer
-from vicinal.gateway.windowing.sheet import UNDATED, Sheet, complete_rows
+from vicinal.gateway.windowing.sheet import Sheet, complete_rows
 from vicinal.site.gateway_file import GatewayFile
 
 LATE_GATHER_S = 1.0
@@ -20,16 +22,25 @@ LATE_AT_ONCE_MAX = 16
 OLD_S = 86_400
 
 
+def filed_by(term: Term) -> tuple[object, ...]:
+    """All of a term that filing and reporting depend on."""
+    return term.roster, [term.kinds[code] for code in sorted(set(term.roster.kinds))]
+
+
 class OpenWindows:
     """Everything in it is filed under one clock. It leaves the reports that it spools in `made`."""
 
     def __init__(
-        self, roster: Roster, file: GatewayFile, spool: Spool, clock: Clock, tally: Tally, made: list[Entry]
+        self, term: Term, file: GatewayFile, spool: Spool, clock: Clock, tally: Tally, made: list[Entry]
     ) -> None:
-        self.roster, self.kind_table, self.digest = roster, file.kind_table, roster.digest()
-        self.buffer = ReadingBuffer(roster, file.timing, self.kind_table, self._recall, tally)
-        self.shape = len(roster.sensors), file.timing.readings
-        self._aggregator = Aggregator(roster, file.timing, self.kind_table, file.site)
+        self.term, self.roster, self.digest, self._gateway_file = (
+            term,
+            term.roster,
+            term.roster.digest(),
+            file,
+        )
+        self.buffer = ReadingBuffer(term.roster, file.timing, term.kinds, self._recall, tally)
+        self.shape = len(term.roster.sensors), file.timing.readings
         self._timing, self._spool, self._clock, self._tally, self._made = (
             file.timing,
             spool,
@@ -38,6 +49,23 @@ class OpenWindows:
             made,
         )
         self._simulated = False
+
+    @cached_property
+    def _aggregator(self) -> Aggregator:
+        return Aggregator(self.roster, self._timing, self.term.kinds, self._gateway_file.site)
+
+    def suits(self, term: Term, first: int, end: int) -> bool:
+        """Whether it can carry on as the windows from `first` to `end`, of this term."""
+        windows = self.buffer.windows
+        return first < windows.stop and windows.start < end and filed_by(term) == filed_by(self.term)
+
+    def confine(self, windows: range, file: GatewayFile, now_s: float) -> None:
+        """Gives it these windows of the file's. It reports and forgets any others."""
+        self.buffer.windows, self._gateway_file = windows, file
+        for window in sorted(window for window in self.buffer.sheets if window not in windows):
+            if window in self.buffer.changed:
+                self.report(window, now_s)
+            del self.buffer.sheets[window]
 
     def close(self, window: int, now_s: float) -> None:
         sheet, arrivals = self.buffer.sheets.get(window), self.buffer.arrivals
@@ -81,29 +109,18 @@ class OpenWindows:
             self._tally.add("old", self.buffer.names[(values == values).any(axis=1).argmax()])
         ended = now_s >= self._timing.close_s(window)
         sheet.final = complete if ended else None
-        done = ended and complete.all() and sheet.lags_s is None
+        done = ended and (complete | sheet.spent).all() and sheet.lags_s is None
         self._file(window, report, b"" if done else sheet.to_bytes())
 
     def flush(self, now_s: float) -> None:
         for window in sorted(self.buffer.changed):
             self.report(window, now_s)
 
-    def refile(self, window: int, sheet: Sheet, shifts_s: dict[int, float], now_s: float) -> set[int]:
-        """Files these rows of a stored sheet again, each moved in time. Returns their windows."""
-        window_ms, windows = 1000 * self._timing.window_s, set()
-        for row, shift_s in shifts_s.items():
-            for stamp, value in sheet.readings(row):
-                onward, moved = divmod(stamp + round(1000 * shift_s), window_ms) if shift_s else (0, stamp)
-                if stamp != UNDATED:
-                    self.buffer.file(row, window + onward, moved, value, now_s, sheet.simulated)
-                    windows.add(window + onward)
-        return windows
-
     def _file(self, window: int, report: bytes, sheet: bytes) -> None:
         self._made.append(self._spool.add(window, self._clock.origin, report, sheet, self._clock.basis))
         self._tally.counts["reports"] += 1
 
-    def _recall(self, window: int) -> Sheet | None:
+    def _recall(self, window: int) -> Sheet:
         """Reopens a window from its spooled readings.
 
         Without a record, the report will hold only the new readings, and the centre keeps the fuller one.
@@ -111,13 +128,14 @@ class OpenWindows:
         origin, verified = self._clock.origin, self._spool.trusts(self._clock.origin)
         record = self._spool.newest(window, origin, own_only=bool(self._clock.error_s))
         report = record and decode_report(record.report)
-        if not (record and report and report.roster == self.digest and (record.sheet or any(report.counts))):
+        rosters = (self.roster, *(term.roster for term in self._gateway_file.terms))
+        roster = report and next((each for each in rosters if each.digest() == report.roster), None)
+        if not (record and report and roster and (record.sheet or any(report.counts))):
             sheet = Sheet.blank(self.shape)
             sheet.lags_s = None if verified else np.full((self.shape[0], 2), np.nan)
             return sheet
-        if not record.sheet:
-            return None
-        sheet = Sheet.from_bytes(record.sheet, self.shape)
+        shape = len(roster.sensors), self.shape[1]
+        sheet = Sheet.from_bytes(record.sheet, shape) if record.sheet else Sheet.all_spent(shape)
         if verified or record.origin != origin:
             sheet.lags_s = None
-        return sheet
+        return sheet if report.roster == self.digest else sheet.moved(roster, self.roster)

@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.core.roster import Roster
 from vicinal.core.timing import Timing
 
 UNDATED = -(2**31)
@@ -22,6 +23,7 @@ class _Stored(msgspec.Struct, array_like=True):
     simulated: bool
     lags: bytes
     final: bytes
+    spent: bytes = b""
 
 
 @dataclass(slots=True)
@@ -31,6 +33,8 @@ class Sheet:
     values: Floats
     """The first reading of each period. NaN if there is none, and infinite if it was out of range."""
     stamps: Ints
+    spent: Bools
+    """Rows whose readings were let go once they were reported as complete."""
     extra: dict[int, dict[int, float]] = field(default_factory=dict)
     """By row and stamp: readings that found their period taken, through jitter or a faster rate."""
     doubtful: set[int] = field(default_factory=set)
@@ -44,18 +48,26 @@ class Sheet:
 
     @classmethod
     def blank(cls, shape: tuple[int, int]) -> "Sheet":
-        return cls(np.full(shape, np.nan, "<f4"), np.zeros(shape, "<i4"))
+        return cls(np.full(shape, np.nan, "<f4"), np.zeros(shape, "<i4"), np.zeros(shape[0], bool))
+
+    @classmethod
+    def all_spent(cls, shape: tuple[int, int]) -> "Sheet":
+        sheet = cls.blank(shape)
+        sheet.spent[:] = True
+        return sheet
 
     @classmethod
     def from_bytes(cls, data: bytes, shape: tuple[int, int]) -> "Sheet":
         cells = shape[0] * shape[1]
         if len(data) == 5 * cells:  # format 1: the values, and a byte for each
             values = np.frombuffer(data, "<f4", cells).reshape(shape).copy()
-            return cls(values, np.full(shape, UNDATED, "<i4"), final=complete_rows(values))
+            stamps, spent = np.full(shape, UNDATED, "<i4"), np.zeros(shape[0], bool)
+            return cls(values, stamps, spent, final=complete_rows(values))
         stored = msgspec.msgpack.decode(data, type=_Stored)
         return cls(
             np.frombuffer(stored.values, "<f4").reshape(shape).copy(),
             np.frombuffer(stored.stamps, "<i4").reshape(shape).copy(),
+            np.frombuffer(stored.spent or bytes(shape[0]), bool),
             stored.extra,
             stored.doubtful,
             stored.simulated,
@@ -64,9 +76,27 @@ class Sheet:
         )
 
     def to_bytes(self) -> bytes:
-        optional = (b"" if each is None else each.tobytes() for each in (self.lags_s, self.final))
+        optional = (b"" if each is None else each.tobytes() for each in (self.lags_s, self.final, self.spent))
         arrays = self.values.tobytes(), self.stamps.tobytes()
         return msgspec.msgpack.encode(_Stored(*arrays, self.extra, self.doubtful, self.simulated, *optional))
+
+    def moved(self, made_for: Roster, roster: Roster) -> "Sheet":
+        """A copy in the rows of another roster. A sensor that only `made_for` has is left out."""
+        rows = {key: row for row, key in enumerate(zip(roster.sensors, roster.kinds, strict=True))}
+        keys = enumerate(zip(made_for.sensors, made_for.kinds, strict=True))
+        places = {row: rows[key] for row, key in keys if key in rows}
+        old, new, sheet = list(places), list(places.values()), Sheet.blank((len(rows), self.values.shape[1]))
+        sheet.values[new], sheet.stamps[new] = self.values[old], self.stamps[old]
+        sheet.spent[new], sheet.simulated = self.spent[old], self.simulated
+        sheet.extra = {places[row]: extra for row, extra in self.extra.items() if row in places}
+        sheet.doubtful = {places[row] for row in self.doubtful if row in places}
+        if self.lags_s is not None:
+            sheet.lags_s = np.full((len(rows), 2), np.nan)
+            sheet.lags_s[new] = self.lags_s[old]
+        if self.final is not None:
+            sheet.final = np.zeros(len(rows), bool)
+            sheet.final[new] = self.final[old]
+        return sheet
 
     def count(self, row: int) -> int:
         return int(np.count_nonzero(np.isfinite(self.values[row]))) + len(self.extra.get(row, ()))

@@ -58,6 +58,9 @@ class LightGateway(Gateway):
     async def _keep_house(self, core: GatewayCore) -> None:
         pass
 
+    async def _save_kept(self) -> None:
+        pass
+
     def _held(self) -> bool:
         self._may_be_held = self._may_be_held and super()._held()
         return self._may_be_held

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, MutableMapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -16,6 +16,8 @@ from vicinal.core.errors import Damaged, InputError, Unavailable, VicinalError
 from vicinal.core.report import FORMAT, Assignment, Batch, Report
 from vicinal.core.reportcheck import RosterFacts, check_origin
 from vicinal.core.roster import Roster
+from vicinal.core.schedule import Schedule
+from vicinal.node.ingest.schedules import Changes, schedule_of
 from vicinal.site.cells import gateway_replicas
 from vicinal.site.gateway_file import links_to
 from vicinal.site.plan import Configuration
@@ -59,6 +61,16 @@ def routes_of(plan: Configuration) -> dict[str, Route]:
     return routes
 
 
+def _read_rosters(plan: Configuration, others: dict[str, bytes]) -> dict[str, bytes]:
+    city = plan.read_city()
+    packed = {name: msgspec.msgpack.encode(city.roster(at)) for at, name in enumerate(city.gateway_ids)}
+    return _sharing(packed, others)
+
+
+def _sharing(packed: dict[str, bytes], others: dict[str, bytes]) -> dict[str, bytes]:
+    return {name: others[name] if others.get(name) == each else each for name, each in packed.items()}
+
+
 class Routes:
     """Lists other than the newest at the boot are read in the background. Until then, it is `Unavailable`."""
 
@@ -71,6 +83,10 @@ class Routes:
         self._loading: set[object] = set()
         self._rosters = Rosters(site)
         self._searched: LRUCache[tuple[str, int, int], Roster | None] = LRUCache(SEARCHES_KEPT)
+        self._changes = 0, Changes(0, [])
+        """With the number of configurations that they were found in."""
+        self._packed: dict[tuple[int], dict[str, bytes]] = {}
+        """Each gateway's roster, in each list that schedules need. Equal rosters share their bytes."""
         with suppress(Damaged, OSError):  # The node must run, so that its `ConfigRepair` can.
             self._routes[site.newest.listed_in] = routes_of(self._list_of(site.newest))
 
@@ -107,6 +123,36 @@ class Routes:
                 proof = site.gateway_proof()
                 return Assignment(listing.number, listing.first_window, route.roster(), links, proof, kinds)
         return None
+
+    def schedule(self, batch: Batch, now_s: float) -> Schedule | None:
+        """The gateway's terms, if it has older ones and the lists that they need have been read."""
+        site = self._site
+        if self._changes[0] != len(site.configurations):
+            self._changes = len(site.configurations), Changes.of(site)
+        changes = self._changes[1]
+        if batch.schedule is None or batch.schedule >= changes.number or batch.plan > site.newest.number:
+            return None
+        wanted = changes.within_lateness(site, now_s)
+        if not self._has_rosters(wanted):
+            return None
+        return schedule_of(
+            site, changes.number, wanted, lambda each: self._packed[each.listed_in,].get(batch.gateway)
+        )
+
+    def _has_rosters(self, configurations: list[Configuration]) -> bool:
+        """If not, it begins to read the next list that it lacks."""
+        lists = {(each.listed_in,): self._list_of(each) for each in configurations}
+        for key in self._packed.keys() - lists.keys():
+            del self._packed[key]
+        before: dict[str, bytes] = {}
+        for key, listed in lists.items():
+            if key not in self._packed:
+                if (routes := self._routes.get(listed.number)) is None:
+                    self._load(self._packed, key, partial(_read_rosters, listed, before))
+                    return False
+                self._packed[key] = _sharing({name: r.packed_roster for name, r in routes.items()}, before)
+            before = self._packed[key]
+        return True
 
     def trouble(self, batch: Batch) -> str:
         """Says so if the gateway's release is too old for its newest sensors, and so is never sent them."""
@@ -148,7 +194,7 @@ class Routes:
     def _list_of(self, configuration: Configuration) -> Configuration:
         return self._site.configurations[configuration.listed_in - 1]
 
-    def _load(self, cache: LRUCache[K, V], key: K, read: Callable[[], V]) -> None:
+    def _load(self, cache: MutableMapping[K, V], key: K, read: Callable[[], V]) -> None:
         async def load() -> None:
             try:
                 cache[key] = await asyncio.to_thread(read)

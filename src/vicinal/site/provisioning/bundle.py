@@ -51,7 +51,10 @@ def _node(site: Site, name: str, draft: Path) -> None:
 def _gateway(site: Site, name: str, draft: Path) -> None:
     path = paths.gateway_file(draft, name)
     path.parent.mkdir(parents=True)
-    write_new(path, GatewayFile.load(site.path, name, site.settings).encode(), SECRET)
+    file = GatewayFile.load(site.path, name, site.settings)
+    if signed := site.newest.signed_settings:
+        file = file.with_limits(signed.kinds, signed.lateness_days)
+    write_new(path, file.encode(), SECRET)
     inputs = [site.path / paths.INPUTS, *(site.path / paths.INPUT_FILES).glob("*")]
     _copy(site, draft, [each for each in inputs if each.is_file()], SECRET)
 

@@ -126,9 +126,8 @@ def _write_gateways(folder: Path, plan: Header, city: City, settings: Settings, 
     grants = []
     for gateway, replicas in enumerate(gateway_replicas(city, plan.cells)):
         file, grant = new_gateway(plan, city.roster(gateway), replicas, udp_ports[gateway], settings, ca_pem)
-        write_new(
-            paths.gateway_file(folder, grant.name), file.with_kinds(settings.kind_table).encode(), SECRET
-        )
+        file = file.with_limits(settings.kind_table, settings.lateness_days)
+        write_new(paths.gateway_file(folder, grant.name), file.encode(), SECRET)
         grants.append(grant)
     return grants
 

@@ -38,9 +38,10 @@ def update_gateways(site: Site) -> list[str]:
     """Brings the gateways' files up to the newest configuration. Returns those that got their first."""
     _list_nodes(site)
     newest, settings = site.listing, site.settings
-    if newest.number == 1:
+    if site.newest.number == 1:
         return []
-    city, proof, kinds, new, taken = newest.city, site.gateway_proof(), site.shared.kinds, [], set()
+    city, proof, new, taken = newest.city, site.gateway_proof(), [], set()
+    limits = site.shared.kinds, site.shared.lateness_days
     for gateway, replicas in enumerate(gateway_replicas(city, newest.cells)):
         roster = city.roster(gateway)
         path = paths.gateway_file(site.path, roster.gateway)
@@ -52,7 +53,7 @@ def update_gateways(site: Site) -> list[str]:
         file = stored
         if (file.roster, {link.name for link in file.links}) != (roster, set(replicas)):
             file = file.assigned(newest.number, proof, newest.first_window, roster, links)
-        if (file := file.with_kinds(kinds)) != stored:
+        if (file := file.with_limits(*limits)) != stored:
             write_atomic(path, file.encode(), SECRET)
     if new:
         ca_pem = (site.path / paths.AUTHORITY).read_text(encoding="latin-1")
@@ -64,7 +65,7 @@ def update_gateways(site: Site) -> list[str]:
         with editing(site) as grants:
             write_grants(site.path, grants + [grant for _, grant in made])
         for file, grant in made:
-            file = msgspec.structs.replace(file.with_kinds(kinds), proof=proof)
+            file = msgspec.structs.replace(file.with_limits(*limits), proof=proof)
             write_atomic(paths.gateway_file(site.path, grant.name), file.encode(), SECRET)
     return [roster.gateway for roster, _ in new]
 

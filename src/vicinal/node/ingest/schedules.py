@@ -1,0 +1,79 @@
+"""Works out a gateway's `Schedule` from the site's chain of configurations."""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+import msgspec
+
+from vicinal.core.roster import Roster
+from vicinal.core.schedule import Schedule, Term
+from vicinal.core.timing import DAY_S
+from vicinal.site.plan import Configuration
+from vicinal.site.site import Site
+
+ROSTERS_BYTES_MAX = 2 << 20
+"""Past this, the oldest terms are left out. The nodes translate reports that are made under a later one."""
+
+
+class Changes(NamedTuple):
+    """The configurations that change what gateways go by. It is the same on all nodes with one chain."""
+
+    number: int
+    """The newest that added, moved or superseded any."""
+    configurations: list[Configuration]
+
+    @classmethod
+    def of(cls, site: Site) -> "Changes":
+        changes = cls(0, [])
+        for each in site.configurations:
+            kept = [old for old in changes.configurations if old.first_window < each.first_window]
+            if not kept or _read_by_gateways(kept[-1]) != _read_by_gateways(each):
+                kept.append(each)
+            if list(map(_dated, kept)) != list(map(_dated, changes.configurations)):
+                changes = cls(each.number, kept)
+        return changes
+
+    def within_lateness(self, site: Site, now_s: float) -> list[Configuration]:
+        """Those with windows that may be given readings, now or under a lateness that is still to begin."""
+        chain, window_at = self.configurations, site.settings.timing.window_at
+
+        def since(window: int) -> list[Configuration]:
+            return chain[max(sum(each.first_window <= window for each in chain) - 1, 0) :]
+
+        days = max(site.shared_settings(each).lateness_days for each in since(window_at(now_s)))
+        return since(window_at(now_s - days * DAY_S))
+
+
+def _read_by_gateways(configuration: Configuration) -> tuple[object, ...]:
+    """The first signed settings always count as a change, since nodes may differ on what came before."""
+    signed = configuration.signed_settings
+    return configuration.listed_in, signed and (signed.kinds, signed.lateness_days)
+
+
+def _dated(configuration: Configuration) -> tuple[object, ...]:
+    return configuration.first_window, _read_by_gateways(configuration)
+
+
+def schedule_of(
+    site: Site,
+    number: int,
+    configurations: list[Configuration],
+    packed_roster: Callable[[Configuration], bytes | None],
+) -> Schedule | None:
+    """While a gateway has no sensors it keeps its last ones, which count if they have moved to another."""
+    terms: list[tuple[bytes, Configuration]] = []
+    packed, last = None, None
+    for each in configurations:
+        packed, settings = packed_roster(each) or packed, site.shared_settings(each)
+        if packed and last != (last := (packed, settings.kinds, settings.lateness_days)):
+            terms.append((packed, each))
+    while len(terms) > 2 and sum(len(packed) for packed, _ in terms) > ROSTERS_BYTES_MAX:
+        del terms[0]
+    if not terms:
+        return None
+    return Schedule(number, tuple(_term(site, packed, each) for packed, each in terms))
+
+
+def _term(site: Site, packed: bytes, configuration: Configuration) -> Term:
+    roster, settings = msgspec.msgpack.decode(packed, type=Roster), site.shared_settings(configuration)
+    return Term(configuration.first_window, roster, settings.kinds, settings.lateness_days)
