@@ -29,7 +29,8 @@ class Changes(NamedTuple):
             kept = [old for old in changes.configurations if old.first_window < each.first_window]
             if not kept or _read_by_gateways(kept[-1]) != _read_by_gateways(each):
                 kept.append(each)
-            if list(map(_dated, kept)) != list(map(_dated, changes.configurations)):
+            before = changes.configurations
+            if kept != before and list(map(_dated, kept)) != list(map(_dated, before)):
                 changes = cls(each.number, kept)
         return changes
 

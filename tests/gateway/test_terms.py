@@ -1,0 +1,285 @@
+"""A reading is filed under the configuration of its own window, whenever the gateway learns of that."""
+
+import asyncio
+import json
+import random
+
+import msgspec
+import numpy as np
+import pytest
+
+from tests.admin.editing import decide
+from tests.node.changing import city_of, rows_of
+from tests.site.cities import grid_city
+from vicinal.aio import Background
+from vicinal.core.kinds import Kind
+from vicinal.core.report import FORMAT, Batch, Outcome, Receipt, decode_report
+from vicinal.core.timing import DAY_S
+from vicinal.gateway import datagram
+from vicinal.gateway.config import FORMAT as KEPT_FORMAT
+from vicinal.gateway.config import Kept, read_kept
+from vicinal.gateway.core import GatewayCore
+from vicinal.gateway.inputs.frames import Frames
+from vicinal.gateway.inputs.mapping import MappedParser
+from vicinal.gateway.inputs.readings import Message, Sensors
+from vicinal.gateway.inputs.senml import parse_senml
+from vicinal.gateway.inputs.settings import PayloadSettings
+from vicinal.gateway.notices import Notices
+from vicinal.gateway.spool.spool import Spool, read_spool
+from vicinal.node.ingest.routing_table import Routes
+from vicinal.site import paths
+from vicinal.site.auth.tokens import Role
+from vicinal.site.gateway_file import GatewayFile
+from vicinal.site.provisioning import enrolment
+from vicinal.site.provisioning.bundle import bundle
+from vicinal.site.provisioning.create import create_site
+from vicinal.site.rosters import Rosters
+
+WINDOW = 180_000_000
+START = 10 * WINDOW
+CO2 = "\n[kinds.co2]\nunit = 'ppm'\nrange = [0, 10000]\n"
+
+
+class Pole:
+    """Gateway `g0` of a site whose changes the test makes. It hears of them only at `ask`."""
+
+    def __init__(self, path):
+        self.rows = rows_of(grid_city())
+        self.rows["s0"][0] = "g0"
+        self.site, self.data = create_site(path / "site", city_of(self.rows)), path / "data"
+        _ = self.site.founding
+        self.given = GatewayFile.load(self.site.path, "g0")
+        self.kept = Kept(KEPT_FORMAT, self.site.id)
+        self.start(START)
+
+    def start(self, now_s):
+        notices, self.kept = Notices("g0"), read_kept(self.data) or self.kept
+        self.core = GatewayCore(self.kept.over(self.given), Spool(self.data, notices), notices, now_s)
+        self.core.spool.trust(self.core.clock.origin)
+
+    def change(self, window, add=(), retire=(), kind=Kind.PM25):
+        self.rows |= {name: ["g0", self.rows["s0"][1], kind, 50.0, 4.0] for name in add}
+        self.rows = {name: row for name, row in self.rows.items() if name not in retire}
+        decide(self.site, WINDOW + window, city_of(self.rows) if add or retire else None)
+
+    def edit(self, old, new):
+        file = self.site.path / paths.SETTINGS
+        assert old in file.read_text()
+        file.write_text(file.read_text().replace(old, new) if old else file.read_text() + new)
+
+    def schedule(self, now_s, has):
+        async def ask():
+            async with Background() as background, asyncio.timeout(60):
+                routes = Routes(self.site, background)
+                batch = Batch("g0", now_s, [], plan=self.core.plan, format=FORMAT, schedule=has)
+                while not (schedule := routes.schedule(batch, now_s)) and routes._loading:
+                    await asyncio.sleep(0.002)
+                return schedule
+
+        return asyncio.run(ask())
+
+    def ask(self, now_s):
+        core = self.core
+        core.settle([], Receipt(now_s, [], schedule=self.schedule(now_s, core.schedule_number)))
+        if schedule := core.schedule:
+            self.kept, core.schedule = self.kept.scheduled(schedule, core.file), None
+            self.kept.save(self.data)
+            core.follow(self.kept.over(self.given), now_s)
+
+    def send(self, sensor, window, now_s, seconds=range(10), value=20.0):
+        for second in seconds:
+            self.core.hear(datagram.encode([sensor], START + 10 * window + second + 0.4, [value]), now_s)
+
+    def counts(self, now_s):
+        """The fullest count of each sensor in each window, as the nodes would keep it."""
+        self.core.flush(now_s)
+        found, rosters = {}, Rosters(self.site)
+        for entry in read_spool(self.data):
+            report = decode_report(entry.report)
+            roster = rosters.search("g0", report.roster, report.window)
+            for name, count in zip(roster.sensors, np.frombuffer(report.counts, "<u2").tolist(), strict=True):
+                if count > found.get(key := (name, report.window - WINDOW), 0):
+                    found[key] = count
+        return found
+
+
+@pytest.fixture
+def pole(tmp_path):
+    return Pole(tmp_path)
+
+
+def test_a_sensor_that_the_gateway_heard_of_late_gets_its_backlog_in(pole):
+    pole.change(1, add=["new"])
+    pole.send("s0", 2, START + 30, range(5))
+    pole.core.flush(START + 31)
+    pole.ask(START + 60)
+    pole.send("new", 2, START + 61)
+    pole.send("s0", 2, START + 61, range(5, 10))
+    assert pole.counts(START + 70) == {("new", 2): 10, ("s0", 2): 10}
+
+
+def test_a_second_change_does_not_postpone_the_first(pole):
+    pole.change(1, add=["first"])
+    pole.change(500, add=["second"])
+    pole.ask(START)
+    pole.send("first", 1, START + 20)
+    assert pole.counts(START + 21) == {("first", 1): 10}
+
+
+def test_late_readings_from_before_two_changes_count(pole):
+    pole.change(1, add=["old"])
+    pole.ask(START)
+    pole.send("s0", 1, START + 20, range(5))
+    pole.change(5, retire=["old"])
+    pole.change(9, add=["new"])
+    pole.ask(START + 100)
+    pole.core.flush(START + 100)
+    pole.start(START + 110)
+    pole.send("old", 1, START + 110)
+    pole.send("s0", 1, START + 110, range(5, 10))
+    assert pole.counts(START + 120) == {("old", 1): 10, ("s0", 1): 10}
+
+
+def test_a_complete_window_under_an_outdated_list_still_takes_an_added_sensor(pole):
+    for sensor in pole.given.roster.sensors:
+        pole.send(sensor, 0, START + 10)
+    pole.core.flush(START + 10)
+    pole.change(0, add=["new"])
+    pole.ask(START + 60)
+    pole.send("new", 0, START + 61)
+    pole.send("s0", 0, START + 61, value=30.0)
+    assert pole.counts(START + 70)["new", 0] == 10 and pole.core.counters["repeats"] == 10
+
+
+def test_lateness_comes_from_the_configuration_in_force(pole):
+    pole.edit("lateness_days = 35", "lateness_days = 60")
+    pole.change(10)
+    pole.ask(START)
+    old = -40 * DAY_S // 10
+    pole.send("s0", old, START)
+    pole.send("s0", old + 1, START + 100)
+    assert pole.counts(START + 110) == {("s0", old + 1): 10}
+
+
+def test_a_range_applies_from_its_window(pole):
+    pole.change(0, add=["hot"], kind=Kind.TEMPERATURE)
+    pole.edit("temperature = [-60.0, 70.0]", "temperature = [-60, 15]")
+    pole.change(2)
+    pole.edit("temperature = [-60, 15]", "temperature = [-60, 90]")
+    pole.change(3)
+    pole.ask(START)
+    for window in range(4):
+        pole.send("hot", window, START + 40, value=75.0 if window % 3 == 0 else 20.0)
+    assert pole.counts(START + 50) == {("hot", 1): 10, ("hot", 3): 10}
+
+
+def test_an_upgraded_gateway_learns_the_range_of_a_plan_that_it_knows(pole):
+    pole.edit("temperature = [-60.0, 70.0]", "temperature = [-60, 120]")
+    pole.change(0)
+    pole.given = msgspec.structs.replace(pole.given, plan=2)
+    pole.start(START)
+    pole.ask(START)
+    assert pole.core.file.term_at(WINDOW).kinds.of(Kind.TEMPERATURE) == (-60, 120)
+
+
+@pytest.mark.parametrize("applied_before", [False, True])
+def test_an_edit_that_is_not_applied_changes_no_range(pole, applied_before):
+    if applied_before:
+        pole.change(0, add=["new"])
+        enrolment.update_gateways(pole.site)
+    else:
+        pole.ask(START)
+    pole.edit("temperature = [-60.0, 70.0]", "temperature = [-60, 120]")
+    file = pole.kept.over(GatewayFile.load(pole.site.path, "g0"))
+    assert file.term_at(WINDOW).kinds.of(Kind.TEMPERATURE) == (-60, 70)
+
+
+def test_a_schedule_is_sent_once_and_leaves_out_what_is_past_lateness(pole):
+    for window in (1, 2, 3):
+        pole.change(window, add=[f"new{window}"])
+    schedule = pole.schedule(START + 35 * DAY_S + 25, has=1)
+    assert [term.first_window - WINDOW for term in schedule.terms] == [2, 3]
+    assert pole.schedule(START, has=schedule.number) is pole.schedule(START, has=None) is None
+
+
+def test_refused_reports_are_offered_again_after_a_change(pole):
+    core = pole.core
+    pole.send("s0", 0, START + 10)
+    core.flush(START + 10)
+    core.settle(core.due(9, START + 20, set()), Receipt(START + 20, [Outcome.REFUSED], plan=1))
+    core.settle([], Receipt(START + 21, [], plan=1))
+    assert not core.due(9, START + 21, set())
+    core.settle([], Receipt(START + 22, [], plan=2))
+    assert len(core.due(9, START + 22, set())) == 1
+
+
+@pytest.mark.parametrize("written_by", ["this release", "0.2.0"])
+def test_a_gateway_runs_after_its_last_sensor_of_a_kind_is_retired(pole, tmp_path, written_by):
+    pole.edit("", CO2)
+    pole.change(1, add=["gas"], kind=8)
+    enrolment.update_gateways(pole.site)
+    pole.change(5, retire=["gas"])
+    enrolment.update_gateways(pole.site)
+    bundle(pole.site, Role.GATEWAY, "g0", tmp_path / "bundle")
+    pole.given = GatewayFile.load(tmp_path / "bundle", "g0")
+    if written_by == "0.2.0":
+        pole.given = msgspec.structs.replace(pole.given, kinds=None)
+    pole.start(START + 60)
+    pole.send("s0", 6, START + 70)
+    pole.send("gas", 2, START + 70)
+    assert pole.counts(START + 80) == {("s0", 6): 10} | ({} if written_by == "0.2.0" else {("gas", 2): 10})
+
+
+def test_fields_may_name_a_kind_that_only_other_gateways_have(pole, tmp_path):
+    pole.edit("", CO2)
+    pole.change(1, add=["gas"], kind=8)
+    enrolment.update_gateways(pole.site)
+    bundle(pole.site, Role.GATEWAY, "g1", tmp_path / "bundle")
+    file = GatewayFile.load(tmp_path / "bundle", "g1")
+    MappedParser(PayloadSettings(format="json", fields={"carbon": "co2"}), file.kind_table, Frames())
+    assert file.format == 1
+
+
+@pytest.mark.parametrize("senml", [False, True])
+def test_a_name_means_what_it_did_in_the_window_of_its_reading(pole, senml):
+    pole.change(1, add=["box"], kind=Kind.TEMPERATURE)
+    pole.change(3, add=["box"], kind=Kind.PM25)
+    pole.change(5, retire=["box"])
+    pole.ask(START + 100)
+    file, found = pole.core.file, []
+    parse = parse_senml if senml else MappedParser(PayloadSettings(format="json"), file.kind_table, Frames())
+    for time_s in (START + 10, START + 30, START + 50):
+        mapped = {"id": "box", "time": time_s, "temperature": 7, "pm25": 7}
+        payload = json.dumps([{"n": "box", "t": time_s, "v": 7}] if senml else mapped).encode()
+        parsed = parse(Message(payload, START + 100), Sensors(file))
+        found.append(([each.kind for each in parsed.readings], parsed.unknown))
+    assert found == [(["temperature"], []), (["pm25"], []), ([], ["box"])]
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_every_reading_of_a_listed_sensor_counts_once_through_changes_and_restarts(pole, seed):
+    """Sensors hand each window over in two halves, at any later time, and again if they were unknown."""
+    rng, listed, waiting, expected = random.Random(seed), {"s0"}, [], {}
+    for window in range(14):
+        now_s = START + 10 * window + 10
+        if rng.random() < 0.5:
+            name = rng.choice("abc")
+            pole.change(window, **{"retire" if name in listed else "add": [name]})
+            listed ^= {name}
+        expected |= {(name, window): 10 for name in listed}
+        waiting += [(name, window, half) for name in sorted(listed) for half in (range(5), range(5, 10))]
+        rng.shuffle(waiting)
+        for name, at, half in [waiting.pop() for _ in range(len(waiting) // 2)]:
+            pole.send(name, at, now_s, half)
+            if name not in pole.core.file.term_at(WINDOW + at).roster.sensors:
+                waiting.append((name, at, half))
+        pole.core.step(now_s + 2)
+        if rng.random() < 0.3:
+            pole.ask(now_s + 3)
+        if rng.random() < 0.3:
+            pole.core.flush(now_s + 4)
+            pole.start(now_s + 5)
+    pole.ask(START + 150)
+    for name, at, half in waiting:
+        pole.send(name, at, START + 150, half)
+    assert pole.counts(START + 160) == expected
