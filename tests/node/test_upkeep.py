@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from tests.node.tier import Tier
 from vicinal.core.errors import Unavailable
-from vicinal.node import node, reads, upkeep
+from vicinal.node import cell, node, reads, upkeep
 from vicinal.node.rpc.peers import AskInheritance
 from vicinal.node.workers import pool
 from vicinal.replication.store import SPAN, Value
@@ -179,17 +179,33 @@ def test_a_mistake_in_the_alert_rules_does_not_reach_a_node_that_is_running(lone
     asyncio.run(run())
 
 
-def test_the_scrub_reaches_old_damage_though_the_node_restarts_after_every_span(lone, monkeypatch):
+@pytest.mark.parametrize("pause_s", [0.05, 6.0], ids=["before the worker starts", "after it"])
+def test_the_scrub_reaches_old_damage_though_the_node_restarts_after_every_span(lone, monkeypatch, pause_s):
     windows = [int(time.time()) - 60 - spans * SPAN for spans in (3, 2, 1)]
-    scrub, scrubbed = SqliteStore.scrub, []
+    scrubbed = []
 
-    async def once_a_boot(store, first, end):
-        scrubbed.append(first // SPAN)
-        await scrub(store, first, end)
-        await asyncio.Event().wait()
+    class OnceABoot:
+        """Only the upkeep's view of the store: the worker scrubs too, as it cannot read these blocks."""
 
-    monkeypatch.setattr(upkeep, "SCRUB_PAUSE_S", 0.05)
-    monkeypatch.setattr(SqliteStore, "scrub", once_a_boot)
+        def __init__(self, store):
+            self._store = store
+
+        def __getattr__(self, name):
+            return getattr(self._store, name)
+
+        async def spans(self):
+            return {span: each for span, each in (await self._store.spans()).items() if span <= newest}
+
+        async def scrub(self, first, end):
+            scrubbed.append(first // SPAN)
+            await self._store.scrub(first, end)
+            await asyncio.Event().wait()
+
+    newest = windows[-1] // SPAN
+    monkeypatch.setattr(upkeep, "SCRUB_PAUSE_S", pause_s)
+    monkeypatch.setattr(
+        cell, "keep_history", lambda store, *rest: upkeep.keep_history(OnceABoot(store), *rest)
+    )
 
     async def run():
         store = await SqliteStore.open(lone.data, lone.cell)
