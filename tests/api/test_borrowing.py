@@ -151,3 +151,10 @@ def test_a_service_that_stops_waits_for_no_reader(rig, monkeypatch):
         until(lambda: begun)
         rig.stop("n1")
         assert isinstance(read.exception(), ConnectionResetError)
+
+
+def test_a_replica_that_has_handed_over_is_no_longer_the_first_choice(cell):
+    cell.takes_s[cell.read()[0]] = NEVER_S
+    retired = cell.read()[0]
+    cell.takes_s = {name: 0.005 for name in ("n1", "n2", "n3", "n5") if name != retired}
+    assert cell.read()[0] in cell.takes_s

@@ -1,6 +1,7 @@
 """How the read port treats connections, and that the fast path answers just as aiohttp does."""
 
 import contextlib
+import gzip
 import io
 import random
 import socket
@@ -11,6 +12,7 @@ from http.client import parse_headers
 from urllib.parse import quote
 
 import pytest
+from aiohttp import http_parser
 
 from tests.api.rig import ODD_IDS, START_S, Rig, W, small_city, until
 from vicinal.api.http import admission, fastpath
@@ -298,3 +300,16 @@ def test_readers_who_left_during_a_pause_cost_no_handshake(tmp_path, port_of, mo
         resume.set()
         assert rig.raw("/healthz")[0] == 200
         until(lambda: limits.shed == 300)
+
+
+def test_a_compressed_body_is_never_inflated(plain, monkeypatch):
+    inflated, feed = [], http_parser.DeflateBuffer.feed_data
+    monkeypatch.setattr(
+        http_parser.DeflateBuffer, "feed_data", lambda *given: inflated.append(1) or feed(*given)
+    )
+    body = gzip.compress(bytes(1 << 22))
+    head = b"POST /v1/reports HTTP/1.1\r\nHost: n1\r\nContent-Encoding: gzip\r\nContent-Length: %d\r\n\r\n"
+    with connect(plain) as connection, connection.makefile("rb") as file:
+        connection.sendall(head % len(body) + body + request("/healthz"))
+        assert [answer(file)[0].split()[1] for _ in range(2)] == [b"401", b"200"]
+    assert not inflated

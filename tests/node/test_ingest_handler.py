@@ -10,7 +10,7 @@ import pytest
 from tests.gateway.street import make_readings
 from tests.gateway.test_parsers import ODD, mutants
 from tests.node.test_upkeep import Lone
-from vicinal.core.report import Batch, Outcome, Receipt
+from vicinal.core.report import Batch, Outcome, Receipt, decode_report
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.site.gateway_file import GatewayFile
 
@@ -51,3 +51,26 @@ def test_good_reports_are_stored_among_spoiled_batches(tmp_path, monkeypatch, ca
 
     asyncio.run(asyncio.wait_for(story(), 120))
     assert not [record for record in caplog.records if record.exc_info]
+
+
+def outcomes_of(lone, file, reports, **fields):
+    """Posts the reports, once the node publishes, until none is to be retried."""
+
+    async def story():
+        async with lone.running():
+            await lone.publishes()
+            while True:
+                batch = Batch(file.roster.gateway, time.time(), reports, **fields)
+                _, answer = await lone.node._ingest.submit(f"Bearer {file.token}", encode(batch))
+                if Outcome.RETRY not in (outcomes := msgspec.msgpack.decode(answer, type=Receipt).outcomes):
+                    return outcomes
+
+    return asyncio.run(asyncio.wait_for(story(), 120))
+
+
+def test_a_padded_report_is_refused(tmp_path, monkeypatch):
+    lone = Lone(tmp_path / "site", monkeypatch)
+    file = GatewayFile.load(lone.site.path, lone.site.plans[0].cells[0].gateways[0])
+    report = report_of(file, file.timing.window_at(time.time()) - 1)
+    padded = encode([*msgspec.structs.astuple(decode_report(report)), bytes(100_000)])
+    assert outcomes_of(lone, file, [padded, report]) == [Outcome.REFUSED, Outcome.STORED]

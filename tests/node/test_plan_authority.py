@@ -90,18 +90,17 @@ def test_no_vote_is_cast_for_an_unsigned_plan(tmp_path):
     asyncio.run(story())
 
 
-def test_one_gateway_stops_a_lone_node_only_with_a_proof(tmp_path):
-    site, other = (create_site(tmp_path / name, grid_city(4), loopback_addresses(1)) for name in "ab")
+@pytest.mark.parametrize("nodes", [1, 3])
+def test_a_gateway_stops_a_node_only_with_a_proof(tmp_path, nodes):
+    site, other = (create_site(tmp_path / name, grid_city(4), loopback_addresses(nodes)) for name in "ab")
     proof, foreign = (checked_header(second_plan(s), s.plans[0], s.path).proof for s in (site, other))
 
     async def story():
         registry = lone_registry(site)
-        for gateway in ("g1", "g2", "g3"):
-            registry.hear_gateway(gateway, 1, b"")
         for claim in [(2, b""), (2, b"noise"), (2, foreign), (2, site.plans[0].proof), (3, proof)]:
-            registry.hear_gateway("g0", *claim)
+            registry.hear_gateway(*claim)
             registry.admit(7)
-        registry.hear_gateway("g0", 2, proof)
+        registry.hear_gateway(2, proof)
         with pytest.raises(Unavailable, match="has yet to fetch"):
             registry.admit(7)
 

@@ -10,9 +10,9 @@ from contextlib import closing, suppress
 import pytest
 
 from tests.storage.contract import BASE, by_id, report_of, value_of
-from vicinal.core.errors import Damaged, InputError
+from vicinal.core.errors import Damaged, InputError, Unavailable
 from vicinal.replication.store import FOREVER, SPAN, Mended, Vote
-from vicinal.storage import database
+from vicinal.storage import database, hot
 from vicinal.storage.archive import Archive
 from vicinal.storage.files import CellFiles
 from vicinal.storage.store import SqliteStore
@@ -245,3 +245,29 @@ def test_damage_keeps_its_meaning_on_the_way_from_a_read_worker(files):
         archive.value(VALUES[0].window)
     received = pickle.loads(pickle.dumps(met.value))
     assert (type(received), str(received)) == (met.type, str(met.value))
+
+
+@pytest.mark.parametrize("crc", ["1.5", "NULL", "x'00'", "-1", "1 << 62"])
+def test_a_checksum_of_another_type_is_mended_when_peers_compare_it(files, crc):
+    with closing(sqlite3.connect(files.history(BASE // SPAN).path)) as connection, connection:
+        connection.execute(f"UPDATE summaries SET crc = {crc} WHERE window = {BASE}")
+
+    async def compare():
+        store = await SqliteStore.open(files.data_dir, CELL)
+        try:
+            with suppress(Mended):
+                await store.checksums(BASE // SPAN)
+            return await store.checksums(BASE // SPAN)
+        finally:
+            await store.close()
+
+    assert sorted(asyncio.run(compare())) == list(range(BASE + 1, BASE + 20))
+
+
+def test_reports_that_together_pass_the_limit_of_sqlite_are_no_damage(files):
+    with closing(database.Database(files.hot)) as reports:
+        reports.connection.setlimit(sqlite3.SQLITE_LIMIT_LENGTH, 60_000)
+        assert by_id(hot.reports(reports, BASE + 30)) == by_id(REPORTS)
+        reports.connection.setlimit(sqlite3.SQLITE_LIMIT_LENGTH, 1000)
+        with pytest.raises(Unavailable, match="too big"):
+            hot.reports(reports, BASE + 30)

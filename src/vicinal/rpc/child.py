@@ -30,7 +30,7 @@ async def child(
     shared: Sequence[int] = (),
     environment: Mapping[str, str] | None = None,
 ) -> AsyncIterator[None]:
-    """Runs `python -m module arguments`, connected to `connection`, and ends it on the way out.
+    """Runs `python -Pm module arguments`, connected to `connection`, and ends it on the way out.
 
     The child inherits the descriptors that are `shared`. This process's own variables win over `environment`.
     """
@@ -39,7 +39,7 @@ async def child(
         for end in ours, theirs:
             with suppress(OSError):
                 end.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, BUFFER_BYTES)
-        command = [sys.executable, "-m", module, str(theirs.fileno()), *arguments]
+        command = [sys.executable, "-Pm", module, str(theirs.fileno()), *arguments]
         process = subprocess.Popen(
             command,
             pass_fds=[theirs.fileno(), *shared],

@@ -35,7 +35,10 @@ def checksums(file: File) -> dict[int, tuple[int, int]]:
     """Each window's serial, and the stored checksums of its two rows as one number. It reads no blob."""
     with closing(Database(file)) as history, explained(file.path):
         query = "SELECT window, s.serial, s.crc, d.crc FROM summaries s JOIN details d USING (window, serial)"
-        return {row[0]: (row[1], row[2] << 32 | row[3]) for row in history.connection.execute(query)}
+        rows = history.connection.execute(query).fetchall()
+    if not all(type(field) is int and 0 <= field < 1 << 32 for row in rows for field in row[1:]):
+        raise FileDamaged(file.path, "a serial or a checksum is not a whole number of 32 bits")
+    return {window: (serial, summary << 32 | detail) for window, serial, summary, detail in rows}
 
 
 def require(file: File, found: Mapping[int, int], expected: Mapping[int, int]) -> None:

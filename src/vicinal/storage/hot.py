@@ -108,24 +108,17 @@ def _rows(window: int, bodies_by_id: dict[bytes, bytes]) -> list[Row]:
 
 
 def _ids_by_row(connection: sqlite3.Connection, windows: Collection[int]) -> list[tuple[int, bytes]]:
+    """Selects many rows as one text, since a thread must win back the GIL for each row that it steps to."""
     where = f"window IN ({','.join(map(str, windows))})"
-    rows = _as_text(connection, "'%d %s', window, hex(id)", where) if windows else []
+    query = f"SELECT group_concat(printf('%d %s', window, hex(id))) FROM reports WHERE {where}"
+    text = connection.execute(query).fetchall()[0][0] if windows else None
+    rows = [row.split(b" ") for row in text.split(b",")] if text else []
     return [(int(window), unhexlify(ids)) for window, ids in rows]
 
 
-def _as_text(connection: sqlite3.Connection, fields: str, where: str) -> list[list[bytes]]:
-    """Selects many rows as one text, since a thread must win back the GIL for each row that it steps to."""
-    query = f"SELECT group_concat(printf({fields})) FROM reports WHERE {where}"
-    text = connection.execute(query).fetchall()[0][0]
-    return [row.split(b" ") for row in text.split(b",")] if text else []
-
-
 def reports(hot: Database, window: int) -> list[StoredReport]:
-    with explained(hot.file.path):
-        rows = _as_text(hot.connection, "'%d %s %s', crc, hex(id), hex(body)", f"window = {window:d}")
     found = []
-    for crc, joined, packed in rows:
-        _, ids, body = hot.checked("reports", (int(crc), window, unhexlify(joined), unhexlify(packed)))
+    for _, ids, body in hot.scan("reports", "window = ?", window):
         bodies = [body] if len(ids) == ID_BYTES else _BODIES.decode(body)
         found += [StoredReport(window, *each) for each in zip(split_ids(ids), bodies, strict=True)]
     return found

@@ -26,8 +26,8 @@ MUTANTS = {
     "a node answers a sender that lacks its edit": lambda: patch.object(
         ConfigState, "_check_holds", lambda *_: None
     ),
-    "a node stops when gateways know a newer edit": lambda: patch.object(
-        plan_check, "recut_named", lambda plan, shown: (plan, shown)
+    "a node stops when gateways know a newer edit": lambda: patch.multiple(
+        plan_check, recut_named=lambda plan, shown: (plan, shown), proves=lambda *_: True
     ),
     "an edit takes fences": _fence_edits_too,
     "a recut takes no fences": lambda: patch.object(Reconfiguration, "_fence_cells", _nothing),

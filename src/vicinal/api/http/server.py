@@ -57,6 +57,7 @@ async def serve(
         application(node, pages),
         access_log_class=AnswerHook,
         handler_cancellation=True,
+        auto_decompress=False,  # It would inflate even the body of a request that has been refused.
         shutdown_timeout=STOP_S,
         keepalive_timeout=NEVER_S,
         max_line_size=admission.HEAD_BYTES_MAX,

@@ -265,7 +265,9 @@ class Coordinator:
         chosen, chosen_s = self._first_choice.get(cell, ("", 0.0))
         if self._name in replicas and time.monotonic() - chosen_s > BORROW_S:
             chosen = self._name
-        at = (turn + (replicas.index(chosen) if chosen else sum(self._name.encode()))) % len(replicas)
+        at = (turn + (replicas.index(chosen) if chosen in replicas else sum(self._name.encode()))) % len(
+            replicas
+        )
         return sorted([*replicas[at:], *replicas[:at]], key=self.quorum.lags)
 
     def _join(self, cell: str, window: int | None, detail: bool) -> Awaitable[Entry | None]:

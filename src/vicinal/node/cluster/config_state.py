@@ -170,8 +170,8 @@ class ConfigState:
         unfenced = self._reconfiguration.notes.fence == FOREVER
         return unfenced and plan >= len(self._site.plans) and not self._site.is_alone(self._name)
 
-    def hear_gateway(self, gateway: str, plan: int, proof: bytes) -> None:
-        self._plan_check.hear_gateway(gateway, plan, proof)
+    def hear_gateway(self, plan: int, proof: bytes) -> None:
+        self._plan_check.hear_gateway(plan, proof)
 
     def hear_peer(self, plans: int) -> None:
         self._plan_check.hear_peer(plans)

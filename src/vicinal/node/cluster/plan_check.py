@@ -7,23 +7,15 @@
 | is the only node, and runs from a bundle    | only once a gateway has reported                |
 | has been told of a newer plan               | only once it has fetched that plan              |
 
-It can be told by most of its gateways or, until it has heard all its peers, by one peer. The only node
-also believes one gateway that shows the plan's signature.
+It can be told by a gateway that shows the plan's signature or, until it has heard all its peers, by one peer.
 """
 
-from statistics import median_low
-
-from vicinal.aio import monotonic_s
 from vicinal.core.errors import Unavailable
-from vicinal.replication.clock import GATEWAY_MEMORY_S
 from vicinal.replication.reconfiguration.protocol import Reconfiguration
 from vicinal.replication.recovery.voting_floor import GATEWAY_WAIT_S
 from vicinal.site import paths
 from vicinal.site.auth.signatures import proves, recut_named
 from vicinal.site.site import Site
-
-RECOUNT_S = 0.1
-"""The gateways' median plan is worked out at most this often."""
 
 
 class PlanCheck:
@@ -32,10 +24,8 @@ class PlanCheck:
         self._peers_heard = False
         self._gateway_needed = not (site.path / paths.AUTHORITY_KEY).exists()
         """The operator's own folder is rewritten by every change, so it needs no gateway's word."""
-        self._gateway_plans: dict[str, tuple[float, int]] = {}
-        """When each gateway was last heard, and the newest plan that it knows."""
-        self._highest_plan = self._median_plan = 0
-        self._counted_s = float("-inf")
+        self._proved_plan = 0
+        """The newest whose signature a gateway has shown."""
 
     def require(self, running_s: float) -> None:
         """Raises `Unavailable` unless the node, which started `running_s` ago, may act on its plan."""
@@ -57,20 +47,12 @@ class PlanCheck:
             return "this node is alone, and publishes and serves nothing until a gateway confirms its plan"
         return None
 
-    def hear_gateway(self, gateway: str, number: int, proof: bytes) -> None:
+    def hear_gateway(self, number: int, proof: bytes) -> None:
         """Notes the configuration that a gateway knows. Only a connection's first batch has a proof."""
         self._gateway_needed = False
-        if not number:
-            return
-        if not proof and (heard := self._gateway_plans.get(gateway)):
-            self._gateway_plans[gateway] = (monotonic_s(), heard[1])
-            return
         plan, proof = recut_named(number, proof)
-        known = max(self._plan(), self._reconfiguration.rumoured_plan)
-        if plan > known and proof and self._alone() and proves(proof, plan, self._site.path):
-            self._reconfiguration.rumoured_plan = plan
-        self._gateway_plans[gateway] = (monotonic_s(), plan)
-        self._highest_plan = max(self._highest_plan, plan)
+        if proof and plan > max(self._plan(), self._proved_plan) and proves(proof, plan, self._site.path):
+            self._proved_plan = plan
 
     def hear_peer(self, plans: int) -> None:
         """Notes how many plans a peer has. The only node makes its own, so it has lost any it lacks."""
@@ -82,13 +64,9 @@ class PlanCheck:
         self._peers_heard = False
 
     def _outdated(self) -> bool:
-        """Whether a newer plan exists. Without a proof, a single gateway cannot stop a node."""
-        plan, now_s = self._plan(), monotonic_s()
-        if self._highest_plan > plan and now_s - self._counted_s > RECOUNT_S:
-            plans = [each for at_s, each in self._gateway_plans.values() if now_s - at_s < GATEWAY_MEMORY_S]
-            self._counted_s, self._median_plan = now_s, median_low(plans) if plans else self._median_plan
-        rumoured = not self._peers_heard and self._reconfiguration.rumoured_plan > plan
-        return self._median_plan > plan or rumoured
+        """Whether a newer plan exists."""
+        rumoured = 0 if self._peers_heard else self._reconfiguration.rumoured_plan
+        return max(self._proved_plan, rumoured) > self._plan()
 
     def _plan(self) -> int:
         return self._site.plans[-1].number

@@ -60,6 +60,10 @@ class Forwarder:
             self._aside = now_s, any(cell.stands_aside() for cell in self._cells.values())
         return self._aside[1]
 
+    def is_waiting(self, window: int) -> bool:
+        """Whether a cell on this node has reports of the window that no block has absorbed."""
+        return any(window in state.waiting for cell in self._cells.values() for state in cell.states)
+
     def backlog_pause_s(self, cell: str) -> float:
         return self._cells[cell].awake().backlog_pause_s() if cell in self._cells else 0.0
 

@@ -30,6 +30,7 @@ from vicinal.core.timing import DAY_S
 from vicinal.node.cluster.config_state import ConfigState
 from vicinal.node.ingest.forwarder import Forwarder
 from vicinal.node.ingest.orders import GatewayOrders
+from vicinal.node.ingest.quota import Quota
 from vicinal.node.ingest.routing_table import Route, Routes
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.store import StoredReport
@@ -48,6 +49,8 @@ CROWDED_RETRY_S = 15.0
 """While handshakes queue, gateways that have got through are asked to open no more connections for this."""
 PATIENCE_S_A_GATEWAY = 1e-4
 """For each gateway of a node's cells. They all report at once, a third of them to this node."""
+PADDING_BYTES_MAX = 128
+"""By which another encoder's report may be longer than ours."""
 NOTICES_MAX = 8
 NOTICE_CHARACTERS_MAX = 300
 STATUS_MEMORY_S = 120.0
@@ -108,6 +111,7 @@ class Ingest:
         self._config_state = config_state
         self.orders = orders
         self._crowded = crowded
+        self._quota = Quota(forwarder.is_waiting)
         self._queue: list[tuple[str, bytes, Reply]] = []
         self._statuses: dict[str, GatewayStatus] = {}
         self._outcomes = Counter(dict.fromkeys(Outcome, 0))
@@ -150,7 +154,7 @@ class Ingest:
         for gateway, body, reply in queue:
             if isinstance(batch := _read_batch(gateway, body), Batch):
                 self._clock.hear_gateway(gateway, batch.sent_s, at_s)
-                self._config_state.hear_gateway(gateway, batch.plan, batch.proof)
+                self._config_state.hear_gateway(batch.plan, batch.proof)
                 submissions.append(_Submission(batch, reply, [Outcome.RETRY] * len(batch.reports)))
             else:
                 reply(*batch)
@@ -173,6 +177,7 @@ class Ingest:
         """The reports that can be read and routed, and that there is room for."""
         offers, route_of = [], self._routes.of
         live, first = self._first_live(now_s), self._first_accepted(now_s)
+        self._quota.release_published()
         for submission in submissions:
             batch = submission.batch
             if not -BEHIND_S_MAX <= batch.sent_s - now_s <= SKEW_S_MAX:
@@ -181,6 +186,9 @@ class Ingest:
             for place, body in enumerate(batch.reports):
                 try:
                     report = decode_report(body)
+                    if len(body) > len(_encode(report)) + PADDING_BYTES_MAX:
+                        raise InputError("the report holds more than its format's fields")
+                    self._quota.check(batch.gateway, report.window, report.window >= live)
                     route = route_of(batch, report)
                     if first <= report.window < live and self._postpones(submission, route):
                         break
@@ -253,6 +261,9 @@ class Ingest:
             submission = offer.submission
             if failure:
                 submission.fail(offer.place, Unavailable(str(failure)))
+            else:
+                batch = submission.batch
+                self._quota.charge(batch.gateway, offer.report.window, len(batch.reports[offer.place]))
             submission.writes -= 1
             if not submission.writes:
                 finished.append(submission)
