@@ -11,11 +11,10 @@ from vicinal.core.kinds import Kinds, KindSettings
 from vicinal.core.report import Outcome, Receipt
 from vicinal.core.reportcheck import RosterFacts
 from vicinal.core.roster import Roster
-from vicinal.core.timing import Timing
 from vicinal.gateway import datagram
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.notices import Notices
-from vicinal.gateway.recovery import draft_of, place_withheld, restore_draft
+from vicinal.gateway.recovery import place_withheld
 from vicinal.gateway.spool.spool import Spool
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.gateway.windowing.arrivals import WAIT_S_MAX
@@ -354,22 +353,6 @@ def test_an_order_releases_what_an_earlier_boot_filed_and_a_restore_brings_back_
     assert not any(place_withheld(core)) and (core.withheld(), core.due(9, START, set())) == (1, [])
     core.settle([], Receipt(500.0, [], release=True, resend=(150.0, 300.0)))
     assert [entry.window for entry in core.due(9, START, set())] == [5, 7]
-
-
-def test_a_crash_in_a_long_window_keeps_the_drafted_readings(tmp_path):
-    def start(now_s, period_s=300):
-        return GatewayCore(
-            make_file(ROSTER, Timing(300, period_s)), Spool(tmp_path, Notices("g")), Notices("g"), now_s
-        )
-
-    core = start(START)
-    send(core, START + 7, TRUTH[:, 0])
-    (tmp_path / "draft").write_bytes(draft_of(core))
-    restore_draft(mistimed := start(START + 100, 100), tmp_path / "draft", START + 100)
-    assert not mistimed.lists[0].buffer.changed
-    core = start(START + 100)
-    restore_draft(core, tmp_path / "draft", START + 100)
-    assert reports(core, START + 300)[0][2].tolist() == TRUTH[:, 0].tolist()
 
 
 def test_a_window_that_was_spooled_at_a_stop_is_live_at_its_close(tmp_path, core):

@@ -5,7 +5,8 @@ It touches the spool's files but no socket or timer, so a test can drive it by h
 
 import math
 import sys
-from collections.abc import Iterator
+import time
+from collections.abc import Hashable
 from itertools import groupby
 
 from vicinal.core.errors import InputError
@@ -15,15 +16,14 @@ from vicinal.gateway import datagram
 from vicinal.gateway.clock import DELAY_S, JUMP_S, Clock
 from vicinal.gateway.datagram import Datagram
 from vicinal.gateway.notices import Notices, Tally, listed
-from vicinal.gateway.spool.spool import Entry, Spool
-from vicinal.gateway.windowing.fair_queue import TURN_GAP_S, FairQueue
+from vicinal.gateway.spool.message_log import NAME_BYTES
+from vicinal.gateway.spool.spool import UNSAVED_BYTES_MAX, Entry, Spool
+from vicinal.gateway.windowing.fair_queue import TURN_GAP_S, FairQueue, Job
 from vicinal.gateway.windowing.open_windows import OpenWindows, filed_by
 from vicinal.gateway.windowing.quarantine import Quarantine
 from vicinal.gateway.windowing.sheet import UNDATED, Sheet
 from vicinal.site.gateway_file import GatewayFile
 
-NAME_BYTES = 60
-"""What a sensor's name takes in memory, beside its letters."""
 PIECE_WORK = 5
 WINDOW_WORK = 150
 """What opening and reporting one more window takes, in the units of `FairQueue`."""
@@ -112,35 +112,55 @@ class GatewayCore:
         return lists
 
     def hear(self, data: bytes, now_s: float) -> bool:
-        """Takes a datagram. Returns whether `step` now has something to do sooner than it last said."""
+        """Takes a datagram, as `take` does."""
+        job = self.job_of(data, now_s)
+        return job is not None and self.take(job, now_s)
+
+    def job_of(self, data: bytes, now_s: float) -> Job | None:
+        """The filing of a datagram, or None if it is malformed."""
         try:
             readings = datagram.decode(data)
         except InputError as error:
             self.counters["malformed"] += 1
             self.notices.tell("malformed", f"dropped a datagram: {error}")
-            return False
+            return None
         sensors, instants = readings.values.shape
-        if (
-            instants > 1
-            or sensors > len(self.file.roster.sensors)
-            or readings.time_s < now_s - self.timing.window_s
-        ):
-            size = len(data) + NAME_BYTES * sensors
-            return self.take(readings.sensors[0], readings.pieces(self.timing), size, now_s)
-        jumped = self._follow_clock(now_s)
-        self._file_piece(readings, now_s)
-        return jumped or self._is_behind(now_s)
+        prompt = (
+            instants == 1
+            and sensors <= len(self.file.roster.sensors)
+            and readings.time_s >= now_s - self.timing.window_s
+        )
+        pieces = iter([readings]) if prompt else readings.pieces(self.timing)
+        return Job(readings.sensors[0], pieces, len(data) + NAME_BYTES * sensors, now_s, prompt=prompt)
 
-    def take(self, sender: str, pieces: Iterator[Datagram], size: int, now_s: float) -> bool:
-        """Queues a message of `size` bytes that may be much work, as `hear` does.
-
-        `sender` is one of its sensors.
-        """
+    def take(self, job: Job, now_s: float) -> bool:
+        """Files a message or queues it. Returns whether `step` is now due sooner than it last said."""
         jumped, idle = self._follow_clock(now_s), not self._queue
-        sender = sender if sender in self._names else ""
-        if (greedy := self._queue.add(sender, pieces, size, now_s, not self._is_crowded())) is not None:
+        if job.prompt:
+            self._file_piece(next(job.pieces), job)
+            job.done = True
+            return jumped or self._is_behind(now_s)
+        job.sender = job.sender if job.sender in self._names else ""
+        if (greedy := self._queue.add(job, not self._is_crowded())) is not None:
             self.tally.add("flood", greedy)
         return jumped or (idle if self._queue else self._is_behind(now_s))
+
+    def has_room(self, sender: str) -> bool:
+        """Whether to take another of its messages that would have to be kept."""
+        return self._queue.has_room(sender)
+
+    def objection(self, kind: str, time_s: float, value: float, came_s: float) -> str:
+        """Which of `DROPS` a reading that waits is sure to meet, if any."""
+        window, allowed = self.timing.window_at(time_s), self._allowed_at(came_s)
+        if window not in allowed:
+            return "too_old" if window < allowed.start else "too_early"
+        spec = self.file.term_at(window).kinds.named(kind)
+        return "" if spec.low <= value <= spec.high else "impossible"
+
+    def unreported(self, now_s: float) -> set[Hashable]:
+        """Names the changes to windows that no report holds yet. A name is gone once one does."""
+        self._quarantine.flush(now_s)
+        return {change for each in self.lists for change in each.buffer.changed.items()}
 
     def _is_behind(self, now_s: float) -> bool:
         """Whether a window other than the present one has ended or changed."""
@@ -160,14 +180,23 @@ class GatewayCore:
             oldest_s = self._jumped_s
         return range(max(window_at(oldest_s), 0), window_at(max(now_s, right_s)) + 2)
 
-    def _file_piece(self, piece: Datagram, now_s: float) -> int:
-        """Returns the work that it took."""
+    def _allowed_at(self, now_s: float) -> range:
         if not 0 <= now_s - self._allowed_s < 0.5:
             self._allowed_s, self._allowed = now_s, self._allow(now_s)
-        work, piece = PIECE_WORK + len(piece.sensors) // 8, self._quarantine.screen(piece, now_s)
+        return self._allowed
+
+    def _file_piece(self, piece: Datagram, job: Job) -> int:
+        """Returns the work that it took."""
+        work, self.tally.drop = PIECE_WORK + len(piece.sensors) // 8, ""
+        if job.basis:
+            self._quarantine.file_under(job.basis, piece, job.came_s)
+            return work + piece.values.size
+        piece = self._quarantine.screen(piece, job.came_s)
         buffer = self.windows_at(round(1000 * piece.time_s) // (1000 * self.timing.window_s)).buffer
         sheets, filings = len(buffer.sheets), buffer.filings
-        buffer.hear(piece, now_s, self._allowed)
+        buffer.hear(piece, job.came_s, self._allowed_at(job.came_s))
+        if self.tally.drop:
+            job.drops.setdefault((piece.sensors[0], self.tally.drop), piece.time_s)
         return work + buffer.filings - filings + WINDOW_WORK * (len(buffer.sheets) - sheets)
 
     def step(self, now_s: float) -> tuple[list[Entry], float]:
@@ -176,7 +205,7 @@ class GatewayCore:
         self._quarantine.flush(now_s)
         # After a long suspension, what is left of the older windows is closed as late readings are.
         self._next = max(self._next, self.timing.window_at(now_s) - 1)
-        if self._queue and not self._is_crowded():
+        if self._may_work() and not self._is_crowded():
             self._queue.work()
         windows = self.windows_at(self._next)
         again_s: float = self.timing.close_s(self._next)
@@ -188,24 +217,35 @@ class GatewayCore:
                 again_s = now_s if self._queue or windows.buffer.changed else self.timing.close_s(self._next)
                 return self._take_made(), again_s
         late_s = [due_s for each in self.lists for due_s in each.report_late(self._next, now_s)]
-        return self._take_made(), min([again_s, *late_s, now_s + TURN_GAP_S if self._queue else math.inf])
+        return self._take_made(), min(
+            [again_s, *late_s, now_s + TURN_GAP_S if self._may_work() else math.inf]
+        )
+
+    def _may_work(self) -> bool:
+        """On a full disk a backlog waits, or its reports would push the live ones out of memory."""
+        return bool(self._queue) and self.spool.unsaved_bytes() < UNSAVED_BYTES_MAX // 2
 
     def _take_made(self) -> list[Entry]:
         made = self._made.copy()
         self._made.clear()
         return made
 
-    def flush(self, now_s: float) -> None:
-        """Spools every open window as it stands. One that has not ended is sent only once it has."""
+    def flush(self, now_s: float, for_s: float = math.inf) -> None:
+        """Files what waits, for as long as given, and spools every open window."""
+        until_s = time.monotonic() + for_s
         while True:
-            while self._queue and not self._is_crowded():
+            while self._queue and not self._is_crowded() and time.monotonic() < until_s:
                 self._queue.work()
-            for each in self.lists:
-                each.flush(now_s)
-                each.buffer.forget(self._next - 2, now_s)
-            self._quarantine.flush(now_s)
-            if not self._queue:
+            self.spool_open_windows(now_s)
+            if not self._may_work() or time.monotonic() >= until_s:
                 return
+
+    def spool_open_windows(self, now_s: float) -> None:
+        """Spools each as it stands. One that has not ended is sent only once it has."""
+        for each in self.lists:
+            each.flush(now_s)
+            each.buffer.forget(self._next - 2, now_s)
+        self._quarantine.flush(now_s)
 
     def tell_troubles(self, now_s: float) -> None:
         """Brings the notices up to date."""
@@ -302,6 +342,7 @@ class GatewayCore:
         jump_s = self.clock.jump_s()
         if jump_s:
             self.flush(now_s - jump_s)
+            self._queue.leave_under(self.clock.basis)
             was_right, error_s = self.clock_verified, self.clock.error_s
             self.clock, self.lists = self._quarantine.follow_jump(self.lists, now_s, jump_s), []
             self._next, self._allowed_s = self.timing.window_at(now_s), -math.inf

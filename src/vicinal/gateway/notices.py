@@ -17,10 +17,12 @@ _TROUBLES = {
     "conflicts": "readings were dropped because another value has the same stamp",
     "surplus": "readings were dropped because their sensor's window was already exact",
     "fast": "windows had more readings than periods, and their sums count one a period",
-    "undated": "readings were dropped because the broker replayed them, and they have no time",
+    "undated": "readings were dropped because they have no time, and may have waited long",
     "old": "windows of over a day ago were given readings, so check these clocks",
     "flood": "readings or messages were dropped because a sensor sends too much",
 }
+DROPS = {event: text for event, text in _TROUBLES.items() if event not in ("fast", "old")}
+"""The troubles by which a reading does not count."""
 
 log = logging.getLogger("vicinal.gateway")
 
@@ -59,10 +61,13 @@ class Tally:
 
     def __init__(self) -> None:
         self.counts: Counter[str] = Counter()
+        self.drop = ""
+        """The latest of `DROPS`, until its reader clears it."""
         self._sensors: dict[str, list[str]] = {}
 
     def add(self, event: str, sensor: str = "", count: int = 1) -> None:
         self.counts[event] += count
+        self.drop = event if event in DROPS else self.drop
         named = self._sensors.setdefault(event, [])
         if len(named) < NAMES_MAX and sensor not in named:
             named.append(sensor)

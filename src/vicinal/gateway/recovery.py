@@ -1,27 +1,20 @@
-"""Brings back readings that are on disk but in no report that can be sent."""
+"""Brings back the readings of withheld reports, once the right time of each is known."""
 
 import math
 import time
 from collections import defaultdict
 from collections.abc import Iterator
-from pathlib import Path
 from typing import Literal, NamedTuple
 
-import msgspec
 import numpy as np
 
-from vicinal.core.errors import VicinalError
 from vicinal.core.report import SKEW_S_MAX, decode_report
-from vicinal.core.timing import Timing
 from vicinal.gateway.clock import DELAY_S, DOUBT_S, EARLY_S, PROMPT_S, is_prompt
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.spool.spool import Entry
 from vicinal.gateway.windowing.open_windows import OpenWindows
 from vicinal.gateway.windowing.sheet import Sheet
-from vicinal.site.files import unwrap, wrap
 
-DRAFT = "open-windows"
-_MAGIC, _FORMAT = b"VICIOPEN", 1
 OWN_EARLY_S = SKEW_S_MAX + DOUBT_S + EARLY_S
 """For a sensor's own, right clock, which is known only as well as the verified one is."""
 STEADY_S = 30.0
@@ -144,41 +137,3 @@ def _withheld(core: GatewayCore) -> Iterator[tuple[Entry, _Found | None]]:
                     first_s, last_s = (start_s + readings[end][0] / 1000 for end in (0, -1))
                     found.runs[row] = _Run(first_s, last_s, least_s, most_s, ahead_s, basis.since_s)
         yield entry, found
-
-
-class _Draft(msgspec.Struct, array_like=True):
-    site: str
-    origin: int
-    timing: Timing
-    sheets: list[tuple[int, int, bytes]]
-    """Each with its roster's digest and its window."""
-
-
-def draft_of(core: GatewayCore) -> bytes:
-    """The readings that no report holds yet. With long windows they are too many to risk in memory."""
-    sheets = [
-        (each.digest, window, each.buffer.sheets[window].to_bytes())
-        for each in core.lists
-        for window in each.buffer.changed
-    ]
-    draft = _Draft(core.site, core.clock.origin, core.timing, sheets)
-    return wrap(_MAGIC, _FORMAT, msgspec.msgpack.encode(draft))
-
-
-def restore_draft(core: GatewayCore, path: Path, now_s: float) -> None:
-    """Takes up the readings that were open at the last stop, if a right clock or this one filed them."""
-    try:
-        draft = msgspec.msgpack.decode(unwrap(_MAGIC, _FORMAT, path.read_bytes(), path), type=_Draft)
-    except FileNotFoundError:
-        return
-    except (VicinalError, OSError) as error:
-        core.notices.tell("draft", f"the open window's readings from before the restart are lost: {error}")
-        return
-    if draft.site == core.site and (
-        core.spool.trusts(draft.origin) or abs(draft.origin - core.clock.origin) <= 1
-    ):
-        for digest, window, data in draft.sheets:
-            for each in core.lists:
-                if each.digest == digest and draft.timing == core.timing:
-                    shifts_s = dict.fromkeys(range(each.shape[0]), 0.0)
-                    core.refile(each, window, Sheet.from_bytes(data, each.shape), shifts_s, now_s)

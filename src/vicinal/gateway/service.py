@@ -21,21 +21,21 @@ from vicinal.gateway.config import FORMAT, Kept, current_file, read_kept
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.inputs.receiver import Receiver
 from vicinal.gateway.inputs.settings import Inputs, read_inputs
+from vicinal.gateway.intake import TIDY_S, Intake
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool.spool import Entry, Spool, sync
 from vicinal.gateway.uplink.http import Link, tls_context
 from vicinal.gateway.uplink.replica_selection import until_quiet_s
 from vicinal.gateway.uplink.sender import Uplink
 from vicinal.site import paths
-from vicinal.site.files import write_atomic
 from vicinal.site.gateway_file import GatewayFile
 
 SYNC_WAIT_S = 0.1
 """A slow card delays a report by no more than this. The sync goes on while the report travels."""
 CHORES_S = 5.0
 STATUS_S = 30.0
-DRAFT_S = 10.0
-"""Where windows are longer than this, their readings are saved this often."""
+DRAIN_S = 45.0
+"""How long a stopping gateway goes on filing a backlog. The next start takes the rest from the log."""
 PLACED_AT_ONCE = 4
 RECEIVE_BUFFER_BYTES = 4 << 20
 
@@ -65,7 +65,7 @@ class Gateway(asyncio.DatagramProtocol):
         self._on_stored, self._listen, self._reload = on_stored, listen, reload
         self._inputs = inputs or Inputs()
         self._core: GatewayCore | None = None
-        self._syncing: asyncio.Task[None] | None = None
+        self._syncing: asyncio.Task[bool] | None = None
         self._nudge = asyncio.Event()
         self._placing_s = self._placing_gap_s = 0.0
         """When to look at the withheld reports next. A slow sensor's wait until it has been heard again."""
@@ -75,8 +75,8 @@ class Gateway(asyncio.DatagramProtocol):
         """Set once it hears datagrams."""
 
     def hear(self, data: bytes) -> None:
-        if self._core and self._core.hear(data, time.time()):
-            self._nudge.set()
+        if self._core:
+            self._intake.hear(data, time.time())
 
     def datagram_received(self, data: bytes, addr: object) -> None:
         self.hear(data)
@@ -91,7 +91,9 @@ class Gateway(asyncio.DatagramProtocol):
             stack.enter_context(_locked(self._data_dir))
             spool = Spool(self._data_dir, self._notices, site=self._file.site)
             core = GatewayCore(self._file, spool, self._notices, time.time())
-            recovery.restore_draft(core, self._data_dir / recovery.DRAFT, time.time())
+            self._intake = intake = Intake(core, self._nudge.set)
+            intake.adopt_draft()
+            intake.replay(time.time())
             stack.callback(lambda: self._uplink.link.close())
             self._tasks = tasks = await stack.enter_async_context(Background())
             self._uplink = Uplink(core, Link(self._file), tasks, self._held, self._on_stored)
@@ -99,15 +101,28 @@ class Gateway(asyncio.DatagramProtocol):
             self._core = core
             async with contextlib.AsyncExitStack() as inputs:
                 if self._listen:
-                    await self._open_inputs(core, inputs)
+                    await self._open_inputs(intake, inputs)
                 self.ready.set()
-                loops = [self._close_windows(core), self._uplink.run(), self._do_chores(core), tasks.crash()]
-                await together(*loops, *([self._save_drafts(core)] if core.timing.window_s > DRAFT_S else []))
-            core.flush(time.time())
-            await self._sync(core)
-            self._write_status(core)
+                loops = self._close_windows(core), self._uplink.run(), self._do_chores(core)
+                await together(*loops, self._tidy_log(intake), tasks.crash())
+            await self._save_all(core, intake)
 
-    async def _open_inputs(self, core: GatewayCore, stack: contextlib.AsyncExitStack) -> None:
+    async def _save_all(self, core: GatewayCore, intake: Intake) -> None:
+        """What takes least time comes first, in case the process is killed meanwhile."""
+        intake.follow_proof(time.time())
+        await intake.save()
+        core.spool_open_windows(time.time())
+        core.flush(time.time(), DRAIN_S)
+        try:
+            core.spool.save_unsaved()
+        except OSError as error:
+            count = core.spool.unsaved_bytes()
+            core.notices.tell("stop", f"stopping with {count:,} bytes of reports unsaved: {error.strerror}")
+        await intake.tidy(partial(self._start_sync, core))
+        await self._start_sync(core)
+        self._write_status(core)
+
+    async def _open_inputs(self, intake: Intake, stack: contextlib.AsyncExitStack) -> None:
         """Opens UDP, and MQTT and HTTP if they are set. Their libraries load only then, to save memory."""
         inputs, loop = self._inputs, asyncio.get_running_loop()
         udp = stack.enter_context(_bound(inputs.udp.host or self._file.udp_host, self._file.udp_port))
@@ -117,14 +132,12 @@ class Gateway(asyncio.DatagramProtocol):
             from vicinal.gateway.inputs.mqtt import Subscriber
 
             await stack.enter_async_context(
-                Subscriber(inputs.mqtt, Receiver(core, inputs.mqtt, self._nudge.set))
+                Subscriber(inputs.mqtt, Receiver(intake, inputs.mqtt), self._tasks)
             )
         if inputs.http:
             from vicinal.gateway.inputs.http import serving
 
-            await stack.enter_async_context(
-                serving(inputs.http, Receiver(core, inputs.http, self._nudge.set))
-            )
+            await stack.enter_async_context(serving(inputs.http, Receiver(intake, inputs.http)))
 
     def _held(self) -> bool:
         return control.is_held(self._data_dir)
@@ -133,6 +146,7 @@ class Gateway(asyncio.DatagramProtocol):
         loop, origin = asyncio.get_running_loop(), core.clock.origin
         while not self._stopping:
             self._nudge.clear()
+            self._intake.follow_proof(time.time())
             entries, again_s = core.step(time.time())
             if entries:
                 await asyncio.wait([self._start_sync(core)], timeout=SYNC_WAIT_S)
@@ -148,27 +162,26 @@ class Gateway(asyncio.DatagramProtocol):
             finally:
                 timer.cancel()
 
-    def _start_sync(self, core: GatewayCore) -> asyncio.Task[None]:
-        """The task ends when all that has been written is synced."""
+    def _start_sync(self, core: GatewayCore) -> asyncio.Task[bool]:
+        """The task ends when all that has been written is synced, and says whether that worked."""
         if self._syncing is None or self._syncing.done():
             self._syncing = self._tasks.spawn(self._sync(core))
         return self._syncing
 
-    async def _sync(self, core: GatewayCore) -> None:
+    async def _sync(self, core: GatewayCore) -> bool:
         while files := core.spool.take_unsynced():
             try:
                 await asyncio.to_thread(sync, files)
             except OSError as error:
                 core.notices.tell("disk", f"cannot sync the spool: {error.strerror}")
+                core.spool.sync_again(files)
+                return False
+        return True
 
-    async def _save_drafts(self, core: GatewayCore) -> None:
-        saved = b""
+    async def _tidy_log(self, intake: Intake) -> None:
         while True:
-            await asyncio.sleep(DRAFT_S)
-            if (draft := recovery.draft_of(core)) != saved:
-                with contextlib.suppress(OSError):  # a full disk is reported by the spool
-                    await asyncio.to_thread(write_atomic, self._data_dir / recovery.DRAFT, draft)
-                    saved = draft
+            await asyncio.sleep(TIDY_S)
+            await intake.tidy(lambda: asyncio.shield(self._start_sync(intake.core)))
 
     async def _place_withheld(self, core: GatewayCore) -> None:
         steps = recovery.place_withheld(core)

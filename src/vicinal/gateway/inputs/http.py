@@ -1,60 +1,127 @@
 """`POST /v1/readings`: takes the same payloads as MQTT, from a device or a network server's webhook."""
 
+import asyncio
 import contextlib
 import hmac
 import ssl
 import time
+import zlib
 from collections.abc import AsyncIterator
+from functools import partial
 
 from aiohttp import web
 
+from vicinal.aio import Background
 from vicinal.core.errors import InputError
+from vicinal.gateway.inputs.certificates import RenewingContext
 from vicinal.gateway.inputs.readings import MESSAGE_BYTES_MAX, Message
-from vicinal.gateway.inputs.receiver import Receiver
+from vicinal.gateway.inputs.receiver import AGE_S_MAX, Receiver, elapsed_s
 from vicinal.gateway.inputs.settings import HttpSettings
 from vicinal.site.settings import authority
 
 PROBLEMS_SHOWN = 10
+FILING_WAIT_S = 2.0
+"""An answer waits this long for a backlog to be filed, so that it can name every reading that is dropped."""
+RETRY_AFTER_S = 5
+BEAT_S = 0.5
+
+
+class _Endpoint:
+    def __init__(self, token: str, receiver: Receiver) -> None:
+        self._expected, self._receiver = f"Bearer {token}".encode(), receiver
+        self._beats_s = [elapsed_s()] * 3
+        """A request may have waited since the first, as the loop needs a few turns to reach it."""
+
+    async def beat(self) -> None:
+        while True:
+            await asyncio.sleep(BEAT_S)
+            self._beats_s = [*self._beats_s[1:], elapsed_s()]
+
+    async def take(self, request: web.Request) -> web.Response:
+        receiver, intake = self._receiver, self._receiver.intake
+        shown = request.headers.get("Authorization", "").encode(errors="surrogateescape")
+        if not hmac.compare_digest(shown, self._expected):
+            intake.core.counters["unauthorized"] += 1
+            problem = "send the token of inputs.toml as `Authorization: Bearer TOKEN`"
+            return _refusal(401, problem, {"WWW-Authenticate": "Bearer"})
+        began_s = elapsed_s()
+        waited = began_s - self._beats_s[0] > AGE_S_MAX + 2 * BEAT_S
+        try:
+            body = _inflated(await request.read(), request.headers.get("Content-Encoding", "identity"))
+        except InputError as error:
+            return _refusal(400, str(error), {})
+        parsed = receiver.parse(Message(body, time.time() - (elapsed_s() - began_s), replayed=waited))
+        problems = parsed.problems + [f"{name!r} is not on this gateway's list" for name in parsed.unknown]
+        if parsed.undated:
+            problems.append(
+                f"{parsed.undated:,} readings have no time, and waited while the gateway was paused"
+            )
+        counted = len(parsed.readings)
+        if parsed.readings:
+            later = {"Retry-After": str(RETRY_AFTER_S)}
+            if not intake.core.has_room(parsed.readings[0].sensor):
+                intake.core.counters["held_back"] += 1
+                return _refusal(429, "too many readings wait to be filed; send these again later", later)
+            taken = receiver.take(parsed, time.time(), kept=True)
+            try:
+                await intake.confirm([taken])
+            except OSError as error:
+                intake.disown(taken)
+                return _refusal(503, f"the gateway's disk fails ({error.strerror}); send this again", later)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(FILING_WAIT_S):
+                    while not taken.job.done:
+                        await asyncio.sleep(0.02)
+            problems += receiver.drops(parsed, taken)
+        answer = {"readings": counted, "problems": problems[:PROBLEMS_SHOWN]}
+        return web.json_response(answer, status=422 if problems else 202)
+
+
+def _refusal(status: int, problem: str, headers: dict[str, str]) -> web.Response:
+    return web.json_response({"readings": 0, "problems": [problem]}, status=status, headers=headers)
+
+
+def _inflated(body: bytes, encoding: str) -> bytes:
+    if encoding.lower() == "identity":
+        return body
+    inflater = zlib.decompressobj(zlib.MAX_WBITS | 32)
+    try:
+        body = inflater.decompress(body, MESSAGE_BYTES_MAX + 1)
+    except zlib.error as error:
+        raise InputError(f"a compressed body must be in gzip or deflate: {error}") from None
+    if len(body) > MESSAGE_BYTES_MAX:
+        raise web.HTTPRequestEntityTooLarge(MESSAGE_BYTES_MAX, len(body))
+    if not inflater.eof or inflater.unused_data:
+        raise InputError("the compressed body is cut short, or has more after its end")
+    return body
 
 
 @contextlib.asynccontextmanager
 async def serving(settings: HttpSettings, receiver: Receiver) -> AsyncIterator[None]:
-    """Serves `POST /v1/readings`. It answers 202 if all of a message was taken, and else 422 with reasons."""
-    expected, port = f"Bearer {settings.token}".encode(), settings.port or receiver.core.file.udp_port
-
-    async def take(request: web.Request) -> web.Response:
-        shown = request.headers.get("Authorization", "").encode(errors="surrogateescape")
-        if not hmac.compare_digest(shown, expected):
-            receiver.core.counters["unauthorized"] += 1
-            problem = "send the token of inputs.toml as `Authorization: Bearer TOKEN`"
-            return web.json_response(
-                {"problems": [problem]}, status=401, headers={"WWW-Authenticate": "Bearer"}
-            )
-        parsed = receiver.receive(Message(await request.read(), time.time()))
-        problems = parsed.problems + [f"{name!r} is not on this gateway's list" for name in parsed.unknown]
-        answer = {"readings": len(parsed.readings), "problems": problems[:PROBLEMS_SHOWN]}
-        return web.json_response(answer, status=422 if problems else 202)
-
+    """Serves `POST /v1/readings`. A 202 or 422 means that the message's sound readings are on disk."""
+    core, endpoint = receiver.intake.core, _Endpoint(settings.token, receiver)
+    port, tls = settings.port or core.file.udp_port, None
+    if settings.cert_file:
+        files, complain = [settings.cert_file, settings.key_file], partial(core.notices.tell, "certificate")
+        tls = RenewingContext(files, partial(_tls_context, settings.cert_file, settings.key_file), complain)
     app = web.Application(client_max_size=MESSAGE_BYTES_MAX)
-    app.router.add_post("/v1/readings", take)
-    runner = web.AppRunner(app, access_log=None, shutdown_timeout=1.0)
+    app.router.add_post("/v1/readings", endpoint.take)
+    # Otherwise even a refused body is inflated, whatever its size.
+    runner = web.AppRunner(app, access_log=None, shutdown_timeout=1.0, auto_decompress=False)
     await runner.setup()
     try:
         try:
-            await web.TCPSite(runner, settings.host, port, ssl_context=_tls_context(settings)).start()
+            await web.TCPSite(runner, settings.host, port, ssl_context=tls).start()
         except OSError as error:
             raise InputError(f"cannot serve HTTP on {authority(settings.host, port)}: {error}") from None
-        yield
+        async with Background() as background:
+            background.spawn(endpoint.beat())
+            yield
     finally:
         await runner.cleanup()
 
 
-def _tls_context(settings: HttpSettings) -> ssl.SSLContext | None:
-    if not settings.cert_file:
-        return None
+def _tls_context(cert_file: str, key_file: str | None) -> ssl.SSLContext:
     context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-    try:
-        context.load_cert_chain(settings.cert_file, settings.key_file)
-    except OSError as error:
-        raise InputError(f"cannot load {settings.cert_file} and its key: {error}") from None
+    context.load_cert_chain(cert_file, key_file)
     return context

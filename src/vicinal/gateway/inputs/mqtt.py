@@ -1,78 +1,195 @@
 """Takes readings from an MQTT broker, by MQTT 3.1.1, which every broker and network server speaks."""
 
 import asyncio
+import contextlib
 import hashlib
 import ssl
 import sys
 import threading
 import time
-from typing import Any
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from typing import Any, NamedTuple
 
 from paho.mqtt.client import Client, ConnectFlags, MQTTMessage
 from paho.mqtt.enums import CallbackAPIVersion
 from paho.mqtt.reasoncodes import ReasonCode
 
-from vicinal.core.errors import InputError
+from vicinal.aio import Background, Signal
+from vicinal.gateway.inputs.certificates import RenewingContext
+from vicinal.gateway.inputs.freshness import Freshness
 from vicinal.gateway.inputs.readings import Message
-from vicinal.gateway.inputs.receiver import Receiver
+from vicinal.gateway.inputs.receiver import AGE_S_MAX, Receiver, elapsed_s
 from vicinal.gateway.inputs.settings import MqttSettings, broker_of
+from vicinal.gateway.intake import Taken
 from vicinal.site.settings import authority
 
 KEEP_ALIVE_S = 10
 RETRY_S_MAX = 5
 WAITING_MAX = 64
-"""Messages on their way to the event loop. Beyond that the broker has to wait."""
-QUEUED_PER_ROUND_TRIP = 10
-DRAIN_S_MAX = 30.0
+"""Messages that have been read and not yet dealt with. Beyond that the broker has to wait."""
 DROPS_MAX = 3
+PROBE_GAPS_S = 1.0, 10.0
+"""The least and the most. Within those it is a tenth of the period."""
+PAUSE_S = 0.1
+HEAVY_S = 0.005
+"""After a message that took longer to parse, the rest of the gateway gets as long."""
+CLOSING_S = 2.0
+
+
+@dataclass
+class _Connection:
+    freshness: Freshness
+    opened_s: float
+    subscribed: bool = False
+    open: bool = True
+
+
+class _Owed(NamedTuple):
+    """An acknowledgement that is yet to be sent."""
+
+    connection: _Connection
+    packet: int
+    taken: Taken | None
 
 
 class Subscriber:
     """Takes a gateway's readings from an MQTT broker.
 
-    The session is persistent, so the broker keeps what comes while the gateway is away.
+    The session is persistent, and a message is acknowledged only once it is on disk and there is room for
+    more. So the broker keeps what comes while the gateway is away, busy or out of disk.
 
-    Nothing marks such a message as old, and without a time of its own it would be misdated. A broker sends
-    them first, as fast as they are acknowledged. So after a resumed session all count as replays, until a
-    round trip to the broker passes with only a few.
-
-    The client runs in a thread of its own, which calls the `_on` methods.
+    The client runs in a thread of its own, which calls the `_on` methods. They pass what they learn to the
+    event loop, in order.
     """
 
-    def __init__(self, settings: MqttSettings, receiver: Receiver) -> None:
+    def __init__(self, settings: MqttSettings, receiver: Receiver, tasks: Background) -> None:
         core = receiver.core
         self._broker = broker = broker_of(settings, core.gateway)
         self._receiver, self._notices, self._loop = receiver, core.notices, asyncio.get_running_loop()
-        self._shared = bool(settings.shared)
+        self._shared, self._tasks = bool(settings.shared), tasks
+        self._probes = settings.format == "senml" or (settings.format == "json" and not settings.time)
+        """Whether a message may lack a time."""
+        self._probe_gap_s = min(max(core.timing.period_s / 10, PROBE_GAPS_S[0]), PROBE_GAPS_S[1])
         self._room = threading.Semaphore(WAITING_MAX)
-        self._draining_until_s, self._queued, self._closed = 0.0, 0, False
-        self._connected_s, self._drops = 0.0, 0
+        self._events: asyncio.Queue[Callable[[], None]] = asyncio.Queue()
+        self._owed: asyncio.Queue[_Owed] = asyncio.Queue()
+        self._in_doubt = Signal()
+        self._connection = _Connection(Freshness(0.0, resumed=True), 0.0, open=False)
+        self._drops, self._closed, self._refused = 0, False, False
         # A new topic gets a new session, as the old one would keep its subscription.
         name = hashlib.sha256(f"{core.site} {core.gateway} {broker.topic}".encode()).hexdigest()
         self._client = client = Client(
-            CallbackAPIVersion.VERSION2, f"vicinal{name[:16]}", clean_session=False
+            CallbackAPIVersion.VERSION2, f"vicinal{name[:16]}", clean_session=False, manual_ack=True
         )
         client.username_pw_set(broker.username, broker.password)
         client.reconnect_delay_set(1, RETRY_S_MAX)
         if broker.tls:
-            client.tls_set_context(_tls_context(settings))
+            files = [settings.ca_file, settings.cert_file, settings.key_file]
+            complain = partial(self._notify, "certificate")
+            client.tls_set_context(RenewingContext(files, partial(_tls_context, settings), complain))
         client.on_connect, client.on_connect_fail = self._on_connect, self._on_connect_fail
-        client.on_subscribe, client.on_unsubscribe = self._on_subscribe, self._on_round_trip
+        client.on_subscribe, client.on_unsubscribe = self._on_subscribe, self._on_answer
         client.on_message, client.on_disconnect = self._on_message, self._on_disconnect
 
     async def __aenter__(self) -> None:
+        loops = [self._handle_events(), self._acknowledge(), *([self._probe()] if self._probes else [])]
+        self._loops = [self._tasks.spawn(each) for each in loops]
         self._client.connect_async(self._broker.host, self._broker.port, KEEP_ALIVE_S)
         self._client.loop_start()
 
-    async def __aexit__(self, *_: object) -> None:
+    async def __aexit__(self, failure: object, *_: object) -> None:
         self._closed = True
-        self._client.disconnect()
-        await asyncio.to_thread(self._client.loop_stop)
+        try:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(0 if failure else CLOSING_S):
+                    await self._events.join()
+                    await self._owed.join()
+        finally:
+            for task in self._loops:
+                task.cancel()
+            self._room.release()
+            self._client.disconnect()
+            await asyncio.to_thread(self._client.loop_stop)
+
+    async def _handle_events(self) -> None:
+        while True:
+            event, began_s = await self._events.get(), time.monotonic()
+            event()
+            self._events.task_done()
+            took_s = time.monotonic() - began_s
+            await asyncio.sleep(min(took_s, PAUSE_S) if took_s > HEAVY_S else 0)
+
+    def _receive(self, connection: _Connection, message: MQTTMessage, came_s: float) -> None:
+        now_s, period_s = time.time(), self._receiver.core.timing.period_s
+        received_s = now_s - (elapsed_s() - came_s)
+        age_s = came_s - connection.freshness.published_after_s
+        # Time that it may have waited within its own period changes nothing.
+        fresh = age_s <= self._probe_gap_s + AGE_S_MAX + received_s % period_s
+        replayed = bool(message.retain or message.dup) or not fresh
+        parsed = self._receiver.parse(
+            Message(bytes(message.payload), received_s, message.topic, replayed), self._shared
+        )
+        taken = self._receiver.take(parsed, now_s, kept=message.qos > 0) if parsed.readings else None
+        if message.qos:
+            connection.freshness.received()
+            self._owed.put_nowait(_Owed(connection, message.mid, taken))
+        else:
+            self._room.release()
+
+    async def _acknowledge(self) -> None:
+        intake = self._receiver.intake
+        while True:
+            batch = [await self._owed.get()]
+            batch += [self._owed.get_nowait() for _ in range(self._owed.qsize())]
+            unsaved = [each.taken for each in batch if each.taken]
+            while unsaved:
+                try:
+                    await intake.confirm(unsaved)
+                    break
+                except OSError:
+                    await asyncio.sleep(1.0)
+            for connection, packet, taken in batch:
+                while taken and not taken.job.done and not intake.core.has_room(taken.job.sender):
+                    self._notices.tell(
+                        "backlog", "too many readings wait to be filed; the broker keeps the rest"
+                    )
+                    await asyncio.sleep(PAUSE_S)
+                if connection.open:  # On another connection the number may be another message's.
+                    self._client.ack(packet, 1)
+                    connection.freshness.acknowledged()
+                self._room.release()
+                self._owed.task_done()
+
+    async def _probe(self) -> None:
+        while True:
+            connection, sent_s = self._connection, elapsed_s()
+            if connection.open and connection.subscribed and connection.freshness.may_probe():
+                _, packet = self._client.unsubscribe("vicinal/no-such-topic")
+                connection.freshness.probed(packet or 0, sent_s)
+            await self._in_doubt.wait(self._probe_gap_s)
+            await asyncio.sleep(sent_s + PAUSE_S - elapsed_s())
+
+    def _subscribed(self, connection: _Connection) -> None:
+        connection.subscribed = True
+        self._in_doubt.fire()
+
+    def _answered(self, connection: _Connection, packet: int) -> None:
+        if not connection.freshness.answered(packet):
+            self._in_doubt.fire()
+
+    def _pass(self, event: Callable[[], None]) -> None:
+        if not self._closed:
+            self._loop.call_soon_threadsafe(self._events.put_nowait, event)
+
+    def _notify(self, topic: str, text: str) -> None:
+        self._pass(partial(self._notices.tell, topic, text))
 
     def _tell(self, trouble: str) -> None:
-        if not self._closed:
-            text = f"the MQTT broker at {authority(self._broker.host, self._broker.port)} {trouble}"
-            self._loop.call_soon_threadsafe(self._notices.tell, "broker", text)
+        self._notify(
+            "broker", f"the MQTT broker at {authority(self._broker.host, self._broker.port)} {trouble}"
+        )
 
     def _on_connect_fail(self, *_: Any) -> None:
         """Paho passes no cause, but calls this while it handles the exception."""
@@ -81,54 +198,46 @@ class Subscriber:
     def _on_connect(
         self, client: Client, _data: Any, flags: ConnectFlags, reason: ReasonCode, _more: Any
     ) -> None:
+        self._refused = reason.is_failure
         if reason.is_failure:
             self._tell(f"refuses this gateway: {reason}")
             return
-        self._connected_s, self._queued = time.monotonic(), 0
-        self._draining_until_s = self._connected_s + DRAIN_S_MAX if flags.session_present else 0.0
+        self._connection = _Connection(Freshness(elapsed_s(), flags.session_present), elapsed_s())
         client.subscribe(self._broker.topic, qos=1)
 
     def _on_subscribe(
-        self, client: Client, _data: Any, _id: int, reasons: list[ReasonCode], _more: Any
+        self, _client: Client, _data: Any, _id: int, reasons: list[ReasonCode], _more: Any
     ) -> None:
         if reasons[0].is_failure:
             self._tell(f"refuses the topic {self._broker.topic!r}")
         elif self._drops < DROPS_MAX:
-            self._loop.call_soon_threadsafe(self._notices.withdraw, "broker")
-        self._on_round_trip(client)
+            self._pass(partial(self._notices.withdraw, "broker"))
+        self._pass(partial(self._subscribed, self._connection))
 
-    def _on_round_trip(self, client: Client, *_: Any) -> None:
-        if self._queued >= QUEUED_PER_ROUND_TRIP and time.monotonic() < self._draining_until_s:
-            client.unsubscribe("vicinal/no-such-topic")
-        else:
-            self._draining_until_s = 0.0
-        self._queued = 0
+    def _on_answer(self, _client: Client, _data: Any, packet: int, *_: Any) -> None:
+        self._pass(partial(self._answered, self._connection, packet))
 
     def _on_disconnect(self, *_: Any) -> None:
-        if self._connected_s:
-            self._drops = self._drops + 1 if time.monotonic() - self._connected_s < 2 * RETRY_S_MAX else 0
-            self._connected_s = 0.0
+        connection, refused, self._refused = self._connection, self._refused, False
+        if connection.open:
+            connection.open = False
+            self._drops = self._drops + 1 if elapsed_s() - connection.opened_s < 2 * RETRY_S_MAX else 0
             twin = "keeps dropping this gateway: is another running under the same id?"
             self._tell(twin if self._drops >= DROPS_MAX else "was lost; trying again")
+        elif not refused:
+            self._tell(
+                "takes the connection and gives no answer: is it down, or does it want TLS or a certificate?"
+            )
 
     def _on_message(self, _client: Client, _data: Any, message: MQTTMessage) -> None:
-        self._queued += 1
-        replayed = bool(message.retain or message.dup) or time.monotonic() < self._draining_until_s
-        taken = Message(bytes(message.payload), time.time(), message.topic, replayed)
-        self._room.acquire()
-        self._loop.call_soon_threadsafe(self._deliver, taken)
-
-    def _deliver(self, message: Message) -> None:
-        self._room.release()
-        self._receiver.receive(message, self._shared)
+        came_s = elapsed_s()
+        if not self._closed:
+            self._room.acquire()
+            self._pass(partial(self._receive, self._connection, message, came_s))
 
 
 def _tls_context(settings: MqttSettings) -> ssl.SSLContext:
-    try:
-        context = ssl.create_default_context(cafile=settings.ca_file)
-        if settings.cert_file:
-            context.load_cert_chain(settings.cert_file, settings.key_file)
-    except OSError as error:
-        files = ", ".join(filter(None, (settings.ca_file, settings.cert_file, settings.key_file)))
-        raise InputError(f"cannot load the broker's certificates ({files}): {error}") from None
+    context = ssl.create_default_context(cafile=settings.ca_file)
+    if settings.cert_file:
+        context.load_cert_chain(settings.cert_file, settings.key_file)
     return context

@@ -2,20 +2,15 @@
 
 import json
 import re
-from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple, TypeGuard
-
-import numpy as np
 
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import KindSpec
 from vicinal.core.schedule import place_of
-from vicinal.gateway.datagram import Datagram
 from vicinal.site.gateway_file import GatewayFile
 
 MESSAGE_BYTES_MAX = 256 << 10
-_FLOAT32_MAX = float(np.finfo(np.float32).max)
 _TEXT_OR_NAN = re.compile(r'("(?:[^"\\]++|\\.)*+"?)|[-+]?\b(?:nan|inf(?:inity)?)\b', re.IGNORECASE)
 _EUI = re.compile(r"[0-9a-f]{2}(?:[:-]?[0-9a-f]{2}){5,7}", re.IGNORECASE)
 """An EUI-64 or a MAC address."""
@@ -26,7 +21,7 @@ class Message(NamedTuple):
     received_s: float
     topic: str = ""
     replayed: bool = False
-    """It was retained, queued or delivered again, so `received_s` says nothing of its age."""
+    """It was retained, delivered again, or may have waited, so `received_s` says nothing of its age."""
 
     def json(self) -> Any:
         """Reads it as firmware writes it: a failed probe's bare NaN is null, and a C string's end is cut."""
@@ -55,15 +50,7 @@ class Parsed:
     """Names that are not on the gateway's list."""
     undated: int = 0
     """Readings that were left out because they are replays of unknown age."""
-
-    def pieces(self) -> Iterator[Datagram]:
-        spans_s: dict[str, tuple[float, float]] = {}
-        for each in self.readings:
-            first_s, last_s = spans_s.get(each.sensor, (each.time_s, each.time_s))
-            spans_s[each.sensor] = min(first_s, each.time_s), max(last_s, each.time_s)
-        for sensor, kind, time_s, value in sorted(self.readings, key=lambda each: each.time_s):
-            values = np.array([[min(max(value, -_FLOAT32_MAX), _FLOAT32_MAX)]], np.float32)
-            yield Datagram((f"{sensor}/{kind}",), time_s, 0.0, values, span_s=spans_s[sensor])
+    received_s: float = 0.0
 
 
 class Sensors:

@@ -1,34 +1,33 @@
 """Parses the messages of one input, hands their readings to the gateway, and accounts for the rest."""
 
-from collections.abc import Callable
+import time
 
 from vicinal.core.errors import InputError
-from vicinal.gateway.core import GatewayCore
-from vicinal.gateway.inputs.frames import Frames
 from vicinal.gateway.inputs.mapping import MappedParser
 from vicinal.gateway.inputs.readings import Message, Parsed, Sensors
 from vicinal.gateway.inputs.senml import parse_senml
 from vicinal.gateway.inputs.settings import PayloadSettings
+from vicinal.gateway.intake import Intake, Taken
+from vicinal.gateway.notices import DROPS
+from vicinal.gateway.spool.message_log import Readings
 
-READING_BYTES = 200
+AGE_S_MAX = 2.5
+"""A message that is known to have waited no longer than this may be dated by its arrival."""
 
 
 class Receiver:
-    """`nudge` is called when the core has something to do sooner than it last said."""
-
-    def __init__(self, core: GatewayCore, settings: PayloadSettings, nudge: Callable[[], None]) -> None:
-        self.core = core
-        self._nudge = nudge
-        self._file, self._sensors = core.file, Sensors(core.file)
+    def __init__(self, intake: Intake, settings: PayloadSettings) -> None:
+        self.intake, self.core = intake, intake.core
+        self._file, self._sensors = self.core.file, Sensors(self.core.file)
         self._parse = (
             parse_senml
             if settings.format == "senml"
-            else MappedParser(settings, core.file.kind_table, Frames())
+            else MappedParser(settings, self._file.kind_table, intake.frames)
         )
         self._heard_own = False
 
-    def receive(self, message: Message, shared: bool = False) -> Parsed:
-        """Parses a message and files its readings.
+    def parse(self, message: Message, shared: bool = False) -> Parsed:
+        """Parses a message, and counts what is wrong with it.
 
         On a `shared` topic, other gateways' sensors are no mistake.
         """
@@ -39,6 +38,7 @@ class Receiver:
             parsed = self._parse(message, self._sensors)
         except InputError as error:
             parsed = Parsed(problems=[str(error)])
+        parsed.received_s = message.received_s
         core.counters["messages"] += 1
         if parsed.problems:
             core.counters["bad_messages"] += 1
@@ -46,13 +46,29 @@ class Receiver:
             count = core.counters["bad_messages"]
             core.notices.tell("message", f"{count:,} bad messages, the last{where}: {parsed.problems[0]}")
         if parsed.undated:
-            core.tally.add("undated", message.topic, parsed.undated)
+            core.tally.add("undated", message.topic or "/v1/readings", parsed.undated)
         if parsed.readings:
             if shared and not self._heard_own:
                 core.tally.retract("unknown_sensor", core.notices)
-            self._heard_own, size = True, READING_BYTES * len(parsed.readings)
-            if core.take(parsed.readings[0].sensor, parsed.pieces(), size, message.received_s):
-                self._nudge()
+            self._heard_own = True
         for name in parsed.unknown:
             core.tally.add("not_ours" if shared and self._heard_own else "unknown_sensor", name)
         return parsed
+
+    def take(self, parsed: Parsed, now_s: float, kept: bool) -> Taken:
+        """Begins to file a message that has readings. One that is `kept` must then be confirmed."""
+        return self.intake.take(Readings.of(parsed.received_s, parsed.readings), now_s, kept)
+
+    def drops(self, parsed: Parsed, taken: Taken) -> list[str]:
+        """Says which of its readings did not count, and which of those that wait are sure not to."""
+        drops = dict(taken.job.drops)
+        if not taken.job.done:
+            for sensor, kind, time_s, value in parsed.readings:
+                if cause := self.core.objection(kind, time_s, value, parsed.received_s):
+                    drops.setdefault((f"{sensor}/{kind}", cause), time_s)
+        return [f"{name!r}, first at {time_s:.3f}: {DROPS[cause]}" for (name, cause), time_s in drops.items()]
+
+
+def elapsed_s() -> float:
+    """A monotonic clock that, where there is one, also runs while the machine is suspended."""
+    return time.clock_gettime(getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC))

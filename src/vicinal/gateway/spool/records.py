@@ -3,15 +3,14 @@
 import struct
 import zlib
 from collections.abc import Iterator
+from typing import Any, Generic, TypeVar
 
 import msgspec
 
 from vicinal.core.report import Outcome
 from vicinal.gateway.clock import Basis
 
-MAGIC = b"\xc1VS2"
-"""Starts every record. Its last byte is the format's version. Version 1 lacks the basis and tag 3."""
-_MAGICS = (b"\xc1VS1", MAGIC)
+T = TypeVar("T")
 _HEADER = struct.Struct("<4sII")
 """The magic, the payload's length and its CRC-32."""
 
@@ -50,36 +49,43 @@ class RefiledRecord(msgspec.Struct, array_like=True, frozen=True, tag=3):
 
 Record = ReportRecord | OutcomeRecord | VerifiedRecord | RefiledRecord
 
-_encode = msgspec.msgpack.Encoder().encode
-_decode = msgspec.msgpack.Decoder(Record).decode
+
+class Framing(Generic[T]):
+    """Each record starts with a magic, which ends in the format's version. The newest comes last."""
+
+    def __init__(self, magics: tuple[bytes, ...], record_type: Any) -> None:
+        self._magics, self._decode = magics, msgspec.msgpack.Decoder(record_type).decode
+
+    def pack(self, record: T) -> bytes:
+        payload = msgspec.msgpack.encode(record)
+        return _HEADER.pack(self._magics[-1], len(payload), zlib.crc32(payload)) + payload
+
+    def unpack(self, data: bytes) -> Iterator[tuple[int, int, T | None]]:
+        """Yields offset, size and record. The record is None for a stretch of damaged bytes."""
+        offset = 0
+        while offset < len(data):
+            record, end = self._record_at(data, offset)
+            if record is None:
+                end = data.find(self._magics[-1][:-1], offset + 1)
+                end = len(data) if end < 0 else end
+            yield offset, end - offset, record
+            offset = end
+
+    def _record_at(self, data: bytes, offset: int) -> tuple[T | None, int]:
+        start = offset + _HEADER.size
+        if start > len(data):
+            return None, start
+        magic, size, checksum = _HEADER.unpack_from(data, offset)
+        payload = memoryview(data)[start : start + size]
+        if magic not in self._magics or not 0 < size == len(payload) or zlib.crc32(payload) != checksum:
+            return None, start
+        try:
+            return self._decode(payload), start + size
+        except msgspec.DecodeError:
+            return None, start
 
 
-def pack(record: Record) -> bytes:
-    payload = _encode(record)
-    return _HEADER.pack(MAGIC, len(payload), zlib.crc32(payload)) + payload
-
-
-def unpack(data: bytes) -> Iterator[tuple[int, int, Record | None]]:
-    """Yields offset, size and record. The record is None for a stretch of damaged bytes."""
-    offset = 0
-    while offset < len(data):
-        record, end = _record_at(data, offset)
-        if record is None:
-            end = data.find(MAGIC[:-1], offset + 1)
-            end = len(data) if end < 0 else end
-        yield offset, end - offset, record
-        offset = end
-
-
-def _record_at(data: bytes, offset: int) -> tuple[Record | None, int]:
-    start = offset + _HEADER.size
-    if start > len(data):
-        return None, start
-    magic, size, checksum = _HEADER.unpack_from(data, offset)
-    payload = memoryview(data)[start : start + size]
-    if magic not in _MAGICS or not 0 < size == len(payload) or zlib.crc32(payload) != checksum:
-        return None, start
-    try:
-        return _decode(payload), start + size
-    except msgspec.DecodeError:
-        return None, start
+MAGIC = b"\xc1VS2"
+"""Version 1 lacks the basis and tag 3."""
+_SPOOL: Framing[Record] = Framing((b"\xc1VS1", MAGIC), Record)
+pack, unpack = _SPOOL.pack, _SPOOL.unpack

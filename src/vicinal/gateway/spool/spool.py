@@ -1,11 +1,13 @@
 """A gateway's reports on disk, from before they are sent until well after they are acknowledged."""
 
+import errno
 import os
 import time
 from collections import defaultdict
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from dataclasses import dataclass
 from pathlib import Path
+from typing import TypeVar
 
 from vicinal.core.report import REPORT_BYTES_MAX, Outcome
 from vicinal.gateway.clock import Basis
@@ -21,6 +23,7 @@ KEEP_S = 6 * 3600
 UNSAVED_BYTES_MAX = 4 << 20
 AHEAD_S = 10
 """An earlier clock whose origin is later than the present one's by more than this was ahead."""
+T = TypeVar("T")
 
 
 @dataclass(frozen=True, slots=True)
@@ -66,6 +69,10 @@ class Spool:
         self._segments: dict[int, Segment] = {}
         self._loaded: list[Segment] = []
         self._unsaved: dict[int, ReportRecord] = {}
+        self._answered: dict[int, tuple[Outcome, float]] = {}
+        """Those of the unsaved that have been settled. They stay, so that late readings can join them."""
+        self.losses = 0
+        """Undelivered reports that a failing disk has cost."""
         self._unsaved_serial = self._lost = 0
         self._unsynced = {data_dir, data_dir.parent}
         self._trusted: set[int] = set()
@@ -96,6 +103,7 @@ class Spool:
         trusted = self.trusts(origin)
         record = ReportRecord(window, origin, trusted, report, sheet, None if trusted else basis)
         try:
+            self.save_unsaved()
             return Entry(window, report, origin=origin, offset=self._write(record))
         except OSError as error:
             self._notices.tell(
@@ -104,22 +112,57 @@ class Spool:
         self._unsaved_serial -= 1
         self._unsaved[self._unsaved_serial] = record
         while sum(len(held.report) + len(held.sheet) for held in self._unsaved.values()) > UNSAVED_BYTES_MAX:
-            del self._unsaved[next(iter(self._unsaved))]
-            self._notices.tell("dropped", "the spool is full: the oldest undelivered reports were dropped")
+            offset = max(self._answered or self._unsaved)
+            del self._unsaved[offset]
+            if not self._answered.pop(offset, None):
+                self.losses += 1
+                self._notices.tell(
+                    "dropped", "the spool is full: the oldest undelivered reports were dropped"
+                )
         return Entry(window, report, origin=origin, offset=self._unsaved_serial)
+
+    def unsaved_bytes(self) -> int:
+        """Of the undelivered reports that are only in memory."""
+        return sum(len(record.report) + len(record.sheet) for _, record in self._unanswered())
+
+    def _unanswered(self) -> list[tuple[int, ReportRecord]]:
+        return [pair for pair in self._unsaved.items() if pair[0] not in self._answered]
+
+    def making_room(self, write: Callable[[], T]) -> T:
+        """Calls `write`, and while the disk is full deletes the oldest acknowledged file and tries again."""
+        while True:
+            try:
+                return write()
+            except OSError as error:
+                spare = [
+                    number for number, segment in self._segments.items() if segment.size and _is_done(segment)
+                ]
+                if error.errno not in (errno.ENOSPC, errno.EDQUOT) or not spare:
+                    raise
+                self._delete(min(spare))
 
     def take_unsynced(self) -> set[Path]:
         paths, self._unsynced = self._unsynced, set()
         return paths
 
+    def sync_again(self, paths: set[Path]) -> None:
+        self._unsynced |= paths
+
     def newest(self, window: int, origin: int, own_only: bool = False) -> ReportRecord | None:
         """The window's latest record that was filed under this clock, or else one that was right."""
+
+        def suits(filed_origin: int) -> bool:
+            was_right = self.trusts(filed_origin) and filed_origin <= origin + AHEAD_S
+            return filed_origin == origin or (was_right and not own_only)
+
+        for record in reversed(self._unsaved.values()):
+            if record.window == window and suits(record.origin):
+                return record
         if window // SEGMENT_WINDOWS not in self._segments:
             return None
         segment = self._segment(window // SEGMENT_WINDOWS)
         for item in reversed(segment.items.values()):
-            was_right = self.trusts(item.origin) and item.origin <= origin + AHEAD_S
-            if item.window == window and (item.origin == origin or (was_right and not own_only)):
+            if item.window == window and suits(item.origin):
                 return segment.read(item)
         return None
 
@@ -152,7 +195,8 @@ class Spool:
         for entry, outcome in outcomes:
             number = entry.window // SEGMENT_WINDOWS
             if entry.offset < 0:
-                self._unsaved.pop(entry.offset, None)
+                if entry.offset in self._unsaved:
+                    self._answered[entry.offset] = outcome, now_s
             elif number in self._segments:
                 item = self._segment(number).items.get(entry.offset)
                 if item and item.window == entry.window and item.outcome is not Outcome.STORED:
@@ -162,6 +206,7 @@ class Spool:
 
     def resend(self, after_s: float, before_s: float) -> None:
         """Takes back the acknowledgements that were given between these times, by the central clock."""
+        self._answered.clear()
         for number in list(self._segments):
             segment = self._segment(number)
             stored = [item for item in segment.items.values() if item.outcome is Outcome.STORED]
@@ -230,7 +275,7 @@ class Spool:
         for segment in self._segments.values():
             for origin, count in segment.pending.items():
                 totals[origin] += count
-        for record in self._unsaved.values():
+        for _, record in self._unanswered():
             totals[record.origin] += 1
         return {origin: count for origin, count in totals.items() if count}
 
@@ -244,7 +289,7 @@ class Spool:
         return sum(segment.size for segment in self._segments.values())
 
     def tidy(self, origin: int) -> None:
-        """Deletes files that were wholly acknowledged long ago, or at all if room is short.
+        """Deletes files that were wholly acknowledged long ago, or at all past the limit.
 
         No wall clock has a say in their age. Past the limit, files that would not be sent go first, since a
         wrong clock may have made them look the newest. `origin` is the present clock's.
@@ -259,9 +304,8 @@ class Spool:
         for number, segment in sorted(self._segments.items()):
             segment.check_length()
             self._tell_loss(segment)
-            done = not (segment.error or segment.refused or segment.pending.total())
             expired = time.monotonic() - segment.touched_s > KEEP_S
-            if done and (expired or self._unsaved or self.size() > self._bytes_max):
+            if _is_done(segment) and (expired or self.size() > self._bytes_max):
                 self._delete(number)
         while self.size() > self._bytes_max and len(self._segments) > 1:
             self._delete(min(self._segments, key=worth))
@@ -270,8 +314,10 @@ class Spool:
     def save_unsaved(self) -> None:
         """Writes the reports that a failing disk had left in memory. Raises `OSError` if it still fails."""
         for offset, record in list(self._unsaved.items()):
-            self._write(record)
+            saved = self._write(record)
             del self._unsaved[offset]
+            if answer := self._answered.pop(offset, None):
+                self._segment(record.window // SEGMENT_WINDOWS).mark([OutcomeRecord(saved, *answer)])
 
     def _pending(self) -> Iterator[Entry]:
         for number in sorted(self._segments):
@@ -290,11 +336,14 @@ class Spool:
                     if not segment.error:
                         segment.discard(item)
                     self._tell_damage(segment)
-        for offset, record in self._unsaved.items():
+        for offset, record in self._unanswered():
             if self.trusts(record.origin):
                 yield Entry(record.window, record.report, origin=record.origin, offset=offset)
 
     def _write(self, record: ReportRecord) -> int:
+        return self.making_room(lambda: self._append(record))
+
+    def _append(self, record: ReportRecord) -> int:
         segment = self._segment(record.window // SEGMENT_WINDOWS)
         if not segment.size:
             self._folder.mkdir(parents=True, exist_ok=True)
@@ -329,6 +378,10 @@ class Spool:
             self._notices.tell("unreadable", f"cannot read spool file {name}: {segment.error}")
         elif size := segment.damaged_bytes:
             self._notices.tell("damage", f"spool file {name} has {size} damaged bytes; the rest is delivered")
+
+
+def _is_done(segment: Segment) -> bool:
+    return not (segment.error or segment.refused or segment.pending.total())
 
 
 def _offer_refused(segment: Segment) -> None:

@@ -101,9 +101,15 @@ class Quarantine:
                 taken = taken & np.array([[sensor not in ended.caught_up] for sensor in piece.sensors])
             ours = replace(piece, values=np.where(taken, piece.values, np.float32("nan")))
             piece = replace(piece, values=np.where(taken, np.float32("nan"), piece.values))
-            for each in self._lists(self._no_clock() if contested else ended.clock.basis):
-                each.buffer.hear(ours, now_s if contested else then_s, each.buffer.windows)
+            self.file_under(
+                self._no_clock() if contested else ended.clock.basis, ours, now_s if contested else then_s
+            )
         return piece
+
+    def file_under(self, basis: Basis, piece: Datagram, then_s: float) -> None:
+        """Takes a piece that came at `then_s` by an earlier clock."""
+        for each in self._lists(basis):
+            each.buffer.hear(piece, then_s, each.buffer.windows)
 
     def flush(self, now_s: float) -> None:
         while self._open:

@@ -1,0 +1,47 @@
+"""Bounds the age of an MQTT message, which has no time of its own. Decisions only: times are arguments.
+
+A message can wait on the wire, in the socket of a paused gateway, or in the broker's queue. The gateway keeps
+sending probes, which the broker answers in order with its messages. What follows an answer was not yet on the
+wire when the probe left. And a broker queues only while its window of unacknowledged messages is full, so if
+the window had room then, what follows was not yet published either.
+"""
+
+import math
+
+PROBES_OPEN_MAX = 8
+
+
+class Freshness:
+    """For one connection. Calls are in the order of the packets on it, and concern only QoS 1."""
+
+    def __init__(self, opened_s: float, resumed: bool) -> None:
+        self.published_after_s = -math.inf if resumed else opened_s
+        """Every message that is still to come was published after this."""
+        self._received = self._acknowledged = 0
+        self._window = 1
+        """The broker's is at least as large."""
+        self._probes: dict[int, tuple[float, int]] = {}
+
+    def received(self) -> None:
+        self._received += 1
+        self._window = max(self._window, self._received - self._acknowledged)
+
+    def acknowledged(self) -> None:
+        self._acknowledged += 1
+
+    def may_probe(self) -> bool:
+        return len(self._probes) < PROBES_OPEN_MAX
+
+    def probed(self, probe: int, now_s: float) -> None:
+        self._probes[probe] = now_s, self._acknowledged
+
+    def answered(self, probe: int) -> bool:
+        """Returns whether the broker's queue is known to have been empty."""
+        if probe not in self._probes:
+            return False
+        sent_s, acknowledged = self._probes.pop(probe)
+        in_flight = self._received - acknowledged
+        self._window = max(self._window, in_flight)
+        if in_flight < self._window:
+            self.published_after_s = sent_s
+        return in_flight < self._window

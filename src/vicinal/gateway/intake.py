@@ -1,0 +1,245 @@
+"""Takes messages in, and keeps each in the log until the spool has its readings.
+
+A message may be confirmed to its sender once `confirm` has returned. Datagrams and the like, which nobody
+confirms, are logged by `tidy`, and only if no report will hold them soon. After a crash the log is filed
+again, with each message's own time and clock. Filing a reading twice changes nothing.
+"""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Awaitable, Callable, Hashable, Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from vicinal.core.errors import VicinalError
+from vicinal.gateway import draft
+from vicinal.gateway.clock import JUMP_S, Basis
+from vicinal.gateway.core import GatewayCore
+from vicinal.gateway.inputs.frames import Frames
+from vicinal.gateway.spool.message_log import LogFile, Logged, MessageLog, RawDatagram, Readings
+from vicinal.gateway.spool.spool import sync
+from vicinal.gateway.windowing.fair_queue import BYTES_MAX, MESSAGE_BYTES, Job
+
+TIDY_S = 10.0
+"""A crash loses no more than this of what was not confirmed."""
+OPEN_BYTES_MAX = 8 << 20
+"""When the log has this much of open windows, they are spooled as they stand, to keep a replay short."""
+
+
+class Taken(NamedTuple):
+    job: Job
+    message: Logged
+    basis: Basis
+    """Of the clock that timed it."""
+
+
+@dataclass
+class _Progress:
+    """How far the messages of one file of the log have come."""
+
+    jobs: list[Job] = field(default_factory=list)
+    unproved: set[Basis] = field(default_factory=set)
+    """The clocks that the file does not yet know to be right."""
+    unreported: set[Hashable] | None = None
+    """Once all are filed: the changes to windows that were then in no report, and still are not."""
+
+
+class Intake:
+    """`nudge` is called when the core has something to do sooner than it last said."""
+
+    def __init__(self, core: GatewayCore, nudge: Callable[[], None]) -> None:
+        self.core, self._nudge = core, nudge
+        self.frames = Frames(core.spool.data_dir)
+        self._log = MessageLog(core.spool.data_dir, core.site, core.notices)
+        self._unread = list(self._log.found)
+        self._files: dict[LogFile, _Progress] = {}
+        self._proved: set[Basis] = set()
+        self._parked: list[tuple[Job, Basis]] = []
+        """Messages of an earlier, proved clock, which wait until the present one is proved too."""
+        self._unlogged: list[Taken] = []
+        self._unlogged_bytes = 0
+        self._losses = core.spool.losses
+        self._syncing = asyncio.Lock()
+        self._written = self._synced = self._failed = 0
+        """Writes are numbered. These are the last, the last that a sync covered, and the last in doubt."""
+
+    def hear(self, data: bytes, now_s: float) -> None:
+        if job := self.core.job_of(data, now_s):
+            self._take(job, RawDatagram(now_s, data), now_s)
+
+    def take(self, message: Readings, now_s: float, kept: bool) -> Taken:
+        """Begins to file it. One that is `kept` must then be given to `confirm`."""
+        return self._take(self._job(message, kept), message, now_s)
+
+    def _job(self, message: Logged, kept: bool) -> Job:
+        return Job(message.sender(), message.pieces(self.core.timing), message.size(), message.came_s, kept)
+
+    def _take(self, job: Job, message: Logged, now_s: float) -> Taken:
+        if self.core.take(job, now_s):
+            self._nudge()
+        taken = Taken(job, message, self.core.clock.basis)
+        reported_soon = job.done and self.core.timing.window_s <= TIDY_S
+        if not (job.kept or job.shed or reported_soon) and self._unlogged_bytes < BYTES_MAX:
+            self._unlogged.append(taken)
+            self._unlogged_bytes += job.size + MESSAGE_BYTES
+        return taken
+
+    async def confirm(self, messages: Sequence[Taken]) -> None:
+        """Returns once they are on disk, or raises `OSError`. Callers that wait together share a sync."""
+        try:
+            self._write(messages)
+            await self._sync()
+        except OSError as error:
+            text = f"cannot log messages ({error.strerror}), so none is confirmed to its sender"
+            self.core.notices.tell("log", text)
+            raise
+        self.core.notices.withdraw("log")
+
+    def disown(self, taken: Taken) -> None:
+        """It could not be confirmed, and will come again. What is not yet filed of it takes no more room."""
+        taken.job.pieces = iter(())
+
+    def _write(self, messages: Sequence[Taken]) -> None:
+        for basis in dict.fromkeys(each.basis for each in messages):
+            self._append(basis, [each for each in messages if each.basis == basis])
+        if self.frames.unsaved:
+            self.core.spool.making_room(self.frames.save)
+        self._written += 1
+
+    def _append(self, basis: Basis, messages: list[Taken]) -> None:
+        spool, logged = self.core.spool, [each.message for each in messages]
+        proved = self._is_proved(basis)
+        progress = self._files.setdefault(
+            spool.making_room(lambda: self._log.append(basis, proved, logged)), _Progress()
+        )
+        progress.jobs += [each.job for each in messages if not each.job.done]
+        if not proved:
+            progress.unproved.add(basis)
+
+    async def _sync(self) -> None:
+        number = self._written
+        async with self._syncing:
+            if number > self._synced:
+                covered, paths = self._written, self._log.take_unsynced() | self.frames.take_unsynced()
+                try:
+                    if paths:
+                        await asyncio.to_thread(sync, paths)
+                except BaseException:
+                    # A second sync would report success for pages that the first one lost.
+                    self._failed = self._written
+                    self._log.seal()
+                    raise
+                self._synced = covered
+            if number <= self._failed:
+                raise OSError(0, "a sync failed")
+
+    def adopt_draft(self) -> None:
+        """Moves what the last release saved of its open windows into the log. Call it before `replay`."""
+        core, path = self.core, self.core.spool.data_dir / draft.NAME
+        try:
+            origin, messages = draft.read_draft(path, core.file)
+            basis = core.clock.basis if abs(origin - core.clock.origin) <= 1 else Basis("", origin)
+            self._unread.append(self._log.append(basis, self._is_proved(basis), messages))
+            self._log.seal()
+            sync(self._log.take_unsynced())
+            path.unlink()
+        except FileNotFoundError:
+            return
+        except (VicinalError, OSError) as error:
+            core.notices.tell("draft", f"cannot take up the readings from before the upgrade: {error}")
+
+    def replay(self, now_s: float) -> None:
+        """Files again what the log holds and memory does not."""
+        for file in list(self._unread):
+            try:
+                messages, proved = self._log.read(file)
+            except FileNotFoundError:
+                messages, proved = [], set()
+            except OSError as error:
+                self.core.notices.tell("unreadable", f"cannot read {file.path}: {error.strerror}")
+                continue
+            self._unread.remove(file)
+            self._proved |= proved
+            jobs = [(self._job(message, kept=True), basis) for basis, message in messages]
+            self._files[file] = _Progress([job for job, _ in jobs], {basis for _, basis in jobs} - proved)
+            self._parked += jobs
+        self._resume_parked(now_s)
+
+    def follow_proof(self, now_s: float) -> None:
+        """Once the clock is proved, the log must say so, and what was waiting for that can be filed."""
+        if not self.core.clock_verified:
+            return
+        self._resume_parked(now_s)
+        for file, progress in self._files.items():
+            for basis in list(filter(self._is_proved, progress.unproved)):
+                with contextlib.suppress(OSError):  # Its messages would be withheld, and not lost.
+                    self._log.note_proof(file, basis)
+                    self._written += 1
+                progress.unproved.remove(basis)
+
+    def _is_proved(self, basis: Basis) -> bool:
+        return basis in self._proved or self.core.spool.trusts(round(basis.origin_s))
+
+    def _resume_parked(self, now_s: float) -> None:
+        self._parked = [(job, basis) for job, basis in self._parked if not self._resume(job, basis, now_s)]
+
+    def _resume(self, job: Job, basis: Basis, now_s: float) -> bool:
+        """Two proved clocks share their windows. An unproved one has its own, whose reports are withheld."""
+        core, present = self.core, self.core.clock.basis
+        if basis.boot != present.boot or abs(basis.origin_s - present.origin_s) > JUMP_S:
+            proved = self._is_proved(basis)
+            if proved and not core.clock_verified:
+                return False
+            if not proved or job.came_s > now_s + core.timing.window_s:
+                job.basis = basis
+        core.take(job, now_s)
+        self._nudge()
+        return True
+
+    async def tidy(self, sync_spool: Callable[[], Awaitable[bool]]) -> None:
+        """Logs what is at risk, and deletes the files that the spool has made needless."""
+        await self.save()
+        self._log.seal()
+        core = self.core
+        if core.spool.losses != self._losses:  # Their reports may be among the lost.
+            self._losses, self._unread, self._files = core.spool.losses, [*self._unread, *self._files], {}
+        if core.spool.unsaved_bytes():
+            return
+        self.replay(time.time())
+        for progress in self._files.values():
+            progress.jobs = [job for job in progress.jobs if not job.done]
+        filed = {file: progress for file, progress in self._files.items() if not progress.jobs}
+        if not filed:
+            return
+        if sum(file.size for file in filed) > OPEN_BYTES_MAX:
+            core.spool_open_windows(time.time())
+            self._nudge()
+        unreported = core.unreported(time.time())
+        for progress in filed.values():
+            progress.unreported = (
+                unreported if progress.unreported is None else progress.unreported & unreported
+            )
+        needless = [file for file, progress in filed.items() if not progress.unreported]
+        if (
+            needless
+            and not core.spool.unsaved_bytes()
+            and core.spool.losses == self._losses
+            and await sync_spool()
+        ):
+            for file in needless:
+                try:
+                    file.path.unlink(missing_ok=True)
+                except OSError as error:
+                    core.notices.tell("log", f"cannot delete {file.path}: {error.strerror}")
+                else:
+                    del self._files[file]
+
+    async def save(self) -> None:
+        """Logs the unconfirmed messages that only memory holds, as far as the disk allows."""
+        long_windows = self.core.timing.window_s > TIDY_S
+        unlogged, self._unlogged, self._unlogged_bytes = self._unlogged, [], 0
+        unlogged = [each for each in unlogged if not each.job.shed and (long_windows or not each.job.done)]
+        if unlogged or self.frames.unsaved or self._written > self._synced:
+            with contextlib.suppress(OSError):
+                await self.confirm(unlogged)

@@ -1,0 +1,179 @@
+"""The write-ahead log: messages on disk, from their arrival until spooled reports hold their readings."""
+
+import time
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Self
+
+import msgspec
+import numpy as np
+
+from vicinal.core.timing import Timing
+from vicinal.gateway import datagram
+from vicinal.gateway.clock import Basis
+from vicinal.gateway.datagram import Datagram
+from vicinal.gateway.notices import Notices
+from vicinal.gateway.spool.records import Framing
+from vicinal.site.files import safe_name
+
+FOLDER = "messages"
+NAME_BYTES = 60
+"""What a sensor's name takes in memory, beside its letters."""
+_FLOAT32_MAX = float(np.finfo(np.float32).max)
+
+
+class Heading(msgspec.Struct, array_like=True, frozen=True, tag=0):
+    """Begins every write, and names the clock that timed the messages in it."""
+
+    site: str
+    basis: Basis
+    proved: bool
+
+
+class RawDatagram(msgspec.Struct, array_like=True, frozen=True, tag=1):
+    came_s: float
+    data: bytes
+
+    def size(self) -> int:
+        return len(self.data)
+
+    def sender(self) -> str:
+        return datagram.decode(self.data).sensors[0]
+
+    def pieces(self, timing: Timing) -> Iterator[Datagram]:
+        yield from datagram.decode(self.data).pieces(timing)
+
+
+class Readings(msgspec.Struct, array_like=True, frozen=True, tag=2):
+    """A parsed message, so that no later change of `inputs.toml` changes what it means."""
+
+    came_s: float
+    names: list[str]
+    """Each is `ID/KIND`."""
+    table: bytes
+    """For each reading, oldest first: its name's place, its time and its value."""
+    simulated: bool = False
+
+    @classmethod
+    def of(
+        cls, came_s: float, readings: Sequence[tuple[str, str, float, float]], simulated: bool = False
+    ) -> Self:
+        places: dict[str, int] = {}
+        rows = [
+            (
+                places.setdefault(f"{sensor}/{kind}", len(places)),
+                time_s,
+                min(max(value, -_FLOAT32_MAX), _FLOAT32_MAX),
+            )
+            for sensor, kind, time_s, value in sorted(readings, key=lambda each: each[2])
+        ]
+        return cls(came_s, list(places), np.array(rows, _ROW).tobytes(), simulated)
+
+    def size(self) -> int:
+        return len(self.table) + sum(NAME_BYTES + len(name) for name in self.names)
+
+    def sender(self) -> str:
+        return self.names[0].rpartition("/")[0]
+
+    def pieces(self, _timing: Timing) -> Iterator[Datagram]:
+        table, spans_s = np.frombuffer(self.table, _ROW), dict[str, tuple[float, float]]()
+        devices = [name.rpartition("/")[0] for name in self.names]
+        for place, time_s, _ in table.tolist():
+            spans_s[devices[place]] = spans_s.get(devices[place], (time_s,))[0], time_s
+        values = table["value"].reshape(-1, 1, 1)
+        for number in range(len(table)):
+            place, time_s, _ = table.item(number)
+            yield Datagram(
+                (self.names[place],), time_s, 0.0, values[number], self.simulated, spans_s[devices[place]]
+            )
+
+
+Logged = RawDatagram | Readings
+_ROW = np.dtype([("place", "<u2"), ("time_s", "<f8"), ("value", "<f4")])
+_FRAMING: Framing[Heading | Logged] = Framing((b"\xc1VM1",), Heading | Logged)
+
+
+@dataclass(eq=False)
+class LogFile:
+    path: Path
+    size: int = 0
+
+
+class MessageLog:
+    """A series of files that are only appended to. No file gets more messages after `seal`, or a restart."""
+
+    def __init__(self, data_dir: Path, site: str, notices: Notices) -> None:
+        self._folder, self._site, self._notices = data_dir / FOLDER, site, notices
+        paths = sorted(
+            (p for p in self._folder.glob("*.log") if p.stem.isdecimal()), key=lambda p: int(p.stem)
+        )
+        self.found = [LogFile(path) for path in paths]
+        """What earlier runs left, oldest first."""
+        self._number = int(paths[-1].stem) if paths else 0
+        self._open: LogFile | None = None
+        self._unsynced = {data_dir, data_dir.parent}
+
+    def append(self, basis: Basis, proved: bool, messages: Sequence[Logged]) -> LogFile:
+        """Writes them, or raises `OSError`. To make them durable, sync `take_unsynced()`."""
+        if self._open is None or not self._open.path.exists():
+            if not self._folder.is_dir():
+                self._folder.mkdir(parents=True)
+                self._unsynced.add(self._folder.parent)
+            self._number += 1
+            self._open = LogFile(self._folder / f"{self._number}.log")
+            self._unsynced.add(self._folder)
+        self._write(self._open, [Heading(self._site, basis, proved), *messages])
+        return self._open
+
+    def note_proof(self, file: LogFile, basis: Basis) -> None:
+        """Records that a clock of this file has since been proved right."""
+        self._write(file, [Heading(self._site, basis, True)])
+
+    def _write(self, file: LogFile, records: Sequence[Heading | Logged]) -> None:
+        data = b"".join(map(_FRAMING.pack, records))
+        with file.path.open("ab", buffering=0) as out:
+            try:
+                written = 0
+                while written < len(data):
+                    written += out.write(data[written:])
+            except OSError:
+                if file.size:
+                    out.truncate(file.size)
+                else:
+                    file.path.unlink()
+                raise
+        file.size += len(data)
+        self._unsynced.add(file.path)
+
+    def take_unsynced(self) -> set[Path]:
+        paths, self._unsynced = self._unsynced, set()
+        return paths
+
+    def seal(self) -> None:
+        self._open = None
+
+    def read(self, file: LogFile) -> tuple[list[tuple[Basis, Logged]], set[Basis]]:
+        """Its intact messages, each with its clock, and the clocks that it knows to be proved.
+
+        Another site's file is set aside. Raises `OSError`.
+        """
+        data = file.path.read_bytes()
+        file.size, records = len(data), list(_FRAMING.unpack(data))
+        headings = [record for _, _, record in records if isinstance(record, Heading)]
+        if headings and headings[0].site != self._site:
+            folder = self._folder.with_name(f"spool-of-{safe_name(headings[0].site)}")
+            folder.mkdir(exist_ok=True)
+            file.path.rename(folder / f"{file.path.stem}-{time.time_ns()}.log")
+            self._notices.tell("foreign", f"messages of another site are set aside in {folder}")
+            return [], set()
+        if damaged := sum(size for _, size, record in records if record is None):
+            text = f"{FOLDER}/{file.path.name} has {damaged} damaged bytes, as after a power cut"
+            self._notices.tell("damage", f"{text}; the rest is filed")
+        basis, found = headings[0].basis if headings else Basis("", 0.0), []
+        for _, _, record in records:
+            if isinstance(record, Heading):
+                basis = record.basis
+            elif record is not None:
+                found.append((basis, record))
+        return found, {each.basis for each in headings if each.proved}
