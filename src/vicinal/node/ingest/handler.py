@@ -297,12 +297,9 @@ class Ingest:
             elif submission.refusal:
                 status = HTTPStatus.UNPROCESSABLE_ENTITY
             detail, orders = submission.refusal or submission.detail, (assignment(batch), releases(batch))
-            answers.append(
-                (
-                    status,
-                    _encode(Receipt(now_s, outcomes, detail, retry_s, plan, *orders, resend, patience_s)),
-                )
-            )
+            schedule = self._routes.schedule(batch, now_s)
+            receipt = Receipt(now_s, outcomes, detail, retry_s, plan, *orders, resend, patience_s, schedule)
+            answers.append((status, _encode(receipt)))
         self._outcomes.update(chain.from_iterable(submission.outcomes for submission in submissions))
         for submission, answer in zip(submissions, answers, strict=True):
             submission.reply(*answer)
