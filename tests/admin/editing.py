@@ -7,15 +7,18 @@ from vicinal.site.settings import read_settings
 from vicinal.site.shared import wanted_settings
 
 
-def proposed(site, city=None, corrections=(), **options):
+def proposed(site, city=None, corrections=(), now_s=1.8e9, **options):
     listing = None if city is None else lambda _: Contents(city, corrections=corrections)
     wanted = wanted_settings(site.path, read_settings(site.path), site.shared)
-    return work_out(site, Request(listing, **options), site.shared, wanted)
+    return work_out(site, Request(listing, **options), site.shared, wanted, now_s)
 
 
 def decide(site, first_window, city=None, folder=None, **options):
     """Adds the change to `site`, and its files to `folder`. Returns the change."""
-    change = proposed(site, city, **options)
+    return write(site, first_window, proposed(site, city, **options), folder)
+
+
+def write(site, first_window, change, folder=None):
     header = change.header(site, first_window)
     packed = pack_configuration(header, change.contents, Authority.load(site.path).sign)
     checked_header(packed, site.newest, site.path)

@@ -144,6 +144,15 @@ def test_a_correction_holds_until_the_date_of_the_next(site):
         proposed(site, city, (Correction("s1", Kind.NOISE, 0, 2),))
 
 
+def test_a_correction_that_has_not_begun_goes_with_its_date(site):
+    city = city_of(rows(site) | {"s1": [*rows(site)["s1"][:2], Kind.PM25, *rows(site)["s1"][3:]]})
+    present, early, postponed = (Correction("s1", Kind.PM25, at, 2 + at) for at in (0, 2000, 3000))
+    decide(site, 1, city, corrections=(present,), now_s=1000)
+    decide(site, 2, city, corrections=(early,), now_s=1000)
+    assert proposed(site, city, (postponed,), now_s=1500).contents.corrections == (present, postponed)
+    assert proposed(site, city, (postponed,), now_s=2500).contents.corrections == (present, early, postponed)
+
+
 def test_boundaries_must_name_the_lists_districts(site):
     with pytest.raises(InputError, match="--district-id-property"):
         proposed(site, districts={"7": District("Docks")})

@@ -157,6 +157,12 @@ def test_a_gateway_of_long_range_and_one_on_the_180th_meridian_are_believed(tmp_
     assert len(listed(tmp_path, HEADER + wide + astride).city) == 11
 
 
+def test_a_dated_end_of_a_calibration_is_kept(tmp_path):
+    rows = "a,g,d,pm25,45,-8,1,0,2026-01-01\nb,g,d,pm25,45,-8,1,0,\n"
+    found = listed(tmp_path, HEADER.strip() + ",gain,offset,calibrated_from\n" + rows)
+    assert found.corrections == (Correction("a", 1, 1_767_225_600, 1, 0),)
+
+
 def test_gains_and_offsets_are_dated(tmp_path):
     header = HEADER.strip() + ",gain,offset,calibrated_from\n"
     rows = "a,g,d,pm25,45,-8,0.52,5.7,\na,g,d,pm25,45,-8,1,0,2026-01-01\nb,g,d,noise,45,-8,,,\n"

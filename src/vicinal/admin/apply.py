@@ -3,6 +3,7 @@
 import asyncio
 import math
 import tempfile
+import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
@@ -136,7 +137,7 @@ def _describe(site: Site, request: Request, news: dict[str, News], say: Say) -> 
         wanted = msgspec.structs.replace(in_force, mutes=request.mute(site, in_force.mutes))
     else:
         wanted = wanted_settings(site.path, site.settings, in_force)
-    change = work_out(site, request, in_force, wanted)
+    change = work_out(site, request, in_force, wanted, now_s or time.time())
     differences = change.lines + [
         f"On {name}, which has settings of its own: {line}"
         for name, theirs in held.items()

@@ -76,12 +76,14 @@ class Change:
         )
 
 
-def work_out(site: Site, request: Request, in_force: SharedSettings, settings: SharedSettings) -> Change:
+def work_out(
+    site: Site, request: Request, in_force: SharedSettings, settings: SharedSettings, now_s: float
+) -> Change:
     """The change from the site's newest configuration. Raises `InputError` if it cannot be made."""
     old = site.newest
     sensors_max = request.sensors_max or old.sensors_max or CELL_SENSORS
     given = request.sensors(settings.kinds) if request.sensors else Contents(corrections=old.corrections)
-    city, corrections = given.city or old.city, _with_earlier(old.corrections, given.corrections or ())
+    city, corrections = given.city or old.city, _with_earlier(old.corrections, given.corrections or (), now_s)
     districts = old.districts if request.districts is None else request.districts
     nodes = _chosen_nodes(site, request.add_nodes, request.retire_nodes)
     listed = _checked_list(old.city, city, request, sensors_max) if given.city else {}
@@ -190,12 +192,16 @@ def _heirs(site: Site, retired: str) -> dict[str, tuple[str, ...]]:
     return heirs
 
 
-def _with_earlier(old: Sequence[Correction], new: Sequence[Correction]) -> tuple[Correction, ...]:
-    """The new corrections, plus each sensor's old ones that apply before its first new one."""
+def _with_earlier(
+    old: Sequence[Correction], new: Sequence[Correction], now_s: float
+) -> tuple[Correction, ...]:
+    """The new corrections, plus each sensor's old ones that have begun, and come before its first new one."""
     begins: dict[tuple[str, int], float] = {}
     for each in sorted(new):
         begins.setdefault((each.sensor, each.kind), each.from_s)
-    kept = [each for each in old if each.from_s < begins.get((each.sensor, each.kind), 0)]
+    kept = [
+        each for each in old if each.from_s <= now_s and each.from_s < begins.get((each.sensor, each.kind), 0)
+    ]
     return tuple(sorted([*kept, *new]))
 
 

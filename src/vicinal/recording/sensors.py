@@ -186,8 +186,13 @@ def _correction(sensor: str, kind: int, cells: list[str], kinds: Kinds) -> Corre
 
 
 def _in_force(corrections: list[Correction]) -> tuple[Correction, ...]:
-    """The corrections, without those of sensors whose gain is always 1 and offset always 0."""
-    corrected = {(each.sensor, each.kind) for each in corrections if (each.gain, each.offset) != (1, 0)}
+    """The corrections, without those of sensors that are said never to have had one.
+
+    A gain of 1 and an offset of 0 with a date may end a correction that an earlier list gave.
+    """
+    corrected = {
+        (each.sensor, each.kind) for each in corrections if (each.gain, each.offset, each.from_s) != (1, 0, 0)
+    }
     return tuple(sorted(each for each in corrections if (each.sensor, each.kind) in corrected))
 
 
