@@ -4,9 +4,12 @@ import asyncio
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from tests.admin.editing import decide
+from tests.admin.editing import decide, write
 from tests.node.changing import city_of, rows_of
+from vicinal.admin.changes import Request, work_out
+from vicinal.core.configuration import Correction, Mute
 from vicinal.core.errors import Unavailable
 from vicinal.core.estimates import Reason
 from vicinal.core.kinds import Kind
@@ -165,3 +168,88 @@ def test_a_restored_model_names_the_blocks_that_it_holds_but_for_the_newest(node
     snapshot = node.worker.handle(jobs.Snapshot()).snapshot
     assert node.worker.handle(jobs.Restore(snapshot)).absorbed == {START: 1, START + 1: 2, START + 2: 1}
     assert node.worker.handle(jobs.Restore(snapshot[:-100])).absorbed == {}
+
+
+class Outage:
+    """One gateway's thermometers read 2 °C above the rest, until they fall silent in window 20."""
+
+    def __init__(self, node):
+        self.node, self.window, self.gateways = node, START, node.site.newest.city.gateway_ids
+        self.sensor = node.thermometer(self.gateways[4])
+        self.warm = [
+            n for n, row in node.rows.items() if (row[0], row[2]) == (self.gateways[4], Kind.TEMPERATURE)
+        ]
+        self.run(20)
+
+    def value(self, sensor):
+        return 20 + 2 * (sensor in self.warm) + self.node.random.normal(0, 0.05)
+
+    def run(self, windows):
+        """Returns the last window's row of one of them. Another gateway misses window 18."""
+        for window in range(self.window, self.window + windows):
+            silent = (
+                {self.gateways[4]}
+                if window >= START + 20
+                else {self.gateways[0]}
+                if window == START + 18
+                else ()
+            )
+            heard = set(self.gateways).difference(silent)
+            self.node.publish(window, self.node.reports(window, value=self.value, only=heard.__contains__))
+        self.window += windows
+        return self.node.row(window, self.sensor)
+
+    def calibrate(self, gain=1.0, offset=0.0):
+        corrections = tuple(Correction(name, Kind.TEMPERATURE, 0, gain, offset) for name in self.warm)
+        node = self.node
+        decide(node.site, self.window, city_of(node.rows), node.data / paths.LEARNED, corrections=corrections)
+
+    def restart(self, snapshot):
+        node = self.node
+        node.worker.close()
+        own = Site.open(node.site.path, node.data)
+        node.worker = CellState(own, CELL, node.data, Rosters(own))
+        node.worker.handle(jobs.Restore(snapshot))
+        for window in range(max(self.window - jobs.WARM_WINDOWS, START), self.window):
+            node.worker.handle(jobs.Absorb(window, []))
+
+
+@pytest.mark.parametrize("then", ["nothing", "restart", "old snapshot", "new snapshot", "backlog", "recut"])
+def test_estimates_follow_a_calibration(node, then):
+    outage = Outage(node)
+    old = node.worker.handle(jobs.Snapshot()).snapshot
+    outage.calibrate(offset=-2)
+    outage.run(2)
+    if then == "backlog":
+        node.publish(START + 18, node.reports(START + 18, value=outage.value))
+    elif then == "recut":
+        node.worker.handle(jobs.Inherit(CELL, [], old))
+    elif then != "nothing":
+        new = node.worker.handle(jobs.Snapshot()).snapshot
+        outage.restart({"old snapshot": old, "new snapshot": new}.get(then))
+    row = outage.run(2)
+    assert (row["reason"], row["mean"]) == (Reason.KNOWN, pytest.approx(20, abs=0.2))
+    assert row["hi"] > 22, "the change may stand for a new device, which goes on at the published level"
+
+
+def test_a_calibration_takes_the_range_with_it(node):
+    outage = Outage(node)
+    outage.calibrate(offset=50)
+    row = outage.run(1)
+    assert row["mean"] == pytest.approx(72, abs=0.2) and row["hi"] > 72
+
+
+def test_a_muted_sensor_that_falls_silent_is_unknown_also_when_its_mute_has_ended(node):
+    outage = Outage(node)
+    mute = Mute("gateway", outage.gateways[4], "reads high", 0, TIMING.start_s(START + 23))
+    settings = replace(node.site.shared, mutes=(mute,))
+    change = work_out(node.site, Request(), node.site.shared, settings, 0)
+    write(node.site, START + 20, change, node.data / paths.LEARNED)
+    assert [outage.run(2)["reason"] for _ in range(3)] == [Reason.UNVOUCHED] * 3
+
+
+def test_a_silent_sensor_is_unknown_to_a_worker_that_has_lost_its_model(node):
+    outage = Outage(node)
+    assert outage.run(jobs.WARM_WINDOWS + 1)["mean"] == pytest.approx(22, abs=0.2)
+    outage.restart(None)
+    assert outage.run(1)["reason"] == Reason.UNVOUCHED

@@ -11,6 +11,7 @@ import pytest
 
 from tests.publisher.test_revision import random_reports
 from tests.publisher.town import WINDOW, make_layout, make_publisher, make_readings, reports
+from vicinal.core.configuration import CellConfiguration, Mute, SharedSettings
 from vicinal.core.estimates import Reason
 from vicinal.results import codec
 from vicinal.results.block import Cause, View
@@ -48,6 +49,38 @@ def test_in_every_view_a_version_has_one_value_and_the_first_is_kept(seed):
     for view in View:
         alone = codec.decode_sensors(history[-1][1], rows, view)
         np.testing.assert_array_equal(alone.mean, block.view(view).mean[rows])
+
+
+@pytest.mark.parametrize("restarted", [False, True])
+def test_a_suspect_that_has_been_silent_for_days_is_unknown_and_its_district_has_room_for_it(restarted):
+    layout = make_layout(each=24, districts=1)
+    readings, publisher, liar = make_readings(layout), make_publisher(layout), np.argmin(layout.city.kind)
+    readings[liar] += 40
+    publisher.absorb_block(publisher.first(WINDOW, reports(layout, readings), []), [])
+    truth, readings[liar] = readings[layout.city.kind == 0].mean(), np.nan
+    for window in WINDOW + 1, WINDOW + 30_000:
+        block = publisher.first(window, reports(layout, readings, window=window), [])
+        assert block.sensors.reason[liar] == Reason.UNVOUCHED
+        assert district_values(layout, block.summary.districts, 0.95).hi[0] > truth
+        publisher = make_publisher(layout) if restarted else publisher
+        publisher.absorb_block(block, [])
+
+
+def test_a_mute_that_ends_in_silence_leaves_room_in_the_district_until_the_sensor_is_heard():
+    layout = make_layout(each=24, districts=1)
+    readings, publisher, muted = make_readings(layout), make_publisher(layout), np.argmin(layout.city.kind)
+    readings[muted] += 40
+    mute = Mute("sensor", layout.city.sensor_ids[muted], "", 0, layout.timing.start_s(WINDOW + 2))
+    publisher.configuration = CellConfiguration(layout, SharedSettings(mutes=(mute,)))
+    for window in range(WINDOW, WINDOW + 5):
+        heard = np.where((np.arange(len(readings)) == muted)[:, None] & (window > WINDOW), np.nan, readings)
+        publisher.absorb_block(
+            block := publisher.first(window, reports(layout, heard, window=window), []), []
+        )
+        high = district_values(layout, block.summary.districts, 0.95).hi[0]
+        assert high > readings[layout.city.kind == 0].mean() - 1e-3
+    block = publisher.first(WINDOW + 5, reports(layout, make_readings(layout), window=WINDOW + 5), [])
+    assert not block.sensors.suspect.any()
 
 
 def test_bounds_stay_within_what_a_sensor_can_read():

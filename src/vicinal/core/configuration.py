@@ -9,6 +9,7 @@ import msgspec
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.core.channels import leq_channel, limits_of
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
 from vicinal.core.layout import Layout
@@ -101,10 +102,16 @@ class CellConfiguration:
         gain[places[latest]], offset[places[latest]] = gains[latest], offsets[latest]
         return gain, offset
 
-    def corrections_in(self, window: int) -> dict[tuple[str, int], tuple[float, float]]:
-        """The gain and offset of each sensor that has any, by id and kind."""
-        start_s = self.layout.timing.start_s(window)
-        return {(c.sensor, c.kind): (c.gain, c.offset) for c in self.corrections if c.from_s <= start_s}
+    @cached_property
+    def limits(self) -> Floats:
+        """(CHANNELS, 2): the kinds' ranges, widened to take in whatever calibration makes of them."""
+        limits, (places, _, gains, offsets) = limits_of(self.layout.kinds), self._correction_columns
+        kind = self.layout.city.kind[places]
+        ends = gains[:, None] * limits[kind] + offsets[:, None]
+        for code in np.unique(kind).tolist():
+            reached = np.append(ends[kind == code], limits[code])
+            limits[[code, leq_channel(code)]] = reached.min(), reached.max()
+        return limits
 
     @cached_property
     def _correction_columns(self) -> tuple[Ints, Floats, Floats, Floats]:

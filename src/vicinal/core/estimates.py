@@ -15,7 +15,7 @@ class Reason(IntEnum):
     NO_NEIGHBOURS = 2
     """Neither live neighbours nor the sensor's own past say enough."""
     UNVOUCHED = 3
-    """Hold-outs have not shown that bounds hold for a hole of this depth and age."""
+    """No bound is validated for so deep a hole, or the sensor's own level is in doubt or forgotten."""
     NEVER_SEEN = 4
     """The sensor has never reported, and its neighbours do not pin it down."""
     NOT_LIVE = 5
@@ -42,6 +42,10 @@ class Observations:
     """The estimator is given such sensors as silent."""
     rejected: Bools | None = None
     """Whether its gateway refused a reading for its value. It is known only when a block is first built."""
+    faulty: Bools | None = None
+    """Whether it is suspect or muted, heard or not. What is estimated is then a sound sensor in its place."""
+    correction: tuple[Floats, Floats] | None = None
+    """The gain and offset that its figures have been calibrated with. None if no sensor has any."""
 
 
 @dataclass(frozen=True)

@@ -14,6 +14,7 @@ from vicinal.core.layout import Layout
 from vicinal.core.spread import CONFIDENCE_DEFAULT, NORMAL_CURVE
 from vicinal.estimator import parameters, snapshot
 from vicinal.estimator.fit.optical_flow import prevailing
+from vicinal.estimator.intervals.grounds import LONG_AGO
 from vicinal.estimator.members import Members
 from vicinal.estimator.model import KindModel
 from vicinal.estimator.plume.smoke import Smoke, is_smoke
@@ -27,11 +28,20 @@ class Estimator:
         self._layout = layout
         self._job: Stepwise[None] | None = None
         """The learning that has been begun."""
+        self._unheard_since = -np.inf
 
     @cached_property
     def _models(self) -> list[KindModel]:
         """Slow to make, so not made for an estimator that is about to be restored."""
-        return _fresh_models(self._layout)
+        return self._fresh_models()
+
+    def assume_past(self) -> None:
+        """Says that sensors were heard before this estimator began, and drops what it has learned.
+
+        One that it then learns nothing of, by a snapshot or a window, is not taken to be typical.
+        """
+        self._unheard_since, self._job = LONG_AGO, None
+        vars(self).pop("_models", None)
 
     def estimate(self, window: int, seen: Observations) -> Estimates:
         """Every silent sensor and its district's share. Uses only windows before this one, and `seen`."""
@@ -122,13 +132,14 @@ class Estimator:
 
     def restore(self, state: bytes) -> None:
         """Loads saved models. If `state` cannot be read, it raises `Damaged` and keeps what it had."""
-        models = _fresh_models(self._layout)
+        models = self._fresh_models()
         snapshot.load(state, self._layout, models)
         self._models, self._job = models, None
 
-
-def _fresh_models(layout: Layout) -> list[KindModel]:
-    return [KindModel(layout, layout.kinds[code]) for code in np.unique(layout.city.kind[: layout.owned])]
+    def _fresh_models(self) -> list[KindModel]:
+        layout = self._layout
+        codes = np.unique(layout.city.kind[: layout.owned])
+        return [KindModel(layout, layout.kinds[code], self._unheard_since) for code in codes]
 
 
 def _label(members: Members) -> str:

@@ -11,7 +11,7 @@ from vicinal.estimator.covariance.geometry import Geometry
 
 BLOCKS = 56
 SPAN_MAX = 1 << 14
-"""Windows. Anything older is forgotten."""
+"""Windows. Anything older is forgotten, except the level of a sensor that has been silent since."""
 UNMERGED = 6
 LAST_BLOCKS = 2
 OFFSET_MEMORY = 32
@@ -145,6 +145,21 @@ class History:
         for row in self.rows:
             self.recount(row)
 
+    def means(self, sensors: Ints) -> Floats:
+        """(blocks, sensors), oldest first. NaN where a block lacks one."""
+        cells = np.ix_(np.array(self.rows, np.int64), sensors)
+        with np.errstate(invalid="ignore"):
+            return np.asarray(self.total[cells] / self.count[cells])
+
+    def rewrite(self, sensors: Ints, means: Floats) -> None:
+        """Replaces these sensors' `means`."""
+        if self.rows:
+            cells = self.rows, slice(self._geometry.sensors)
+            total, count = self.total[cells], self.count[cells].astype(np.float32)
+            total[:, sensors] = zeroed(means) * count[:, sensors]
+            self.refill(self.edges, total, count)
+            self._expected[:] = np.nan
+
     def forget(self, sensors: Ints, windows: int) -> None:
         """Takes these sensors out of every block that reaches into the newest `windows`.
 
@@ -243,9 +258,21 @@ class History:
         rise = (self.total[newer, both] / count[1, both] - self.total[older, both] / count[0, both]).mean()
         return np.asarray(rise / fullest.sum() * (count[0] * fullest[1] - count[1] * fullest[0]))
 
+    def _keep_levels(self) -> None:
+        """Before the oldest block goes, moves what only it holds into the next, with the others' rise."""
+        oldest, following = self.rows[:2]
+        held = self.count[[oldest, following]] > 0
+        if (both := held.all(axis=0)).any() and self.edges[2] <= self.edges[-1] - SPAN_MAX // 4:
+            means = self.total[[oldest, following]] / self.count[[oldest, following]].clip(1)
+            only = held[0] & ~self.count[self.rows[1:]].any(axis=0)
+            self.count[following, only] = count = self.fullest[following]
+            self.total[following, only] = count * (means[0, only] + (means[1] - means[0])[both].mean())
+            self.recount(following)
+
     def _shrink(self) -> None:
         """Merges the blocks that are shortest for their age, but spares the moment that an outage began."""
         while self.edges[1] <= self.edges[-1] - SPAN_MAX:
+            self._keep_levels()
             del self.edges[0], self.rows[0]
         while len(self.rows) > BLOCKS:
             edges, present = np.array(self.edges), self.present[self.rows]

@@ -28,7 +28,7 @@ GROWTH = 8
 """A young history is learned from sooner: whenever it has grown by one part in this many."""
 LIFE_S, LIFE_MIN = 600, 4
 """A kernel is used for this long, or as long as the history that it saw, but for at least so many windows."""
-PAIRS_STEPS_MIN = 150
+PAIRS_STEPS_MIN, PAIRS_HEARD_MIN = 150, 24
 EPISODE_MIN, EPISODE_MAX = 4, 100
 BLACKOUT_CHANCE = 0.15
 
@@ -125,7 +125,8 @@ class KernelMethod:
         return solve(self._geometry, self.history, kernel, window, values, hidden.targets, hidden.age)
 
     def publishable(self, field: PosteriorField, values: Floats) -> Ints:
-        return abstain.of_kernel(self._geometry, field, values)
+        ignorance = abstain.spread_of_live(self._geometry, field, values)
+        return abstain.reasons(self._geometry, field, values, ignorance)
 
 
 class PairsMethod:
@@ -184,10 +185,13 @@ class PairsMethod:
         )
 
     def publishable(self, field: PosteriorField, values: Floats) -> Ints:
+        """Here, knowing nothing is knowing only a sensor's own long-run spread."""
         if self.tracker is None:
             return np.full(len(field.targets), Reason.LEARNING)
         dynamics = self.tracker.dynamics
-        return abstain.of_pairs(field, dynamics.heard[field.targets], dynamics.variance()[field.targets])
+        reason = abstain.reasons(self._geometry, field, values, dynamics.variance()[field.targets])
+        unlearned = np.where(np.isinf(field.age), Reason.NEVER_SEEN, Reason.LEARNING)
+        return np.where(dynamics.heard[field.targets] < PAIRS_HEARD_MIN, unlearned, reason)
 
 
 def _field(
@@ -196,7 +200,7 @@ def _field(
     live = ~np.isnan(values)
     live[targets] = False
     xy, heard = geometry.sites.xy, np.flatnonzero(live)
-    depth = cdist(xy[targets], xy[heard]).min(axis=1, initial=geometry.span)
+    depth = cdist(xy[targets], xy[heard]).min(axis=1, initial=geometry.span) / geometry.cluster_spacing
     padded = np.zeros((len(targets) + 1,) * 2)
     padded[:-1, :-1] = covariance
     neighbours = [Neighbours(targets, heard, heard[:0])]

@@ -36,6 +36,9 @@ class Winsorizer:
         clipped[wild] = np.nan
         return clipped
 
+    def forget(self, sensors: Ints) -> None:
+        self._usual[sensors] = np.nan
+
     def _clipped(self, values: Floats) -> tuple[Floats, Ints]:
         """Clips lone leaps, except in a small network, whose sensors are too far apart to share theirs."""
         geometry, leap = self._geometry, values - self._usual

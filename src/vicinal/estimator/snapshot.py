@@ -10,13 +10,14 @@ from vicinal.core.city import EARTH_RADIUS_M
 from vicinal.core.errors import Damaged
 from vicinal.core.kinds import Transform
 from vicinal.core.layout import Layout
+from vicinal.estimator.corrections import Corrections
 from vicinal.estimator.model import KindModel
 from vicinal.estimator.parameters import UNREADABLE, Fitted, SavedArray, adopt, fitted
 from vicinal.estimator.quantity import LeqQuantity
 from vicinal.estimator.small_network.kalman import Belief, KalmanFilter
 from vicinal.estimator.small_network.var import Autoregression
 
-FORMAT = 2
+FORMAT = 3
 MOVED_M = 10
 """A sensor that stands further than this from where it stood starts afresh."""
 
@@ -46,6 +47,9 @@ class Saved(Fitted, kw_only=True):
     places: SavedArray | None = None
     """(2, sensors): latitudes and longitudes."""
     transform: Transform | None = None
+    # Format 2 lacks these.
+    corrections: tuple[int, SavedArray, SavedArray] | None = None
+    """Since when they are applied, the gains and offsets, and the doubts."""
 
 
 class SavedEstimator(msgspec.Struct):
@@ -71,6 +75,7 @@ def dump(layout: Layout, models: list[KindModel]) -> bytes:
             tracker=_dump_tracker(model.by_pairs.tracker) if model.by_pairs.tracker else None,
             places=SavedArray.of(_places(layout, model)),
             transform=model.members.spec.transform,
+            corrections=_dump_corrections(model.corrections),
         )
     return msgspec.msgpack.encode(SavedEstimator(FORMAT, layout.timing.window_s, kinds))
 
@@ -120,12 +125,22 @@ def _load(saved: Saved, layout: Layout, model: KindModel) -> None:
         return values
 
     model.by_kernel.history.refill(saved.edges, carried(saved.total), carried(saved.count))
-    model.last_heard = carried(saved.last_heard, -np.inf, "<f8")
+    model.last_heard = np.where(source < 0, model.last_heard, carried(saved.last_heard, dtype="<f8"))
+    if saved.corrections:
+        model.corrections.since, applied, doubt = saved.corrections
+        model.corrections.applied[:], model.corrections.doubt[:] = (
+            carried(applied, np.nan, "<f8"),
+            carried(doubt),
+        )
     if saved.lifts and isinstance(last := model.channels[-1], LeqQuantity):
         last.lifts[:] = carried(saved.lifts)
     adopt(saved, model)
     if saved.tracker and np.array_equal(source, np.arange(len(saved.ids))):
         model.by_pairs.tracker = _load_tracker(saved.tracker, layout.timing.window_s)
+
+
+def _dump_corrections(corrections: Corrections) -> tuple[int, SavedArray, SavedArray]:
+    return corrections.since, SavedArray.of(corrections.applied), SavedArray.of(corrections.doubt, "<f4")
 
 
 def _dump_tracker(tracker: KalmanFilter) -> SavedTracker:

@@ -40,10 +40,12 @@ def first_block(
     """`screened` and `holes` are those of the screened view. The alert state is left empty."""
     indices = received.indices
     screened, screened_holes = without_spare_curves(without_idle_guesses(indices, screened, holes), holes)
-    # Nothing says what a faulty sensor would have read, had it not been silent.
-    if len(faulty := standing.sensor[np.isfinite(standing.last_read) & (standing.cause != Cause.MUTED)]):
-        hidden = np.isin(indices.layout.row_sensor, faulty) & (screened.reason == Reason.KNOWN)
-        screened.reason[hidden] = Reason.UNVOUCHED
+    # Nothing says what a suspect or muted sensor would have read, had it not been silent.
+    if len(faulty := standing.sensor[(standing.cause > 0) & (received.count[standing.sensor] == 0)]):
+        hidden = np.isin(indices.layout.row_sensor, faulty)
+        screened.reason[hidden & np.isin(screened.reason, (Reason.KNOWN, Reason.NEVER_SEEN))] = (
+            Reason.UNVOUCHED
+        )
     read, holes = screened, screened_holes
     if received.suspect.any():
         read, _ = with_received(screened, received, version_step=0)
@@ -162,7 +164,8 @@ def _as_now_judged(
     caught = np.flatnonzero(suspect[layout.row_sensor] & ~screened.suspect & (screened.count > 0))
     if len(caught):
         blank = replace(
-            silent_rows(indices, Reason.NOT_LIVE).take(caught), suspect=np.ones(len(caught), bool)
+            silent_rows(indices, Reason.NOT_LIVE, screened.limits).take(caught),
+            suspect=np.ones(len(caught), bool),
         )
         screened = Overlay(caught, blank).over(screened)
         holes = [hole for hole in holes if hole.total not in layout.row_total[caught]]

@@ -3,7 +3,7 @@
 import numpy as np
 
 from vicinal.core.arrays import Ints
-from vicinal.core.channels import has_leq, is_leq, kind_of, limits_of
+from vicinal.core.channels import has_leq, is_leq, kind_of
 from vicinal.core.kinds import CHANNELS
 from vicinal.core.layout import Layout
 from vicinal.results.imputed_tails import tails_of
@@ -27,7 +27,6 @@ class Indices:
         self._members, self.gateway_size = np.concatenate(city.members), np.bincount(city.gateway)
         self._members_end = np.cumsum(self.gateway_size)
         self.has_leq = has_leq(layout.kinds)[city.kind]
-        self.limits = limits_of(layout.kinds)
         self.tails = tails_of(layout.kinds)
         self.leq_sensor = layout.row_sensor[owned:]
         self.row_gateway = city.gateway[layout.row_sensor]

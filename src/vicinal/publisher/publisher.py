@@ -14,7 +14,7 @@ from vicinal.alerts.evaluator import Evaluator
 from vicinal.alerts.history import History
 from vicinal.core.arrays import Bools
 from vicinal.core.configuration import CellConfiguration
-from vicinal.core.estimates import DistrictError, Evidence, Reason
+from vicinal.core.estimates import DistrictError, Evidence, Observations, Reason
 from vicinal.core.layout import Layout
 from vicinal.core.rules import Rule
 from vicinal.core.timing import SPAN
@@ -141,7 +141,7 @@ class Publisher:
         _mark(received, block.standing)
         with self._guard("estimator", window):
             self._forget(window, block.standing)
-            self.estimator.observe(window, received.trusted().observations())
+            self.estimator.observe(window, self._observations(window, received.trusted(), block.standing))
         with self._guard("screen", window):
             self.screen.memory.observe(window, received.mean, block.standing)
         with self._guard("alerts", window):
@@ -212,6 +212,7 @@ class Publisher:
             log.exception("the estimator's snapshot cannot be read, so it starts from nothing")
             self.errors["estimator"] += 1
             self.estimator = Estimator(self.layout)
+            self.estimator.assume_past()
 
     def _screened(self, window: int, received: Received, fresh: Bools, before: Standing | None) -> Standing:
         """Marks the suspects among the `fresh` sensors, and replaces errors that cannot be right."""
@@ -240,19 +241,25 @@ class Publisher:
             if chosen.any():
                 self.estimator.forget(standing.sensor[chosen], windows)
 
+    def _observations(self, window: int, trusted: Received, standing: Standing) -> Observations:
+        faulty = trusted.suspect.copy()
+        faulty[standing.sensor[standing.cause > 0]] = True
+        correction = self.configuration.correction(window)
+        return replace(trusted.observations(), faulty=faulty, correction=correction)
+
     def _estimate(
         self, window: int, received: Received, standing: Standing, overloaded: bool
     ) -> tuple[SensorRows, list[DistrictError], list[Evidence]]:
         """The screened view's rows and holes."""
-        indices, trusted = self._indices, received.trusted()
+        indices, trusted, limits = self._indices, received.trusted(), self.configuration.limits
         if not overloaded:
             with self._guard("estimator", window):
                 self._forget(window, standing)
-                estimates = self.estimator.estimate(window, trusted.observations())
-                rows, _ = with_received(estimated_rows(indices, estimates), trusted, version_step=0)
+                estimates = self.estimator.estimate(window, self._observations(window, trusted, standing))
+                rows, _ = with_received(estimated_rows(indices, estimates, limits), trusted, version_step=0)
                 return rows, first_holes(indices, rows, estimates.holes, Reason.FAILED), estimates.evidence
         reason = Reason.OVERLOADED if overloaded else Reason.FAILED
-        rows, _ = with_received(silent_rows(indices, reason), trusted, version_step=0)
+        rows, _ = with_received(silent_rows(indices, reason, limits), trusted, version_step=0)
         return rows, first_holes(indices, rows, [], reason), []
 
     @contextmanager

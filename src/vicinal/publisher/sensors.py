@@ -16,7 +16,7 @@ from vicinal.results.imputed_tails import SENSOR_CURVES
 TAILS = SENSOR_CURVES.astype(np.float32)
 
 
-def silent_rows(indices: Indices, reason: Reason) -> SensorRows:
+def silent_rows(indices: Indices, reason: Reason, limits: Floats | None) -> SensorRows:
     """Every row unknown."""
     rows = len(indices.layout.row_sensor)
     return SensorRows(
@@ -28,20 +28,20 @@ def silent_rows(indices: Indices, reason: Reason) -> SensorRows:
         sd=np.zeros(rows, np.float32),
         shape=np.zeros(rows, np.uint16),
         curves=NORMAL_CURVE[None].astype(np.float32),
-        limits=indices.limits,
+        limits=limits,
     )
 
 
-def estimated_rows(indices: Indices, estimates: Estimates) -> SensorRows:
+def estimated_rows(indices: Indices, estimates: Estimates, limits: Floats) -> SensorRows:
     """The estimates in their places. One whose numbers are not usable becomes unknown."""
-    rows, at = silent_rows(indices, Reason.FAILED), estimates.rows
+    rows, at = silent_rows(indices, Reason.FAILED, limits), estimates.rows
     curves = estimates.curves.astype(np.float32) if len(estimates.curves) else rows.curves
     if not (np.isfinite(curves) & (curves >= 0)).all():
         raise ValueError("the estimator's curves must be finite and not negative")
     mean, sd = estimates.mean.astype(np.float32), rounded_up(estimates.sd)
     sound = np.isfinite(mean) & np.isfinite(sd) & (estimates.sd >= 0) & (estimates.shape < len(curves))
     rows.reason[at] = np.where(sound | (estimates.reason != Reason.KNOWN), estimates.reason, Reason.FAILED)
-    low, high = indices.limits[indices.layout.row_channel[at]].T
+    low, high = limits[indices.layout.row_channel[at]].T
     rows.mean[at] = np.where(np.isfinite(mean), mean.clip(low, high), np.nan)
     rows.sd[at[sound]], rows.shape[at[sound]] = sd[sound], estimates.shape[sound]
     return replace(rows, curves=curves)

@@ -157,7 +157,7 @@ class PackedDistricts:
         stored = _unwrap(summary, _Summary)
         changes = {View.SCREENED: stored.screened, View.FIRST: stored.first}.get(view)
         self._columns = stored.districts | (changes or {})
-        self.configuration = stored.configuration
+        self.configuration, self.limits = stored.configuration, self._columns.get("limits")
         self.size = len(self._columns["offsets"].planes) + 32 * self._columns["mean"].shape[0]
 
     def decode(self) -> DistrictRows:
@@ -165,7 +165,7 @@ class PackedDistricts:
 
     @staticmethod
     def decode_many(blocks: "Sequence[PackedDistricts]", rows: Ints) -> DistrictRows:
-        """Decodes these rows of each block, end to end. All must have one layout."""
+        """Decodes these rows of each block, end to end. All must have one layout, and the same limits."""
         first, columns = blocks[0]._columns, dict[str, Any]()
         for name in first.keys() - {"limits"}:
             chosen = unpack_many([block._columns[name] for block in blocks])[:, rows]
@@ -196,7 +196,7 @@ class PackedSensors:
         stored = _unwrap(detail, _Detail)
         self._columns = {name: stored.sensors.pop(name) for name in SENSOR_COLUMNS}
         self._shared = _unpack_fields(stored.sensors)
-        self._overlays = stored.overlays
+        self._overlays, self.limits = stored.overlays, stored.sensors.get("limits")
         self.size = sum(len(column.planes) + len(column.unusual) for column in self._columns.values())
 
     def decode(self, rows: Ints | None, view: View = View.READ) -> SensorRows:

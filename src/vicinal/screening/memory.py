@@ -58,6 +58,8 @@ class Memory:
         taken = new | later & ((cause > 0) | (self.cause == Cause.MUTED))
         for kept, now in ((self.strikes, strikes), (self.cause, cause), (self.since, since)):
             np.copyto(kept, now, where=taken)
+        unheard = np.isnan(self.value[standing.sensor])
+        self.value[standing.sensor[unheard]] = standing.last_read[unheard]
         move = np.abs(values - self.value)
         np.copyto(self.step, self.step + STEP_RATE * (move - self.step), where=new & (move == move))
         np.copyto(self.habit, next_habit(self.habit, self.repeats), where=new & (move > 0))

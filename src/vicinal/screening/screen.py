@@ -18,8 +18,6 @@ PATIENCE_S, STRIKES_MIN = 60, 6
 HINDSIGHT = 2.0
 """The score that makes a suspect in late data, of a sensor that has been sound since."""
 CADENCE_MAX_S = 3600
-LAST_READ_S = 86_400
-"""A suspect that has been silent for longer has probably been taken down or replaced."""
 CHRONIC_S = 600
 """A sensor that has been suspect for this long stays so until its value changes, whatever the air does."""
 BY_WITNESSES = Cause.APART, Cause.GATEWAY, Cause.PATCH
@@ -63,6 +61,8 @@ class Screen:
         if before is None:
             known = (memory.since <= window) & (memory.cause != Cause.MUTED)
             strikes, cause, since = memory.strikes * known, memory.cause * known, memory.since.copy()
+            # A mute that ends in silence leaves the sensor's last reading standing, until it is heard.
+            strikes[(memory.cause == Cause.MUTED) & np.isnan(values)] = self.strikes_max
         else:
             strikes, cause, since = before.spread(size)
         scores = self._check(window, np.where(muted, np.nan, values), judged, (cause | memory.cause) > 0)
@@ -84,11 +84,11 @@ class Screen:
         listed = np.flatnonzero(strikes | cause)
         last_read = np.full(size, np.nan, np.float32)
         if before is None:
-            recent = (window - memory.window[listed]) * self._layout.timing.window_s <= LAST_READ_S
-            last_read[listed[recent]] = memory.value[listed[recent]]
+            last_read[listed] = memory.value[listed]
         else:
             last_read[before.sensor] = before.last_read
-        last_read = np.where(np.isnan(values[listed]) & (cause[listed] > 0), last_read[listed], np.nan)
+        doubted = (cause[listed] > 0) | (strikes[listed] == self.strikes_max)
+        last_read = np.where(np.isnan(values[listed]) & doubted, last_read[listed], np.nan)
         return Standing(listed.astype(np.int32), strikes[listed], cause[listed], since[listed], last_read)
 
     def _check(self, window: int, values: Floats, judged: Bools, suspect: Bools) -> Scores:

@@ -25,8 +25,6 @@ class _Opened(NamedTuple):
     window: int
     serial: int
     configuration: Name | None
-    format: int
-    """Only newer blocks have limits."""
     rows: Any
     """`PackedSensors` or `PackedDistricts`."""
 
@@ -36,7 +34,7 @@ _recent: LRUCache[Hashable, _Opened] = LRUCache(RECENT_BYTES_MAX, lambda block: 
 
 @dataclass(frozen=True)
 class Run:
-    """Consecutive blocks that were built under one configuration."""
+    """Consecutive blocks that were built under one configuration, and have the same limits."""
 
     configuration: Name | None
     index: Index
@@ -58,7 +56,7 @@ def scan(
 ) -> Iterator[Run]:
     """`windows` must be in order. Those that are not on this disk are left out. No `choose` takes all."""
     blocks = _blocks(catalog, cell, scope, view, windows, keep=choose is not None)
-    for (name, _), run in itertools.groupby(blocks, lambda block: (block.configuration, block.format)):
+    for (name, _), run in itertools.groupby(blocks, lambda block: (block.configuration, block.rows.limits)):
         index, serials = catalog.index(cell, name), dict[int, int]()
         rows, packed = choose(index) if choose else np.arange(len(index.owner[scope])), _noted(run, serials)
         part = (
@@ -93,10 +91,10 @@ def _blocks(
             if window in summaries:
                 _, serial, summary = summaries[window]
                 districts = PackedDistricts(summary, view)
-                block = _Opened(window, serial, districts.configuration, summary[0], districts)
+                block = _Opened(window, serial, districts.configuration, districts)
             elif kind is None and (value := archive.value(window, serials[window])):
                 name = decode_configuration(value.summary)
-                block = _Opened(window, value.serial, name, value.summary[0], PackedSensors(value.detail))
+                block = _Opened(window, value.serial, name, PackedSensors(value.detail))
             else:
                 continue
             if keep:

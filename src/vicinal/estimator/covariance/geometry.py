@@ -5,6 +5,7 @@ A *site* is a sensor or the mean of a group. The sensors and then the clusters a
 """
 
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 from scipy.sparse import coo_array, csr_array
@@ -24,6 +25,8 @@ RANGE_STEP = 2.0
 RANGES_MAX = 12
 BESIDE = 8
 ISLAND_GAP = 4.0
+SAME_PLACE = 0.1
+"""In cluster spacings."""
 SAMPLE = 5000
 """So many sensors tell the spacing and the shape of a larger network."""
 
@@ -101,6 +104,13 @@ class Geometry:
         self.blur = float(np.median(self.clusters.blur))
         self.peculiar = 1 - self.smooth(np.zeros(1), np.array([2 * self.blur]))[:, 0]
         """The share of each term that sets a sensor apart from its cluster."""
+
+    @cached_property
+    def place(self) -> Ints:
+        """For each sensor. A cluster is one place, and so are twins on a pole, unless there is no other."""
+        pairs = self.cluster_tree.query_pairs(SAME_PLACE * self.cluster_spacing, output_type="ndarray")
+        place = joined(pairs, len(self.clusters))[self.cluster]
+        return place if place.any() else np.arange(self.sensors)
 
     def members_of(self, clusters: Ints) -> Ints:
         sizes = self.cluster_size[clusters]

@@ -84,6 +84,10 @@ class PosteriorField:
             mutual=None if self.mutual is None else factor * self.mutual,
         )
 
+    def doubted(self, sd: Floats) -> "PosteriorField":
+        """A copy with a further error in each target, which they may all share."""
+        return replace(self, variance=self.variance + sd**2, common=np.hypot(self.common, sd))
+
 
 @dataclass(frozen=True)
 class _Problem:

@@ -6,6 +6,9 @@ import msgspec
 
 from vicinal.replication.messages import Done, Message
 
+WARM_WINDOWS = 40
+"""So many blocks are absorbed after a `Restore`: more than lie between two of the leader's checkpoints."""
+
 
 class Open(Message, frozen=True, tag="Open"):
     """Load what the cell needs to publish without estimates. Answered by `Opened`."""

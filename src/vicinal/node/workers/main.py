@@ -118,6 +118,8 @@ class CellState:
         publisher = self._publisher
         match job:
             case jobs.Restore(snapshot):
+                if self._has_unread_past():
+                    publisher.estimator.assume_past()
                 if snapshot := snapshot or checkpoint.load(self._data_dir, self._cell):
                     publisher.restore(snapshot)
                 return jobs.Restored(publisher.absorbed)
@@ -132,6 +134,14 @@ class CellState:
             case jobs.Save():
                 self._save()
         return Done()
+
+    def _has_unread_past(self) -> bool:
+        """Whether windows were published before those that a starting worker absorbs."""
+        first, last = self._archive.extent() or (0, 0)
+        return (
+            last - first >= jobs.WARM_WINDOWS
+            or self._site.span(self._cell)[0] > self._site.plans[0].first_window
+        )
 
     def _inherit(self, cell: str, summaries: list[bytes], snapshot: bytes | None) -> None:
         for summary in map(codec.decode_summary, summaries):

@@ -2,10 +2,7 @@
 
 from collections.abc import Callable
 
-import numpy as np
-
 from vicinal.core.configuration import CellConfiguration, Name
-from vicinal.core.timing import FOREVER
 from vicinal.publisher.publisher import Publisher
 from vicinal.site.site import Site
 
@@ -60,10 +57,7 @@ class Publishers:
 
     def prepare(self, window: int) -> None:
         """Takes up the window's configuration ahead of its close. Call it when the one before is absorbed."""
-        before, due = self._configuration, self._due(window)
-        self._move_on(due)
-        if due.name == self._configuration.name and (recalibrated := _recalibrated(before, due, window)):
-            self._current.estimator.forget(np.array(recalibrated), FOREVER)
+        self._move_on(self._due(window))
         self._idle_windows += 1
         if self._idle_windows > EARLIER_WINDOWS:
             self._earlier = None
@@ -107,16 +101,3 @@ def _number(configuration: CellConfiguration) -> int:
 def _serves(publisher: Publisher, configuration: CellConfiguration) -> bool:
     same_rules = publisher.configuration.settings.rules == configuration.settings.rules
     return same_rules and publisher.layout is configuration.layout
-
-
-def _recalibrated(before: CellConfiguration, after: CellConfiguration, window: int) -> list[int]:
-    """The sensors whose gain or offset changes with this window."""
-    timing = after.layout.timing
-    dated = any(
-        timing.start_s(window - 1) < each.from_s <= timing.start_s(window) for each in after.corrections
-    )
-    if before.corrections == after.corrections and not dated:
-        return []
-    changed = before.corrections_in(window - 1).items() ^ after.corrections_in(window).items()
-    index = after.layout.city.key_index
-    return sorted({index[key] for key, _ in changed if key in index})

@@ -23,8 +23,6 @@ MODEL_S = 3.0
 MODEL_HEDGE_S = 1.0
 STANDBY_LATER_S = 5.0
 """For each replica ahead of ours: how much later the deadlines for loading the cell's model are."""
-WARM_WINDOWS = 40
-"""More than lie between two of the leader's checkpoints."""
 WARM_WAIT_S, WARM_BY_S = 3.0, 6.0
 """How long a window waits for the model to load, and how long after its close a live one does at most."""
 HUNG_S = 3.0
@@ -224,7 +222,7 @@ class WorkerBuilder:
         state = self._replica.state
         end = state.newest_window + 1
         self._saved = self._in_phase(end) if self._restored else -1
-        stored = await state.read(state.store.serials(max(end - WARM_WINDOWS, 0), end))
+        stored = await state.read(state.store.serials(max(end - jobs.WARM_WINDOWS, 0), end))
         for window, _ in sorted(stored.items() - self._restored.items()):
             async with self._loading_turn(jobs.Absorb):
                 await self._absorb(window)

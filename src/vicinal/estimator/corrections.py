@@ -1,0 +1,59 @@
+"""The gain and offset that each sensor's history is in, so that estimates follow the operator's calibration.
+
+The model works on calibrated values, since those are what agree with the neighbours'. When a calibration
+changes, the sensor's past is converted as if it had gone on reading alike. But the change may stand for a new
+device, whose calibrated values go on alike instead. So until it is heard again, its bound allows for both.
+"""
+
+import numpy as np
+
+from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.core.estimates import Observations
+from vicinal.core.timing import FOREVER
+from vicinal.estimator.columnwise import nanmean
+from vicinal.estimator.history import History
+from vicinal.estimator.members import Members
+
+UNCORRECTED = np.array([[1.0], [0.0]])
+DOUBTED = 0.6
+"""The deviation of the error that a change may cause, as a share of the change."""
+
+
+class Corrections:
+    def __init__(self, members: Members, history: History) -> None:
+        self._members, self._history = members, history
+        self.applied = np.full((2, len(members.sensors)), np.nan)
+        """Gains and offsets. NaN until a window has shown them."""
+        self.since = -FOREVER
+        """The window from which they were taken."""
+        self.doubt = np.zeros(len(members.sensors))
+        """A deviation on the model's scale."""
+
+    def follow(self, window: int, seen: Observations) -> Ints:
+        """Takes up the window's calibration, unless it has a later one. Returns the sensors it converted."""
+        wanted = self._of(seen)
+        if (new := np.isnan(self.applied[0])).any():
+            self.applied[:, new], self.since = wanted[:, new], max(window, self.since)
+        changed = np.flatnonzero(self.differ(seen) & (window >= self.since))
+        if len(changed):
+            gain = wanted[0, changed] / self.applied[0, changed]
+            offset = wanted[1, changed] - gain * self.applied[1, changed]
+            scale, before = self._members.scale, self._history.means(changed)
+            after = scale.forward(gain * scale.backward(before) + offset)
+            self._history.rewrite(changed, after)
+            self.doubt[changed] += DOUBTED * np.abs(nanmean(after - before))
+            self.applied[:, changed], self.since = wanted[:, changed], window
+        return changed
+
+    def differ(self, seen: Observations) -> Bools:
+        """The sensors whose history is in another calibration than this window."""
+        return np.asarray((self._of(seen) != self.applied).any(axis=0))
+
+    def heard(self, window: int, values: Floats) -> None:
+        if window >= self.since:
+            self.doubt *= np.isnan(values)
+
+    def _of(self, seen: Observations) -> Floats:
+        if seen.correction is None:
+            return np.broadcast_to(UNCORRECTED, self.applied.shape)
+        return np.array([each.take(self._members.sensors) for each in seen.correction])

@@ -1,0 +1,84 @@
+"""Where something was never measured, a result is unknown or has a bound that allows for that."""
+
+import numpy as np
+import pytest
+
+from tests.estimator.towns import dark_from, hole, judge, layout_at, seen, taught, town, weather
+from vicinal.core.estimates import Reason
+from vicinal.core.kinds import Kind
+from vicinal.estimator.history import SPAN_MAX
+
+GRID_M = 1500.0 * np.stack(np.divmod(np.arange(20), 5), axis=1)
+
+
+def monitors(xy_m=GRID_M, window_s=3600):
+    return layout_at(xy_m, np.arange(len(xy_m)), np.arange(len(xy_m)) % 2, window_s=window_s)
+
+
+def last_of(layout, values, dark, first):
+    estimator = taught(layout, values[:-1], dark_from(values, dark, first))
+    return estimator.estimate(len(values) - 1, seen(values[-1], dark))
+
+
+def all_unknown(estimates):
+    return estimates.reason.all() and all(each.reason for each in estimates.holes)
+
+
+def test_a_week_old_small_network_that_is_wholly_silent_is_unknown():
+    layout = monitors()
+    assert all_unknown(last_of(layout, weather(layout, 205), np.ones(20, bool), 200))
+
+
+def test_a_week_old_small_networks_silent_island_is_unknown():
+    remote = np.arange(20) >= 15
+    layout = monitors(GRID_M + 20_000.0 * remote[:, None])
+    estimates = last_of(layout, weather(layout, 205), remote | (np.arange(20) == 7), 200)
+    assert estimates.reason.tolist() == [Reason.KNOWN] + [Reason.NO_NEIGHBOURS] * 5
+
+
+@pytest.mark.parametrize("live", [[0], [0, 20], [0, 1, 20, 21]])
+def test_a_pole_or_two_do_not_vouch_for_sensors_that_were_never_heard(live):
+    layout = monitors(np.r_[GRID_M, GRID_M[:2] + 1])
+    assert all_unknown(last_of(layout, weather(layout, 30), ~np.isin(np.arange(22), live), 0))
+
+
+def test_sensors_at_their_floor_do_not_vouch_for_one_that_was_never_heard():
+    layout, dark = monitors(), np.arange(20) == 7
+    assert last_of(layout, np.zeros((30, 20)), dark, 0).reason.tolist() == [Reason.NEVER_SEEN]
+    assert last_of(layout, weather(layout, 30), dark, 0).reason.tolist() == [Reason.KNOWN]
+
+
+@pytest.mark.parametrize("each", [8, 14])
+def test_the_first_gateway_does_not_vouch_for_the_others(each):
+    layout = town(side=4, each=each, kind=Kind.NOISE)
+    assert all_unknown(last_of(layout, weather(layout, 20), layout.city.gateway > 0, 0))
+
+
+def test_the_last_live_sensor_vouches_only_for_as_long_as_others_were_heard_beside_it():
+    layout, dark = monitors(window_s=60), np.arange(20) > 0
+    values = weather(layout, 60)
+    assert not last_of(layout, values[:30], dark, 20).reason.any()
+    assert all_unknown(last_of(layout, values, dark, 20))
+
+
+def test_a_sensors_level_outlasts_the_history():
+    layout = town(side=5)
+    dark = hole(layout, 1)
+    values = weather(layout, 340) + 8 * dark
+    estimator = taught(layout, values[:40])
+    for window, row in zip(range(40, 4 * SPAN_MAX, 220), values[40:], strict=False):
+        estimator.observe(window, seen(row, dark))
+    estimates = estimator.estimate(window + 1, seen(row, dark))
+    verdict = judge(layout, estimates, row)
+    assert abs(verdict.error.mean()) < 3
+    assert verdict.held.all() and verdict.district_held.all()
+
+
+def test_a_sensor_whose_past_was_dropped_is_unknown_until_it_is_heard():
+    layout = town(side=6)
+    values, dark = weather(layout, 44), hole(layout, 1)
+    estimator = taught(layout, values[:40])
+    estimator.forget(np.flatnonzero(dark), SPAN_MAX)
+    assert all_unknown(estimator.estimate(40, seen(values[40], dark)))
+    estimator.observe(40, seen(values[40]))
+    assert not estimator.estimate(41, seen(values[41], dark)).reason.any()
