@@ -392,3 +392,28 @@ def test_an_order_for_a_folder_where_no_gateway_has_run_is_refused(tmp_path):
     for option in ("--hold", "--resume", "--trust-clock"):
         assert "no gateway has run" in vicinal("gateway", centre.site.path, "--id", "g", option, code=2)
     assert not centre.site.gateway_data_dir("g").exists()
+
+
+def test_a_backlog_that_is_never_settled_is_still_offered_whole(play, monkeypatch):
+    monkeypatch.setattr(sender, "retry_s", lambda *_: 0.01)
+    monkeypatch.setattr(sender, "RETRY_AFTER_S_MAX", 0.01)
+
+    async def story(centre):
+        file, old = centre.file, range(int(true_time()) - 1000, int(true_time()) - 800)
+        spool, closer = (
+            Spool(centre.data, Notices("g")),
+            Aggregator(file.roster, file.timing, file.kind_table),
+        )
+        spool.trust(7)
+        for window in old:
+            spool.add(window, 7, closer.close(window, make_readings(file.roster, 1)), b"")
+        for replica in centre.replicas:
+            replica.busy_for_backlog = True
+
+        def offered(replica):
+            return {decode_report(body).window for _, batch in replica.batches for body in batch.reports}
+
+        async with gateway_of(centre):
+            await until(lambda: all(offered(replica) >= set(old) for replica in centre.replicas))
+
+    play(story)

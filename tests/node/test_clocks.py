@@ -12,6 +12,7 @@ from contextlib import closing, suppress
 import pytest
 
 from tests.node.tier import Tier, until
+from vicinal.node.ingest.resends import PERIODS_MAX
 from vicinal.storage.archive import Archive
 
 pytestmark = pytest.mark.live
@@ -128,6 +129,9 @@ def test_after_a_blackout_gateways_are_asked_for_what_old_disks_would_lack(tier)
         status, answer = tier.post("n1", tier.gateway, [])
         return answer if status == 200 else None
 
+    def ordered():
+        return {until(receipt).resend for _ in range(PERIODS_MAX)}
+
     tier.start()
     until(tier.live_row)
     tier.kill()
@@ -136,9 +140,9 @@ def test_after_a_blackout_gateways_are_asked_for_what_old_disks_would_lack(tier)
     stopped_s = time.time()
     tier.start()
     until(lambda: min(map(tier.newest, NODES)) > stopped_s + 5)
-    after_s, before_s = until(receipt).resend
+    after_s, before_s = max(orders := ordered())
     assert newest < after_s <= newest + 2 and stopped_s < before_s < time.time()
     tier.kill("n1")
     tier.start("n1")
     until(tier.live_row)
-    assert until(receipt).resend is None
+    assert ordered() == orders

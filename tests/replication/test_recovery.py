@@ -278,3 +278,19 @@ def test_a_restart_asks_gateways_to_resend_only_if_a_second_disk_may_be_old(also
         assert outage == ((TIMING.close_s(published), pytest.approx(booted_s, abs=1)) if stopped else None)
 
     play(story)
+
+
+def test_even_a_blackout_within_one_window_asks_gateways_to_resend():
+    async def story(world, *hosts):
+        world.tasks.spawn(tell_the_time(world))
+        await clients.gateway(world, "g", monotonic_s() + 10)
+        for host in hosts:
+            host.crash()
+        published = max(window for host in hosts for window in host.platter.values)
+        for host in hosts:
+            host.boot()
+        await asyncio.sleep(10)
+        stopped_s, resumed_s = hosts[0].replica.outage()
+        assert stopped_s == TIMING.close_s(published) and TIMING.window_at(resumed_s) <= published + 2
+
+    play(story)

@@ -182,8 +182,8 @@ class Spool:
         """Up to `count` reports to deliver, oldest first, that fit one batch."""
         entries: list[Entry] = []
         room = REPORT_BYTES_MAX
-        for entry in self._pending():
-            if entry.window < before and entry.key not in busy:
+        for entry in self._pending(busy):
+            if entry.window < before:
                 room -= len(entry.report)
                 if len(entries) == count or (entries and room < 0):
                     break
@@ -319,14 +319,16 @@ class Spool:
             if answer := self._answered.pop(offset, None):
                 self._segment(record.window // SEGMENT_WINDOWS).mark([OutcomeRecord(saved, *answer)])
 
-    def _pending(self) -> Iterator[Entry]:
+    def _pending(self, busy: Collection[tuple[int, int]]) -> Iterator[Entry]:
         for number in sorted(self._segments):
             if not any(map(self.trusts, +self._segments[number].pending)):
                 continue
             segment = self._segment(number)
             segment.check_length()
             self._tell_loss(segment)
-            items = list(filter(self._is_due, segment.items.values()))
+            items = [
+                i for i in segment.items.values() if self._is_due(i) and (i.window, i.offset) not in busy
+            ]
             if segment.error:
                 self._tell_damage(segment)
             for item in sorted(items, key=lambda item: item.window):
@@ -337,7 +339,7 @@ class Spool:
                         segment.discard(item)
                     self._tell_damage(segment)
         for offset, record in self._unanswered():
-            if self.trusts(record.origin):
+            if self.trusts(record.origin) and (record.window, offset) not in busy:
                 yield Entry(record.window, record.report, origin=record.origin, offset=offset)
 
     def _write(self, record: ReportRecord) -> int:

@@ -11,6 +11,7 @@ from vicinal.core.errors import Unavailable
 from vicinal.core.report import BATCH_REPORTS_MAX, FORMAT, Batch, Outcome
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.spool.spool import Entry
+from vicinal.gateway.uplink.backlog_order import BacklogOrder
 from vicinal.gateway.uplink.http import REQUEST_S_MAX, Link
 from vicinal.gateway.uplink.replica_selection import RETRY_S_MAX, Router, retry_s, until_quiet_s
 
@@ -38,6 +39,7 @@ class Uplink:
         self._wake = asyncio.Event()
         self._not_before_s = 0.0
         self._batch_size = BATCH_REPORTS_MAX
+        self._backlog = BacklogOrder()
         self._random = random.SystemRandom()  # forked gateways must not share their jitter
 
     def relink(self, link: Link) -> None:
@@ -76,12 +78,13 @@ class Uplink:
         while True:
             self._wake.clear()
             if core.clock_verified and core.spool.backlog() <= len(self._live):
+                self._backlog = BacklogOrder()
                 await self._wake.wait()
             elif self._held():
                 await asyncio.sleep(HOLD_POLL_S)
             elif core.clock_verified and (pause_s := self._backlog_pause_s()) > 0:
                 await asyncio.sleep(pause_s)
-            elif await (self._drain(failures) if core.clock_verified else self._race([])):
+            elif await (self._drain() if core.clock_verified else self._race([])):
                 failures = 0
             else:
                 failures += 1
@@ -91,20 +94,26 @@ class Uplink:
         quiet_s = until_quiet_s(time.time(), self._core.timing, self._random.random())
         return max(quiet_s, self._not_before_s - time.monotonic())
 
-    async def _drain(self, failures: int) -> bool:
+    async def _drain(self) -> bool:
         """Sends one batch. It is never hedged, since nobody is waiting for it."""
-        entries = self._core.due(self._batch_size, time.time(), self._live)
+        backlog = self._backlog
+        entries = self._core.due(self._batch_size, time.time(), backlog.stuck.keys() | self._live)
         if not entries:
+            backlog.give_second_chance()
             await asyncio.sleep(1.0)
             return True
         order, started_s = self.router.order(), time.monotonic()
-        settled = await self._ask(order[failures // 3 % len(order)], entries, urgent=False)
+        settled = await self._ask(order[backlog.turn % len(order)], entries, urgent=False)
+        if settled:
+            backlog.settled([entry.key for entry in entries])
+        else:
+            backlog.failed([entry.key for entry in entries], len(order), settled is not None)
         # Smaller batches get through a link that is too slow for full ones.
         slow = time.monotonic() - started_s > REQUEST_S_MAX / 2
         self._batch_size = (
             max(self._batch_size // 2, 1) if slow else min(2 * self._batch_size, BATCH_REPORTS_MAX)
         )
-        return settled
+        return bool(settled)
 
     def _is_live(self, entry: Entry) -> bool:
         return 0 <= time.time() - self._core.timing.close_s(entry.window) < LIVE_S
@@ -149,8 +158,8 @@ class Uplink:
             router.failed(overtaken, time.monotonic())
         return True
 
-    async def _ask(self, replica: int, entries: list[Entry], urgent: bool) -> bool:
-        """One request. True if the replica agreed with our clock and settled every report."""
+    async def _ask(self, replica: int, entries: list[Entry], urgent: bool) -> bool | None:
+        """One request. Whether the replica agreed with our clock and settled every report, if it answered."""
         core, router, link = self._core, self.router, self.link
         if replica >= link.replicas:
             return False
@@ -179,7 +188,7 @@ class Uplink:
         except Unavailable as error:
             router.failed(replica, time.monotonic())
             core.unreachable(str(error))
-            return False
+            return None
         now_s, router.patience_s = time.monotonic(), receipt.patience_s
         core.notices.heard(notices)
         ahead_s = clock.judge(batch.sent_s, now_s - started_s, receipt.now_s)

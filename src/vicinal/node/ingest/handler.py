@@ -286,7 +286,11 @@ class Ingest:
 
     def _answer(self, submissions: list[_Submission]) -> None:
         now_s, plan = self._clock.now_s(monotonic_s()) or 0.0, self._site.newest.number
-        assignment, releases, resend = self._routes.assignment, self.orders.releases, self.orders.resend()
+        assignment, releases, resend = (
+            self._routes.assignment,
+            self.orders.releases,
+            self.orders.resends.next_for,
+        )
         held = (cell for cell in self._site.newest.cells if self._forwarder.node in cell.replicas)
         patience_s = PATIENCE_S_A_GATEWAY * sum(len(cell.gateways) for cell in held)
         answers, crowded_s = [], CROWDED_RETRY_S * self._crowded()
@@ -298,7 +302,9 @@ class Ingest:
                 status = HTTPStatus.UNPROCESSABLE_ENTITY
             detail, orders = submission.refusal or submission.detail, (assignment(batch), releases(batch))
             schedule = self._routes.schedule(batch, now_s)
-            receipt = Receipt(now_s, outcomes, detail, retry_s, plan, *orders, resend, patience_s, schedule)
+            receipt = Receipt(
+                now_s, outcomes, detail, retry_s, plan, *orders, resend(batch.gateway), patience_s, schedule
+            )
             answers.append((status, _encode(receipt)))
         self._outcomes.update(chain.from_iterable(submission.outcomes for submission in submissions))
         for submission, answer in zip(submissions, answers, strict=True):

@@ -6,15 +6,11 @@ from pathlib import Path
 
 from vicinal.aio import monotonic_s
 from vicinal.core.report import Batch
+from vicinal.node.ingest.resends import Period, Resends
 from vicinal.node.messages.cluster import Released
-from vicinal.storage.maintenance.restoration import read_restoration
 
 ORDER_S = 60.0
 """An order lapses, so that it cannot release what a later wrong clock files."""
-FRESH_S = 0.01
-"""A batch of receipts shares one look at the cells."""
-
-Period = tuple[float, float]
 
 
 @dataclass
@@ -25,19 +21,8 @@ class _Order:
 
 class GatewayOrders:
     def __init__(self, data_dir: Path, outages: Callable[[], Iterable[Period | None]]) -> None:
-        self._resend = read_restoration(data_dir)
-        self._outages = outages
-        self._fresh_until_s = float("-inf")
+        self.resends = Resends(data_dir, outages)
         self._orders: dict[str, _Order] = {}
-
-    def resend(self) -> Period | None:
-        """Covers the restore, and each cell's outage: all its replicas may have come back on old disks."""
-        if (now_s := monotonic_s()) < self._fresh_until_s:
-            return self._resend
-        self._fresh_until_s = now_s + FRESH_S
-        if periods := [each for each in (self._resend, *self._outages()) if each]:
-            self._resend = min(start for start, _ in periods), max(end for _, end in periods)
-        return self._resend
 
     def order_release(self, gateway: str) -> Released:
         """Orders a gateway to send what it withholds. Repeating the order tells how that is going."""

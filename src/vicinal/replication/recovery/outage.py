@@ -39,6 +39,6 @@ class OutageFinder:
                 if self._judged or now_s < resumed_s + SECOND_PEER_S:
                     return None
             self._judged = True
-            if newest + 2 < min(config.timing.window_at(resumed_s), config.end_window):
+            if stopped_s < resumed_s and newest + 1 < config.end_window:
                 self._outage = (stopped_s, resumed_s)
         return self._outage
