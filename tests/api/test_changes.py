@@ -7,7 +7,9 @@ from datetime import datetime
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from tests.admin.editing import decide
 from tests.api.rig import DARK, REMOTE, START_S, Rig, Stream, W, small_city, until
 from vicinal.api.feed import cursor, sse
 from vicinal.api.feed.subscription import Subscription
@@ -15,6 +17,7 @@ from vicinal.api.http import admission
 from vicinal.replication.store import SPAN
 from vicinal.site.cells import cut_cells
 from vicinal.site.plan import Header, read_configurations, write_configuration
+from vicinal.site.settings import write_settings
 
 
 @pytest.fixture(autouse=True)
@@ -182,5 +185,20 @@ def test_a_plan_that_comes_while_a_reader_subscribes_ends_its_stream(rig, monkey
         self._reads._catalog.site.extend(read_configurations(site.path))
 
     monkeypatch.setattr(Subscription, "begin", begin_as_the_plan_comes)
+    with Stream(rig) as stream:
+        assert "unavailable" in (stream.event()[0] for _ in range(10))
+
+
+def test_a_stream_ends_when_late_data_may_reach_further_back_than_it_watches(rig, monkeypatch):
+    rig.publish(W)
+    monkeypatch.setattr(sse, "HEARTBEAT_S", 0.05)
+    begin = Subscription.begin
+
+    async def begin_as_the_edit_comes(self, *arguments):
+        await begin(self, *arguments)
+        write_settings(rig.site.path, replace(rig.site.settings, lateness_days=70))
+        decide(self._reads._catalog.site, W + 9)
+
+    monkeypatch.setattr(Subscription, "begin", begin_as_the_edit_comes)
     with Stream(rig) as stream:
         assert "unavailable" in (stream.event()[0] for _ in range(10))

@@ -12,7 +12,7 @@ import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
-from tests.api.rig import DARK, ODD_IDS, START_S, Rig, W, until
+from tests.api.rig import DARK, ODD_IDS, START_S, Protocol, Rig, W, until
 from vicinal.api.history import pages
 from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.requests import Tallies
@@ -232,3 +232,16 @@ def test_a_period_that_retention_has_cut_into_is_not_served(tmp_path):
         rig.publish(range(now - 5 * 24, now))
         days = rig.client().district_history("d/0", step="day")["window_start"].to_pylist()
         assert now - 72 < min(days).timestamp() / 3600 < now - 45
+
+
+def test_a_period_that_an_earlier_retention_cut_into_is_not_served(tmp_path, monkeypatch):
+    status = Protocol.status
+
+    async def after_a_deletion(self):
+        return replace(await status(self), deleted_before=W + 360)
+
+    monkeypatch.setattr(Protocol, "status", after_a_deletion)
+    with Rig(tmp_path / "site") as rig:
+        rig.publish([W + 360])
+        path = f"/v1/districts/d%2F0/history?from={START_S}&to={START_S + 86400}&step="
+        assert rig.get(path + "hour")["results"] and not rig.get(path + "day")["results"]

@@ -23,6 +23,7 @@ from vicinal.core.report import BATCH_BYTES_MAX
 from vicinal.schema.errors import Overloaded
 from vicinal.site.auth import credentials, tokens
 from vicinal.site.auth.ca import Authority
+from vicinal.site.auth.grants import read_grants, write_grants
 from vicinal.site.auth.tls import client_context
 from vicinal.site.files import write_atomic
 from vicinal.site.gateway_file import GatewayFile
@@ -59,8 +60,8 @@ def test_reads_need_a_reader_token(town):
 def test_a_revoked_token_stops_reads_and_streams(tmp_path, monkeypatch):
     monkeypatch.setattr(sse, "HEARTBEAT_S", 0.05)
     with Rig(tmp_path / "site", secure=True) as rig, Stream(rig) as stream:
-        grants = tokens.read_grants(rig.site.path)
-        tokens.write_grants(rig.site.path, [grant for grant in grants if grant.role != tokens.Role.READER])
+        grants = read_grants(rig.site.path)
+        write_grants(rig.site.path, [grant for grant in grants if grant.role != tokens.Role.READER])
         until(lambda: rig.raw("/v1/districts")[0] == 401)
         until(lambda: stream.event()[0] == "unavailable")
 
@@ -71,8 +72,8 @@ def test_a_rotated_token_is_warned_of_and_then_told_that_it_has_ended(tmp_path):
         credentials.rotate(rig.site, tokens.Role.READER, "default", 3600)
         (warning,) = rig.get("/v1/status")["warnings"]
         assert "reader default ends at" in warning and warning in vicinal("status", rig.site.path)
-        grants = [replace(g, until_s=g.until_s and 1.0) for g in tokens.read_grants(rig.site.path)]
-        tokens.write_grants(rig.site.path, grants)
+        grants = [replace(g, until_s=g.until_s and 1.0) for g in read_grants(rig.site.path)]
+        write_grants(rig.site.path, grants)
         until(lambda: b"ended at 1970" in rig.raw("/v1/cells", headers=old)[1])
         assert rig.get("/v1/status")["warnings"] == []
         assert b"send a reader token" in rig.raw("/v1/cells", headers={})[1]
@@ -248,7 +249,9 @@ import asyncio
 from tests.api.test_service import endless
 from vicinal.api.workers import Worker
 asyncio.run(Worker({str(town.site.path)!r}, {str(tmp_path)!r}).run(endless))"""
-    with subprocess.Popen([sys.executable, "-c", parent], cwd=ROOT) as process:
+    with subprocess.Popen(
+        [sys.executable, "-c", parent], env=os.environ | {"PYTHONPATH": str(ROOT)}
+    ) as process:
         try:
             note = tmp_path / "working"
             worker = psutil.Process(int(until(lambda: note.exists() and note.read_text())))

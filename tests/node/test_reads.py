@@ -67,7 +67,7 @@ def test_a_lasting_answer_ends_before_the_store_can_vouch_for_anything_newer(tmp
         replica = SimpleNamespace(state=SimpleNamespace(store=store))
         replica.holds = lambda claim: store.digest(claim.first, claim.end) == claim.digest
         cells = {"c": SimpleNamespace(replica=replica)}
-        node = ReadProcess([], cells, Background(), None, None, lambda _: None, lambda _: True)
+        node = ReadProcess([], cells, Background(), None, None, None, lambda _: None, lambda _: True)
         with _pipe() as (theirs, node._withdrawals):
             answers = LastingAnswers(theirs)
 

@@ -128,9 +128,12 @@ def test_only_credentials_that_the_authority_signed_are_taken(site):
     node = bundled(site, "n1")
     credentials.rotate(site, Role.GATEWAY, "g1", 0)
     newer = grants_of(site)
-    assert Access(node.path).accepts(altered(newer))
-    assert not Access(node.path).accepts(unsigned(newer))
-    assert not Access(node.path).accepts(altered(newer, grants=json.loads(grants_of(node))["grants"]))
+    access = Access(node.path)
+    for forged in (unsigned(newer), altered(newer, grants=json.loads(grants_of(node))["grants"])):
+        access.adopt(forged)
+        assert access.data == grants_of(node)
+    access.adopt(altered(newer))
+    assert access.data == newer
 
 
 @pytest.mark.parametrize("older", ["link_server_context", "peer_context"])

@@ -208,6 +208,7 @@ def test_no_flipped_bit_changes_who_is_admitted(site, tmp_path):
     good = (site.path / "credentials.json").read_bytes()
     running = Access(tmp_path / "node", data)
     running.adopt(good)
+    running.keep()
     running.reload()
     learned, random = data / "site/credentials.json", Random(1)
     for at in [good.index(b'"revision":') + 11, *random.sample(range(len(good) - 1), 60)]:
@@ -217,6 +218,7 @@ def test_no_flipped_bit_changes_who_is_admitted(site, tmp_path):
         assert (running.data, running.gateway(revoked)) in [(good, None), (learned.read_bytes(), None)]
         restarted = Access(tmp_path / "node", data)
         restarted.adopt(good)
+        restarted.keep()
         restarted.reload()
         assert (restarted.gateway(revoked), restarted.damage) == (None, {})
 
@@ -226,10 +228,10 @@ def test_a_node_mends_its_copy_from_the_credentials_in_force(site, tmp_path):
     access = Access(tmp_path / "node", tmp_path / "data")
     (tmp_path / "node/credentials.json").write_bytes(access.data.replace(b'"g1"', b'"g3"'))
     access.reload()
-    assert access.needs_mending()
-    access.mend()
+    assert not access.is_kept()
+    access.keep()
     access.reload()
-    assert not access.needs_mending()
+    assert access.is_kept()
     assert Access(tmp_path / "node", tmp_path / "data").gateway(header_of(site, "g1")) == "g1"
 
 
@@ -268,7 +270,8 @@ def test_a_damaged_authority_is_named_and_stops_no_running_node(site, tmp_path, 
     data = bytearray(path.read_bytes())
     data[Random(seed).randrange(30, len(data) - 60)] ^= 2
     path.write_bytes(data)
-    assert access.accepts((site.path / "credentials.json").read_bytes())
+    access.adopt(newer := (site.path / "credentials.json").read_bytes())
+    assert access.data == newer
     (tmp_path / "ca.pem").write_bytes(data)
     with pytest.raises(InputError, match=r"ca\.pem is damaged"):
         ca.is_signed(tmp_path, b"", b"")

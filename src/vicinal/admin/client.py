@@ -85,13 +85,15 @@ class AdminClient:
         return {name: answer for name, answer in answers if answer is not None}
 
     async def fetch_credentials(self, names: list[str] | None = None) -> list[str]:
-        """Takes the nodes' credentials if they are newer. Returns the nodes that answered."""
+        """Merges the nodes' credentials into the folder's. Returns the nodes that answered."""
         news: dict[str, News] = await self.call_all(AskNews(self.access.revision), names, anyone=True)
-        for grants in filter(None, (each.grants for each in news.values())):
+        if offered := set(filter(None, (each.grants for each in news.values()))):
             with lock_folder(self.site.path / paths.NODES):
                 self.access.reload()
-                if self.access.accepts(grants):
-                    write_atomic(self.site.path / paths.GRANTS, grants, SECRET)
+                for grants in offered:
+                    self.access.adopt(grants)
+                if self.access.data:
+                    write_atomic(self.site.path / paths.GRANTS, self.access.data, SECRET)
         self.access.reload()
         return list(news)
 
@@ -114,6 +116,14 @@ async def connected(site: Site) -> AsyncIterator[AdminClient]:
         yield client
     finally:
         client.close()
+
+
+def fetch_credentials(site: Site) -> None:
+    async def fetch() -> None:
+        async with connected(site) as client:
+            await client.fetch_credentials()
+
+    asyncio.run(fetch())
 
 
 def send_credentials(site: Site) -> list[str]:

@@ -20,6 +20,7 @@ from vicinal.api.query.coalescer import Coalescer
 from vicinal.api.query.coordinator import Coordinator
 from vicinal.api.query.local_replica import LocalReplica, floor_of, series_cache
 from vicinal.api.workers import Workers
+from vicinal.core.errors import Unavailable
 from vicinal.core.timing import time_text
 from vicinal.replication.store import FOREVER
 from vicinal.results.table import Values
@@ -38,12 +39,14 @@ PLAN_PATIENCE_S = 2.0
 
 
 class ReadNode:
-    def __init__(self, site: Site, name: str, data_dir: Path, upstream: Upstream) -> None:
+    def __init__(
+        self, site: Site, name: str, data_dir: Path, upstream: Upstream, access: Access | None = None
+    ) -> None:
         self.name = name
         self.data_dir = data_dir
         self.upstream = upstream
         self.catalog = Catalog(site, data_dir)
-        self.access = Access(site.path, data_dir)
+        self.access = access or Access(site.path, data_dir)
         self.certificate = CityCertificate(site, name)
         self.limits = Limits()
         self.traffic = Traffic()
@@ -124,6 +127,15 @@ class ReadNode:
 
     def admits(self, authorization: str | None) -> bool:
         return self.access.reader(authorization) or self.access.node(authorization)
+
+    def require_credentials(self, authorization: str | None = None) -> None:
+        """Raises `Unavailable` while it may have missed a revocation, but not to the node's own bundle."""
+        if not (
+            self.access.confirmed
+            or self.site.settings.public_reads
+            or self.access.node(authorization, self.name)
+        ):
+            raise Unavailable(f"no peer has confirmed the credentials of {self.name} since it started")
 
     def remember(self, key: Hashable, fragment: bytes) -> bytes:
         self.rendered[key] = fragment

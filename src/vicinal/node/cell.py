@@ -40,17 +40,13 @@ _PROCESS = secrets.token_hex(8)
 
 
 def replica_config(site: Site, cell: str, node: str) -> ReplicaConfig:
-    settings, timing = site.shared, site.settings.timing
-    day = DAY_S / timing.window_s
-    retention = None if settings.retention_days is None else int(settings.retention_days * day)
-    lateness = int(settings.lateness_days * day)
+    timing = site.settings.timing
     return ReplicaConfig(
         cell,
         node,
         site.cell(cell).replicas,
         timing,
-        lateness,
-        retention,
+        site.longest_lateness_days * DAY_S // timing.window_s,
         *site.span(cell),
         process=_PROCESS,
         raise_versions=raised,
@@ -117,7 +113,6 @@ class HeldCell:
         """Applies a new configuration. If the replicas differ, it boots again, as a restart would."""
         if config.replicas == self.config.replicas:
             self.config.end_window, self.config.lateness_windows = config.end_window, config.lateness_windows
-            self.config.retention_windows = config.retention_windows
         else:
             self.config, self._boot = config, None
             self._reconfigured.set()

@@ -63,6 +63,8 @@ class Node:
         )
         self._clock = self._timekeeper.clock
         access = Access(site.path, data_dir)
+        access.confirmed = site.is_alone(name)
+        access.now_s = self._now_s
         self._mesh = mesh = Mesh(site, name, access, background)
         self._cells: dict[str, HeldCell] = {}
         self._pool = Pool(
@@ -94,17 +96,19 @@ class Node:
             [str(site.path), name, str(data_dir)],
             self._cells,
             background,
+            access,
             self._status,
             self._ingest.submit,
             config_state.check_read,
             config_state.is_steady,
         )
         config_state.on_vote = self._reads.withdraw
+        config_state.on_credentials = self._reads.credentials_changed.fire
         self._notifier = Notifier(
             site,
             name,
             data_dir,
-            now_s=lambda: self._clock.now_s(monotonic_s()) or time.time(),
+            now_s=self._now_s,
             newest=lambda: {
                 key: each.newest_window for key, cell in self._cells.items() for each in cell.states
             },
@@ -131,6 +135,9 @@ class Node:
             self._mesh.close()
             await self._background.stop()
 
+    def _now_s(self) -> float:
+        return self._clock.now_s(monotonic_s()) or time.time()
+
     def _take_up(self, configuration: Configuration) -> None:
         for name, cell in list(self._cells.items()):
             cell.take_up(self._config(name))
@@ -142,7 +149,7 @@ class Node:
 
     def _config(self, cell: str) -> ReplicaConfig:
         config = replica_config(self._site, cell, self._name)
-        config.admit = self._config_state.admit
+        config.admit, config.retention = self._config_state.admit, self._config_state.retention
         config.intake = CellIntake(
             self._site, config, self._server, self._ingest, self._forwarder, self._mesh
         )
@@ -237,6 +244,7 @@ class Node:
             loaded_cells=self._pool.loaded_cells(),
             warnings=[*self._config_state.warnings, *(each for cell in awake for each in cell.warnings())],
             counters={**self._ingest.counters, **self._server.counters},
+            deleted_before=self._config_state.retention.deleted_before,
             clock_agreed=agreed_s is not None,
             receivers=self._notifier.receivers(),
         )

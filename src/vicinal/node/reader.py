@@ -74,7 +74,9 @@ class ParentUpstream:
         self.connection = RpcConnection(
             f"node {node}", msgspec.msgpack.Decoder(reader.ToReader), self._from_parent
         )
-        access, self._background = Access(site.path, data_dir), Background()
+        self.access = access = Access(site.path, data_dir)
+        access.confirmed = site.is_alone(node)
+        self._background = Background()
         self._quick, self._bulk = (Mesh(site, node, access, self._background) for _ in range(2))
         self._listeners: list[asyncio.Queue[tuple[str, int, int]]] = []
         self.configured = asyncio.Event()
@@ -140,7 +142,7 @@ class ParentUpstream:
         await self.connection.call(reader.Verify(cell, window), SUBMIT_S)
 
     async def _from_parent(
-        self, message: reader.Committed | reader.Configured | reader.Relay
+        self, message: reader.Committed | reader.Configured | reader.Credentials | reader.Relay
     ) -> Done | reader.Relayed:
         if isinstance(message, reader.Relay):
             if self._handler is None:
@@ -148,6 +150,12 @@ class ParentUpstream:
             return reader.Relayed(await self._handler(message.cell, message.request))
         if isinstance(message, reader.Configured):
             self.configured.set()
+            return Done()
+        if isinstance(message, reader.Credentials):
+            if message.data:
+                self.access.adopt(message.data)
+            offset_s = message.now_s - time.monotonic()
+            self.access.confirmed, self.access.now_s = message.confirmed, lambda: time.monotonic() + offset_s
             return Done()
         for queue in self._listeners:
             for hint in message.hints:
@@ -186,7 +194,7 @@ async def main(link: socket.socket, site_path: str, node: str, data_dir: str, wi
     upstream = ParentUpstream(site, node, data, int(withdrawals))
     await together(
         join_parent(link, upstream.connection),
-        serve(site, node, data, upstream, page.ROUTES),
+        serve(site, node, data, upstream, page.ROUTES, upstream.access),
         follow_plans(site, upstream),
     )
 

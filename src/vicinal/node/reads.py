@@ -9,7 +9,7 @@ from contextlib import contextmanager, suppress
 
 import msgspec
 
-from vicinal.aio import Background, Batcher, monotonic_s
+from vicinal.aio import Background, Batcher, Signal, monotonic_s, together, until_tick_s
 from vicinal.core.errors import Unavailable
 from vicinal.node.cell import HeldCell
 from vicinal.node.messages import reader as asks
@@ -18,6 +18,7 @@ from vicinal.replication.store import Claim, Value
 from vicinal.rpc.child import child
 from vicinal.rpc.connection import RpcConnection
 from vicinal.schema.upstream import NodeStatus
+from vicinal.site.auth.tokens import RELOAD_S, Access
 
 log = logging.getLogger(__name__)
 RESTART_S = 1.0
@@ -39,6 +40,7 @@ class ReadProcess:
         arguments: list[str],
         cells: Mapping[str, HeldCell],
         background: Background,
+        access: Access,
         status: Callable[[], NodeStatus],
         submit: Callable[[str, bytes], Awaitable[tuple[int, bytes]]],
         check_plan: Callable[[int], None],
@@ -50,6 +52,8 @@ class ReadProcess:
         """
         self._arguments = arguments
         self._cells = cells
+        self._access = access
+        self.credentials_changed = Signal()
         self._status = status
         self._submit = submit
         self._check_plan = check_plan
@@ -71,13 +75,25 @@ class ReadProcess:
                         async with child(
                             "vicinal.node.reader", arguments, self._connection, 0, [theirs], ALLOCATORS
                         ):
-                            await self._connection.closed.wait()
+                            await together(self._connection.closed.wait(), self._share(self._connection))
                     finally:
                         self._withdrawals = None
                 log.error("the read process stopped; starting it again")
             except OSError as error:
                 log.error("cannot start the read process: %s", error)
             await asyncio.sleep(RESTART_S)
+
+    async def _share(self, connection: RpcConnection) -> None:
+        """Keeps the read process to this one's credentials and clock."""
+        access, shared = self._access, (-1, False)
+        while True:
+            state = access.revision, access.confirmed
+            data = None if access.revision == shared[0] else access.data
+            with suppress(Unavailable):
+                await connection.call(asks.Credentials(data, access.confirmed, access.now_s()), HINT_S)
+                shared = state
+            if state == (access.revision, access.confirmed):
+                await self.credentials_changed.wait(until_tick_s(RELOAD_S))
 
     def committed(self, cell: str, value: Value) -> None:
         self._hints.add([(cell, value.window, value.serial)])

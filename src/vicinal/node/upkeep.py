@@ -5,7 +5,6 @@ import random
 from contextlib import suppress
 from pathlib import Path
 
-from vicinal.aio import monotonic_s
 from vicinal.core.errors import Unavailable
 from vicinal.replication.replica import Replica
 from vicinal.replication.store import SPAN
@@ -23,8 +22,8 @@ async def keep_history(store: SqliteStore, replica: Replica) -> None:
         await asyncio.sleep(SCRUB_PAUSE_S)
         await replica.scheduler.give_way()
         with suppress(Unavailable):
-            if replica.config.retention_windows is not None:
-                await state.read(store.prune(replica.voting.floor(monotonic_s())))
+            if floor := await replica.config.retention.note_deletion():
+                await state.read(store.prune(floor))
             if spans := await state.read(store.spans()):
                 span = await asyncio.to_thread(_next_span, store.files.scrubbed, list(spans))
                 await state.read(store.scrub(span * SPAN, (span + 1) * SPAN))

@@ -42,6 +42,18 @@ class Intake:
         """Told of live reports as they arrive."""
 
 
+class KeepsAll:
+    """How much history the site keeps. As it stands here, all of it."""
+
+    def first_kept(self) -> int:
+        """The oldest window that is not to be deleted."""
+        return 0
+
+    async def note_deletion(self) -> int:
+        """Call it before deleting. Returns the window before which nothing will be published again."""
+        return 0
+
+
 @dataclass
 class ReplicaConfig:
     """One node's place in one cell."""
@@ -52,7 +64,6 @@ class ReplicaConfig:
     """In the order of their turns."""
     timing: Timing
     lateness_windows: int
-    retention_windows: int | None = None
     first_window: int = 0
     end_window: int = FOREVER
     """Lowered once, when a later plan is decided."""
@@ -63,6 +74,7 @@ class ReplicaConfig:
     raise_versions: Callable[[bytes, bytes, int], tuple[bytes, bytes]] = lambda *parts: parts[:2]
     """Adds to every version in a first block's summary and detail."""
     intake: Intake = field(default_factory=Intake)
+    retention: KeepsAll = field(default_factory=KeepsAll)
 
     @cached_property
     def peers(self) -> tuple[str, ...]:

@@ -124,7 +124,7 @@ class Replica:
     def settled(self) -> bool:
         """Whether it has caught up, and knows of no window that waits for a proposal."""
         open_ = [*self.state.waiting, *self.state.votes, *self._backfill.gaps]
-        floor = self.voting.floor(monotonic_s())
+        floor = self.voting.floor()
         return self.voting.caught_up and not any(floor <= window < self.config.end_window for window in open_)
 
     def majority(self) -> bool:

@@ -65,6 +65,8 @@ class NodeStatus(msgspec.Struct, frozen=True):
     receivers: list[ReceiverStatus] = []
     loaded_cells: list[str] = []
     """Those that a worker holds in memory."""
+    deleted_before: int = 0
+    """Retention has deleted the windows before this one."""
 
 
 class Upstream(Protocol):

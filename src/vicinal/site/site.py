@@ -1,5 +1,6 @@
 """Reads a site's folder, and says which configuration holds for a cell, a window or a block."""
 
+import math
 from bisect import bisect_right
 from functools import cached_property
 from itertools import takewhile
@@ -133,7 +134,7 @@ class Site:
                 self.settings, nodes=[*self.settings.nodes, *added.values()]
             )
         self.configurations, self.plans, self._cells = self.configurations + later, plans, cells
-        for derived in ("listing", "widest_kinds"):
+        for derived in ("listing", "widest_kinds", "longest_lateness_days"):
             vars(self).pop(derived, None)
 
     def take_up_edits(self) -> None:
@@ -192,6 +193,23 @@ class Site:
             specs = [table.by_name[name] for table in tables if name in table.by_name]
             wanted[name] = KindSettings(range=(min(s.low for s in specs), max(s.high for s in specs)))
         return self.shared.kinds.changed(wanted)
+
+    @cached_property
+    def longest_lateness_days(self) -> int:
+        """How far back any configuration has let late data reach."""
+        return max(self.shared_settings(each).lateness_days for each in self.configurations)
+
+    def lateness_days(self, now_s: float) -> int:
+        return max(each.lateness_days for each in self._settings_from(now_s))
+
+    def retention_days(self, now_s: float) -> float:
+        """It is infinite if all history is kept."""
+        return max(each.retention_days or math.inf for each in self._settings_from(now_s))
+
+    def _settings_from(self, now_s: float) -> list[SharedSettings]:
+        """Those in force and those to come. So a change keeps less from its date, but more at once."""
+        due = self.due(self.settings.timing.window_at(now_s))
+        return [self.shared_settings(each) for each in self.configurations[due.number - 1 :]]
 
     def gateway_proof(self) -> bytes:
         """The proof that a gateway's file carries for `listing`."""

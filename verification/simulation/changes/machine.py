@@ -104,7 +104,9 @@ class Machine:
         self.site, self.cells, self.tasks = Site.start(self.world.bundle, self.data_dir), {}, Background()
         timeline = self.clock and self.clock.timeline
         self.clock = AgreedClock(true_s, timeline=timeline, made_s=EPOCH_S, silence_s=TIMING.window_s + 2)
-        access = SimpleNamespace(revision=0, damage={}, reload=lambda: None, needs_mending=lambda: False)
+        access = SimpleNamespace(
+            revision=0, confirmed=True, damage={}, reload=lambda: None, is_kept=lambda: True
+        )
         self.registry = ConfigState(
             self.site,
             self.name,

@@ -51,7 +51,7 @@ class Interest:
 
 async def changes(node: ReadNode, request: web.Request) -> web.StreamResponse:
     interest, site = await _interest_of(node, request), node.site
-    timing, plans = site.settings.timing, len(site.plans)
+    timing, scope = site.settings.timing, _scope(node)
     resumed = request.headers.get("Last-Event-ID") or request.query.get("cursor")
     place = cursor.decode(site.id, resumed) if resumed else cursor.Place()
     had = place.positions
@@ -78,11 +78,16 @@ async def changes(node: ReadNode, request: web.Request) -> web.StreamResponse:
         if request.method == "HEAD":
             return response
         try:
-            await _stream(node, request, response, subscription, interest, plans)
+            await _stream(node, request, response, subscription, interest, scope)
         except Unavailable as error:
             reason = msgspec.json.encode({"error": refusal_of(error)[1], "detail": str(error)})
             await write(request, response, [b"event: unavailable\ndata: %b\n\n" % reason])
         return response
+
+
+def _scope(node: ReadNode) -> tuple[int, int]:
+    """What decides which windows a stream watches: the plans, and how far back late data reaches."""
+    return len(node.site.plans), node.watchers.reach_spans
 
 
 async def _time_reached(node: ReadNode, spans: list[tuple[str, int, int]]) -> int:
@@ -99,9 +104,9 @@ async def _stream(
     response: web.StreamResponse,
     subscription: Subscription,
     interest: Interest,
-    plans: int,
+    scope: tuple[int, int],
 ) -> None:
-    """`plans` is how many there were when the cells were chosen."""
+    """`scope` is as it was when the cells were chosen."""
 
     async def emit(parts: list[bytes]) -> None:
         mark = cursor.encode(node.site.id, subscription.place)
@@ -117,7 +122,7 @@ async def _stream(
     await emit([b"retry: 500\n", HEARTBEAT])
     coming = asyncio.create_task(next_event())
     try:
-        while len(node.site.plans) == plans and node.admits(request.headers.get("Authorization")):
+        while _scope(node) == scope and node.admits(request.headers.get("Authorization")):
             if (await asyncio.wait([coming], timeout=HEARTBEAT_S))[0]:
                 serial, parts = coming.result()
                 subscription.advance(serial)
@@ -128,7 +133,7 @@ async def _stream(
     finally:
         if not coming.cancel():
             coming.exception()
-    raise Unavailable("the site has a new plan, or the token has been revoked; resume with your cursor")
+    raise Unavailable("the site has changed, or the token has been revoked; resume with your cursor")
 
 
 async def _interest_of(node: ReadNode, request: web.Request) -> Interest:

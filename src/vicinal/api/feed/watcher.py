@@ -143,25 +143,25 @@ class Watchers:
     def __init__(self, reads: Coordinator, catalog: Catalog) -> None:
         self._reads = reads
         self._catalog = catalog
-        self._open: dict[tuple[str, int], Watcher] = {}
+        self._open: dict[tuple[str, int, int], Watcher] = {}
 
     @property
     def reach_spans(self) -> int:
         site = self._catalog.site
-        return math.ceil(site.shared.lateness_days * 86_400 / site.settings.timing.window_s / SPAN) + 1
+        return math.ceil(site.longest_lateness_days * 86_400 / site.settings.timing.window_s / SPAN) + 1
 
     @contextmanager
     def listen(self, cell: str, floor: int, listener: Listener) -> Iterator[Watcher]:
-        if (cell, floor) not in self._open:
-            self._open[cell, floor] = Watcher(self._reads, cell, self.reach_spans, floor)
-        watcher = self._open[cell, floor]
+        if (key := (cell, self.reach_spans, floor)) not in self._open:
+            self._open[key] = Watcher(self._reads, *key)
+        watcher = self._open[key]
         watcher.listeners.add(listener)
         try:
             yield watcher
         finally:
             watcher.listeners.discard(listener)
             if not watcher.listeners:
-                self._open.pop((cell, floor)).close()
+                self._open.pop(key).close()
 
     def close(self) -> None:
         for watcher in self._open.values():

@@ -63,6 +63,8 @@ async def _answer(
 
 
 def admit(node: ReadNode, authorization: str, address: str) -> None:
+    if authorization:
+        node.require_credentials(authorization)
     if not node.admits(authorization):
         raise Unauthorized(node.access.refusal(Role.READER, authorization))
     node.limits.admit(address if node.site.settings.public_reads else authorization.split()[-1])

@@ -24,6 +24,7 @@ from vicinal.core.errors import InputError, VicinalError
 from vicinal.rpc.acceptor import Acceptor
 from vicinal.schema.upstream import Upstream
 from vicinal.site.auth.tls import reader_server_context
+from vicinal.site.auth.tokens import Access
 from vicinal.site.site import Site
 
 MODULES = (latest, immutable, windows, history, rolling, cells, status, metrics, alerts, sse)
@@ -45,12 +46,17 @@ log = logging.getLogger(__name__)
 
 
 async def serve(
-    site: Site, node_name: str, data_dir: Path, upstream: Upstream, pages: Sequence[Route] = ()
+    site: Site,
+    node_name: str,
+    data_dir: Path,
+    upstream: Upstream,
+    pages: Sequence[Route] = (),
+    access: Access | None = None,
 ) -> None:
     """Runs until it is cancelled. It serves `pages` beside the API's own routes."""
     address = site.node(node_name)
     context = reader_server_context(site, node_name) if site.settings.reader_tls else None
-    node = ReadNode(site, node_name, data_dir, upstream)
+    node = ReadNode(site, node_name, data_dir, upstream, access)
     if context:
         node.certificate.offer_on(context)
     runner = web.AppRunner(

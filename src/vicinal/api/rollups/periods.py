@@ -55,12 +55,11 @@ async def _oldest_s(node: ReadNode) -> float:
 
     A period goes a little before retention cuts it and its version would fall.
     """
-    if not (days := node.site.shared.retention_days):
-        return -math.inf
-    status = await node.replica_status()
-    if not status.clock_agreed:
+    site, status = node.site, await node.replica_status()
+    deleted_s = site.settings.timing.start_s(status.deleted_before) or -math.inf
+    if not status.clock_agreed and site.shared.retention_days:
         raise Unavailable(f"no peer has confirmed the clock of {node.name}")
-    return status.now_s - days * DAY_S + HOUR_S
+    return max(deleted_s, status.now_s - site.retention_days(status.now_s) * DAY_S + HOUR_S)
 
 
 @dataclass(frozen=True)

@@ -1,11 +1,14 @@
 """`vicinal credentials`"""
 
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from vicinal.cli.holder import GatewayOption, NodeOption, ReaderOption, SiteArgument, one_holder
+
+if TYPE_CHECKING:
+    from vicinal.site.site import Site
 
 command = typer.Typer(no_args_is_help=True, help="List, add, rotate and revoke credentials.")
 
@@ -14,11 +17,11 @@ command = typer.Typer(no_args_is_help=True, help="List, add, rotate and revoke c
 def list_(site: SiteArgument) -> None:
     """Show who holds a credential, and when an old one ends."""
     from vicinal.core.timing import time_text
-    from vicinal.site.auth.tokens import read_grants
+    from vicinal.site.auth.grants import read_grants
     from vicinal.site.settings import read_settings
 
     read_settings(site)
-    grants = [grant for grant in read_grants(site) if grant.holds()]
+    grants = read_grants(site)
     for role, name, until_s in sorted({(grant.role, grant.name, grant.until_s or 0) for grant in grants}):
         state = f"old, until {time_text(until_s)}" if until_s else "current"
         print(f"{role}\t{name if name.isprintable() else repr(name)}\t{state}")
@@ -28,9 +31,8 @@ def list_(site: SiteArgument) -> None:
 def add(site: SiteArgument, reader: Annotated[str, typer.Option(metavar="NAME", help="A new name.")]) -> None:
     """Give a new reader a token of its own."""
     from vicinal.site.auth.credentials import add_reader
-    from vicinal.site.site import Site
 
-    print(f"The token is in {add_reader(Site.open(site), reader)}.")
+    print(f"The token is in {add_reader(_fetched(site), reader)}.")
     _send(site)
 
 
@@ -44,12 +46,11 @@ def rotate(
         float, typer.Option(min=0, max=8760, help="How long the old one goes on working.")
     ] = 168,
 ) -> None:
-    """Issue a new credential. This also readmits a revoked gateway or node."""
+    """Issue a new credential. This also readmits a revoked holder."""
     from vicinal.site.auth import credentials
-    from vicinal.site.site import Site
 
     role, name = one_holder(gateway, reader, node)
-    written = credentials.rotate(Site.open(site), role, name, overlap_hours * 3600)
+    written = credentials.rotate(_fetched(site), role, name, overlap_hours * 3600)
     ends = f"ends in {overlap_hours:g} hours" if overlap_hours else "ends now"
     print(f"Wrote {' and '.join(map(str, written))}. Any old credential {ends}.")
     _send(site)
@@ -66,12 +67,20 @@ def revoke(
 ) -> None:
     """End a holder's credentials now."""
     from vicinal.site.auth import credentials
-    from vicinal.site.site import Site
 
     role, name = one_holder(gateway, reader, node)
-    credentials.revoke(Site.open(site), role, name, only_old=old)
+    credentials.revoke(_fetched(site), role, name, only_old=old)
     print(f"Revoked {'the old' if old else 'all'} credentials of {role} {name!r}.")
     _send(site)
+
+
+def _fetched(site: Path) -> "Site":
+    """The site, with any credentials that the nodes have and this folder lacks."""
+    from vicinal.admin.client import fetch_credentials
+    from vicinal.site.site import Site
+
+    fetch_credentials(opened := Site.open(site))
+    return opened
 
 
 def _send(site: Path) -> None:

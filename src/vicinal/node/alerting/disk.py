@@ -42,7 +42,7 @@ class LocalHistory:
 
     @property
     def lateness_windows(self) -> int:
-        return self._site.shared.lateness_days * 86_400 // self._site.settings.timing.window_s
+        return self._site.longest_lateness_days * 86_400 // self._site.settings.timing.window_s
 
     def hand_over(self, cell: str, summary: Summary) -> None:
         """Keeps an earlier cell's summary, unless that window is on this disk."""

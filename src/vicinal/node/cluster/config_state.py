@@ -18,6 +18,7 @@ from vicinal.node.cluster.fence_file import read_notes, write_notes
 from vicinal.node.cluster.file_watch import file_problems, file_warnings
 from vicinal.node.cluster.plan_check import PlanCheck
 from vicinal.node.messages.cluster import AskNews, Grants, News, Propose, SiteRequest, Stranger
+from vicinal.node.retention import Retention
 from vicinal.node.rpc.peers import SITE, Mesh
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.messages import Done
@@ -74,6 +75,8 @@ class ConfigState:
         self.booted_s = monotonic_s()
         self.on_vote: Callable[[], None] = lambda: None
         """Called before this node tells anyone of a fence or a vote."""
+        self.on_credentials: Callable[[], None] = lambda: None
+        self.retention = Retention(site, data_dir, clock)
 
     async def run(self) -> None:
         try:
@@ -85,6 +88,7 @@ class ConfigState:
 
     async def _watch_files(self) -> None:
         while True:
+            await self.retention.keep()
             self._file_problems = await asyncio.to_thread(file_problems, self._site)
             self.warnings = await asyncio.to_thread(file_warnings, self._site, self._name)
             await asyncio.sleep(FILES_S)
@@ -96,11 +100,19 @@ class ConfigState:
                     self._mesh.callers[asker.name] = asker
                     self._follow(asker.name)
                 self._access.reload()
-                newer = self._access.data if self._access.revision > revision else None
-                now_s, caught_up = self._clock.now_s(monotonic_s()), () if asker else self._caught_up()
-                return News(self._clock.wall_s(), now_s, newer, self._founding(), caught_up)
+                grants = self._access.data if self._access.revision != revision else None
+                clock, at_s, caught_up = self._clock, monotonic_s(), () if asker else self._caught_up()
+                return News(
+                    clock.wall_s(),
+                    clock.now_s(at_s),
+                    grants,
+                    self._founding(),
+                    caught_up,
+                    clock.witnessed_s(at_s),
+                    self.retention.deleted_before,
+                )
             case Grants(data):
-                await self.adopt(data)
+                await self.adopt(data, confirms=True)
             case Propose(attempt, packed):
                 header = await self._checked(packed, attempt[0])
                 await self._reconfiguration.propose(
@@ -176,15 +188,23 @@ class ConfigState:
     def hear_peer(self, plans: int) -> None:
         self._plan_check.hear_peer(plans)
 
-    async def adopt(self, grants: bytes | None) -> None:
-        """Takes a peer's or the operator's credentials. None says that the peer has none newer."""
+    async def adopt(self, grants: bytes | None, confirms: bool = False) -> None:
+        """Takes credentials, which hold even if they cannot be saved. None says that a peer has the same.
+
+        Only a peer in good standing, or the operator, `confirms` that there are no others.
+        """
+        access = self._access
+        access.reload()
+        before = access.revision, access.confirmed
+        if grants:
+            access.adopt(grants)
+        access.confirmed |= confirms
+        if before != (access.revision, access.confirmed):
+            self.on_credentials()
         async with self._adopting:
-            if grants:
-                await self._on_disk(self._access.adopt, grants)
-            self._access.reload()
-            if self._access.needs_mending():
-                await self._on_disk(self._access.mend)
-                self._access.reload()
+            if not access.is_kept():
+                await self._on_disk(access.keep)
+                access.reload()
 
     def problems(self) -> list[str]:
         found = [
@@ -320,16 +340,17 @@ class ConfigState:
         finally:
             (self._refused_by.add if isinstance(news, Stranger) else self._refused_by.discard)(peer)
         if isinstance(news, Stranger):
-            if self._access.revision > news.revision:
+            if self._access.revision != news.revision:
                 await self.call(peer, Grants(self._access.data), protocol.ASK_S)
             self._mesh.hang_up(peer)  # The next call may show a new certificate, or meet new credentials.
         elif news:
             if self._site.is_alone(self._name) or all(
                 self._name not in replicas for replicas in self.quorums()
             ):
-                self._clock.hear_peer(peer, news.wall_s, asked_s, monotonic_s())
+                self._clock.hear_peer(peer, news.wall_s, asked_s, monotonic_s(), news.witnessed_s)
             self._foundings[peer] = news.founding
-            await self.adopt(news.grants)
+            self.retention.hear(news.deleted_before)
+            await self.adopt(news.grants, confirms=True)
 
     async def _on_disk(self, work: Callable[..., T], *arguments: Any) -> T:
         try:

@@ -20,11 +20,15 @@ class News(Message, frozen=True, tag="News"):
     now_s: float | None
     """The clock that the nodes agree on."""
     grants: bytes | None
-    """The file of credentials, if it is newer than the asker's."""
+    """The file of credentials, if it differs from the asker's."""
     founding: SharedSettings | None = None
     """The node's settings, while its newest configuration has none."""
     caught_up: tuple[str, ...] = ()
     """The cells whose whole history it has. Only the operator is told."""
+    witnessed_s: float | None = None
+    """`now_s`, if gateways or the site's last run bear it out."""
+    deleted_before: int = 0
+    """Retention has deleted the windows before this one."""
 
 
 class Stranger(Message, frozen=True, tag="Stranger"):

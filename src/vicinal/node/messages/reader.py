@@ -76,9 +76,18 @@ class Configured(Message, frozen=True, tag="Configured"):
     """The node has stored a new configuration."""
 
 
+class Credentials(Message, frozen=True, tag="Credentials"):
+    """The node's view, which its disk may lack. Answered by `Done`."""
+
+    data: bytes | None
+    """The credentials in force, unless the read process has had them."""
+    confirmed: bool
+    now_s: float
+
+
 Ask = Confirm | AskStatus | AskTrust | Submit | Verify
 Told = Confirmed | Status | Trust | Submitted | Done
 ToNode = Ask | Relayed | Done
-ToReader = Told | Committed | Configured | Relay
+ToReader = Told | Committed | Configured | Credentials | Relay
 PeerRequest = Holds | Relay
 PeerReply = Confirmed | Relayed

@@ -5,7 +5,7 @@ import logging
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
-from vicinal.aio import Signal, monotonic_s, until_tick_s
+from vicinal.aio import Signal, until_tick_s
 from vicinal.core.errors import Unavailable
 from vicinal.replication.durable_state import DurableState
 from vicinal.replication.interfaces import ReplicaConfig
@@ -157,7 +157,7 @@ class AntiEntropy:
         await self._sweep(peer)
 
     async def _sweep(self, peer: str) -> None:
-        state, floor = self._state, self._floor()
+        state, floor = self._state, self._voting.floor()
         digest = state.digest(floor, FOREVER)
         theirs = (await self._peers.ask(peer, AskSpans(floor, digest), Spans)).spans
         if not theirs:
@@ -186,13 +186,10 @@ class AntiEntropy:
             self.fetched += len(page.values)
             self.to_fetch = max(self.to_fetch, self.fetched)
 
-    def _floor(self) -> int:
-        return self._voting.floor(monotonic_s())
-
     def _recent(self) -> int:
         newest = self._state.newest_window
         known = max([newest, *(heartbeat.newest_window for heartbeat in self._peers.heard().values())])
-        return max(known - RECENT_WINDOWS, self._floor())
+        return max(known - RECENT_WINDOWS, self._voting.floor())
 
 
 def _differs(theirs: tuple[int, int] | None, serial: int, checksum: int) -> bool:

@@ -9,7 +9,7 @@ from vicinal.core.errors import Unavailable
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.interfaces import ReplicaConfig
 from vicinal.replication.messages import Heartbeat
-from vicinal.replication.store import FOREVER, SPAN
+from vicinal.replication.store import FOREVER
 
 EARLY_S = 1.0
 """Nobody votes on a window until this long before its close."""
@@ -60,14 +60,10 @@ class VotingFloor:
             raise Unavailable(f"nothing has confirmed the clock of {config.node}")
         if now_s < config.timing.close_s(window) - EARLY_S:
             raise Unavailable(f"the window has not closed by the clock of {config.node}")
-        if not self.floor(monotonic_s) <= window < config.end_window:
+        if not self.floor() <= window < config.end_window:
             raise Unavailable(f"{config.node} does not keep that window in cell {config.cell}")
         config.admit(window)
 
-    def floor(self, monotonic_s: float) -> int:
-        """The oldest window that the cell keeps. Whole spans go, once the site has run for the retention."""
-        config, now_s = self._config, self._clock.witnessed_s(monotonic_s)
-        if config.retention_windows is None or now_s is None:
-            return config.first_window
-        since_s = self._clock.timeline.run_back_s(now_s, config.retention_windows * config.timing.window_s)
-        return max(config.first_window, config.timing.window_at(since_s or 0) // SPAN * SPAN)
+    def floor(self) -> int:
+        """The oldest window that the cell keeps."""
+        return max(self._config.first_window, self._config.retention.first_kept())

@@ -134,7 +134,7 @@ class Backfill:
         now_s = self._clock.now_s(monotonic_s())
         if now_s is None:
             return False
-        first = max(self._voting.first, self._peers.trusted_from(), self._voting.floor(monotonic_s()))
+        first = max(self._voting.first, self._peers.trusted_from(), self._voting.floor())
         end = min(self._config.timing.window_at(now_s), self._config.end_window)
         if monotonic_s() - self._scanned_s > GAP_SCAN_S:
             await self._find_gaps(max(first, end - self._config.lateness_windows), end)

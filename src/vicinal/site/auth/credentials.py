@@ -11,7 +11,8 @@ import msgspec
 from vicinal.core.errors import InputError
 from vicinal.site import paths
 from vicinal.site.auth.ca import Authority
-from vicinal.site.auth.tokens import Grant, Role, new_token, read_grants, write_grants
+from vicinal.site.auth.grants import Grant, Role, read_grants, read_signed, write_grants
+from vicinal.site.auth.tokens import new_token
 from vicinal.site.files import SECRET, write_atomic
 from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.locks import lock_folder
@@ -34,7 +35,7 @@ def rotate(site: Site, role: Role, name: str, overlap_s: float) -> list[Path]:
         raise InputError("the overlap must be zero or more")
     with editing(site) as grants:
         if role is Role.READER:
-            _require(grants, role, name)
+            _require([*grants, *read_signed(site.path).merged.ended], role, name)
         until_s = time.time() + overlap_s
         old = [
             msgspec.structs.replace(grant, until_s=min(grant.until_s or until_s, until_s))
@@ -59,7 +60,7 @@ def editing(site: Site) -> Iterator[list[Grant]]:
     """Locks the operator's credentials, and yields those that still hold. It refuses a node's copy."""
     require_authority(site)
     with lock_folder(site.path / paths.NODES):
-        yield [grant for grant in read_grants(site.path) if grant.holds()]
+        yield read_grants(site.path)
 
 
 def require_authority(site: Site) -> None:

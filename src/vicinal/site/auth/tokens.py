@@ -5,101 +5,30 @@ import logging
 import secrets
 import time
 from collections import defaultdict
+from collections.abc import Callable
 from contextlib import suppress
-from enum import StrEnum
 from itertools import islice
 from pathlib import Path
 from typing import Any
 
-import msgspec
-
 from vicinal.core.errors import InputError
 from vicinal.core.timing import time_text
 from vicinal.site import paths
-from vicinal.site.files import SECRET, check_format, make_folder, version_of, write_atomic
+from vicinal.site.auth.grants import Grant, Signed
+from vicinal.site.auth.grants import Role as Role
+from vicinal.site.files import SECRET, make_folder, version_of, write_atomic
 from vicinal.site.settings import read_settings
 from vicinal.site.shared import read_started
 
-FORMAT = 2
 RELOAD_S = 1.0
 NAMES_MAX = 8
 
 log = logging.getLogger(__name__)
 
 
-class Role(StrEnum):
-    GATEWAY = "gateway"
-    READER = "reader"
-    NODE = "node"
-
-
-class Grant(msgspec.Struct, frozen=True, omit_defaults=True):
-    """One valid credential, without its secret."""
-
-    role: Role
-    name: str
-    proof: str
-    """The SHA-256 of a token, or the serial number of a node's certificate, in hexadecimal."""
-    until_s: float | None = None
-    """Set on a credential that has been rotated, to end the overlap."""
-
-    def holds(self) -> bool:
-        return self.until_s is None or time.time() < self.until_s
-
-
-class _GrantFile(msgspec.Struct):
-    format: int
-    grants: msgspec.Raw
-    revision: int
-    """Of two files, the one with the higher revision is in force."""
-    signature: bytes
-    """The authority's signature, which lets a node take the file from anyone."""
-
-    def message(self) -> bytes:
-        return b"vicinal credentials %d %s" % (self.revision, bytes(self.grants))
-
-
 def new_token(role: Role, name: str) -> tuple[str, Grant]:
     token = f"vicinal_{role}_{secrets.token_hex(24)}"
     return token, Grant(role, name, _proof(token))
-
-
-def read_grants(site_path: Path) -> list[Grant]:
-    return _decode((site_path / paths.GRANTS).read_bytes(), site_path / paths.GRANTS, site_path)[1]
-
-
-def write_grants(site_path: Path, grants: list[Grant]) -> None:
-    """Signs and stores the grants.
-
-    Revisions follow the clock, so that a folder restored from a backup still overrules the nodes.
-    """
-    from vicinal.site.auth.ca import Authority
-
-    path, earlier = site_path / paths.GRANTS, 0
-    with suppress(FileNotFoundError, InputError):
-        earlier = _decode(path.read_bytes(), path, site_path)[0].revision
-    revision = max(earlier + 1, int(time.time() * 1000))
-    stored = _GrantFile(FORMAT, msgspec.Raw(msgspec.json.encode(grants)), revision, b"")
-    stored.signature = Authority.load(site_path).sign(stored.message())
-    write_atomic(path, msgspec.json.encode(stored) + b"\n", SECRET)
-
-
-def _decode(data: bytes, source: Path, site_path: Path) -> tuple[_GrantFile, list[Grant]]:
-    """Parses a file of grants. Raises `InputError` unless the site's authority signed it."""
-    from vicinal.site.auth.ca import is_signed
-
-    try:
-        stored = msgspec.json.decode(data, type=_GrantFile)
-        check_format(stored.format, FORMAT, source)
-        if is_signed(site_path, stored.message(), stored.signature):
-            return stored, msgspec.json.decode(stored.grants, type=list[Grant])
-        reason = "its signature does not match"
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        reason = str(error)
-    raise InputError(
-        f"{source} is damaged ({reason}); `vicinal apply` mends the operator's copy and the nodes' own, "
-        "and `vicinal bundle` a bundle's"
-    )
 
 
 def reader_token(site_path: Path | str) -> str | None:
@@ -126,8 +55,13 @@ class Access:
         self._public_reads = (started.settings if started else read_settings(self._site_path)).public_reads
         self._given = self._site_path / paths.GRANTS
         self._learned = data_dir / paths.LEARNED / paths.GRANTS if data_dir else None
-        self.revision, self.data = 0, b""
-        """The revision and the bytes of the file in force."""
+        self.now_s: Callable[[], float] = lambda: time.time()
+        """The clock by which an overlap ends."""
+        self.confirmed = True
+        """Cleared by a node that has peers, until one of them or the operator has shown its own list."""
+        self._signed = Signed()
+        self._kept = b""
+        """What the data folder holds."""
         self.damage: dict[Path, str] = {}
         """What is wrong with each file that cannot be used."""
         self._grants: dict[str, Grant] = {}
@@ -135,6 +69,15 @@ class Access:
         self._versions: dict[Path, tuple[int, int, int]] = {}
         self._given.stat()
         self.reload()
+
+    @property
+    def revision(self) -> int:
+        return self._signed.revision
+
+    @property
+    def data(self) -> bytes:
+        """The credentials in force, as a file."""
+        return self._signed.data
 
     def gateway(self, authorization: str | None) -> str | None:
         """The gateway that this header proves."""
@@ -148,9 +91,10 @@ class Access:
         """Whether a request with this header may read. On a public site, any may."""
         return self._public_reads or self._holder(Role.READER, bearer_proof(authorization)) is not None
 
-    def node(self, authorization: str | None) -> bool:
-        """Whether this header is a node's, with which its bundle may read."""
-        return self._holder(Role.NODE, bearer_proof(authorization)) is not None
+    def node(self, authorization: str | None, name: str | None = None) -> bool:
+        """Whether this header is a node's, or the named one's. Its bundle may read with it."""
+        holder = self._holder(Role.NODE, bearer_proof(authorization))
+        return holder is not None and name in (None, holder)
 
     def refusal(self, role: Role, authorization: str | None) -> str:
         """Why this header is not admitted in that role."""
@@ -168,7 +112,7 @@ class Access:
         """A warning for each credential that has been rotated, and is about to end."""
         ending: dict[tuple[Role, str], dict[str, None]] = defaultdict(dict)
         for grant in self._grants.values():
-            if grant.until_s is not None and grant.holds():
+            if grant.until_s is not None and grant.holds(self.now_s()):
                 ending[grant.role, time_text(grant.until_s)][grant.name] = None
         return [
             f"the old credential of {role} {', '.join(islice(names, NAMES_MAX))}"
@@ -192,50 +136,42 @@ class Access:
                     log.warning("keeping the credentials that were last read: %s", error)
                 self.damage[path] = str(error)
 
-    def accepts(self, data: bytes) -> bool:
-        """Whether the file is the authority's, and newer than the one in force."""
-        try:
-            return (
-                _decode(data, Path("credentials that were sent"), self._site_path)[0].revision > self.revision
-            )
-        except InputError:
-            return False
-
     def adopt(self, data: bytes) -> None:
-        """Keeps a file that it `accepts` in the data folder. `reload` puts it in force."""
-        if self.accepts(data):
-            self._keep(data)
+        """Puts a file's credentials in force beside these, if the authority signed them. It needs no disk."""
+        with suppress(InputError):
+            self._join(data, Path("credentials that were sent"))
 
-    def needs_mending(self) -> bool:
-        """Whether a restart could lose the credentials in force."""
-        return self._learned in self.damage or (bool(self.damage) and self._learned not in self._versions)
+    def is_kept(self) -> bool:
+        """Whether the data folder holds the credentials in force."""
+        return self._kept == self.data and self._learned not in self.damage
 
-    def mend(self) -> None:
-        """Writes the credentials in force to the data folder. First make sure that they are the newest."""
-        if self.data:
-            self._keep(self.data)
-
-    def _keep(self, data: bytes) -> None:
+    def keep(self) -> None:
+        """Writes the credentials in force to the data folder. It may run on another thread."""
         assert self._learned, "only a node keeps credentials"
-        make_folder(self._learned.parent)
-        write_atomic(self._learned, data, SECRET)
+        if data := self.data:
+            make_folder(self._learned.parent)
+            write_atomic(self._learned, data, SECRET)
 
     def _load(self, path: Path) -> None:
         version = version_of(path)
         if version != self._versions.get(path):
             data = path.read_bytes()
             self._versions[path] = version  # Unlike a failure to read it, damage will not pass by itself.
-            stored, grants = _decode(data, path, self._site_path)
-            if stored.revision >= self.revision:
-                self.revision, self.data = stored.revision, data
-                self._grants = {grant.proof: grant for grant in grants}
+            self._join(data, path)
+            self._kept = data if path == self._learned else self._kept
             self.damage.pop(path, None)
+
+    def _join(self, data: bytes, source: Path) -> None:
+        self._signed = self._signed.joined(data, source, self._site_path)
+        self._grants = {grant.proof: grant for grant in self._signed.merged.held}
 
     def _holder(self, role: Role, proof: str) -> str | None:
         if proof not in self._grants or time.monotonic() - self._checked_s > RELOAD_S:
             self.reload()
         grant = self._grants.get(proof)
-        return grant.name if grant and grant.role is role and grant.holds() else None
+        if grant and grant.role is role and (grant.until_s is None or grant.holds(self.now_s())):
+            return grant.name
+        return None
 
 
 def bearer_proof(authorization: str | None) -> str:

@@ -7,7 +7,7 @@ from pathlib import Path
 from vicinal.core.errors import InputError
 from vicinal.site import paths
 from vicinal.site.auth.ca import names_host
-from vicinal.site.auth.tokens import Role, read_grants
+from vicinal.site.auth.grants import Role, read_grants
 from vicinal.site.files import PUBLIC, SECRET, new_folder, safe_name, write_new
 from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.site import Site
@@ -55,7 +55,7 @@ def _gateway(site: Site, name: str, draft: Path) -> None:
     if signed := site.newest.signed_settings:
         file = file.with_limits(signed.kinds, signed.lateness_days)
     write_new(path, file.encode(), SECRET)
-    inputs = [site.path / paths.INPUTS, *(site.path / paths.INPUT_FILES).glob("*")]
+    inputs = [site.path / paths.INPUTS, *(site.path / paths.INPUT_FILES).rglob("*")]
     _copy(site, draft, [each for each in inputs if each.is_file()], SECRET)
 
 
@@ -67,5 +67,5 @@ def _reader(site: Site, name: str, draft: Path) -> None:
 def _copy(site: Site, draft: Path, sources: Sequence[Path], mode: int) -> None:
     for source in sources:
         target = draft / source.relative_to(site.path)
-        target.parent.mkdir(exist_ok=True)
+        target.parent.mkdir(parents=True, exist_ok=True)
         write_new(target, source.read_bytes(), mode)

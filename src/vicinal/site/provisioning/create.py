@@ -13,7 +13,8 @@ from vicinal.core.report import check_gateway_size
 from vicinal.core.roster import Roster
 from vicinal.core.timing import Timing
 from vicinal.site import gateway_file, paths
-from vicinal.site.auth.tokens import Grant, Role, new_token, write_grants
+from vicinal.site.auth.grants import Grant, Role, write_grants
+from vicinal.site.auth.tokens import new_token
 from vicinal.site.cells import CELL_SENSORS, REPLICAS, cut_cells, gateway_replicas
 from vicinal.site.files import SECRET, new_folder, write_new
 from vicinal.site.gateway_file import GatewayFile

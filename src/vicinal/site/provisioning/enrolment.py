@@ -9,7 +9,7 @@ import msgspec
 
 from vicinal.site import paths
 from vicinal.site.auth.credentials import editing, rotate
-from vicinal.site.auth.tokens import Role, write_grants
+from vicinal.site.auth.grants import Role, write_grants
 from vicinal.site.cells import gateway_replicas
 from vicinal.site.files import SECRET, write_atomic
 from vicinal.site.gateway_file import GatewayFile, links_to

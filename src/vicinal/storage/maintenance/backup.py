@@ -23,6 +23,7 @@ from vicinal.storage.database import Database, File, connect, explained
 from vicinal.storage.datadir import TIMELINE, Stamp, check_stamp, read_stamp, write_stamp
 from vicinal.storage.disk import Disk
 from vicinal.storage.files import CellFiles
+from vicinal.storage.floor import read_floor, write_floor
 from vicinal.storage.maintenance.restoration import note_restoration
 from vicinal.storage.serials import Span
 
@@ -88,6 +89,7 @@ def back_up(
                 manifest.cells[cell.id] = _back_up_cell(source, target, linkable, progress)
         keep_configurations(site.configurations, draft)
         _copy_timeline(data_dir, draft)
+        write_floor(draft, read_floor(data_dir))
         write_new(draft / MANIFEST, wrap(_MAGIC, FORMAT, msgspec.json.encode(manifest)), SECRET)
     return manifest
 
@@ -134,9 +136,12 @@ def restore(site: Site, node: str, backup: Path, data_dir: Path, progress: Progr
         cure = "unless a peer sends it, the node needs a fresh bundle"
         losses += [f"{path} is damaged: {cure}" for path in copy_learned(backup, draft)]
         _copy_timeline(backup, draft)
+        write_floor(draft, read_floor(backup))
         note_restoration(draft, manifest.taken_s)
         if manifest.credentials:
-            Access(site.path, draft).adopt(manifest.credentials)
+            access = Access(site.path, draft)
+            access.adopt(manifest.credentials)
+            access.keep()
     return Restored(manifest.taken_s or None, windows, losses)
 
 

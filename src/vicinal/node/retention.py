@@ -1,0 +1,58 @@
+"""How far retention may delete now, and how far it has.
+
+A deleted window looks like one that was missed, and would be published again under its old version. So the
+nodes remember the furthest that any of them has deleted, whatever the settings say later.
+"""
+
+import asyncio
+import math
+from contextlib import suppress
+from pathlib import Path
+
+from vicinal.aio import monotonic_s
+from vicinal.core.timing import DAY_S, SPAN
+from vicinal.replication.clock import AgreedClock
+from vicinal.replication.interfaces import KeepsAll
+from vicinal.site.site import Site
+from vicinal.storage.floor import read_floor, write_floor
+
+
+class Retention(KeepsAll):
+    def __init__(self, site: Site, data_dir: Path, clock: AgreedClock) -> None:
+        self._site, self._data_dir, self._clock = site, data_dir, clock
+        self._floor = self._kept = read_floor(data_dir)
+        self._keeping = asyncio.Lock()
+
+    @property
+    def deleted_before(self) -> int:
+        """A floor in the future was set by clocks that have since been corrected, and is dropped."""
+        now_s = self._clock.witnessed_s(monotonic_s()) if self._floor else None
+        if now_s is not None and self._site.settings.timing.start_s(self._floor) > now_s:
+            self._floor = 0
+        return self._floor
+
+    def hear(self, deleted_before: int) -> None:
+        self._floor = max(self._floor, deleted_before)
+
+    def first_kept(self) -> int:
+        """Whole spans go, once the site has run for the retention."""
+        now_s = self._clock.witnessed_s(monotonic_s())
+        if now_s is None or (days := self._site.retention_days(now_s)) == math.inf:
+            return self.deleted_before
+        since_s = self._clock.timeline.run_back_s(now_s, days * DAY_S)
+        return max(self.deleted_before, self._site.settings.timing.window_at(since_s or 0) // SPAN * SPAN)
+
+    async def note_deletion(self) -> int:
+        if self._clock.witnessed_s(monotonic_s()) is None:
+            return 0
+        self._floor = floor = self.first_kept()
+        await self.keep()
+        return floor
+
+    async def keep(self) -> None:
+        """Saves the floor. A disk that is too full for that must still be pruned; the peers know it too."""
+        async with self._keeping:
+            if (floor := self.deleted_before) != self._kept:
+                with suppress(OSError):
+                    await asyncio.to_thread(write_floor, self._data_dir, floor)
+                    self._kept = floor

@@ -1,0 +1,82 @@
+"""A setting acts from its date, and what retention has deleted stays deleted."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from tests.admin.editing import decide
+from tests.site.cities import grid_city
+from vicinal.core.timing import DAY_S, SPAN
+from vicinal.node.retention import Retention
+from vicinal.site.provisioning.create import create_site
+from vicinal.site.settings import write_settings
+
+NOW_S = 20_000 * DAY_S + 1234
+
+
+@pytest.fixture
+def site(tmp_path):
+    site = create_site(tmp_path / "site", grid_city(2))
+    assert site.founding.retention_days is None
+    return site
+
+
+@pytest.fixture
+def clock():
+    clock = SimpleNamespace(
+        at_s=NOW_S, timeline=SimpleNamespace(run_back_s=lambda now_s, for_s: now_s - for_s)
+    )
+    clock.witnessed_s = lambda _: clock.at_s
+    return clock
+
+
+def keep(site, retention_days, from_s, lateness_days=1):
+    write_settings(
+        site.path, replace(site.settings, lateness_days=lateness_days, retention_days=retention_days)
+    )
+    decide(site, from_s // 10)
+
+
+def ask(retention, deleting=False):
+    async def run():
+        return await retention.note_deletion() if deleting else retention.first_kept()
+
+    return asyncio.run(run())
+
+
+def test_whole_spans_go_from_the_date_of_a_shorter_retention(site, clock, tmp_path):
+    keep(site, 2, NOW_S + DAY_S)
+    retention = Retention(site, tmp_path, clock)
+    assert (ask(retention, deleting=True), site.lateness_days(NOW_S)) == (0, 35)
+    clock.at_s += DAY_S
+    floor = ask(retention, deleting=True)
+    assert floor % SPAN == 0 and 0 <= clock.at_s - 2 * DAY_S - 10 * floor < 10 * SPAN
+    assert site.lateness_days(clock.at_s) == 1
+
+
+def test_the_floor_outlasts_a_longer_retention_a_restart_and_a_lost_disk(site, clock, tmp_path):
+    keep(site, 2, NOW_S - 60)
+    floor = ask(Retention(site, tmp_path, clock), deleting=True)
+    keep(site, None, NOW_S, lateness_days=35)
+    assert ask(Retention(site, tmp_path, clock)) == floor > 0
+    wiped = Retention(site, tmp_path / "empty", clock)
+    wiped.hear(floor)
+    assert ask(wiped) == floor
+
+
+def test_a_retention_that_is_undone_before_it_deletes_loses_nothing(site, clock, tmp_path):
+    keep(site, 2, NOW_S - 60)
+    retention = Retention(site, tmp_path, clock)
+    assert ask(retention) > 0
+    keep(site, None, NOW_S)
+    assert ask(retention, deleting=True) == 0
+
+
+def test_a_floor_that_wrong_clocks_put_in_the_future_stops_nothing(site, clock, tmp_path):
+    retention = Retention(site, tmp_path, clock)
+    retention.hear((NOW_S + DAY_S) // 10)
+    assert ask(retention, deleting=True) == 0
+    clock.at_s += 2 * DAY_S
+    assert ask(retention, deleting=True) == 0

@@ -1,0 +1,89 @@
+"""Real nodes, each on its own bundle, and a reader whose token has been revoked."""
+
+import shutil
+import urllib.error
+import urllib.request
+
+import pytest
+from msgspec.structs import replace
+
+from tests.node.tier import Tier, until
+from tests.site.cities import vicinal
+from vicinal.site.auth.tokens import Role, node_token, reader_token
+from vicinal.site.provisioning.bundle import bundle
+from vicinal.site.settings import write_settings
+from vicinal.site.site import Site
+
+pytestmark = pytest.mark.live
+
+
+class Guarded(Tier):
+    def __init__(self, root):
+        super().__init__(root / "site", gateways=4)
+        write_settings(self.site.path, replace(self.site.settings, public_reads=False))
+        self.root, self.site = root, Site.open(self.site.path)
+        vicinal("credentials", "add", self.site.path, "--reader", "leaver")
+        self.leaver = (self.site.path / "readers/leaver.token").read_text().strip()
+        for node in self.site.settings.nodes:
+            bundle(self.site, Role.NODE, node.name, root / node.name)
+
+    def folders(self, name):
+        return [self.root / name, "--data", self.root / name / "data"]
+
+    def answer(self, node, token):
+        url = f"http://127.0.0.1:{self.site.node(node).port}/v1/cells"
+        request = urllib.request.Request(url, headers={"Authorization": f"Bearer {token}"})
+        try:
+            with urllib.request.urlopen(request, timeout=20) as response:
+                return response.status
+        except urllib.error.HTTPError as error:
+            return error.code
+        except OSError:
+            return None
+
+
+@pytest.fixture
+def tier(tmp_path):
+    tier = Guarded(tmp_path)
+    tier.start("n1", "n2")
+    try:
+        until(lambda: tier.answer("n1", tier.leaver) == tier.answer("n2", tier.leaver) == 200)
+        yield tier
+    finally:
+        tier.kill()
+
+
+def revoke(tier):
+    until(lambda: "In force on n1" in vicinal("credentials", "rotate", tier.site.path, "--gateway", "g0"))
+    vicinal("credentials", "revoke", tier.site.path, "--reader", "leaver")
+    until(lambda: tier.answer("n1", tier.leaver) == 401)
+
+
+def test_a_node_that_cannot_save_a_revocation_obeys_it(tier):
+    saved = tier.root / "n2/data/site/credentials.json"
+    until(saved.exists)
+    saved.unlink()
+    saved.mkdir()
+    revoke(tier)
+    until(lambda: tier.answer("n2", tier.leaver) == 401, 30)
+
+
+def test_a_node_that_missed_a_revocation_admits_only_itself_until_it_hears_a_peer(tier):
+    revoke(tier)
+    tier.kill()
+    tier.start("n3")
+    until(lambda: tier.answer("n3", node_token(tier.site.path, "n3")) == 200)
+    assert tier.answer("n3", tier.leaver) == 503
+    tier.start("n1")
+    until(lambda: tier.answer("n3", tier.leaver) == 401)
+
+
+def test_an_old_copy_of_the_folder_neither_revives_a_token_nor_misses_a_new_one(tier):
+    old = shutil.copytree(tier.site.path, tier.root / "old")
+    revoke(tier)
+    vicinal("credentials", "rotate", tier.site.path, "--reader", "default")
+    token = reader_token(tier.site.path)
+    until(lambda: tier.answer("n1", token) == 200)
+    vicinal("credentials", "revoke", old, "--reader", "default")
+    until(lambda: tier.answer("n1", token) == 401, 30)
+    assert tier.answer("n1", tier.leaver) == 401
