@@ -54,7 +54,6 @@ def tier(tmp_path):
 
 
 def revoke(tier):
-    until(lambda: "In force on n1" in vicinal("credentials", "rotate", tier.site.path, "--gateway", "g0"))
     vicinal("credentials", "revoke", tier.site.path, "--reader", "leaver")
     until(lambda: tier.answer("n1", tier.leaver) == 401)
 
