@@ -128,6 +128,7 @@ class Node:
                 self._config_state.run(),
                 self._mender.run(),
                 self._timekeeper.run(),
+                self._ingest.orders.resends.run(),
                 self._until_a_cell_fails(),
             )
         finally:
