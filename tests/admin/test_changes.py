@@ -129,6 +129,18 @@ def test_kinds_keep_their_codes_and_reach_the_gateways_that_need_them(site):
         proposed(site)
 
 
+def test_a_kind_keeps_its_unit_after_its_sensors_are_retired(site):
+    without, settings = rows(site), site.path / "site.toml"
+    append(settings, "\n[kinds.wind]\nunit = 'mph'\nrange = [0, 80]\n")
+    wind = decide(site, 1).settings.kinds.named("wind").code
+    settings.write_text(settings.read_text().replace("mph", "m/s"))
+    decide(site, 2, city_of(without | {"vane": ["g0", without["s0"][1], wind, 50.0, 4.0]}))
+    decide(site, 3, city_of(without))
+    settings.write_text(settings.read_text().replace("m/s", "knots"))
+    with pytest.raises(InputError, match="unit and averaging of wind cannot change"):
+        proposed(site)
+
+
 def test_a_correction_holds_until_the_date_of_the_next(site):
     cell = site.homes("sensor", "s1")[0]
     city = city_of(rows(site) | {"s1": [*rows(site)["s1"][:2], Kind.PM25, *rows(site)["s1"][3:]]})

@@ -144,11 +144,13 @@ def _checked_list(old: City, new: City, request: Request, sensors_max: int) -> d
 
 def _check_settings(site: Site, request: Request, old: SharedSettings, new: SharedSettings) -> None:
     """Refuses changes that would misread stored data, or delete history as a side effect."""
-    for code in set(site.newest.city.kind.tolist()):
-        before, after = old.kinds[code], new.kinds[code]
-        if (before.unit, before.averaging) != (after.unit, after.averaging):
+    lists = {each.listed_in: each for each in site.configurations}.values()
+    for before in old.kinds:
+        after = new.kinds.by_name.get(before.name, before)
+        changed = (before.unit, before.averaging) != (after.unit, after.averaging)
+        if changed and any(before.code in each.read_city().kind for each in lists):
             raise InputError(
-                f"the unit and averaging of {before.name} cannot change while sensors have it; "
+                f"the unit and averaging of {before.name} cannot change once sensors have had it; "
                 "define a new kind instead"
             )
     if (new.retention_days or math.inf) < (old.retention_days or math.inf) and not request.is_bare():
