@@ -6,10 +6,11 @@ import pytest
 from tests.alerts.town import town
 from vicinal.core.channels import limits_of
 from vicinal.core.errors import Damaged
-from vicinal.core.kinds import LEQ
+from vicinal.core.kinds import DEFAULT_KINDS, LEQ
 from vicinal.core.spread import CONFIDENCES, NORMAL_CURVE
+from vicinal.results import exact
 from vicinal.results.block import DistrictRows, SensorRows
-from vicinal.results.rollup import Samples, Tally
+from vicinal.results.rollup import Samples, Tally, has_small_values
 from vicinal.results.rollup_aqi import aqi, nowcast
 
 LAYOUT = town(("north",))
@@ -113,6 +114,58 @@ def test_a_few_gaps_widen_a_span_and_many_make_it_unknown(gap):
     assert with_gaps(90).observed[0] == 0.75
     assert with_gaps(91).status == ["unknown"] * 4
     assert np.isnan(with_gaps(91).bound(0.95)).all()
+
+
+def test_three_quarters_of_the_windows_must_be_known_also_if_the_district_grew():
+    def tally(windows, mean, sensors):
+        samples = Samples.stack([Samples.of_districts(rows(LAYOUT, mean), slice(None))] * windows)
+        return Tally.of(samples, LAYOUT.total_channel, LAYOUT.total_size * sensors, 10)
+
+    for unknown, status in (3, "partial"), (4, "unknown"):
+        hour = Tally.merge([tally(unknown, np.nan, 1), tally(12 - unknown, 20.0, 10)])
+        assert hour.roll(12, LAYOUT.total_channel, 10).status == [status] * 4
+
+
+@pytest.mark.parametrize("unit", [1e-4, 1e-7, 1e-12, 1e-25])
+def test_an_hour_of_small_numbers_keeps_its_digits_in_any_grouping(unit):
+    means = np.random.default_rng(0).uniform(1, 2, 60) * unit
+    windows = [
+        rows(LAYOUT, mean, sd=unit / 10 * (at == 7), observed=1 - (at == 7)) for at, mean in enumerate(means)
+    ]
+    hour = rolled(windows)
+    assert hour.mean[TEMPERATURE] == pytest.approx(means.mean(), rel=1e-9, abs=0)
+    assert half_width(hour) == pytest.approx(1.96 * unit / 600, rel=1e-3, abs=0)
+    parts = [Tally.from_bytes(Tally.of_districts(LAYOUT, windows[at::7]).to_bytes()) for at in range(7)]
+    assert Tally.merge([Tally.empty(4), *parts]).to_bytes() == Tally.of_districts(LAYOUT, windows).to_bytes()
+
+
+@pytest.mark.parametrize("level", [-40, -85, -170])
+def test_an_hour_of_low_levels_is_their_energy_average(level):
+    hour = rolled([rows(LAYOUT, float(level))] * 9 + [rows(LAYOUT, level + 5.0)])
+    assert hour.mean[LEQ] == pytest.approx(level + 10 * np.log10(0.9 + 0.1 * 10**0.5), abs=1e-7)
+
+
+def test_a_kind_with_a_small_range_has_all_its_digits_under_a_higher_version():
+    tally = Tally.of_districts(LAYOUT, [rows(LAYOUT, 0.0021234567)] * 6)
+    usual, small = (tally.roll(6, LAYOUT.total_channel, 10, each) for each in (False, True))
+    assert (usual.mean[0], usual.version[0]) == (round(0.0021234567 * 2**24) / 2**24, 6)
+    assert (small.mean[0], small.version[0]) == (pytest.approx(0.0021234567, rel=1e-12), 7)
+    assert not any(map(has_small_values, DEFAULT_KINDS))
+
+
+def test_an_hour_has_the_same_bits_whatever_the_processor_makes_of_logarithms(monkeypatch):
+    windows = [rows(LAYOUT, 50 + at / 7, sd=1, observed=0.5) for at in range(50)]
+    expected = rolled(windows, 60)
+    for name in "log", "log10", "exp", "power":
+        true = getattr(np, name)
+        monkeypatch.setattr(np, name, lambda *given, true=true: true(*given) * (1 + 1e-7))
+    assert np.array_equal(rolled(windows, 60).bound(0.95), expected.bound(0.95))
+
+
+def test_the_series_agree_with_numpy():
+    levels = np.random.default_rng(0).uniform(-290, 290, 10_000)
+    np.testing.assert_allclose(exact.energy(levels), 10 ** (levels / 10), rtol=3e-14)
+    np.testing.assert_allclose(exact.decibels(10 ** (levels / 10)), levels, atol=2e-13, rtol=0)
 
 
 def test_a_span_with_no_windows_is_unknown_at_version_zero():

@@ -25,12 +25,16 @@ from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.channels import is_leq
 from vicinal.core.errors import Damaged
 from vicinal.core.estimates import Reason
-from vicinal.core.kinds import CHANNELS, CODES, LEQ
+from vicinal.core.kinds import CHANNELS, CODES, LEQ, KindSpec
 from vicinal.core.layout import Layout
 from vicinal.core.spread import CONFIDENCES, KNOT_Z, KNOTS, offsets_at
 from vicinal.results.block import DistrictRows, Rows, SensorRows
+from vicinal.results.exact import USUAL_LIMBS, alike, decibels, energy, limbs_of, log, trimmed
 
-FORMAT = b"VT\x00\x00\x00\x00\x00\x02"
+FORMAT = b"VT\x00\x00\x00\x00\x00\x03"
+SMALL, TINY = 2.0**-2, 2.0**-10
+"""Sums keep more digits of windows whose value is under the first. Spans wholly under the second use them."""
+SMALL_RANGE, SMALL_LEVEL_DB = 10, -20
 GAP_SHARE_MAX = 0.25
 """As in air-quality reporting, where a day needs 18 of its 24 hours."""
 GAP_REACH = np.zeros((CHANNELS, 2))
@@ -47,8 +51,9 @@ FLEETING_CORRELATION = 0.02
 """Between windows. Imputation has a small bias, which an hour does not average away."""
 
 # The columns of a tally's sums. Values and errors are weighted by the row's number of sensors.
-WINDOWS, SENSORS, KNOWN, EXACT, COUNT, VERSION, SUSPECT, TOTAL, FLEETING, FLEETING_SQUARED = range(10)
-LASTING = slice(10, 10 + 2 * KNOTS)
+WINDOWS, SENSORS, KNOWN_WINDOWS, KNOWN, EXACT, COUNT, VERSION, SUSPECT = range(8)
+TOTAL, FLEETING, FLEETING_SQUARED = range(8, 11)
+LASTING = slice(11, 11 + 2 * KNOTS)
 TERMS = LASTING.stop
 SIDES = np.array([-1.0, 1.0])
 
@@ -116,10 +121,10 @@ class Samples:
         """The terms up to `TOTAL`, each shaped like `mean`. All but the last are whole numbers."""
         known, leq = np.isfinite(self.mean), is_leq(channel)
         mean = np.where(known, self.mean, 0.0).astype(np.float64)
-        mean[..., leq] = _energy(mean[..., leq])
+        mean[..., leq] = energy(mean[..., leq])
         weight, exact = known * sensors, known & (self.count == sensors * readings)
         each = [np.broadcast_to(term, known.shape) for term in (1, sensors)]
-        return [*each, weight, exact, self.count, self.version, self.suspect, mean * weight]
+        return [*each, known, weight, exact, self.count, self.version, self.suspect, mean * weight]
 
     def error_terms(self, channel: Ints, sensors: Ints) -> Floats:
         """The terms from `FLEETING` on. The arguments and the answer have an entry for each unsure result."""
@@ -127,7 +132,7 @@ class Samples:
         fleeting = np.where(leq, 0.0, self.fleeting_sd).astype(np.float64)
         offsets = self.offsets.astype(np.float64)
         lasting = np.sqrt(np.maximum(offsets**2 - (fleeting[:, None, None] * KNOT_Z) ** 2, 0.0))
-        lasting[leq] = _energy_offsets(_energy(self.mean[self.unsure][leq].astype(np.float64)), lasting[leq])
+        lasting[leq] = _energy_offsets(energy(self.mean[self.unsure][leq].astype(np.float64)), lasting[leq])
         fleeting *= sensors
         return np.column_stack([fleeting, fleeting**2, lasting.reshape(-1, 2 * KNOTS) * sensors[:, None]])
 
@@ -171,28 +176,33 @@ class Rolled:
 @dataclass(frozen=True)
 class Tally:
     limbs: Floats
-    """(2, rows, TERMS): a coarse and a fine part of each sum. Both lie on grids, so addition is exact."""
+    """(limbs, rows, TERMS): see `results.exact`."""
     extremes: Floats
     """(rows, 4): `Samples.extremes`, and then the limits in the same form, so that the widest win."""
 
     @classmethod
     def empty(cls, rows: int) -> "Tally":
-        return cls(np.zeros((2, rows, TERMS)), np.full((rows, 4), -np.inf))
+        return cls(np.zeros((USUAL_LIMBS, rows, TERMS)), np.full((rows, 4), -np.inf))
 
     @classmethod
     def of(
         cls, samples: Samples, channel: Ints, sensors: Ints, readings: int, limits: Floats | None = None
     ) -> "Tally":
         """`samples` is (windows, rows), and `sensors` each row's size. `limits` is that of their blocks."""
-        tally = cls.empty(len(channel))
         *counts, total = samples.value_terms(channel, sensors, readings)
+        small, row = np.abs(total) < SMALL * sensors, np.nonzero(samples.unsure)[1]
+        totals, order = limbs_of(total, small).sum(1), np.argsort(row, kind="stable")
+        errors = samples.error_terms(channel[row], sensors[row])
+        errors = limbs_of(errors[order], small[samples.unsure][order, None])
+        tally = cls(
+            np.zeros((max(len(totals), len(errors)), len(channel), TERMS)), np.empty((len(channel), 4))
+        )
         for column, count in enumerate(counts):
             tally.limbs[0, :, column] = count.sum(0)
-        tally.limbs[:, :, TOTAL] = _limbs(total).sum(1)
-        if len(row := np.nonzero(samples.unsure)[1]):
-            errors, order = samples.error_terms(channel[row], sensors[row]), np.argsort(row, kind="stable")
+        tally.limbs[: len(totals), :, TOTAL] = totals
+        if len(row):
             starts = _starts(row := row[order])
-            tally.limbs[:, row[starts], FLEETING:] = np.add.reduceat(_limbs(errors[order]), starts, 1)
+            tally.limbs[: len(errors), row[starts], FLEETING:] = np.add.reduceat(errors, starts, 1)
         ends = np.column_stack([-np.fmin.reduce(samples.mean), np.fmax.reduce(samples.mean)])
         tally.extremes[:, :2] = np.where(np.isfinite(ends), ends, -np.inf)
         tally.extremes[:, 2:] = np.inf if limits is None else limits[channel] * SIDES
@@ -218,16 +228,17 @@ class Tally:
     @staticmethod
     def merge(tallies: Sequence["Tally"]) -> "Tally":
         """Adds up tallies of the same rows, over windows that do not overlap."""
-        limbs, extremes = tallies[0].limbs.copy(), tallies[0].extremes.copy()
-        for tally in tallies[1:]:
-            limbs += tally.limbs
+        limbs = np.zeros((max(len(tally.limbs) for tally in tallies), *tallies[0].limbs.shape[1:]))
+        extremes = tallies[0].extremes.copy()
+        for tally in tallies:
+            limbs[: len(tally.limbs)] += tally.limbs
             np.maximum(extremes, tally.extremes, out=extremes)
         return Tally(limbs, extremes)
 
     @staticmethod
     def concatenate(tallies: Sequence["Tally"]) -> "Tally":
         """One tally with the rows of all."""
-        limbs = np.concatenate([tally.limbs for tally in tallies], axis=1)
+        limbs = np.concatenate(alike([tally.limbs for tally in tallies]), axis=1)
         return Tally(limbs, np.concatenate([tally.extremes for tally in tallies]))
 
     def merged_by(self, key: Ints) -> tuple[Ints, "Tally"]:
@@ -242,23 +253,44 @@ class Tally:
     def take(self, rows: Ints) -> "Tally":
         return Tally(self.limbs[:, rows], self.extremes[rows])
 
-    def roll(self, windows: int | Ints, channel: Ints, readings: int) -> Rolled:
-        """The results for a span of `windows` windows. Those that the tally lacks are gaps."""
-        rolled = roll(self.limbs.sum(0), self.extremes[:, :2], windows, channel, readings)
-        # Processors differ in the last bits of powers and logarithms.
-        settled = {name: np.rint(vars(rolled)[name] * 2**24) / 2**24 for name in ("mean", "offsets")}
-        return replace(rolled, **settled, limits=self.extremes[:, 2:] * SIDES)
+    def roll(self, windows: int | Ints, channel: Ints, readings: int, small: Bools | bool = False) -> Rolled:
+        """The results for a span of `windows` windows. Those that the tally lacks are gaps.
+
+        Rows are rounded to 2^-24, as in every release, unless they are tiny or their kind is `small`.
+        Those of such a kind were once rounded too, so their versions are one higher.
+        """
+        seen = self.extremes[:, :2]
+        most = np.where(is_leq(channel), energy(seen[:, 1]), seen.max(1))
+        precise = small | ((most > 0) & (most < TINY))
+        sums = np.where(precise[:, None], self.limbs.sum(0), self.limbs[:USUAL_LIMBS].sum(0))
+        rolled = roll(sums, seen, windows, channel, readings)
+        mean, offsets = (np.rint(each * 2**24) / 2**24 for each in (rolled.mean, rolled.offsets))
+        return replace(
+            rolled,
+            mean=np.where(precise, rolled.mean, mean),
+            offsets=np.where(precise[:, None, None], rolled.offsets, offsets),
+            version=rolled.version + (small & (rolled.version > 0)),
+            limits=self.extremes[:, 2:] * SIDES,
+        )
 
     def to_bytes(self) -> bytes:
-        return FORMAT + self.limbs.astype("<f8").tobytes() + self.extremes.astype("<f8").tobytes()
+        limbs = trimmed(self.limbs) + 0.0  # No minus zero.
+        return (
+            FORMAT + np.concatenate([[len(limbs)], limbs, self.extremes], axis=None).astype("<f8").tobytes()
+        )
 
     @classmethod
     def from_bytes(cls, data: bytes) -> "Tally":
-        rows, extra = divmod(len(data) - len(FORMAT), 8 * (2 * TERMS + 4))
-        if extra or not data.startswith(FORMAT):
-            raise Damaged("these bytes are not a tally of this release")
-        limbs, extremes = np.split(np.frombuffer(data, "<f8", offset=len(FORMAT)), [2 * rows * TERMS])
-        return cls(limbs.reshape(2, rows, TERMS), extremes.reshape(rows, 4))
+        try:
+            if not data.startswith(FORMAT):
+                raise ValueError
+            numbers = np.frombuffer(data, "<f8", offset=len(FORMAT))
+            count = int(numbers[0])
+            rows = (len(numbers) - 1) // (count * TERMS + 4)
+            limbs, extremes = np.split(numbers[1:], [count * rows * TERMS])
+            return cls(limbs.reshape(count, rows, TERMS), extremes.reshape(rows, 4))
+        except (ValueError, IndexError) as error:
+            raise Damaged("these bytes are not a tally of this release") from error
 
 
 def roll(
@@ -272,10 +304,11 @@ def roll(
     """Makes results of summed `Samples.terms`, (rows, TERMS), and the maximum of `Samples.extremes`."""
     sensors = np.maximum(sums[:, SENSORS], 1) * windows / np.maximum(sums[:, WINDOWS], 1)
     gap_share = 1 - sums[:, KNOWN] / sensors
-    mean = sums[:, TOTAL] / np.where(gap_share <= gap_share_max, sums[:, KNOWN], np.nan)
+    enough = np.maximum(gap_share, 1 - sums[:, KNOWN_WINDOWS] / windows) <= gap_share_max
+    mean = sums[:, TOTAL] / np.where(enough, sums[:, KNOWN], np.nan)
     leq = is_leq(channel)
     level = mean.copy()
-    level[leq] = _decibels(mean[leq])
+    level[leq] = decibels(mean[leq])
 
     gap = gap_offsets(level, extremes, channel)
     gap[leq] = _energy_offsets(mean[leq], gap[leq])
@@ -286,9 +319,9 @@ def roll(
     offsets = np.sqrt(lasting**2 + fleeting_variance[:, None, None] * KNOT_Z**2)
     observed, inexact = sums[:, COUNT] / (sensors * readings), windows - sums[:, EXACT]
     ratio = 1 + SIDES[:, None] * offsets[leq] / mean[leq, None, None]
-    unheard = np.maximum(1 - observed, gap_share) * np.log(np.maximum(inexact, 1))
+    unheard = np.maximum(1 - observed, gap_share) * log(np.maximum(inexact, 1.0))
     ratio[:, 1] += unheard[leq, None] * BURST_ROOM
-    offsets[leq] = np.abs(_decibels(np.maximum(ratio, 1e-6)))
+    offsets[leq] = np.abs(decibels(np.maximum(ratio, 1e-6)))
     return Rolled(
         mean=level,
         offsets=offsets,
@@ -298,6 +331,11 @@ def roll(
         suspect=sums[:, SUSPECT] > 0,
         version=sums[:, VERSION].astype(np.int64),
     )
+
+
+def has_small_values(kind: KindSpec) -> bool:
+    """Whether all its spans need more than the usual digits."""
+    return kind.low < SMALL_LEVEL_DB if kind.has_leq else max(-kind.low, kind.high) <= SMALL_RANGE
 
 
 def gap_offsets(level: Floats, extremes: Floats, channel: Ints) -> Floats:
@@ -315,23 +353,10 @@ def _means(block: Rows, rows: Ints | slice) -> Floats:
     return np.where(block.reason[rows] == Reason.KNOWN, block.mean[rows], np.nan)
 
 
-def _limbs(terms: Floats) -> Floats:
-    coarse = np.rint(terms / 2**10) * 2**10
-    return np.stack([coarse, np.rint((terms - coarse) * 2**26) / 2**26])
-
-
 def _starts(rising: Ints) -> Ints:
     """Where each run of equal entries begins."""
     return np.flatnonzero(np.diff(rising, prepend=rising[0] - 1))
 
 
-def _energy(level_db: Floats) -> Floats:
-    return np.asarray(10 ** (np.minimum(level_db, 300.0) / 10))
-
-
-def _decibels(energy: Floats) -> Floats:
-    return np.asarray(10 * np.log10(np.maximum(energy, 1e-30)))
-
-
-def _energy_offsets(energy: Floats, offsets_db: Floats) -> Floats:
-    return np.asarray(energy[..., None, None] * np.abs(_energy(SIDES[:, None] * offsets_db) - 1))
+def _energy_offsets(mean: Floats, offsets_db: Floats) -> Floats:
+    return np.asarray(mean[..., None, None] * np.abs(energy(SIDES[:, None] * offsets_db) - 1))

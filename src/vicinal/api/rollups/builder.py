@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import os
+import shutil
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -92,3 +93,6 @@ def _remove_old_formats(folder: Path) -> None:
     with suppress(OSError):
         for path in folder.glob("*.sqlite*"):
             path.unlink()
+        for path in folder.iterdir():
+            if not path.name.endswith(f"-{cache.FORMAT}"):
+                shutil.rmtree(path, ignore_errors=True)

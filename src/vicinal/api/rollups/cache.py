@@ -30,7 +30,7 @@ from vicinal.results.index import Index
 from vicinal.results.rollup import Samples, Tally
 from vicinal.site.files import safe_name
 
-FORMAT = 3
+FORMAT = 4
 FOLDER = "hourly"
 PARTS = ((0, SPAN), (0, SPAN // 2), (SPAN // 2, SPAN))
 """The pieces of a span that are kept. Its halves serve the time zones whose days begin at half past."""
