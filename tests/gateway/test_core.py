@@ -111,7 +111,7 @@ def test_a_long_backlog_of_readings_is_reported_whole_in_bounded_memory(core):
     for hour in range(3):
         send(core, START - 3600 * (hour + 1), np.full((1, 3600), 20), START, ROSTER.sensors[:1])
         assert len(core.lists[0].buffer.sheets) <= 400
-    found = [report for _ in range(200) for report in reports(core, START + 2)]
+    found = [report for turn in range(200) for report in reports(core, START + 2 + turn / 100)]
     assert sorted(report.window for report, counts, _ in found if counts[0] == 10) == [
         *range(WINDOW - 1080, WINDOW)
     ]

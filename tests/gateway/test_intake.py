@@ -65,6 +65,14 @@ def test_a_confirmed_backlog_outlasts_a_crash_in_its_midst_and_then_leaves_the_l
     assert not pole.log_bytes()
 
 
+def test_a_backlog_that_waited_gives_a_report_for_each_window_and_not_for_each_turn(make_pole):
+    pole = make_pole(300, 1)
+    pole.post([(sensor, START - 1800 + k, 20) for sensor in KINDS for k in range(1800)])
+    pole.true_s += 5
+    pole.run(5)
+    assert set(pole.published.values()) == {(300, 20)} and pole.core.counters["reports"] <= 7
+
+
 def test_a_stop_that_runs_out_of_time_leaves_the_rest_to_the_next_start(make_pole):
     pole, readings = make_pole(10, 10), backlog(300)
     pole.send("s001", START - 3000, np.full(300, 20.0), 10.0)

@@ -206,7 +206,7 @@ class GatewayCore:
         # After a long suspension, what is left of the older windows is closed as late readings are.
         self._next = max(self._next, self.timing.window_at(now_s) - 1)
         if self._may_work() and not self._is_crowded():
-            self._queue.work()
+            self._work(now_s)
         windows = self.windows_at(self._next)
         again_s: float = self.timing.close_s(self._next)
         if again_s <= now_s:
@@ -220,6 +220,13 @@ class GatewayCore:
         return self._take_made(), min(
             [again_s, *late_s, now_s + TURN_GAP_S if self._may_work() else math.inf]
         )
+
+    def _work(self, now_s: float) -> None:
+        """A window's late readings are gathered from when they are filed, however long they waited."""
+        before = [set(each.buffer.changed) for each in self.lists]
+        self._queue.work()
+        for each, known in zip(self.lists, before, strict=True):
+            each.buffer.changed.update(dict.fromkeys(each.buffer.changed.keys() - known, now_s))
 
     def _may_work(self) -> bool:
         """On a full disk a backlog waits, or its reports would push the live ones out of memory."""

@@ -3,12 +3,13 @@
 A message can wait on the wire, in the socket of a paused gateway, or in the broker's queue. The gateway keeps
 sending probes, which the broker answers in order with its messages. What follows an answer was not yet on the
 wire when the probe left. And a broker queues only while its window of unacknowledged messages is full, so if
-the window had room then, what follows was not yet published either.
+the window had room then, what follows was not yet published either. It had room if nothing was in flight,
+or less than at the probe before. Under steady traffic, a probe on each side of an acknowledgement shows that.
 """
 
 import math
 
-PROBES_OPEN_MAX = 8
+PROBES_OPEN_MAX = 16
 
 
 class Freshness:
@@ -18,13 +19,12 @@ class Freshness:
         self.published_after_s = -math.inf if resumed else opened_s
         """Every message that is still to come was published after this."""
         self._received = self._acknowledged = 0
-        self._window = 1
-        """The broker's is at least as large."""
+        self._in_flight = 0
+        """At the last probe. The broker's window is at least as large."""
         self._probes: dict[int, tuple[float, int]] = {}
 
     def received(self) -> None:
         self._received += 1
-        self._window = max(self._window, self._received - self._acknowledged)
 
     def acknowledged(self) -> None:
         self._acknowledged += 1
@@ -40,8 +40,7 @@ class Freshness:
         if probe not in self._probes:
             return False
         sent_s, acknowledged = self._probes.pop(probe)
-        in_flight = self._received - acknowledged
-        self._window = max(self._window, in_flight)
-        if in_flight < self._window:
+        window, self._in_flight = max(self._in_flight, 1), self._received - acknowledged
+        if self._in_flight < window:
             self.published_after_s = sent_s
-        return in_flight < self._window
+        return self._in_flight < window

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import hashlib
+import socket
 import ssl
 import sys
 import threading
@@ -16,7 +17,7 @@ from paho.mqtt.client import Client, ConnectFlags, MQTTMessage
 from paho.mqtt.enums import CallbackAPIVersion
 from paho.mqtt.reasoncodes import ReasonCode
 
-from vicinal.aio import Background, Signal
+from vicinal.aio import Background
 from vicinal.gateway.inputs.certificates import RenewingContext
 from vicinal.gateway.inputs.freshness import Freshness
 from vicinal.gateway.inputs.readings import Message
@@ -75,7 +76,7 @@ class Subscriber:
         self._room = threading.Semaphore(WAITING_MAX)
         self._events: asyncio.Queue[Callable[[], None]] = asyncio.Queue()
         self._owed: asyncio.Queue[_Owed] = asyncio.Queue()
-        self._in_doubt = Signal()
+        self._in_doubt, self._probed_s = True, 0.0
         self._connection = _Connection(Freshness(0.0, resumed=True), 0.0, open=False)
         self._drops, self._closed, self._refused = 0, False, False
         # A new topic gets a new session, as the old one would keep its subscription.
@@ -89,12 +90,17 @@ class Subscriber:
             files = [settings.ca_file, settings.cert_file, settings.key_file]
             complain = partial(self._notify, "certificate")
             client.tls_set_context(RenewingContext(files, partial(_tls_context, settings), complain))
+        client.on_socket_open = _send_at_once
         client.on_connect, client.on_connect_fail = self._on_connect, self._on_connect_fail
         client.on_subscribe, client.on_unsubscribe = self._on_subscribe, self._on_answer
         client.on_message, client.on_disconnect = self._on_message, self._on_disconnect
 
     async def __aenter__(self) -> None:
-        loops = [self._handle_events(), self._acknowledge(), *([self._probe()] if self._probes else [])]
+        loops = [
+            self._handle_events(),
+            self._acknowledge(),
+            *([self._keep_probing()] if self._probes else []),
+        ]
         self._loops = [self._tasks.spawn(each) for each in loops]
         self._client.connect_async(self._broker.host, self._broker.port, KEEP_ALIVE_S)
         self._client.loop_start()
@@ -150,34 +156,47 @@ class Subscriber:
                     break
                 except OSError:
                     await asyncio.sleep(1.0)
-            for connection, packet, taken in batch:
-                while taken and not taken.job.done and not intake.core.has_room(taken.job.sender):
-                    self._notices.tell(
-                        "backlog", "too many readings wait to be filed; the broker keeps the rest"
-                    )
-                    await asyncio.sleep(PAUSE_S)
-                if connection.open:  # On another connection the number may be another message's.
-                    self._client.ack(packet, 1)
-                    connection.freshness.acknowledged()
-                self._room.release()
-                self._owed.task_done()
+            for each in batch:
+                await self._until_room_for(each.taken)
+                self._send_acknowledgement(each)
 
-    async def _probe(self) -> None:
+    async def _until_room_for(self, taken: Taken | None) -> None:
+        while taken and not taken.job.done and not self._receiver.core.has_room(taken.job.sender):
+            self._notices.tell("backlog", "too many readings wait to be filed; the broker keeps the rest")
+            await asyncio.sleep(PAUSE_S)
+
+    def _send_acknowledgement(self, owed: _Owed) -> None:
+        connection = owed.connection
+        if connection.open:  # On another connection the number may be another message's.
+            probing = elapsed_s() - self._probed_s >= (PAUSE_S if self._in_doubt else self._probe_gap_s / 2)
+            if probing:
+                self._probe()
+            self._client.ack(owed.packet, 1)
+            connection.freshness.acknowledged()
+            if probing:
+                self._probe()
+        self._room.release()
+        self._owed.task_done()
+
+    async def _keep_probing(self) -> None:
         while True:
-            connection, sent_s = self._connection, elapsed_s()
-            if connection.open and connection.subscribed and connection.freshness.may_probe():
-                _, packet = self._client.unsubscribe("vicinal/no-such-topic")
-                connection.freshness.probed(packet or 0, sent_s)
-            await self._in_doubt.wait(self._probe_gap_s)
-            await asyncio.sleep(sent_s + PAUSE_S - elapsed_s())
+            if elapsed_s() - self._probed_s >= (2 * PAUSE_S if self._in_doubt else self._probe_gap_s):
+                self._probe()
+            await asyncio.sleep(2 * PAUSE_S)
+
+    def _probe(self) -> None:
+        connection = self._connection
+        if self._probes and connection.open and connection.subscribed and connection.freshness.may_probe():
+            self._probed_s = elapsed_s()
+            _, packet = self._client.unsubscribe("vicinal/no-such-topic")
+            connection.freshness.probed(packet or 0, self._probed_s)
 
     def _subscribed(self, connection: _Connection) -> None:
         connection.subscribed = True
-        self._in_doubt.fire()
+        self._probe()
 
     def _answered(self, connection: _Connection, packet: int) -> None:
-        if not connection.freshness.answered(packet):
-            self._in_doubt.fire()
+        self._in_doubt = not connection.freshness.answered(packet)
 
     def _pass(self, event: Callable[[], None]) -> None:
         if not self._closed:
@@ -234,6 +253,11 @@ class Subscriber:
         if not self._closed:
             self._room.acquire()
             self._pass(partial(self._receive, self._connection, message, came_s))
+
+
+def _send_at_once(_client: Client, _data: Any, connection: Any) -> None:
+    """The broker sends no more until it has the acknowledgements."""
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
 
 
 def _tls_context(settings: MqttSettings) -> ssl.SSLContext:
