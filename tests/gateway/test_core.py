@@ -171,7 +171,8 @@ def test_a_reading_stamped_just_before_the_clock_was_set_is_not_taken_for_a_late
     assert core.judge_clock(core.clock.origin, 0.0)
     core.step(set_s + 11)
     assert [entry.window for entry in core.due(10, set_s + 11, set())] == [set_s // 10]
-    assert [e.window for e, _ in core.spool.withheld()] == [WINDOW] * 2
+    [(withheld, _)] = core.spool.withheld()
+    assert withheld.window == WINDOW and (unpack(withheld.report, ROSTER)[1] == 2).all()
     assert "jumped by +86,400 s" in core.notices.current()["jump"]
 
 

@@ -104,7 +104,8 @@ def floats(*values):
 @pytest.mark.parametrize(
     ("change", "message"),
     [
-        ({"format": 3}, "format 3"),
+        ({"format": 4}, "format 4"),
+        ({"short": b"\xff\0"}, "short sensors"),
         ({"gateway": "other"}, "cannot report for"),
         ({"roster": 1}, "another list"),
         ({"window": -1}, "no window"),

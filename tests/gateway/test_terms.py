@@ -236,7 +236,7 @@ def test_fields_may_name_a_kind_that_only_other_gateways_have(pole, tmp_path):
     enrolment.update_gateways(pole.site)
     bundle(pole.site, Role.GATEWAY, "g1", tmp_path / "bundle")
     file = GatewayFile.load(tmp_path / "bundle", "g1")
-    MappedParser(PayloadSettings(format="json", fields={"carbon": "co2"}), file.kind_table, Frames())
+    MappedParser(PayloadSettings(format="json", fields={"carbon": "co2"}), file.kind_table, Frames(pole.data))
     assert file.format == 1
 
 
@@ -247,7 +247,11 @@ def test_a_name_means_what_it_did_in_the_window_of_its_reading(pole, senml):
     pole.change(5, retire=["box"])
     pole.ask(START + 100)
     file, found = pole.core.file, []
-    parse = parse_senml if senml else MappedParser(PayloadSettings(format="json"), file.kind_table, Frames())
+    parse = (
+        parse_senml
+        if senml
+        else MappedParser(PayloadSettings(format="json"), file.kind_table, Frames(pole.data))
+    )
     for time_s in (START + 10, START + 30, START + 50):
         mapped = {"id": "box", "time": time_s, "temperature": 7, "pm25": 7}
         payload = json.dumps([{"n": "box", "t": time_s, "v": 7}] if senml else mapped).encode()

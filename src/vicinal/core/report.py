@@ -1,20 +1,22 @@
 """What a gateway sends to `POST /v1/reports`, and what it gets back. Both are MessagePack."""
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from enum import StrEnum
 from functools import lru_cache
 
 import msgspec
 import numpy as np
 
-from vicinal.core.arrays import Ints
+from vicinal.core.arrays import Bools, Ints
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
 from vicinal.core.roster import SENSORS_MAX, Roster
 from vicinal.core.schedule import Schedule
 
-FORMAT = 2
+FORMAT = 3
+PLAIN_FORMAT = 2
+"""That of a report with no `short` sensors, so that earlier releases read it too."""
 CONTENT_TYPE = "application/msgpack"
 BATCH_REPORTS_MAX = 64
 BATCH_BYTES_MAX = 1 << 20
@@ -53,13 +55,18 @@ class Report(msgspec.Struct, array_like=True, frozen=True):
     """The id of the site that the readings were taken for. Format 1 does not say."""
     simulated: bool = False
     """Whether any of the readings were marked as made up."""
+    short: bytes = b""
+    """uint16: the places of sensors that have a reading in every period, and are part-filled all the same.
+
+    A count that is one too low says that as well, except where the window is one period.
+    """
 
 
 _decode = msgspec.msgpack.Decoder(Report).decode
 
 
 def decode_report(body: bytes) -> Report:
-    """Reads a report of any format. Format 1 lacks the last three fields, which take their defaults.
+    """Reads a report of any format. Fields that an earlier one lacks take their defaults.
 
     Only the outer form is checked: enough to learn the window, and so which roster applies.
     """
@@ -70,6 +77,16 @@ def decode_report(body: bytes) -> Report:
     if not 1 <= report.format <= FORMAT:
         raise InputError(f"the report has format {report.format}, and this release reads up to {FORMAT}")
     return report
+
+
+def part_filled(reports: Sequence[Report], counts: Ints, readings: int) -> Bools:
+    """Which sensors of these reports, whose `counts` are given end to end, have a mean with an error."""
+    found, start = (counts > 0) & (counts < readings), 0
+    for report in reports:
+        if report.short:
+            found[start:][np.frombuffer(report.short, "<u2")] = True
+        start += len(report.counts) // 2
+    return found
 
 
 @lru_cache(maxsize=64)

@@ -14,7 +14,7 @@ from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.channels import has_leq, limits_of
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import CODES, Kinds
-from vicinal.core.report import Report
+from vicinal.core.report import Report, part_filled
 from vicinal.core.roster import Roster
 from vicinal.core.timing import TIME_S_MAX, Timing
 
@@ -79,12 +79,16 @@ def _check_form(report: Report, kinds: bytes, plain_kinds: bytes, timing: Timing
         raise InputError(f"the report's arrays do not fit the gateway's {size} sensors")
     if report.rejected and len(report.rejected) != 2 * size:
         raise InputError("the report's counts of rejected readings do not fit its sensors")
-    if report.suspects:
-        counts = np.frombuffer(report.counts, "<u2")
-        places = np.frombuffer(report.suspects, "<u2", len(report.suspects) // 2)
-        rising = len(report.suspects) % 2 == 0 and (places[1:] > places[:-1]).all()
-        if not (rising and places[-1] < size and counts[places].all()):
-            raise InputError("the report's suspects must be rising places of sensors that were heard")
+    if report.suspects and not _are_heard(report.suspects, report):
+        raise InputError("the report's suspects must be rising places of sensors that were heard")
+    if report.short and not _are_heard(report.short, report):
+        raise InputError("the report's short sensors must be rising places of sensors that were heard")
+
+
+def _are_heard(listed: bytes, report: Report) -> bool:
+    counts, places = np.frombuffer(report.counts, "<u2"), np.frombuffer(listed, "<u2", len(listed) // 2)
+    rising = len(listed) % 2 == 0 and (places[1:] > places[:-1]).all()
+    return bool(rising and places[-1] < len(counts) and counts[places].all())
 
 
 class _Arrays:
@@ -110,9 +114,9 @@ class _Arrays:
         self._blame(owners[_impossible(means, heard, low, high)], _IMPOSSIBLE)
         at, leqs = self._has_leq.nonzero()[0], _floats([report.leqs for report in reports])
         self._blame(owners[at[_impossible(leqs, heard[at], low[at], high[at])]], _IMPOSSIBLE)
-        part_filled = (heard & (counts < readings)).nonzero()[0]
-        self._check_covariances(part_filled)
-        self._check_leq_sds(part_filled[self._has_leq[part_filled]])
+        part = part_filled(reports, counts, readings).nonzero()[0]
+        self._check_covariances(part)
+        self._check_leq_sds(part[self._has_leq[part]])
 
     def _check_covariances(self, sensors: Ints) -> None:
         """Checks that each is positive definite, so that no sum of sensors gets a negative variance."""

@@ -75,7 +75,7 @@ def revised_block(before: Block, received: Received, standing: Standing) -> Bloc
         return block
     holes = shrink_holes(indices, before.holes, before.sensors, read)
     fresh = district_rows(indices, read, holes, received.pair_variance)
-    changed = fresh.count > summary.districts.count
+    changed = np.bincount(indices.layout.row_total[fuller], minlength=indices.totals) > 0
     revised = np.flatnonzero(read.version > 1)
     block = replace(
         block,

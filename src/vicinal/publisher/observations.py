@@ -9,10 +9,11 @@ import numpy as np
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.errors import InputError
 from vicinal.core.estimates import Observations
-from vicinal.core.report import Report, decode_report
+from vicinal.core.report import Report, decode_report, part_filled
 from vicinal.publisher.indices import Indices
 from vicinal.results.block import Block
 from vicinal.results.columns import rounded_up
+from vicinal.results.fullness import fullness
 
 LEQ_OVER_PLAIN = 2.0
 INDEPENDENT_SHARE_MIN = 0.25
@@ -77,6 +78,9 @@ class Received:
     def silent_gateways(self) -> Ints:
         gateways = self.indices.own_gateways
         return gateways[~self.reported[gateways]]
+
+    def fullness(self) -> Floats:
+        return fullness(self.count, self.sd, self.indices.readings)
 
     def trusted(self) -> "Received":
         """A copy in which the suspect sensors are silent. `pair_variance` is still that of all."""
@@ -158,7 +162,9 @@ class Received:
         indices = self.indices
         sensors, sizes = indices.members(gateways), indices.gateway_size[gateways]
         count = np.frombuffer(b"".join([report.counts for report in reports]), "<u2")
-        fuller = count > self.count.take(sensors)
+        inexact = part_filled(reports, count, indices.readings)
+        held = fullness(self.count.take(sensors), self.sd.take(sensors), indices.readings)
+        fuller = fullness(count, inexact, indices.readings) > held
         if halo:
             fuller &= sensors >= indices.layout.owned
         else:
@@ -178,7 +184,7 @@ class Received:
         kept, kept_leq = (slice(None), slice(None)) if fuller.all() else (fuller, fuller[with_leq])
         taken = sensors[kept]
         if not halo:
-            part = np.flatnonzero((count > 0) & (count < indices.readings))
+            part = np.flatnonzero(inexact)
             if len(part) or self.sd.any() or self.leq_sd.any():
                 self._merge_errors(reports, sizes, sensors, fuller, part, gain)
         self.count[taken], self.mean[taken] = count[kept], mean[kept]

@@ -125,9 +125,9 @@ class Publisher:
         """
         window, before = block.summary.window, block.summary
         received = Received.in_block(self._indices, block)
-        count = received.count.copy()
+        held = received.fullness()
         self.skipped_reports += received.add(window, reports, self.configuration.correction(window))
-        standing = self._screened(window, received, received.count > count, block.standing)
+        standing = self._screened(window, received, received.fullness() > held, block.standing)
         block = revised_block(block, received, standing)
         if block.summary.districts is not before.districts:
             with self._guard("alerts", window):
@@ -221,9 +221,10 @@ class Publisher:
             muted = self.configuration.muted(window)
             standing = self.screen.judge(window, received.mean, received.suspect, muted, fresh, before)
             _mark(received, standing)
-            part = np.flatnonzero(fresh & (received.count < self._indices.readings))
+            count = received.fullness()
+            part = np.flatnonzero(fresh & (count < self._indices.readings))
             part = part[received.reported[self.layout.city.gateway[part]]]
-            claimed = received.count[part], received.mean[part], received.sd[part], received.leq_sd[part]
+            claimed = count[part], received.mean[part], received.sd[part], received.leq_sd[part]
             absurd, sd = absurd_errors(self.layout, self.screen.memory, part, *claimed)
             if absurd.any():
                 received.overrule(part[absurd], sd[absurd])

@@ -11,6 +11,7 @@ from vicinal.publisher.indices import Indices
 from vicinal.publisher.observations import Received
 from vicinal.results.block import SensorRows
 from vicinal.results.columns import rounded_up
+from vicinal.results.fullness import fullness
 from vicinal.results.imputed_tails import SENSOR_CURVES
 
 TAILS = SENSOR_CURVES.astype(np.float32)
@@ -56,8 +57,9 @@ def with_received(rows: SensorRows, received: Received, version_step: int) -> tu
         return np.concatenate([plain[: layout.owned], leq[indices.leq_sensor]])
 
     count = received.count[layout.row_sensor]
-    fuller = count > rows.count
-    part = np.flatnonzero(fuller & (count < indices.readings))
+    full = received.fullness()[layout.row_sensor]
+    fuller = full > fullness(rows.count, rows.sd, indices.readings)
+    part = np.flatnonzero(fuller & (full < indices.readings))
     shape, curves = rows.shape * ~fuller, rows.curves
     if len(part):
         if not np.array_equal(curves[-len(TAILS) :], TAILS):

@@ -122,9 +122,10 @@ class Samples:
         known, leq = np.isfinite(self.mean), is_leq(channel)
         mean = np.where(known, self.mean, 0.0).astype(np.float64)
         mean[..., leq] = energy(mean[..., leq])
-        weight, exact = known * sensors, known & (self.count == sensors * readings)
+        count = self.count - ((self.count == sensors * readings) & self.unsure)  # See `results.fullness`.
+        weight, exact = known * sensors, known & (count == sensors * readings)
         each = [np.broadcast_to(term, known.shape) for term in (1, sensors)]
-        return [*each, known, weight, exact, self.count, self.version, self.suspect, mean * weight]
+        return [*each, known, weight, exact, count, self.version, self.suspect, mean * weight]
 
     def error_terms(self, channel: Ints, sensors: Ints) -> Floats:
         """The terms from `FLEETING` on. The arguments and the answer have an entry for each unsure result."""

@@ -17,6 +17,7 @@ from vicinal.core.kinds import CHANNELS, CODES
 from vicinal.core.layout import Layout
 from vicinal.core.spread import offsets_at
 from vicinal.results.block import Block, DistrictRows, Rows, SensorRows, Summary
+from vicinal.results.fullness import fullness
 
 
 class Status(IntEnum):
@@ -87,7 +88,7 @@ def sensor_values(
     owner = layout.row_sensor[pick]
     readings = np.full(len(owner), layout.timing.readings)
     about = ("sensor", confidence, owner, layout.row_channel[pick], readings)
-    return _values(about, sensors, held, down, up)
+    return _values(about, sensors, held, sd, down, up)
 
 
 def district_values(
@@ -98,13 +99,20 @@ def district_values(
     held = slice(None) if taken else pick
     readings = layout.total_size[pick] * layout.timing.readings
     about = ("district", confidence, layout.total_district[pick], layout.total_channel[pick], readings)
-    return _values(about, districts, held, *offsets_at(districts.offsets[held], confidence).T)
+    down, up = offsets_at(districts.offsets[held], confidence).T
+    return _values(about, districts, held, districts.fleeting_sd[held], down, up)
 
 
 def _values(
-    about: tuple[str, float, Ints, Ints, Ints], rows: Rows, pick: slice | Ints, down: Floats, up: Floats
+    about: tuple[str, float, Ints, Ints, Ints],
+    rows: Rows,
+    pick: slice | Ints,
+    sd: Floats,
+    down: Floats,
+    up: Floats,
 ) -> Values:
-    readings, count, reason = about[-1], rows.count[pick], rows.reason[pick]
+    readings, reason = about[-1], rows.reason[pick]
+    count = fullness(rows.count[pick], sd, readings)
     unknown = reason != Reason.KNOWN
     status = (count < readings).astype(np.int8) + unknown
     mean = np.where(unknown, np.nan, rows.mean[pick].astype(np.float64))

@@ -17,7 +17,7 @@ LEQ_SD_MAX_DB = 30.0
 
 
 def absurd_errors(
-    layout: Layout, memory: Memory, sensors: Ints, count: Ints, mean: Floats, sd: Floats, leq_sd: Floats
+    layout: Layout, memory: Memory, sensors: Ints, count: Floats, mean: Floats, sd: Floats, leq_sd: Floats
 ) -> tuple[Bools, Floats]:
     """Which of these part-filled sensors' figures cannot be right, and the centre's own sd for each."""
     city, readings = layout.city, layout.timing.readings

@@ -22,7 +22,7 @@ class ReportRecord(msgspec.Struct, array_like=True, frozen=True, tag=0):
     trusted: bool
     report: bytes
     sheet: bytes
-    """The readings, so that late ones can be added. Empty if the window is complete."""
+    """The readings, so that late ones can be added. Little is left of a complete window's."""
     basis: Basis | None = None
     """If the clock had not been verified."""
 
@@ -42,7 +42,7 @@ class VerifiedRecord(msgspec.Struct, array_like=True, frozen=True, tag=2):
 
 
 class RefiledRecord(msgspec.Struct, array_like=True, frozen=True, tag=3):
-    """The report at `offset` was misdated. Its readings are now in other reports, if they could be placed."""
+    """The report at `offset` was misdated or outdated. Its readings are in other reports, if they fit any."""
 
     offset: int
 
@@ -85,7 +85,7 @@ class Framing(Generic[T]):
             return None, start
 
 
-MAGIC = b"\xc1VS2"
-"""Version 1 lacks the basis and tag 3."""
-_SPOOL: Framing[Record] = Framing((b"\xc1VS1", MAGIC), Record)
+MAGIC = b"\xc1VS3"
+"""Version 1 lacks the basis and tag 3. Versions 1 and 2 have no sheet for a complete window."""
+_SPOOL: Framing[Record] = Framing((b"\xc1VS1", b"\xc1VS2", MAGIC), Record)
 pack, unpack = _SPOOL.pack, _SPOOL.unpack

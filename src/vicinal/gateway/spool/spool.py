@@ -217,6 +217,22 @@ class Spool:
             ]:
                 segment.mark(marks)
 
+    def supersede(self, report: bytes, entry: Entry) -> None:
+        """Drops an undelivered `report` whose readings are all in `entry`, unless that would wait longer."""
+        if entry.offset < 0:
+            return
+        segment = self._segment(entry.window // SEGMENT_WINDOWS)
+        if marks := [
+            RefiledRecord(item.offset)
+            for item in segment.items.values()
+            if (item.window, item.outcome) == (entry.window, Outcome.RETRY)
+            and item.offset < entry.offset
+            and (item.origin == entry.origin or self.trusts(entry.origin))
+            and (record := segment.read(item))
+            and record.report == report
+        ]:
+            segment.mark(marks)
+
     def offer_refused(self) -> None:
         """Makes the refused reports due again."""
         for number in [number for number, segment in self._segments.items() if segment.refused]:

@@ -1,5 +1,7 @@
 """Turns one window of readings into a report."""
 
+from typing import NamedTuple
+
 import msgspec
 import numpy as np
 
@@ -7,7 +9,7 @@ from vicinal.core.arrays import Bools, Floats
 from vicinal.core.channels import has_leq, limits_of
 from vicinal.core.city import project_m
 from vicinal.core.kinds import Kinds, KindSpec
-from vicinal.core.report import FORMAT, decode_report, lower_triangle
+from vicinal.core.report import FORMAT, PLAIN_FORMAT, Report, decode_report, lower_triangle
 from vicinal.core.roster import Roster
 from vicinal.core.timing import Timing
 from vicinal.gateway.imputation.history import History
@@ -16,6 +18,17 @@ from vicinal.gateway.imputation.outliers import inspect, least_leap
 from vicinal.gateway.imputation.refit import Trainer
 
 _encode = msgspec.msgpack.Encoder().encode
+LACKING_CAUTION = 2.0
+"""A reading that a sensor lacks is taken to vary by this many times the spread of those that it gave."""
+LEAST_SPREAD_SHARE = 0.01
+"""And by at least this share of a wild leap, as one reading or a few show no spread."""
+
+
+class Tallied(NamedTuple):
+    """All the readings of a sensor that has one in every period, and how many more it is thought to have."""
+
+    values: list[float]
+    lacking: int
 
 
 class Aggregator:
@@ -62,26 +75,55 @@ class Aggregator:
             window, bytes(2 * size), nothing * size, nothing * len(self._with_leq), simulated=simulated
         )
 
-    def amended(self, body: bytes, crowded: dict[int, list[float]], suspect: Bools) -> bytes:
-        """The report with more suspects, and with the `crowded` sensors averaged over all their readings."""
-        report = decode_report(body)
+    def amended(self, body: bytes, tallied: dict[int, Tallied], suspect: Bools) -> bytes:
+        """The report with more suspects, and with the `tallied` sensors averaged over all their readings."""
+        report, sds = decode_report(body), np.zeros(len(suspect))
+        counts = np.frombuffer(report.counts, "<u2")
         means, leqs = (np.frombuffer(data, "<f4").copy() for data in (report.means, report.leqs))
-        for row, values in crowded.items():
-            means[row] = np.mean(values)
+        for row, (given, lacking) in tallied.items():
+            if counts[row] < self._timing.readings:
+                continue
+            values = np.clip(given, self._low[row], self._high[row])
+            means[row] = values.mean()
             if row in self._with_leq:
-                leqs[self._with_leq == row] = (
-                    np.log(np.exp(np.array(values) * NEPERS_PER_DB).mean()) / NEPERS_PER_DB
+                leqs[self._with_leq == row] = np.log(np.exp(values * NEPERS_PER_DB).mean()) / NEPERS_PER_DB
+            if lacking:
+                spread = np.hypot(
+                    LACKING_CAUTION * values.std(), LEAST_SPREAD_SHARE * 2 * self._reach[row, 0]
                 )
-        suspect = suspect & (np.frombuffer(report.counts, "<u2") > 0)
+                sds[row] = spread * lacking / (len(values) + lacking)
+        suspect = suspect & (counts > 0)
         suspect[np.frombuffer(report.suspects, "<u2")] = True
         places = suspect.nonzero()[0].astype("<u2").tobytes()
-        return _encode(
-            msgspec.structs.replace(report, means=means.tobytes(), leqs=leqs.tobytes(), suspects=places)
+        report = msgspec.structs.replace(report, means=means.tobytes(), leqs=leqs.tobytes(), suspects=places)
+        return _encode(self._with_errors(report, sds) if sds.any() else report)
+
+    def _with_errors(self, report: Report, sds: Floats) -> Report:
+        """Makes part-filled the complete sensors that have an sd. They may well lack the same moments."""
+        size, counts, short = self._timing.readings, np.frombuffer(report.counts, "<u2"), sds > 0
+        imputed, covariance = (counts > 0) & (counts < size), b""
+        triangles = np.frombuffer(report.covariance, "<f4")
+        for kind, members in self._members.items():
+            if len(rows := members[(imputed | short)[members]]):
+                matrix, old = (np.outer(sds[rows], sds[rows]) + np.diag(sds[rows] ** 2)) / 2, imputed[rows]
+                first, second = (np.flatnonzero(old)[each] for each in lower_triangle(np.count_nonzero(old)))
+                matrix[first, second], triangles = triangles[: len(first)], triangles[len(first) :]
+                covariance += _packed(matrix, kind.high - kind.low)
+        leq_sds = np.minimum(sds, (self._high - self._low)[:, 0])[self._with_leq].astype("<f4")
+        leq_sds[imputed[self._with_leq]] = np.frombuffer(report.leq_sds, "<f4")
+        leq_sds = leq_sds[(imputed | short)[self._with_leq]]
+        report = msgspec.structs.replace(report, covariance=covariance, leq_sds=leq_sds.tobytes())
+        if size > 1:
+            return msgspec.structs.replace(report, counts=(counts - short).astype("<u2").tobytes())
+        return msgspec.structs.replace(
+            report, format=FORMAT, short=short.nonzero()[0].astype("<u2").tobytes()
         )
 
     def _report(self, window: int, *arrays: bytes, simulated: bool = False) -> bytes:
         arrays += (b"",) * (7 - len(arrays))
-        return _encode((FORMAT, self._roster.gateway, window, self._digest, *arrays, self._site, simulated))
+        return _encode(
+            (PLAIN_FORMAT, self._roster.gateway, window, self._digest, *arrays, self._site, simulated)
+        )
 
     def _averages(self, readings: Floats) -> tuple[Floats, Floats]:
         """NaN for a sensor that misses any reading."""

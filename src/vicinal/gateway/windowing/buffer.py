@@ -14,10 +14,9 @@ from vicinal.core.timing import Timing
 from vicinal.gateway.datagram import Datagram
 from vicinal.gateway.notices import Tally
 from vicinal.gateway.windowing.arrivals import Arrivals
-from vicinal.gateway.windowing.sheet import Sheet
+from vicinal.gateway.windowing.cadence import JITTER_SHARE, Around, Cadences
+from vicinal.gateway.windowing.sheet import COPY_MS, Sheet
 
-COPY_MS = 100
-"""A reading with the value of another that is stamped this close is a restamped copy of it."""
 READINGS_PER_S_MAX = 100
 OPEN_WINDOWS_MAX = 400
 OPEN_BYTES_MAX = 8 << 20
@@ -46,13 +45,15 @@ class ReadingBuffer:
         self.names = roster.names(kind_table)
         self._numbers = np.arange(len(self.names))
         self.arrivals = Arrivals(len(self.names), timing)
+        self.cadences = Cadences(timing)
         pairs = zip(roster.sensors, roster.kinds, strict=True)
         self.full_names = [f"{sensor}/{kind_table[code].name}" for sensor, code in pairs]
         self.rows = {name: row for names in (self.full_names, self.names) for row, name in enumerate(names)}
         self._low, self._high = limits_of(kind_table)[list(roster.kinds)].T.copy()
         self._timing, self._recall, self._tally = timing, recall, tally
         self._period_ms, self._window_ms = 1000 * timing.period_s, 1000 * timing.window_s
-        self._early_ms = min(3 * self._period_ms // 10, 3 * self._window_ms // 100)
+        self._jitter_ms = round(JITTER_SHARE * self._period_ms)
+        self._early_ms = min(self._jitter_ms, 3 * self._window_ms // 100)
         """How much too early the first reading of a window may be stamped."""
         self._windows_max = min(
             max(OPEN_BYTES_MAX // (8 * len(self.names) * timing.readings), 6), OPEN_WINDOWS_MAX
@@ -97,6 +98,8 @@ class ReadingBuffer:
         sheet, before = self.sheets.get(window), self.sheets.get(window - 1)
         if sheet is None:
             return before is not None
+        if self.cadences.awaits(sheet):
+            return True
         missing = np.isnan(sheet.by_period(self._timing))
         if not missing.any():
             return False
@@ -104,6 +107,10 @@ class ReadingBuffer:
         if before is not None:
             alive |= ~np.isnan(before.values).all(axis=1)
         return bool(missing[alive].any())
+
+    def around(self, window: int) -> Around:
+        get = self.sheets.get
+        return Around(get(window - 2), get(window - 1), self.sheets[window], get(window + 1))
 
     def _hear_many(self, piece: Datagram, window: int, stamp: int, now_s: float) -> None:
         rows, values, given, distinct = self._screened(piece)
@@ -114,24 +121,21 @@ class ReadingBuffer:
             return
         self.arrivals.note(heard, *(piece.span_s or (piece.time_s, piece.time_s)), now_s)
         sheet, first, instants = self._sheet(window), stamp // self._period_ms, values.shape[1]
-        if (spent := np.count_nonzero(sheet.spent)) == len(self.names):
+        last, spent = stamp + self._period_ms * (instants - 1), np.count_nonzero(sheet.spent)
+        if spent == len(self.names) and last < self._window_ms - self._period_ms // 2:
             self._tally.add("repeats", count=count)
             return
         where = rows, slice(first, first + instants)
         plain = distinct and not (spent or sheet.extra or self._may_straddle(stamp))
+        if plain and last >= self._window_ms - self._early_ms:
+            plain = not (
+                np.isfinite(sheet.values[rows, 0]) & (sheet.stamps[rows, 0] <= self._jitter_ms)
+            ).any()
         if plain and np.count_nonzero(np.isnan(sheet.values[where])) == given.size:
             sheet.values[where] = values
             sheet.stamps[where] = stamp if instants == 1 else stamp + self._period_ms * np.arange(instants)
             accepted = count if values is piece.values else int(np.count_nonzero(np.isfinite(values)))
-            self._note(
-                window,
-                sheet,
-                heard,
-                (stamp, stamp + self._period_ms * (instants - 1)),
-                accepted,
-                now_s,
-                piece.simulated,
-            )
+            self._note(window, sheet, heard, (stamp, last), accepted, now_s, piece.simulated)
             return
         numbers = self._numbers[rows].tolist()
         for i, k in np.argwhere(given).tolist():
@@ -164,14 +168,17 @@ class ReadingBuffer:
         self.filings += 1
         sheet, column = self._sheet(window), max(stamp, 0) // self._period_ms
         if sheet.spent[row]:
-            self._tally.add("repeats")
+            if self._follows_complete(sheet, row, window, stamp):
+                self.file(row, window + 1, stamp - self._window_ms, value, now_s, simulated)
+            else:
+                self._tally.add("repeats")
             return
         held = sheet.values.item(row, column)
         taken = math.isfinite(held)
         if value == math.inf:
             if held == held:
                 return
-        elif taken or row in sheet.extra or self._may_straddle(stamp):
+        elif taken or row in sheet.extra or self._may_straddle(stamp) or self._may_be_early(window, stamp):
             if self._is_copy(sheet, row, window, stamp, value):
                 return
             if self._is_early_tick(sheet, row, window, stamp):
@@ -194,6 +201,9 @@ class ReadingBuffer:
             return True
         return phase < COPY_MS and self._endings_seen
 
+    def _may_be_early(self, window: int, stamp: int) -> bool:
+        return stamp >= self._window_ms - self._early_ms and window + 1 in self.windows
+
     def _is_fast(self, sheet: Sheet | None, row: int) -> bool:
         return sheet is not None and len(sheet.extra.get(row, ())) > self._timing.readings
 
@@ -203,7 +213,12 @@ class ReadingBuffer:
         within_ms = 0 if fast else COPY_MS
         near = list(sheet.near(row, stamp, within_ms, self._period_ms))
         side = -1 if stamp < COPY_MS else 1
-        if not COPY_MS <= stamp < self._window_ms - COPY_MS and (other := self.sheets.get(window + side)):
+        other = None
+        if self._may_be_early(window, stamp):
+            other, side = self._sheet(window + 1), 1
+        elif not COPY_MS <= stamp < self._window_ms - COPY_MS:
+            other = self.sheets.get(window + side)
+        if other:
             near += other.near(row, stamp - side * self._window_ms, within_ms, self._period_ms)
         if any(held == value for _, held in near):
             self._tally.add("repeats")
@@ -216,12 +231,24 @@ class ReadingBuffer:
 
     def _is_early_tick(self, sheet: Sheet, row: int, window: int, stamp: int) -> bool:
         """Whether the sensor ticks on the boundary, and this is the next window's first reading."""
-        size, before = self._timing.readings, self.sheets.get(window - 1)
+        if sheet.final is not None and sheet.final[row]:
+            return self._follows_complete(sheet, row, window, stamp)
+        size, period_ms, before = self._timing.readings, self._period_ms, self.sheets.get(window - 1)
+        if not self._may_be_early(window, stamp) or row in self.cadences.fast:
+            return False
+        if before is not None and before.count(row) > size:
+            return False
+        stamps = [each + self._jitter_ms for each, _ in sheet.readings(row)]
+        ticks = {each // period_ms for each in stamps if each % period_ms <= 2 * self._jitter_ms}
+        return len(stamps) == size or (0 in ticks and len(ticks) == len(stamps) and size not in ticks)
+
+    def _follows_complete(self, sheet: Sheet, row: int, window: int, stamp: int) -> bool:
+        """Whether a reading whose window is already exact is nearest to the next window's first period."""
         return (
-            stamp >= self._window_ms - self._early_ms
-            and sheet.count(row) == size
-            and (before is None or before.count(row) <= size)
+            stamp >= self._window_ms - self._period_ms // 2
             and window + 1 in self.windows
+            and row not in self.cadences.fast
+            and not sheet.endings(self._period_ms)[row]
         )
 
     def _has_room(self, sheet: Sheet, row: int) -> bool:

@@ -4,12 +4,13 @@ from functools import cached_property
 
 import numpy as np
 
+from vicinal.core.arrays import Bools
 from vicinal.core.report import decode_report
 from vicinal.core.schedule import Term
 from vicinal.gateway.clock import Clock
 from vicinal.gateway.notices import Tally
 from vicinal.gateway.spool.spool import Entry, Spool
-from vicinal.gateway.windowing.aggregate import Aggregator
+from vicinal.gateway.windowing.aggregate import Aggregator, Tallied
 from vicinal.gateway.windowing.buffer import ReadingBuffer
 from vicinal.gateway.windowing.sheet import Sheet, complete_rows
 from vicinal.site.gateway_file import GatewayFile
@@ -48,7 +49,7 @@ class OpenWindows:
             tally,
             made,
         )
-        self._simulated = False
+        self._simulated, self._period_ms = False, 1000 * file.timing.period_s
 
     @cached_property
     def _aggregator(self) -> Aggregator:
@@ -93,28 +94,53 @@ class OpenWindows:
         return [since_s + gather_s for since_s in late.values()]
 
     def report(self, window: int, now_s: float) -> None:
-        sheet = self.buffer.sheets[window]
+        sheet, arrivals = self.buffer.sheets[window], self.buffer.arrivals
         del self.buffer.changed[window]
         values, self._simulated = sheet.by_period(self._timing), sheet.simulated
         if not (report := self._aggregator.close(window, values, sheet.simulated)):
             return
         complete = complete_rows(values)
-        crowded = {row: [value for _, value in sheet.readings(row)] for row in sheet.extra if complete[row]}
-        if crowded or not self.buffer.arrivals.all_prompt:
-            report = self._aggregator.amended(report, crowded, self.buffer.arrivals.misdated(now_s))
-        for row in crowded:
-            if len(crowded[row]) > self._timing.readings + 1:
+        lacking = self._lacking(window, complete, now_s)
+        tallied = {
+            row: Tallied([value for _, value in sheet.readings(row)], lacking.get(row, 0))
+            for row in sheet.extra.keys() | lacking.keys()
+            if complete[row]
+        }
+        if tallied or not arrivals.all_prompt:
+            report = self._aggregator.amended(report, tallied, arrivals.misdated(now_s))
+        for row in tallied:
+            if len(tallied[row].values) > self._timing.readings + 1:
                 self._tally.add("fast", self.buffer.names[row])
         if now_s - self._timing.close_s(window) > OLD_S and not self._clock.error_s:
             self._tally.add("old", self.buffer.names[(values == values).any(axis=1).argmax()])
-        ended = now_s >= self._timing.close_s(window)
-        sheet.final = complete if ended else None
+        complete[list(lacking)], ended = False, now_s >= self._timing.close_s(window)
+        sheet.final, sheet.short = complete if ended else None, set(lacking)
         done = ended and (complete | sheet.spent).all() and sheet.lags_s is None
-        self._file(window, report, b"" if done else sheet.to_bytes())
+        self._file(window, report, sheet.to_spent_bytes(self._period_ms) if done else sheet.to_bytes())
+        if sheet.early_report:
+            self._spool.supersede(sheet.early_report, self._made[-1])
+        sheet.early_report = b"" if ended else report
+        self._reconsider(window - 1, now_s)
+        self._reconsider(window + 1, now_s)
+
+    def _lacking(self, window: int, covered: Bools, now_s: float) -> dict[int, int]:
+        """How many readings these rows lack, though they have one in each period. A final row lacks none."""
+        around = self.buffer.around(window)
+        if (final := around.sheet.final) is not None:
+            covered = covered & ~final
+        lacking = self.buffer.cadences.lacking(around, covered, now_s < self._timing.close_s(window + 2))
+        return {row: 1 for row in around.sheet.doubtful if covered[row]} | lacking
+
+    def _reconsider(self, window: int, now_s: float) -> None:
+        """The readings of a neighbour can show that a window lacks none after all."""
+        if (sheet := self.buffer.sheets.get(window)) and sheet.short and sheet.final is not None:
+            covered = np.isin(np.arange(self.shape[0]), list(sheet.short))
+            if len(self._lacking(window, covered, now_s)) < len(sheet.short):
+                self.buffer.changed.setdefault(window, now_s)
 
     def flush(self, now_s: float) -> None:
-        for window in sorted(self.buffer.changed):
-            self.report(window, now_s)
+        while self.buffer.changed:
+            self.report(min(self.buffer.changed), now_s)
 
     def _file(self, window: int, report: bytes, sheet: bytes) -> None:
         self._made.append(self._spool.add(window, self._clock.origin, report, sheet, self._clock.basis))
@@ -135,7 +161,9 @@ class OpenWindows:
             sheet.lags_s = None if verified else np.full((self.shape[0], 2), np.nan)
             return sheet
         shape = len(roster.sensors), self.shape[1]
-        sheet = Sheet.from_bytes(record.sheet, shape) if record.sheet else Sheet.all_spent(shape)
+        sheet = Sheet.from_bytes(record.sheet, shape)
+        if sheet.final is None and not sheet.spent.all():
+            sheet.early_report = record.report
         if verified or record.origin != origin:
             sheet.lags_s = None
         return sheet if report.roster == self.digest else sheet.moved(roster, self.roster)

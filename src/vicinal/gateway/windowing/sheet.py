@@ -13,6 +13,8 @@ from vicinal.core.timing import Timing
 
 UNDATED = -(2**31)
 """The stamp of a reading from a spool of format 1, which kept none. It stands for its whole period."""
+COPY_MS = 100
+"""A reading with the value of another that is stamped this close is a restamped copy of it."""
 
 
 class _Stored(msgspec.Struct, array_like=True):
@@ -24,6 +26,8 @@ class _Stored(msgspec.Struct, array_like=True):
     lags: bytes
     final: bytes
     spent: bytes = b""
+    spent_endings: bytes = b""
+    beyond: dict[int, tuple[int | None, int | None]] = {}
 
 
 @dataclass(slots=True)
@@ -35,6 +39,8 @@ class Sheet:
     stamps: Ints
     spent: Bools
     """Rows whose readings were let go once they were reported as complete."""
+    spent_endings: Bools
+    """What `endings` said of those rows."""
     extra: dict[int, dict[int, float]] = field(default_factory=dict)
     """By row and stamp: readings that found their period taken, through jitter or a faster rate."""
     doubtful: set[int] = field(default_factory=set)
@@ -45,40 +51,59 @@ class Sheet:
     final: Bools | None = None
     """Rows that have been reported as complete. The centre takes no more of those."""
     touched_s: float = 0.0
+    beyond: dict[int, tuple[int | None, int | None]] = field(default_factory=dict)
+    """For a fast sensor, the stamps of its last reading before the window and its first after, if known."""
+    short: set[int] = field(default_factory=set)
+    """Rows that were last reported with a reading in every period, and yet not as complete."""
+    early_report: bytes = b""
+    """A report of it that was spooled before the window had ended."""
 
     @classmethod
     def blank(cls, shape: tuple[int, int]) -> "Sheet":
-        return cls(np.full(shape, np.nan, "<f4"), np.zeros(shape, "<i4"), np.zeros(shape[0], bool))
-
-    @classmethod
-    def all_spent(cls, shape: tuple[int, int]) -> "Sheet":
-        sheet = cls.blank(shape)
-        sheet.spent[:] = True
-        return sheet
+        spent, spent_endings = np.zeros((2, shape[0]), bool)
+        return cls(np.full(shape, np.nan, "<f4"), np.zeros(shape, "<i4"), spent, spent_endings)
 
     @classmethod
     def from_bytes(cls, data: bytes, shape: tuple[int, int]) -> "Sheet":
-        cells = shape[0] * shape[1]
-        if len(data) == 5 * cells:  # format 1: the values, and a byte for each
-            values = np.frombuffer(data, "<f4", cells).reshape(shape).copy()
-            stamps, spent = np.full(shape, UNDATED, "<i4"), np.zeros(shape[0], bool)
-            return cls(values, stamps, spent, final=complete_rows(values))
+        """Spools of formats 1 and 2 kept nothing of a complete window."""
+        sheet, cells = cls.blank(shape), shape[0] * shape[1]
+        if not data:
+            sheet.spent[:] = sheet.spent_endings[:] = True
+            return sheet
+        if len(data) == 5 * cells and not _is_stored(data):  # format 1: the values, and a byte for each
+            sheet.values[:], sheet.stamps[:] = np.frombuffer(data, "<f4", cells).reshape(shape), UNDATED
+            sheet.final = complete_rows(sheet.values)
+            return sheet
         stored = msgspec.msgpack.decode(data, type=_Stored)
-        return cls(
-            np.frombuffer(stored.values, "<f4").reshape(shape).copy(),
-            np.frombuffer(stored.stamps, "<i4").reshape(shape).copy(),
-            np.frombuffer(stored.spent or bytes(shape[0]), bool),
-            stored.extra,
-            stored.doubtful,
-            stored.simulated,
-            np.frombuffer(stored.lags, "<f8").reshape(-1, 2).copy() if stored.lags else None,
-            np.frombuffer(stored.final, bool) if stored.final else None,
-        )
+        if stored.values:
+            sheet.values[:] = np.frombuffer(stored.values, "<f4").reshape(shape)
+            sheet.stamps[:] = np.frombuffer(stored.stamps, "<i4").reshape(shape)
+        sheet.extra, sheet.doubtful, sheet.simulated = stored.extra, stored.doubtful, stored.simulated
+        sheet.beyond = stored.beyond
+        sheet.lags_s = np.frombuffer(stored.lags, "<f8").reshape(-1, 2).copy() if stored.lags else None
+        sheet.final = np.frombuffer(stored.final, bool) if stored.final else None
+        for flags, bits in ((sheet.spent, stored.spent), (sheet.spent_endings, stored.spent_endings)):
+            flags[:] = np.unpackbits(np.frombuffer(bits or b"\0", np.uint8), count=shape[0])
+        return sheet
 
     def to_bytes(self) -> bytes:
-        optional = (b"" if each is None else each.tobytes() for each in (self.lags_s, self.final, self.spent))
+        lags, final = (b"" if each is None else each.tobytes() for each in (self.lags_s, self.final))
         arrays = self.values.tobytes(), self.stamps.tobytes()
-        return msgspec.msgpack.encode(_Stored(*arrays, self.extra, self.doubtful, self.simulated, *optional))
+        spent = _bits(self.spent), _bits(self.spent_endings)
+        stored = _Stored(*arrays, self.extra, self.doubtful, self.simulated, lags, final, *spent, self.beyond)
+        return msgspec.msgpack.encode(stored)
+
+    def to_spent_bytes(self, period_ms: int) -> bytes:
+        """The little that is worth keeping once every row is complete."""
+        spent = _bits(np.ones_like(self.spent)), _bits(self.endings(period_ms))
+        return msgspec.msgpack.encode(_Stored(b"", b"", {}, set(), self.simulated, b"", b"", *spent))
+
+    def endings(self, period_ms: int) -> Bools:
+        """The rows with a reading about as near to the next window's start as to their last period's."""
+        since, stamps = self.values.shape[1] * period_ms - period_ms // 2 - COPY_MS, self.stamps[:, -1]
+        endings: Bools = np.isfinite(self.values[:, -1]) & ((stamps >= since) | (stamps == UNDATED))
+        endings[[row for row, extra in self.extra.items() if max(extra) >= since]] = True
+        return endings | self.spent_endings
 
     def moved(self, made_for: Roster, roster: Roster) -> "Sheet":
         """A copy in the rows of another roster. A sensor that only `made_for` has is left out."""
@@ -87,8 +112,11 @@ class Sheet:
         places = {row: rows[key] for row, key in keys if key in rows}
         old, new, sheet = list(places), list(places.values()), Sheet.blank((len(rows), self.values.shape[1]))
         sheet.values[new], sheet.stamps[new] = self.values[old], self.stamps[old]
-        sheet.spent[new], sheet.simulated = self.spent[old], self.simulated
+        sheet.spent[new], sheet.spent_endings[new] = self.spent[old], self.spent_endings[old]
+        sheet.simulated = self.simulated
+        sheet.early_report = self.early_report if len(places) == len(self.spent) else b""
         sheet.extra = {places[row]: extra for row, extra in self.extra.items() if row in places}
+        sheet.beyond = {places[row]: stamps for row, stamps in self.beyond.items() if row in places}
         sheet.doubtful = {places[row] for row in self.doubtful if row in places}
         if self.lags_s is not None:
             sheet.lags_s = np.full((len(rows), 2), np.nan)
@@ -121,16 +149,25 @@ class Sheet:
 
     def by_period(self, timing: Timing) -> Floats:
         """(sensors, periods): one value for each period that the readings cover. Not to be written to."""
-        if not (self.extra or self.doubtful):
+        if not self.extra:
             return self.values
         values = self.values.copy()
         for row in self.extra:
             spread = _spread(self.readings(row), timing)
             values[row] = np.where(np.isnan(spread) & np.isinf(values[row]), np.inf, spread)
-        for row in self.doubtful:
-            if np.isfinite(values[row]).all():
-                values[row, -1] = np.nan
         return values
+
+
+def _bits(flags: Bools) -> bytes:
+    return np.packbits(flags).tobytes()
+
+
+def _is_stored(data: bytes) -> bool:
+    try:
+        msgspec.msgpack.decode(data, type=_Stored)
+    except msgspec.DecodeError:
+        return False
+    return True
 
 
 def complete_rows(values: Floats) -> Bools:
@@ -148,7 +185,4 @@ def _spread(readings: list[tuple[int, float]], timing: Timing) -> Floats:
     columns = apart if jittered else columns
     counts = np.bincount(columns, minlength=size)
     sums = np.bincount(columns, [value for _, value in readings], size)
-    means = np.where(counts > 0, sums / np.maximum(counts, 1), np.nan)
-    if not jittered and size > 1 and stamps[-1] + 1.2 * np.diff(stamps).max() < 1000 * timing.window_s:
-        means[-1] = np.nan  # Another reading is to be expected in the last period.
-    return means
+    return np.where(counts > 0, sums / np.maximum(counts, 1), np.nan)

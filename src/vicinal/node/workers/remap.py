@@ -11,7 +11,7 @@ from vicinal.core.configuration import CellConfiguration
 from vicinal.core.errors import Unavailable
 from vicinal.core.kinds import Kinds
 from vicinal.core.layout import Layout
-from vicinal.core.report import Report, decode_report, lower_triangle
+from vicinal.core.report import Report, decode_report, lower_triangle, part_filled
 from vicinal.core.roster import Roster
 from vicinal.site.rosters import Rosters
 from vicinal.site.site import Site
@@ -128,10 +128,7 @@ def translated(
     kept, filled = (np.array([sensor in shared for sensor in each]) for each in (old, new))
     old_kinds, new_kinds = np.array(made_for.kinds), np.array(roster.kinds)
     old_leq, new_leq = has_leq(kind_table)[old_kinds], has_leq(kind_table)[new_kinds]
-    counts = np.frombuffer(report.counts, "<u2")
-    part_filled = (counts > 0) & (counts < readings)
-    suspect = np.zeros(len(new), bool)
-    suspect[filled] = np.isin(np.flatnonzero(kept), np.frombuffer(report.suspects, "<u2"))
+    part = part_filled([report], np.frombuffer(report.counts, "<u2"), readings)
     return msgspec.msgpack.encode(
         msgspec.structs.replace(
             report,
@@ -140,9 +137,10 @@ def translated(
             counts=_moved(report.counts, "<u2", kept, filled, 0),
             means=_moved(report.means, "<f4", kept, filled, np.nan),
             leqs=_moved(report.leqs, "<f4", kept[old_leq], filled[new_leq], np.nan),
-            suspects=np.flatnonzero(suspect).astype("<u2").tobytes(),
-            covariance=_covariance(report.covariance, old_kinds[part_filled], kept[part_filled]),
-            leq_sds=np.frombuffer(report.leq_sds, "<f4")[kept[part_filled & old_leq]].tobytes(),
+            suspects=_moved_places(report.suspects, kept, filled),
+            short=_moved_places(report.short, kept, filled),
+            covariance=_covariance(report.covariance, old_kinds[part], kept[part]),
+            leq_sds=np.frombuffer(report.leq_sds, "<f4")[kept[part & old_leq]].tobytes(),
             rejected=report.rejected and _moved(report.rejected, "<u2", kept, filled, 0),
         )
     )
@@ -152,6 +150,11 @@ def _moved(data: bytes, dtype: str, kept: Bools, filled: Bools, silent: float) -
     values = np.full(len(filled), silent, dtype)
     values[filled] = np.frombuffer(data, dtype)[kept]
     return values.tobytes()
+
+
+def _moved_places(data: bytes, kept: Bools, filled: Bools) -> bytes:
+    listed = np.isin(np.flatnonzero(kept), np.frombuffer(data, "<u2"))
+    return np.flatnonzero(filled)[listed].astype("<u2").tobytes()
 
 
 def _covariance(data: bytes, kinds: Ints, kept: Bools) -> bytes:

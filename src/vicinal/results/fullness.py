@@ -1,0 +1,13 @@
+"""How much of a result has been received, which orders its versions and says whether it is exact."""
+
+import numpy as np
+
+from vicinal.core.arrays import Bools, Floats, Ints
+
+
+def fullness(count: Ints, error: Floats | Bools, readings: Ints | int) -> Floats:
+    """The periods with a reading. If all have one and there is an error still, the last counts as a half.
+
+    That is how a sensor is heard and yet not complete where the window is one period.
+    """
+    return np.asarray(count - 0.5 * ((count == readings) & (error > 0)))

@@ -1,0 +1,163 @@
+"""A sensor is reported as complete only when no reading is missing or misplaced, and then it always is."""
+
+import numpy as np
+import pytest
+
+from tests.gateway.street import make_file, make_roster, unpack
+from vicinal.core.report import part_filled
+from vicinal.core.timing import Timing
+from vicinal.gateway import datagram
+from vicinal.gateway.core import GatewayCore
+from vicinal.gateway.notices import Notices
+from vicinal.gateway.spool.spool import Spool
+
+ROSTER = make_roster(3)
+START = 1_800_000_000
+
+
+class Street:
+    """One sensor's readings go in, and out come its results as the nodes would keep them."""
+
+    def __init__(self, path, window_s=10, period_s=1, row=1):
+        self.path, self.timing, self.row, self.now_s = path, Timing(window_s, period_s), row, 0.0
+        self.exact, self.partial = {}, {}
+        self.start()
+
+    def start(self, verified=True):
+        notices = Notices("g")
+        file, spool = make_file(ROSTER, self.timing), Spool(self.path, notices)
+        self.core = GatewayCore(file, spool, notices, START + self.now_s)
+        if verified:
+            spool.trust(self.core.clock.origin)
+
+    def restart(self, verified=True):
+        self.core.flush(START + self.now_s)
+        self.start(verified)
+
+    def play(self, readings, until_s, rows=None):
+        """`readings` are (arrival, stamp, value), in seconds from the start."""
+        for came_s, stamp_s, value in sorted(readings):
+            self._run_to(came_s)
+            names = [ROSTER.sensors[row] for row in rows or [self.row]]
+            self.core.hear(datagram.encode(names, START + stamp_s, [value] * len(names)), START + came_s)
+        self._run_to(until_s)
+
+    def _run_to(self, time_s):
+        while self.now_s <= time_s:
+            entries, again_s = self.core.step(START + self.now_s)
+            self.deliver(entries)
+            self.now_s = max(again_s - START, self.now_s + 1e-6)
+        self.now_s = time_s
+
+    def deliver(self, entries):
+        for entry in entries:
+            report, counts, means = unpack(entry.report, ROSTER, self.timing)
+            window = report.window - START // self.timing.window_s
+            if part_filled([report], counts, self.timing.readings)[self.row]:
+                self.partial[window] = float(means[self.row])
+            elif counts[self.row]:
+                self.exact.setdefault(window, float(means[self.row]))
+
+
+@pytest.mark.parametrize("early_from", [6, 10])
+@pytest.mark.parametrize("delay_s", [12, 60])
+def test_an_early_tick_does_not_take_the_place_of_a_delayed_reading(tmp_path, early_from, delay_s):
+    street, stamps = Street(tmp_path), [k + (-0.02 if early_from <= k <= 10 else 0.02) for k in range(30)]
+    street.play([(s + delay_s * (k == 5), s, 120 if k == 5 else 20) for k, s in enumerate(stamps)], 90)
+    assert street.exact == {0: 30, 1: 20, 2: 20}
+
+
+@pytest.mark.parametrize("delay_s", [0.7, 45])
+@pytest.mark.parametrize("rows", [[1], [0, 1, 2]])
+def test_a_tick_that_finds_its_window_exact_fills_the_next_once(tmp_path, delay_s, rows):
+    street, stamps = Street(tmp_path, 10, 10), [10 * k + (-0.4 if k % 2 else 0.4) for k in range(6)]
+    readings = [(s + 0.7 + (delay_s - 0.7) * (k % 2), s, 20 + k) for k, s in enumerate(stamps)]
+    street.play(readings, 120, rows)
+    street.restart()
+    street.play([(121, stamp_s, value) for _, stamp_s, value in readings], 130, rows)
+    assert street.exact == {k: 20 + k for k in range(6)} and not street.core.counters["readings"]
+
+
+def test_a_repeat_of_a_complete_windows_last_reading_does_not_fill_the_next(tmp_path):
+    street = Street(tmp_path, 10, 10)
+    street.play([(9.8, 9.8, 20)], 60, [0, 1, 2])
+    street.restart()
+    street.play([(61, 9.8, 20), (61, 9.85, 20)], 70)
+    assert (street.exact, street.partial) == ({0: 20}, {})
+
+
+@pytest.mark.parametrize("window_s", [1, 10])
+@pytest.mark.parametrize("phase_s, lag_s, held_s", [(0.45, 0.3, 0), (0.2, 0, 7), (0.2, 0, 50), (0, 0, 0)])
+def test_a_faster_sensor_is_exact_only_with_all_its_readings(tmp_path, window_s, phase_s, lag_s, held_s):
+    street, stamps = Street(tmp_path, window_s), phase_s + np.arange(120) / 2
+    values = 20 + np.arange(120) ** 2 % 17
+    held = (stamps > 10) & (np.arange(120) % 20 == 11)
+    street.play(
+        zip(stamps + np.where(stamps > 5, lag_s, 0) + held_s * held, stamps, values, strict=True), 120
+    )
+    means = values.reshape(-1, 2 * window_s).mean(axis=1)
+    assert street.exact == pytest.approx(dict(enumerate(means)))
+
+
+@pytest.mark.parametrize("window_s", [2, 10])
+def test_of_two_values_under_one_stamp_the_first_stands_and_is_not_exact(tmp_path, window_s):
+    street = Street(tmp_path, window_s, 2)
+    readings = [(s + 0.5, s + 0.5, 200 if s == window_s - 2 else 20) for s in range(0, window_s, 2)]
+    street.play([*readings, (window_s - 1, window_s - 1.5, 201)], 20, [0, 1, 2])
+    assert street.exact == {} and street.partial == {0: np.mean([value for _, _, value in readings])}
+
+
+@pytest.mark.parametrize("verified", [True, False])
+@pytest.mark.parametrize("stop_s", [3, 13])
+def test_the_report_of_a_stop_within_a_window_gives_way_to_the_whole_one(tmp_path, stop_s, verified):
+    street, readings = Street(tmp_path, 30, 30), [(s, s, 10 if s < 15 else 100) for s in range(1, 30, 5)]
+    street.start(verified)
+    street.play([each for each in readings if each[0] < stop_s], stop_s)
+    street.restart(verified)
+    street.play([each for each in readings if each[0] > stop_s], 31)
+    street.exact.clear()
+    street.core.spool.trust(street.core.clock.origin)
+    street.deliver(street.core.due(9, START + 31, set()))
+    assert street.exact == {0: 55}
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("jitter_s", [0.02, 0.15, 0.28])
+def test_ticks_on_the_boundary_count_once_and_no_exact_window_lacks_one(tmp_path, seed, jitter_s):
+    rng, street = np.random.default_rng(seed), Street(tmp_path)
+    stamps, values = np.arange(300) + rng.uniform(-1, 1, 300) * jitter_s, rng.permutation(300) + 1.0
+    stamps[0], delays_s = 0.01, np.where(rng.random(300) < 0.05, rng.uniform(1, 50, 300), 0.01)
+    street.play(zip(stamps + delays_s, stamps, values, strict=True), 360)
+    assert street.core.counters["readings"] == 300 and len(street.exact) >= 24
+    for window, mean in street.exact.items():
+        # The ticks at its two ends belong to whichever window they were counted in.
+        first, end = 10 * window, 10 * window + 10
+        starts = [first, first + 1] if stamps[first] < first else [first]
+        ends = [end, end + 1] if end < 300 and stamps[end] < end else [end]
+        assert min(abs(mean - values[a:b].mean()) for a in starts for b in ends if b - a >= 10) < 1e-3
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("rate, jitter", [(1.2, 0), (1.3, 0.05), (2, 0.1), (5, 0.1), (25, 0)])
+def test_a_faster_sensor_with_delays_ends_exact_and_right(tmp_path, seed, rate, jitter):
+    rng, street, count = np.random.default_rng(seed), Street(tmp_path), int(200 * rate)
+    stamps = ((np.arange(count) + 0.5 + rng.uniform(-1, 1, count) * jitter) / rate).round(3)
+    delays_s = np.where((rng.random(count) < 0.03) & (stamps > 20), rng.uniform(1, 15, count), 0.2)
+    values = rng.uniform(10, 90, count)
+    street.play(zip(stamps + delays_s, stamps, values, strict=True), 230)
+    right = {window: values[stamps // 10 == window].mean() for window in range(2, 19)}
+    assert {window: street.exact.get(window) for window in right} == pytest.approx(right)
+
+
+@pytest.mark.parametrize("window_s", [1, 2, 10])
+@pytest.mark.parametrize("style", ["anywhere in the period", "late in it", "in bursts", "at random"])
+def test_a_sensor_that_loses_nothing_is_exact_whatever_its_rhythm(tmp_path, window_s, style):
+    rng, street, seconds = np.random.default_rng(1), Street(tmp_path, window_s), np.arange(200)
+    stamps = {
+        "anywhere in the period": seconds + rng.uniform(0, 0.999, 200),
+        "late in it": seconds + rng.uniform(0.8, 0.99, 200),
+        "in bursts": (seconds[:, None] + 0.3 + np.arange(5) / 100).ravel(),
+        "at random": np.unique(rng.uniform(0, 200, 4000).round(3)),
+    }[style]
+    street.play(zip(stamps, stamps, rng.uniform(10, 90, len(stamps)), strict=True), 230)
+    assert len(street.exact) >= 0.93 * 200 / window_s
