@@ -24,6 +24,7 @@ from vicinal.gateway.inputs.settings import Inputs, read_inputs
 from vicinal.gateway.intake import TIDY_S, Intake
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool.spool import Entry, Spool, sync
+from vicinal.gateway.spool.trial import set_trial_aside
 from vicinal.gateway.uplink.http import Link, tls_context
 from vicinal.gateway.uplink.replica_selection import until_quiet_s
 from vicinal.gateway.uplink.sender import Uplink
@@ -89,6 +90,7 @@ class Gateway(asyncio.DatagramProtocol):
     async def run(self) -> None:
         async with contextlib.AsyncExitStack() as stack:
             stack.enter_context(_locked(self._data_dir))
+            set_trial_aside(self._data_dir, self._file, self._notices)
             spool = Spool(self._data_dir, self._notices, site=self._file.site)
             core = GatewayCore(self._file, spool, self._notices, time.time())
             self._intake = intake = Intake(core, self._nudge.set)

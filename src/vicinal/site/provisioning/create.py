@@ -1,6 +1,7 @@
 """Makes a new site's folder."""
 
 import secrets
+import time
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -157,6 +158,7 @@ def new_gateway(
         lateness_days=settings.lateness_days,
         first_window=plan.first_window,
         proof=plan.proof,
+        enrolled_s=int(time.time()),
     )
     return file, grant
 
