@@ -13,7 +13,8 @@ second, 22% were lost. A 2 Hz sensor was called exact on half its readings.
 
 The price is a stored window of 4 KB in place of 2.5 KB. The report needed no change: a count is now of periods.
 The centre takes no second report of a complete sensor, so a faster sensor is held back from complete until its own
-gaps say that no more is due. What still comes later is counted and named.
+gaps say that no more is due. What still comes later is counted and named. That test was too weak:
+bugs/exact-omits-faster-sensors-reading.md has the one that replaced it.
 
 ## The wait at a close
 
