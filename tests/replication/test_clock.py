@@ -2,12 +2,12 @@ from random import Random
 
 import pytest
 
-from vicinal.core.timing import FOREVER, SPAN, Timing
-from vicinal.replication.clock import AgreedClock
+from vicinal.core.timing import FOREVER, Timing
+from vicinal.replication.clock import INSIST_S, AgreedClock
 from vicinal.replication.interfaces import ReplicaConfig
 from vicinal.replication.messages import Heartbeat
 from vicinal.replication.recovery.voting_floor import EARLY_S, MARGIN_S, VotingFloor
-from vicinal.replication.timeline import STEP_S, Timeline
+from vicinal.replication.timeline import STEP_S, STRETCHES_MAX, Retraction, Stretch, Timeline
 
 TRUE_S = 1_800_000_000.0
 HOUR_S, DAY_S = 3600, 86_400
@@ -18,8 +18,9 @@ class Node:
 
     def __init__(self, *stretches, made_s=TRUE_S - 100 * DAY_S):
         self.at_s = self.error_s = 0.0
-        timeline = Timeline(tuple((int(TRUE_S + a), int(TRUE_S + b)) for a, b in stretches))
+        timeline = Timeline(tuple(Stretch(int(TRUE_S + a), int(TRUE_S + b)) for a, b in stretches))
         self.clock = AgreedClock(lambda: TRUE_S + self.at_s + self.error_s, timeline=timeline, made_s=made_s)
+        self.clock.hear_timeline("n0", timeline)
 
     def hear(self, own, *peers, gateways=(), kept=None, seconds=1):
         """Returns the error of the time that it would publish by, if any."""
@@ -77,14 +78,14 @@ def test_a_leap_that_the_gateways_share_is_followed_and_so_is_its_correction():
     node = running()
     assert node.hear(HOUR_S, HOUR_S, HOUR_S, gateways=[HOUR_S], seconds=100) == HOUR_S
     assert node.hear(0, 0, 0, gateways=[0], seconds=2) == 0
-    assert node.clock.may_retract_to(TRUE_S + node.at_s)
+    assert node.clock.correction == (HOUR_S, True)
 
 
 @pytest.mark.parametrize("step_s", [-HOUR_S, -200 * DAY_S, -TRUE_S])
 def test_a_step_back_into_the_sites_past_is_not_followed_and_retracts_nothing(step_s):
     node = running()
     assert node.hear(step_s, step_s, step_s, gateways=[step_s], seconds=300) == 0
-    assert not node.clock.may_retract_to(TRUE_S + step_s)
+    assert not node.clock.correction
     assert Node((-DAY_S, 0)).hear(step_s, step_s, step_s, gateways=[step_s], seconds=300) is None
 
 
@@ -128,9 +129,10 @@ def test_no_leap_of_any_clocks_makes_more_time_pass_for_the_retention(seed):
 
 
 def test_a_timeline_that_missed_a_retraction_does_not_bring_the_future_back():
-    ahead = Timeline(((0, 1000), (9000, 9100)))
-    corrected = ahead.retracting(1100, 110, 910, 3)
-    assert corrected.merged(ahead) == ahead.merged(corrected) == Timeline(((0, 1000),), corrected.retractions)
+    ahead = Timeline((Stretch(0, 1000), Stretch(9000, 9100)))
+    corrected = ahead.retracting(1100, Retraction(110, 910, ahead.next_serial(3)))
+    assert corrected.merged(ahead) == ahead.merged(corrected) == corrected
+    assert corrected.stretches == (Stretch(0, 1000),)
     assert [corrected.void_serials(window) for window in (109, 110, 909, 910)] == [0, 1000, 1000, 0]
 
 
@@ -139,7 +141,7 @@ def test_a_leap_is_undone_at_once_however_long_it_lasted(leap_s, seconds):
     node = running()
     assert node.hear(leap_s, leap_s, leap_s, gateways=[leap_s], seconds=seconds) == leap_s
     assert node.hear(0, 0, 0, gateways=[0], seconds=12) == 0
-    assert node.clock.corrected
+    assert node.clock.correction
 
 
 @pytest.mark.parametrize("step_s", [-300, -HOUR_S, -3 * HOUR_S])
@@ -147,15 +149,83 @@ def test_a_step_back_of_another_length_does_not_undo_a_shutdown(step_s):
     node = Node((-9 * DAY_S, -DAY_S - 2 * HOUR_S), (-DAY_S, 0))
     assert node.hear(0, 0, 0, gateways=[0.3]) == 0
     assert node.hear(step_s, step_s, step_s, gateways=[step_s], seconds=100) == 0
-    assert not node.clock.corrected and not node.clock.may_retract_to(TRUE_S + step_s)
+    assert node.hear(step_s, step_s, step_s, gateways=[step_s], seconds=int(INSIST_S)) == step_s
+    assert not node.clock.correction
 
 
-@pytest.mark.parametrize("retention_s", [HOUR_S, 5 * HOUR_S + 1234])
-def test_a_replaced_replica_fetches_from_the_start_of_the_oldest_span_that_its_peers_keep(retention_s):
+@pytest.mark.parametrize(("down_s", "step_s"), [(70, -100), (HOUR_S, -HOUR_S), (DAY_S, -HOUR_S)])
+def test_a_step_back_over_what_may_have_been_a_shutdown_must_stand_for_ten_minutes(down_s, step_s):
+    node = Node((-9 * DAY_S, -down_s))
+    assert node.hear(0, 0, 0, gateways=[0.3], seconds=20) == 0
+    for _ in range(2):
+        assert node.hear(step_s, step_s, step_s, gateways=[step_s], seconds=int(INSIST_S) // 2 + 10) == 0
+        assert node.hear(0, 0, 0, gateways=[0], seconds=40) == 0
+        assert not node.clock.correction
+        node.clock.timeline = Node(
+            (-9 * DAY_S, node.at_s - 20 - down_s), (node.at_s - 20, node.at_s)
+        ).clock.timeline
+    assert node.hear(step_s, step_s, step_s, gateways=[step_s], seconds=int(INSIST_S) + 2) == step_s
+    assert node.clock.correction == (-step_s, False)
+
+
+def test_a_paused_machine_confirms_nothing_by_what_it_heard_before():
     node = running()
-    config = ReplicaConfig("c", "n1", ("n1", "n2", "n3"), Timing(), 10, retention_s // 10, 0, FOREVER)
-    floor = VotingFloor(config, node.clock, 0.0).floor(node.at_s)
-    assert floor % SPAN == 0 and 0 <= TRUE_S + node.at_s - retention_s - 10 * floor < HOUR_S + 10
+    assert node.clock.confirmed_since(0, node.at_s) is False
+    node.hear(0, 0, gateways=[0.3], kept=0)
+    assert node.clock.confirmed_since(0, node.at_s)
+    paused_s = node.at_s + 0.5
+    assert node.hear(0, 100, kept=100, seconds=8) == 0
+    assert not node.clock.confirmed_since(paused_s, node.at_s) and not node.clock.correction
+    assert node.hear(0, 100, kept=100, gateways=[100.3]) == 100
+
+
+@pytest.mark.parametrize("rate", [0.04, -0.1, 0.001])
+@pytest.mark.parametrize("ours", [True, False])
+@pytest.mark.parametrize("gateways", [[0.3], [0.3, -0.2, 40], []])
+def test_with_one_node_down_a_drifting_clock_is_not_followed(rate, ours, gateways):
+    node = running()
+    for second in range(int(22 / abs(rate)) // 10):
+        drift_s = 10 * second * rate
+        error_s = node.hear(*((drift_s, 0) if ours else (0, drift_s)), gateways=gateways, seconds=10)
+        assert abs(error_s) <= 2
+    assert error_s == 0 or not gateways
+
+
+def test_a_node_that_hears_no_gateway_lets_those_of_its_peer_break_the_tie():
+    node = running()
+    node.hear(0, 0, seconds=40)
+    node.clock.hear_peer(
+        "n0", TRUE_S + node.at_s + 40, node.at_s, node.at_s, None, (TRUE_S + node.at_s + 40, 4)
+    )
+    assert node.clock.witnessed_s(node.at_s) == TRUE_S + node.at_s + 40
+
+
+@pytest.mark.parametrize(
+    "gateways", [[-300], [-300, -900, -1500, 0.3], [-3000] * 9, [100, 300, 500, 700, 900, 0.3]]
+)
+def test_gateways_that_boot_with_saved_times_do_not_stop_restarted_nodes(gateways):
+    assert Node((-DAY_S, -5)).hear(0, 0, 0, gateways=gateways, seconds=14) == 0
+
+
+def test_nodes_that_start_a_little_ahead_of_all_their_gateways_publish_nothing():
+    assert Node((-DAY_S, -5)).hear(300, 300, 300, gateways=[0.3, 0, -900], seconds=60) is None
+
+
+def test_nodes_that_boot_with_a_stale_time_vouch_for_none():
+    node = Node((-DAY_S, -20))
+    node.hear(-1800, -1800, -1800, gateways=[-1800], seconds=25)
+    assert node.clock.now_s(node.at_s) and node.clock.vouched_s(node.at_s) is None
+
+
+@pytest.mark.parametrize("leap_s", [50, DAY_S])
+def test_many_leaps_do_not_count_as_time_that_was_run(leap_s):
+    node = Node((-10, 0))
+    for leaps in range(4 * STRETCHES_MAX):
+        error_s = leaps * leap_s
+        assert node.hear(error_s, error_s, error_s, gateways=[error_s], seconds=12) == error_s
+    timeline, now_s = node.clock.timeline, node.clock.witnessed_s(node.at_s)
+    assert timeline.run_back_s(now_s, node.at_s + 11) is None
+    assert timeline.merged(timeline).run_back_s(now_s, node.at_s / 2)
 
 
 @pytest.mark.parametrize("window_s", [2, 10, 300])

@@ -12,6 +12,7 @@ from verification.simulation.loop import VirtualLoop
 from verification.simulation.world import NAMES, TIMING, Host, World, true_s
 from vicinal.aio import monotonic_s
 from vicinal.replication.store import FOREVER, Claim, StoredReport, digest_of
+from vicinal.replication.timeline import Retraction
 
 MINUTE_S, HOUR_S = 60.0, 3600.0
 
@@ -244,7 +245,9 @@ def test_two_replicas_that_each_retracted_by_itself_learn_of_the_others_retracti
         first = TIMING.window_at(true_s()) + 100
         for late, host in enumerate((one, other)):
             host.crash()
-            host.clock.timeline = host.clock.timeline.retracting(true_s(), first + late, first + 999, 1)
+            host.clock.timeline = host.clock.timeline.retracting(
+                true_s(), Retraction(first + late, first + 999, 1000)
+            )
             host.boot()
         await asyncio.sleep(5)
         assert [len(host.clock.timeline.retractions) for host in (one, other)] == [2, 2]

@@ -35,7 +35,7 @@ from vicinal.storage.datadir import Stamp, claim, write_stamp
 from vicinal.storage.files import CellFiles
 from vicinal.storage.maintenance.backup import back_up, restore
 from vicinal.storage.maintenance.labelling import label_files
-from vicinal.storage.maintenance.retraction import retract
+from vicinal.storage.maintenance.retraction import reinstate, retract
 from vicinal.storage.store import SqliteStore
 
 
@@ -380,15 +380,36 @@ def test_a_retraction_takes_out_only_its_windows_and_keeps_their_files(tmp_path)
         ),
     )
     for _ in range(2):
-        retract(tmp_path, CELL, [Retraction(BASE + 1, BASE + SPAN + 1, 1000)])
+        retract(CellFiles(tmp_path, CELL), [Retraction(BASE + 1, BASE + SPAN + 1, 1000)])
 
     async def look(store):
         assert [await store.value(window) for window in await store.serials(0, FOREVER)] == kept
         assert (await store.pending(), store.problems) == ({BASE: 1}, [])
 
     use(tmp_path, look)
-    copies = CellFiles(tmp_path, CELL).folder.glob("retracted/*/*.db")
+    copies = CellFiles(tmp_path, CELL).folder.glob("retracted/1000/*/*.db")
     assert any(void[0].detail[:100] in path.read_bytes() for path in copies)
+
+
+def test_what_a_retraction_set_aside_is_restored_above_what_was_published_meanwhile(tmp_path):
+    files, real = CellFiles(tmp_path, CELL), [value_of(BASE), value_of(BASE + 1, 2), value_of(BASE + SPAN, 7)]
+    use(tmp_path, lambda store: store.commit(real))
+    use(tmp_path, lambda store: store.add_reports([StoredReport.of(BASE + 2, b"real")]))
+    wrong = Retraction(BASE + 1, BASE + SPAN + 1, 1000)
+    retract(files, [wrong])
+    use(tmp_path, lambda store: store.commit([value_of(BASE + 1, 1001), value_of(BASE + 2, 1001)]))
+    use(tmp_path, lambda store: store.add_reports([StoredReport.of(BASE + 2, b"misdated")]))
+    undoing = Retraction(wrong.first, wrong.end, 2000, restores=1000)
+    for _ in range(2):
+        retract(files, [undoing], [wrong])
+        reinstate(files, undoing, lambda summary, detail, by: (summary, b"%d" % by + detail))
+
+    async def look(store):
+        raised = [type(v)(v.window, v.serial + 2000, v.used, v.summary, b"2000" + v.detail) for v in real[1:]]
+        assert [await store.value(window) for window in await store.serials(0, FOREVER)] == [real[0], *raised]
+        assert await store.reports(BASE + 2) == [StoredReport.of(BASE + 2, b"real")]
+
+    use(tmp_path, look)
 
 
 def test_an_old_sqlite_is_refused_by_name(tmp_path, monkeypatch):

@@ -1,4 +1,4 @@
-"""python -m verification.simulation [--schedules N] [--first SEED] [--mutants] [--changes]"""
+"""python -m verification.simulation [--schedules N] [--first SEED] [--mutants] [--changes | --clocks]"""
 
 import argparse
 import multiprocessing
@@ -6,31 +6,34 @@ import sys
 from collections import Counter
 from functools import partial
 
-from verification.simulation import mutants, schedule
+from verification.simulation import clocks, mutants, schedule
 from verification.simulation.changes import mutants as changes_mutants
 from verification.simulation.changes import run as changes
 
-SUITES = {False: (schedule.run_mixed, mutants.MUTANTS), True: (changes.run, changes_mutants.MUTANTS)}
-"""By whether the configuration changes."""
+SUITES = {
+    "protocol": (schedule.run_mixed, mutants.MUTANTS),
+    "changes": (changes.run, changes_mutants.MUTANTS),
+    "clocks": (clocks.run, {}),
+}
 
 
-def first_failure(changing, seeds, name):
-    run, removals = SUITES[changing]
+def first_failure(suite, seeds, name):
+    run, removals = SUITES[suite]
     with removals[name]():
         return name, next((verdict for verdict in map(run, seeds) if verdict.violations), None)
 
 
-def check_mutants(pool, changing, seeds):
+def check_mutants(pool, suite, seeds):
     missed = 0
-    for name, verdict in pool.imap(partial(first_failure, changing, seeds), SUITES[changing][1]):
+    for name, verdict in pool.imap(partial(first_failure, suite, seeds), SUITES[suite][1]):
         missed += verdict is None
         print(f"{name}: " + (f"seed {verdict.seed}, {verdict.violations[0]}" if verdict else "NOT CAUGHT"))
     return missed
 
 
-def check_protocol(pool, changing, seeds):
+def check_protocol(pool, suite, seeds):
     totals = Counter(schedules=0, failed=0)
-    for verdict in pool.imap_unordered(SUITES[changing][0], seeds, chunksize=8):
+    for verdict in pool.imap_unordered(SUITES[suite][0], seeds, chunksize=8):
         counts = {name: count for name, count in vars(verdict).items() if name not in ("seed", "violations")}
         totals.update(counts, schedules=1, failed=int(bool(verdict.violations)))
         if verdict.violations:
@@ -47,11 +50,13 @@ def main():
     parser.add_argument(
         "--mutants", action="store_true", help="take out each rule, and find a seed that fails"
     )
-    parser.add_argument("--changes", action="store_true", help="make edits, recuts and handovers meanwhile")
+    parser.set_defaults(suite="protocol")
+    for suite, text in ("changes", "make edits, recuts and handovers"), ("clocks", "set all clocks wrong"):
+        parser.add_argument(f"--{suite}", dest="suite", action="store_const", const=suite, help=text)
     options = parser.parse_args()
     check = check_mutants if options.mutants else check_protocol
     with multiprocessing.Pool(options.processes) as pool:
-        sys.exit(bool(check(pool, options.changes, range(options.first, options.first + options.schedules))))
+        sys.exit(bool(check(pool, options.suite, range(options.first, options.first + options.schedules))))
 
 
 if __name__ == "__main__":

@@ -47,17 +47,20 @@ class Host:
             lambda: self.thaw_s() + world.random.expovariate(1 / self.sync_s),
             world.on_commit,
         )
-        self.clock = AgreedClock(
-            lambda: true_s() + self.skew_s,
-            timeline=self.clock and self.clock.timeline,
-            made_s=EPOCH_S,
-            silence_s=world.timing.window_s + 2,
-        )
+        self.clock = self.make_clock()
         config = ReplicaConfig(
             "cell", self.name, NAMES, world.timing, lateness_windows=1000, **world.settings
         )
         replica = Replica(config, self.store, self, self, self.clock, Random(world.random.random()))
         self.tasks.spawn(self._run(replica))
+
+    def make_clock(self, timeline=None):
+        return AgreedClock(
+            lambda: true_s() + self.skew_s,
+            timeline=timeline or (self.clock and self.clock.timeline),
+            made_s=EPOCH_S,
+            silence_s=self.world.timing.window_s + 2,
+        )
 
     def crash(self):
         if self.tasks:

@@ -1,6 +1,7 @@
 """Orders a gateway, through the nodes, to send the reports that it withholds."""
 
 import asyncio
+import secrets
 
 from vicinal.admin.client import connected
 from vicinal.core.errors import InputError, Unavailable
@@ -16,9 +17,10 @@ async def release(site: Site, gateway: str) -> int:
     if gateway not in site.newest.city.gateway_index:
         raise InputError(f"{site.path} has no gateway {gateway!r}")
     answers: list[Released] = []
+    order = Release(gateway, secrets.token_hex(8))
     async with connected(site) as nodes:
         for _ in range(round(PATIENCE_S / POLL_S)):
-            answers = list((await nodes.call_all(Release(gateway))).values())
+            answers = list((await nodes.call_all(order)).values())
             if not answers:
                 raise Unavailable("no node answers")
             if any(answer.done for answer in answers):

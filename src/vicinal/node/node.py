@@ -80,7 +80,9 @@ class Node:
         )
         mesh.edit_in_use = lambda: config_state.edit_in_use
         self._forwarder = Forwarder(site, name, self._cells, mesh, background)
-        orders = GatewayOrders(data_dir, lambda: (cell.outage() for cell in self._cells.values()))
+        orders = GatewayOrders(
+            data_dir, lambda: (self._timekeeper.resend, *(cell.outage() for cell in self._cells.values()))
+        )
         self._ingest = Ingest(
             site,
             access,

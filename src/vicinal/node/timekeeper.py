@@ -1,7 +1,6 @@
-"""Keeps the node's `Timeline` on disk, and takes back windows that were published before their time."""
+"""Keeps the node's `Timeline` on disk, and applies its retractions to the node's files."""
 
 import asyncio
-import logging
 import time
 from collections.abc import Callable, Iterable
 from contextlib import closing, suppress
@@ -10,19 +9,21 @@ from pathlib import Path
 import msgspec
 
 from vicinal.aio import monotonic_s, until_tick_s
-from vicinal.core.errors import Damaged, Unavailable, VicinalError
+from vicinal.core.errors import Damaged, VicinalError
 from vicinal.replication.clock import AGREEMENT_S, FOLLOWS_ON_S, SILENCE_S, AgreedClock
 from vicinal.replication.durable_state import DurableState
-from vicinal.replication.store import FOREVER
-from vicinal.replication.timeline import STEP_S, Retraction, Timeline
+from vicinal.replication.retractor import Retractor
+from vicinal.replication.timeline import STEP_S, Retraction, Stretch, Timeline
+from vicinal.results.versions import raised
 from vicinal.site.files import unwrap, wrap, write_atomic
 from vicinal.site.site import Site
 from vicinal.storage.archive import Archive
 from vicinal.storage.datadir import TIMELINE
-from vicinal.storage.maintenance.retraction import retract
+from vicinal.storage.files import CellFiles
+from vicinal.storage.maintenance.retraction import reinstate, retract
 
-log = logging.getLogger(__name__)
-FORMAT = 1
+FORMAT = 2
+"""Format 1 lacks the last fields of the timeline, its stretches and its retractions."""
 LOOK_S = 1.0
 SAVE_S = 30.0
 _MAGIC = b"VICITIME"
@@ -44,7 +45,7 @@ class Timekeeper:
         self, site: Site, node: str, data_dir: Path, states: Callable[[], Iterable[DurableState]]
     ) -> None:
         """Make it before any cell is opened, since it finishes the retractions that are due."""
-        self._site, self._path, self._states = site, data_dir / TIMELINE, states
+        self._site, self._path = site, data_dir / TIMELINE
         self._timing = timing = site.settings.timing
         self._saved = saved = self._load()
         cells = [cell.id for cell in site.cells_of(node)]
@@ -57,25 +58,25 @@ class Timekeeper:
             made_s=site.plans[0].path.stat().st_mtime,
             silence_s=min(timing.window_s + AGREEMENT_S, SILENCE_S),
         )
-        if due := [each for each in saved.timeline.retractions if each not in saved.applied]:
-            for cell in cells:
-                retract(data_dir, cell, due, saved.applied)
-            self._save(saved.timeline.retractions)
+        self._retractor = Retractor(self.clock, timing, states)
+        self.resend: tuple[float, float] | None = None
+        """What was acknowledged in this period has just made way for restored windows."""
+        self._apply([files for cell in cells if (files := CellFiles(data_dir, cell)).folder.exists()])
 
     async def run(self) -> None:
-        """Keeps the timeline on disk. Raises `Restart` when there is a retraction to apply."""
+        """Keeps the timeline on disk. Raises `Restart` when the retractions have changed."""
         saved_s = float("-inf")
         while True:
             if (now_s := self.clock.witnessed_s(monotonic_s())) is not None:
                 self._record_earlier_runs(now_s)
-                await self._look_for_the_future(now_s)
-            timeline, saved = self.clock.timeline, self._saved
-            retracting = timeline.retractions != saved.applied
-            if retracting or (timeline != saved.timeline and monotonic_s() - saved_s > SAVE_S):
+            await self._retractor.look()
+            timeline, saved, restart = self.clock.timeline, self._saved.timeline, self.clock.restart_due
+            urgent = restart or (timeline.term, len(timeline.stretches)) != (saved.term, len(saved.stretches))
+            if urgent or (timeline != saved and monotonic_s() - saved_s > SAVE_S):
                 with suppress(OSError):
-                    await asyncio.to_thread(self._save, saved.applied)
+                    await asyncio.to_thread(self._save, self._saved.applied)
                     saved_s = monotonic_s()
-                    if retracting:
+                    if restart:
                         raise Restart
             await asyncio.sleep(until_tick_s(LOOK_S))
 
@@ -92,38 +93,31 @@ class Timekeeper:
         found = []
         if abs(wall_s - now_s) > AGREEMENT_S:
             found.append(f"this machine's clock is off by {wall_s - now_s:+.1f} s; the site's time is used")
-        if (ahead_s := self._timing.close_s(self._newest()) - now_s) > 2 * AGREEMENT_S:
+        if (ahead_s := self._timing.close_s(self._retractor.newest()) - now_s) > 2 * AGREEMENT_S:
             found.append(f"the clocks were set back, so the next window is published in {ahead_s:.0f} s")
         return found
-
-    def _newest(self) -> int:
-        return max((max([each.newest_window, *each.votes]) for each in self._states()), default=-1)
 
     def _record_earlier_runs(self, now_s: float) -> None:
         """History from before this node kept a timeline counts as run through, as far as it is past."""
         extents, self._unrecorded = self._unrecorded, []
         times = [(self._timing.start_s(first), self._timing.close_s(last)) for first, last in extents]
-        if past := [(start, min(end, int(now_s))) for start, end in times if start < now_s]:
+        if past := [Stretch(start, min(end, int(now_s))) for start, end in times if start < now_s]:
             self.clock.timeline = self.clock.timeline.extended(*past)
 
-    async def _look_for_the_future(self, now_s: float) -> None:
-        clock, newest = self.clock, self._newest()
-        first = self._timing.window_at(now_s)
-        if (
-            self._timing.close_s(newest) <= now_s + STEP_S
-            or clock.timeline.retractions != self._saved.applied
-        ):
-            return
-        if clock.gateways_agree(monotonic_s()) and (clock.corrected or clock.may_retract_to(now_s)):
-            serial = clock.timeline.void_serials(newest)
-            for state in self._states():
-                with suppress(Unavailable):
-                    serial = max([serial, *(await state.read(state.store.serials(first, FOREVER))).values()])
-            log.error(
-                "windows up to %d s ahead were published by wrong clocks",
-                self._timing.close_s(newest) - now_s,
-            )
-            clock.timeline = clock.timeline.retracting(now_s, first, newest + 1, serial)
+    def _apply(self, cells: list[CellFiles]) -> None:
+        retractions = self._saved.timeline.retractions
+        for due in self._saved.timeline.due(self._saved.applied):
+            applied = self._saved.applied
+            restoring = [each for each in due if each.restores]
+            for files in cells:
+                retract(files, due, applied)
+                for each in restoring:
+                    reinstate(files, each, raised)
+            for each in restoring:
+                self.resend = self._timing.start_s(each.first), each.at_s + STEP_S
+            self._save((*applied, *due))
+        if self._saved.applied != retractions:
+            self._save(retractions)
 
     def _load(self) -> _Saved:
         """One that is lost comes back from the peers."""

@@ -5,33 +5,62 @@ Nodes tend to share a source of time, so they can be wrong together. They publis
 Every clock is kept as an offset from this machine's monotonic clock. Monotonic time is always passed in.
 """
 
-from bisect import bisect_left, bisect_right
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 from statistics import median_low
+from typing import NamedTuple
 
-from vicinal.replication.timeline import STEP_S, Timeline
+from msgspec.structs import replace
 
-AGREEMENT_S = 2.0
-"""Two clocks this close agree."""
+from vicinal.replication.gateway_clocks import AGREEMENT_S as AGREEMENT_S
+from vicinal.replication.gateway_clocks import EARLIEST_S, GatewayClocks, Offsets
+from vicinal.replication.gateway_clocks import GATEWAY_MEMORY_S as GATEWAY_MEMORY_S
+from vicinal.replication.timeline import STEP_S, Stretch, Timeline
+
 OWN_CLOCK_S = 0.05
 """Within this of the median, our own clock is used: it has no network jitter."""
 PEER_MEMORY_S = 3.0
-GATEWAY_MEMORY_S = 30.0
-GATEWAY_SHARE_MIN = 0.3
-"""Of the gateways with a possible time, this share must agree with a time to witness it."""
-EARLIEST_S = 1_577_836_800
-"""2020. A clock that says less has not been set."""
 FOLLOWS_ON_S = 1200.0
-"""With no gateway heard, a time this soon after the site last ran, or was made, is believed.
+"""Unless gateways say otherwise, a time this soon after the site last ran, or was made, is believed.
 
 It is less than any difference between time zones.
 """
 SILENCE_S = 12.0
 """How long a starting node listens before it takes the gateways to be silent."""
 INSIST_S = 600.0
-"""Nodes and gateways must agree for this long to set the time back into a stretch that has been run."""
+"""Nodes and gateways must agree for this long to set the time back, unless that undoes a leap."""
 NOTE_S = 10.0
+
+GatewayTime = tuple[float, int]
+"""The median time of the gateways that a node hears, and how many agree with it."""
+
+
+class Correction(NamedTuple):
+    """A step back that makes the windows after it a mistake."""
+
+    step_s: float
+    seen: bool
+    """Whether running nodes saw both the leap and this step."""
+
+
+class _Peer(NamedTuple):
+    asked_s: float
+    heard_s: float
+    wall_s: float
+    witnessed_s: float | None
+    gateways: list[float]
+    """An offset for each gateway that agrees with the median of those that it hears."""
+
+
+@dataclass
+class _Insisting:
+    """Nodes and gateways keep agreeing on a time that the site has passed."""
+
+    offset_s: float
+    since_s: float
+    last_s: float
+    corrects: bool
 
 
 @dataclass
@@ -43,7 +72,7 @@ class _Unset:
 
 @dataclass
 class _Agreed:
-    """Reports may be taken by this time, but nothing is published."""
+    """Only the nodes' own clocks speak for this time, so nothing is taken or published by it."""
 
     offset_s: float
 
@@ -53,8 +82,8 @@ class _Witnessed:
     """Windows are published by this time."""
 
     offset_s: float
-    corrected: bool
-    """Whether it undid a leap. Running on may since have closed the gap."""
+    since_s: float
+    leapt: bool
     noted: tuple[float, float] | None = None
     """The monotonic and the agreed time at which it last extended the timeline."""
 
@@ -80,26 +109,34 @@ class AgreedClock:
         """Starts unset. While the node is `alone`, its own clock counts as the nodes' median."""
         self.wall_s = wall_s
         self.timeline = timeline or Timeline()
+        self.correction: Correction | None = None
+        """Set if taking up the present time calls for a retraction."""
+        self._applied = self.timeline.retractions
         self._state: _Unset | _Agreed | _Witnessed = _Unset()
         self._alone = alone
         self._made_s = made_s
         self._silence_s = silence_s
         self._kept_offset_s: float | None = None
-        self._peers: dict[str, tuple[float, float, float | None]] = {}
+        self._peers: dict[str, _Peer] = {}
         self._timelines: dict[str, Timeline] = {}
-        self._gateways: dict[str, tuple[float, float]] = {}
-        self._recent: tuple[float, list[float]] = (float("-inf"), [])
+        self._gateways = GatewayClocks()
         self._listening_s: float | None = None
-        self._insisting_s: float | None = None
+        self._insisting: _Insisting | None = None
+        self._in_term = False
 
     @property
     def witnessed(self) -> bool:
         return isinstance(self._state, _Witnessed)
 
     @property
-    def corrected(self) -> bool:
-        """Whether it took up the present time as the correction of a leap."""
-        return isinstance(self._state, _Witnessed) and self._state.corrected
+    def restart_due(self) -> bool:
+        """Whether the retractions are no longer those that this node's files have undergone."""
+        return self.timeline.retractions != self._applied
+
+    @property
+    def retracting(self) -> bool:
+        """Whether a report that is taken now might be set aside with the windows of a wrong time."""
+        return self.correction is not None or self.restart_due
 
     @property
     def last_s(self) -> float:
@@ -118,16 +155,34 @@ class AgreedClock:
         now_s = self.now_s(monotonic_s)
         return now_s if self.witnessed else None
 
+    def vouched_s(self, monotonic_s: float) -> float | None:
+        """The time, if reports may be taken by it and gateways may prove their clocks against it."""
+        now_s = self.witnessed_s(monotonic_s)
+        return None if self.retracting else now_s
+
     def kept_s(self, monotonic_s: float) -> float | None:
         """The latest time that two nodes' own clocks have agreed on, run on. No clock can set it back."""
         return None if self._kept_offset_s is None else monotonic_s + self._kept_offset_s
 
+    def stood_s(self, monotonic_s: float) -> float:
+        """For how long the time has been witnessed without a step."""
+        return monotonic_s - self._state.since_s if isinstance(self._state, _Witnessed) else 0.0
+
     def hear_peer(
-        self, peer: str, wall_s: float, asked_s: float, monotonic_s: float, witnessed_s: float | None = None
+        self,
+        peer: str,
+        wall_s: float,
+        asked_s: float,
+        monotonic_s: float,
+        witnessed_s: float | None = None,
+        gateways: GatewayTime | None = None,
     ) -> None:
         if monotonic_s - asked_s <= AGREEMENT_S:
             at_s = (asked_s + monotonic_s) / 2
-            self._peers[peer] = (monotonic_s, wall_s - at_s, witnessed_s and witnessed_s - at_s)
+            theirs = [gateways[0] - at_s] * gateways[1] if gateways else []
+            self._peers[peer] = _Peer(
+                asked_s, monotonic_s, wall_s - at_s, witnessed_s and witnessed_s - at_s, theirs
+            )
             self._decide(monotonic_s)
 
     def hear_timeline(self, peer: str, timeline: Timeline) -> None:
@@ -136,26 +191,29 @@ class AgreedClock:
             self.timeline = self.timeline.merged(timeline)
 
     def hear_gateway(self, gateway: str, sent_s: float, monotonic_s: float) -> None:
-        if sent_s >= EARLIEST_S:
-            self._gateways[gateway] = (monotonic_s, sent_s - monotonic_s)
-            if not self.witnessed:
-                self._decide(monotonic_s)
+        self._gateways.hear(gateway, sent_s, monotonic_s)
+        if not self.witnessed and sent_s >= EARLIEST_S:
+            self._decide(monotonic_s)
 
     def gateways_offset_s(self, monotonic_s: float) -> float | None:
         """The median over the gateways heard lately."""
-        recent = self._gateway_offsets(monotonic_s)
-        return recent[(len(recent) - 1) // 2] if recent else None
+        return self._gateways.recent(monotonic_s).median_s
 
-    def gateways_agree(self, monotonic_s: float) -> bool:
-        offset_s = self._state.offset_s
-        return offset_s is not None and self._gateways_bear_out(offset_s, monotonic_s)
+    def gateway_time(self, monotonic_s: float) -> GatewayTime | None:
+        """For a peer that hears few gateways itself."""
+        recent = self._gateways.recent(monotonic_s)
+        return None if (at_s := recent.median_s) is None else (monotonic_s + at_s, recent.agreeing(at_s))
 
-    def may_retract_to(self, time_s: float) -> bool:
-        """Whether what was published after this time is the mistake, and not the time."""
-        timeline, made_s = self.timeline, self._made_s
-        return time_s >= made_s - STEP_S and (
-            timeline.was_leapt_over(time_s) or timeline.undoes_a_leap(time_s, made_s)
-        )
+    def confirmed_since(self, since_s: float, monotonic_s: float) -> bool:
+        """Whether a majority of nodes keep this time and gateways bear it out, by what was heard since then.
+
+        What was heard earlier proves nothing: a paused machine cannot tell how long ago that was.
+        """
+        offset_s, peers = self._state.offset_s, self._recent_peers(monotonic_s)
+        agreed = sum(peer.asked_s >= since_s and _near(peer.witnessed_s, offset_s) for peer in peers)
+        majority = 2 * (1 + agreed) > 1 + len(peers) and (agreed > 0 or self._alone())
+        gateways = self._gateways.since(max(since_s, monotonic_s - GATEWAY_MEMORY_S))
+        return offset_s is not None and majority and gateways.bear_out(offset_s)
 
     def _follows(self, own: float, monotonic_s: float) -> bool:
         """The common case of a lone node, which has no heartbeat to decide on."""
@@ -164,17 +222,24 @@ class AgreedClock:
                 return abs(own - offset_s) <= OWN_CLOCK_S and monotonic_s - noted_s < NOTE_S
         return False
 
+    def _recent_peers(self, monotonic_s: float) -> list[_Peer]:
+        return [peer for peer in self._peers.values() if monotonic_s - peer.heard_s < PEER_MEMORY_S]
+
     def _decide(self, monotonic_s: float) -> None:
         self._listening_s = monotonic_s if self._listening_s is None else self._listening_s
-        peers = [said for said in self._peers.values() if monotonic_s - said[0] < PEER_MEMORY_S]
-        own = self.wall_s() - monotonic_s
-        voices = [own, *(wall for _, wall, _ in peers)]
-        kept = [witnessed for _, _, witnessed in peers if witnessed is not None]
+        peers, own = self._recent_peers(monotonic_s), self.wall_s() - monotonic_s
+        voices = [own, *(peer.wall_s for peer in peers)]
+        kept = [peer.witnessed_s for peer in peers if peer.witnessed_s is not None]
         middle: float | None = median_low(voices)
         majority = 2 * sum(_near(voice, middle) for voice in voices) > len(voices)
         if not (majority and (peers or self._alone()) and monotonic_s + median_low(voices) >= EARLIEST_S):
             middle = None
-        chosen = (self._run_on if self.witnessed else self._start)(middle, voices, kept, monotonic_s)
+        if not isinstance(state := self._state, _Witnessed):
+            chosen = self._start(middle, voices, kept, monotonic_s)
+        elif middle is None:
+            chosen = self._break_tie(state.offset_s, voices, peers, monotonic_s) if peers else None
+        else:
+            chosen = self._run_on(state.offset_s, middle, kept, monotonic_s)
         if chosen is not None:
             self._adopt(own if abs(own - chosen) <= OWN_CLOCK_S else chosen, monotonic_s)
             if chosen == middle and peers and (self._kept_offset_s is None or chosen > self._kept_offset_s):
@@ -192,83 +257,115 @@ class AgreedClock:
                 return offset
         if kept:
             return min(kept)
+        last_s, gateways = self.last_s, self._gateways.recent(monotonic_s)
+        earliest = last_s - STEP_S - monotonic_s
+        possible = gateways.at_least(earliest)  # The others have booted with a time that they saved.
         for offset in (voices if len(voices) > 1 else []) if middle is None else [middle, *voices]:
-            if self._gateways_bear_out(offset, monotonic_s) and self._may_be(offset, monotonic_s):
+            witnesses = possible if offset >= earliest else gateways
+            if witnesses.bear_out(offset) and self._may_be(offset, monotonic_s):
                 return offset
-        last_s = self.last_s
-        gateways = self.gateways_offset_s(monotonic_s)
-        if gateways is not None:
-            unset = monotonic_s + max(voices) < max(last_s - STEP_S, EARLIEST_S)
-            heard = len(voices) > 1 or self._alone()
-            return gateways if heard and unset and monotonic_s + gateways >= last_s else None
+        unset = monotonic_s + max(voices) < max(last_s - STEP_S, EARLIEST_S)
+        if unset and (len(voices) > 1 or self._alone()) and (theirs := gateways.median_s) is not None:
+            return theirs if monotonic_s + theirs >= last_s else None
         assert self._listening_s is not None
         if middle is None or monotonic_s - self._listening_s < self._silence_s:
             return None
-        return middle if -STEP_S <= monotonic_s + middle - last_s <= FOLLOWS_ON_S else None
+        contradicted = possible.at_least(last_s - monotonic_s).have_a_time()
+        follows_on = -STEP_S <= monotonic_s + middle - last_s <= FOLLOWS_ON_S
+        return middle if follows_on and not contradicted else None
 
-    def _run_on(
-        self, middle: float | None, voices: list[float], kept: list[float], monotonic_s: float
-    ) -> float | None:
+    def _run_on(self, present: float, middle: float, kept: list[float], monotonic_s: float) -> float | None:
         """The offset to go on with, or None for the same."""
-        if middle is None or _near(middle, self._state.offset_s):
-            self._insisting_s = None
-            near = [voice for voice in voices if _near(voice, self._state.offset_s)]
-            return middle if middle is not None else near[0] if near and len(voices) > 1 else None
-        if any(_near(middle, each) for each in kept):
+        if _near(middle, present) or any(_near(middle, each) for each in kept):
             return middle
-        if self._gateways_bear_out(middle, monotonic_s) and not self._outvoted(middle, monotonic_s):
-            return middle if self._may_be(middle, monotonic_s) else None
-        self._insisting_s = None
-        return None
+        return (
+            middle
+            if self._may_step(present, middle, self._gateways.recent(monotonic_s), monotonic_s)
+            else None
+        )
+
+    def _break_tie(
+        self, present: float, voices: list[float], peers: list[_Peer], monotonic_s: float
+    ) -> float | None:
+        """No majority of nodes agree, so the gateways choose among them.
+
+        With no gateway it follows none: a drifting clock is always near the time last taken from it.
+        """
+        relayed = (offset for peer in peers for offset in peer.gateways)
+        gateways = Offsets(sorted([*self._gateways.recent(monotonic_s), *relayed]))
+        if (median := gateways.median_s) is None:
+            return None
+        best = max(voices, key=lambda voice: (gateways.agreeing(voice), -abs(voice - median)))
+        if _near(best, present):
+            return best if gateways.bear_out(best) else None
+        return best if self._may_step(present, best, gateways, monotonic_s) else None
+
+    def _may_step(self, present: float, offset_s: float, gateways: Offsets, monotonic_s: float) -> bool:
+        """Whether more gateways have this time than the present one, and the timeline allows it."""
+        preferred = gateways.bear_out(offset_s) and gateways.agreeing(offset_s) > gateways.agreeing(present)
+        return preferred and self._may_be(offset_s, monotonic_s)
 
     def _may_be(self, offset_s: float, monotonic_s: float) -> bool:
         """Whether the timeline allows this time, on which nodes and gateways agree."""
         time_s = monotonic_s + offset_s
-        if time_s >= (self.timeline.end_s or 0) - STEP_S or self.may_retract_to(time_s):
+        if time_s >= (self.timeline.end_s or 0) - STEP_S or self._undoes_leaps(offset_s, monotonic_s):
             return True
-        self._insisting_s = monotonic_s if self._insisting_s is None else self._insisting_s
-        return monotonic_s - self._insisting_s >= INSIST_S
+        if not (insisting := self._insisted(offset_s, monotonic_s)):
+            corrects = self.timeline.may_undo_a_gap(time_s, self._made_s)
+            insisting = self._insisting = _Insisting(offset_s, monotonic_s, monotonic_s, corrects)
+        insisting.offset_s, insisting.last_s = offset_s, monotonic_s
+        return monotonic_s - insisting.since_s >= INSIST_S
+
+    def _insisted(self, offset_s: float, monotonic_s: float) -> _Insisting | None:
+        insisting = self._insisting
+        unbroken = insisting and monotonic_s - insisting.last_s < GATEWAY_MEMORY_S
+        return insisting if insisting and unbroken and _near(insisting.offset_s, offset_s) else None
+
+    def _step_back_s(self, offset_s: float, monotonic_s: float) -> float:
+        state = self._state
+        before = state.offset_s if isinstance(state, _Witnessed) else (self.timeline.end_s or 0) - monotonic_s
+        return before - offset_s
+
+    def _undoes_leaps(self, offset_s: float, monotonic_s: float) -> bool:
+        return self.timeline.undoes_leaps(self._step_back_s(offset_s, monotonic_s), not self.witnessed)
 
     def _adopt(self, offset_s: float, monotonic_s: float) -> None:
-        if isinstance(self._state, _Witnessed) and _near(offset_s, self._state.offset_s):
-            self._state.offset_s = offset_s
+        running = isinstance(state := self._state, _Witnessed)
+        if isinstance(state, _Witnessed) and _near(offset_s, state.offset_s):
+            state.offset_s = offset_s
+            return
+        self._note(monotonic_s, every_s=0.0)
+        step_s, insisting = self._step_back_s(offset_s, monotonic_s), self._insisted(offset_s, monotonic_s)
+        if not self._shares_timeline():
+            self.correction = None
+        elif self._undoes_leaps(offset_s, monotonic_s):
+            self.correction = Correction(step_s, seen=running)
+        elif insisting and insisting.corrects and monotonic_s - insisting.since_s >= INSIST_S - STEP_S:
+            self.correction = Correction(step_s, seen=False)
         else:
-            self._state = _Witnessed(
-                offset_s, self.timeline.undoes_a_leap(monotonic_s + offset_s, self._made_s)
-            )
+            self.correction = None
+        self._state, self._insisting = _Witnessed(offset_s, monotonic_s, running and step_s < -STEP_S), None
 
-    def _note(self, monotonic_s: float) -> None:
+    def _shares_timeline(self) -> bool:
+        """A node that holds no cell hears the time, but nothing of retractions."""
+        return bool(self._timelines) or self._alone()
+
+    def _note(self, monotonic_s: float, every_s: float = NOTE_S) -> None:
         """Extends the timeline now and then."""
         state = self._state
-        if isinstance(state, _Witnessed) and (not state.noted or monotonic_s - state.noted[0] >= NOTE_S):
-            now_s = monotonic_s + state.offset_s
-            self.timeline = self.timeline.extended(
-                (int(state.noted[1] if state.noted else now_s), int(now_s))
-            )
+        if not isinstance(state, _Witnessed) or self.restart_due:
+            return
+        if not self._in_term and self._shares_timeline():
+            self._in_term, self.timeline = True, replace(self.timeline, term=self.timeline.term + 1)
+        if self.correction:  # Peers that have yet to follow know it by the length of the gap.
+            return
+        now_s = monotonic_s + state.offset_s
+        noted_s, since_s = state.noted or (-math.inf, now_s)
+        if monotonic_s - noted_s >= every_s:
+            leapt = state.leapt and not state.noted
+            self.timeline = self.timeline.extended(Stretch(int(min(since_s, now_s)), int(now_s), 0, leapt))
             state.noted = monotonic_s, now_s
-
-    def _gateways_bear_out(self, offset_s: float, monotonic_s: float) -> bool:
-        recent = self._gateway_offsets(monotonic_s)
-        return _agreeing(recent, offset_s) >= max(GATEWAY_SHARE_MIN * len(recent), 1)
-
-    def _outvoted(self, offset_s: float, monotonic_s: float) -> bool:
-        """Whether as many gateways keep the present time as have this one."""
-        recent = self._gateway_offsets(monotonic_s)
-        return _agreeing(recent, self._state.offset_s or 0.0) >= _agreeing(recent, offset_s)
-
-    def _gateway_offsets(self, monotonic_s: float) -> list[float]:
-        """Sorted. Worked out at most once a second, unless there are few."""
-        worked_out_s, offsets = self._recent
-        if len(self._gateways) < 32 or not offsets or monotonic_s - worked_out_s > 1.0:
-            heard = self._gateways.values()
-            offsets = sorted(offset for at_s, offset in heard if monotonic_s - at_s < GATEWAY_MEMORY_S)
-            self._recent = (monotonic_s, offsets)
-        return offsets
 
 
 def _near(one: float | None, other: float | None) -> bool:
     return one is not None and other is not None and abs(one - other) <= AGREEMENT_S
-
-
-def _agreeing(offsets: list[float], offset_s: float) -> int:
-    return bisect_right(offsets, offset_s + AGREEMENT_S) - bisect_left(offsets, offset_s - AGREEMENT_S)

@@ -52,6 +52,8 @@ class Heartbeat(Message, frozen=True, tag="Standing"):
     """`Arrivals.stirring`"""
     running_s: float = 0.0
     """Since this replica started."""
+    gateways: tuple[float, int] | None = None
+    """`AgreedClock.gateway_time`"""
 
 
 class Share(Message, frozen=True, tag="Share"):

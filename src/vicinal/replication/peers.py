@@ -1,7 +1,7 @@
 """A replica's peers: asking them, and what they last said of themselves."""
 
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from functools import partial
 from typing import TypeVar
 
@@ -10,7 +10,7 @@ from vicinal.core.errors import Unavailable
 from vicinal.replication.interfaces import Network, ReplicaConfig
 from vicinal.replication.messages import Heartbeat, Hello, Reply, Request
 from vicinal.replication.store import FOREVER
-from vicinal.replication.timeline import Retraction
+from vicinal.replication.timeline import Timeline
 
 R = TypeVar("R")
 TIMEOUT_S = 5.0
@@ -33,10 +33,9 @@ class Peers:
         config: ReplicaConfig,
         network: Network,
         background: Background,
-        retractions: Sequence[Retraction] = (),
+        timeline: Callable[[], Timeline] = Timeline,
     ) -> None:
-        """`retractions` are those that this replica has applied."""
-        self._retractions = retractions
+        self._timeline = timeline
         self._doubles: dict[str, tuple[float, float]] = {}
         self._config = config
         self._network = network
@@ -128,8 +127,9 @@ class Peers:
         if heartbeat.yours not in ("", self._config.process):
             self._note_double(self._config.node)
             raise Unavailable(f"{peer} knows another process as {self._config.node}")
-        # One with a retraction of its own must be heard, or neither would ever learn of the other's.
-        if set(heartbeat.timeline.retractions) < set(self._retractions):
+        # One whose retractions would change ours must be heard, or neither would ever learn of the other's.
+        ours, theirs = self._timeline(), heartbeat.timeline
+        if ours.retractions == ours.retractions_with(theirs) != theirs.retractions:
             raise Unavailable(f"{peer} has yet to retract windows")
 
     def _note_double(self, node: str) -> None:

@@ -76,8 +76,7 @@ class Replica:
         self._builder = builder
         self._background = background = Background()
         self.state = state = DurableState(store, builder.committed, lambda w: clock.timeline.void_serials(w))
-        self._retractions = clock.timeline.retractions
-        self.peers = peers = Peers(config, network, background, self._retractions)
+        self.peers = peers = Peers(config, network, background, lambda: clock.timeline)
         self.pace = Pace(peers)
         self.voting = voting = VotingFloor(config, clock, monotonic_s() if booted_s is None else booted_s)
         self.proposer = proposer = Proposer(config, state, peers, voting, builder, background, random)
@@ -238,10 +237,11 @@ class Replica:
             informed=self.gatherer.arrivals.informed,
             stirring=list(self.gatherer.arrivals.stirring),
             running_s=at_s - self._started_s,
+            gateways=clock.gateway_time(at_s),
         )
 
     def _check_retractions(self) -> None:
-        if self._clock.timeline.retractions != self._retractions:
+        if self._clock.retracting:
             raise Unavailable(f"{self.config.node} is about to start again, to retract windows")
 
     def _linger_s(self, waited_s: float) -> float:
@@ -325,7 +325,9 @@ class Replica:
                 self._outages.hear_peer(peer, heartbeat.running_s)
                 self.gatherer.arrivals.stir(heartbeat.stirring, elsewhere=True)
                 self._clock.hear_timeline(peer, heartbeat.timeline)
-                self._clock.hear_peer(peer, heartbeat.wall_s, asked_s, monotonic_s(), heartbeat.witnessed_s)
+                self._clock.hear_peer(
+                    peer, heartbeat.wall_s, asked_s, monotonic_s(), heartbeat.witnessed_s, heartbeat.gateways
+                )
                 self.voting.hear_peer(heartbeat, asked_s, newest, monotonic_s())
                 self.repair.hear(peer, heartbeat)
             # Between windows, nothing depends on noticing a dead peer quickly.

@@ -1,102 +1,184 @@
 """The stretches of time that a site has run through, and those that it published too early.
 
 A clock can leap, but a site cannot run through time that has not passed. So retention counts only time
-that was run through, and a step back into such time is taken for a clock's mistake. A step back into time
-that was leapt over, or by as much as the last leap, is a correction: what was published after it is
-*retracted*.
+that was run through, and a step back into such time is taken for a clock's mistake. A step back over a gap
+may be a correction, and what was published after it is then *retracted*. Only a gap that a running node saw
+its time leap over is sure to be a leap: any other may be a shutdown.
 """
 
-from itertools import pairwise
+from collections.abc import Collection
+from itertools import accumulate, groupby, pairwise
+from operator import attrgetter
+from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 STEP_S = 60
 """Stretches this close are joined, and a step back this short is waited out."""
+MATCH_S = STEP_S / 2
+"""Two steps that differ by no more than this have the same length."""
 STRETCHES_MAX = 16
 SERIALS_PER_RETRACTION = 1000
 
-Stretch = tuple[int, int]
+
+class Stretch(NamedTuple):
+    """In Unix seconds."""
+
+    start_s: int
+    end_s: int
+    idle_s: int = 0
+    """At least as much as the gaps that were joined into it."""
+    leapt: bool = False
+    """Whether it began with a jump, which a running node saw against its monotonic clock."""
+
+    @property
+    def run_s(self) -> int:
+        return max(self.end_s - self.start_s - self.idle_s, 0)
+
+    def joined(self, later: "Stretch") -> "Stretch":
+        together = later.start_s == self.start_s
+        if together or later.end_s <= self.end_s:
+            idle_s = max(self.idle_s, later.idle_s)
+        else:
+            idle_s = self.idle_s + later.idle_s + max(later.start_s - self.end_s, 0)
+        leapt = self.leapt or (later.leapt and later.start_s - self.start_s <= MATCH_S)
+        return Stretch(self.start_s, max(self.end_s, later.end_s), idle_s, leapt)
 
 
 class Retraction(msgspec.Struct, array_like=True, frozen=True, order=True):
-    """Windows in [first, end) were published before their time. Their serials up to `serial` are void.
+    """Windows in [first, end) were published by a wrong time. Their serials up to `serial` are void.
 
-    When their time comes, they are published with serials and versions above it, so none goes back.
+    They are published again with serials and versions above it, so none goes back.
     """
 
     first: int
     end: int
     serial: int
+    at_s: int = 0
+    """When it was made."""
+    step_s: int = 0
+    """How far the time had been set back, if that is known."""
+    seen: bool = False
+    """Whether running nodes saw both the leap and this step back."""
+    restores: int = 0
+    """If not zero, it takes back the retractions of this serial: what they set aside is published again."""
+
+    def covers(self, window: int) -> bool:
+        return self.first <= window < self.end
 
     def voids(self, window: int, serial: int) -> bool:
-        return self.first <= window < self.end and serial <= self.serial
+        return self.covers(window) and serial <= self.serial
 
 
 class Timeline(msgspec.Struct, array_like=True, frozen=True):
     """Every node keeps one on disk, and takes in its peers'."""
 
     stretches: tuple[Stretch, ...] = ()
-    """In Unix seconds, oldest first."""
+    """Oldest first."""
     retractions: tuple[Retraction, ...] = ()
-    """Sorted. None is ever dropped."""
+    """Sorted."""
+    term: int = 0
+    """Rises whenever a node starts and joins a majority.
+
+    So a retraction that a later term lacks had reached no majority, and the site has gone on without it.
+    """
 
     @property
     def start_s(self) -> int | None:
-        return self.stretches[0][0] if self.stretches else None
+        return self.stretches[0].start_s if self.stretches else None
 
     @property
     def end_s(self) -> int | None:
-        return self.stretches[-1][1] if self.stretches else None
+        return self.stretches[-1].end_s if self.stretches else None
+
+    @property
+    def latest(self) -> list[Retraction]:
+        """The last retractions. There are several if nodes made them at the same moment."""
+        serial = max((each.serial for each in self.retractions), default=0)
+        return [each for each in self.retractions if each.serial == serial]
+
+    def latest_windows(self, restored: bool) -> tuple[int, int] | None:
+        """Those that the last retractions took back, or else those that they restored."""
+        chosen = [each for each in self.latest if bool(each.restores) == restored]
+        return (min(each.first for each in chosen), max(each.end for each in chosen)) if chosen else None
 
     def extended(self, *stretches: Stretch) -> "Timeline":
         joined: list[Stretch] = []
-        for start, end in sorted([*self.stretches, *stretches]):
-            if joined and start <= joined[-1][1] + STEP_S:
-                joined[-1] = (joined[-1][0], max(end, joined[-1][1]))
+        for each in sorted([*self.stretches, *stretches], key=lambda one: (one.start_s, -one.end_s)):
+            if joined and each.start_s <= joined[-1].end_s + STEP_S:
+                joined[-1] = joined[-1].joined(each)
             else:
-                joined.append((start, end))
+                joined.append(each)
         while len(joined) > STRETCHES_MAX:
-            _, at = min((later[0] - one[1], at) for at, (one, later) in enumerate(pairwise(joined)))
-            joined[at : at + 2] = [(joined[at][0], joined[at + 1][1])]
-        return Timeline(tuple(joined), self.retractions)
+            _, at = min((later.start_s - one.end_s, at) for at, (one, later) in enumerate(pairwise(joined)))
+            joined[at : at + 2] = [joined[at].joined(joined[at + 1])]
+        return replace(self, stretches=tuple(joined))
+
+    def retractions_with(self, other: "Timeline") -> tuple[Retraction, ...]:
+        """Those that stand once both sides have heard each other."""
+        if self.term != other.term:
+            return (self if self.term > other.term else other).retractions
+        return tuple(sorted({*self.retractions, *other.retractions}))
 
     def merged(self, other: "Timeline") -> "Timeline":
         """The stretches of a side that has missed a retraction may lie in the future, and are left out."""
-        retractions = tuple(sorted({*self.retractions, *other.retractions}))
+        retractions = self.retractions_with(other)
         informed = [each for each in (self, other) if each.retractions == retractions] or [self]
-        return Timeline((), retractions).extended(*(one for each in informed for one in each.stretches))
+        empty = Timeline((), retractions, max(self.term, other.term))
+        return empty.extended(*(one for each in informed for one in each.stretches))
 
-    def retracting(self, now_s: float, first: int, end: int, serial: int) -> "Timeline":
-        """`serial` is the highest among those windows."""
-        above = (serial // SERIALS_PER_RETRACTION + 1) * SERIALS_PER_RETRACTION
-        kept = tuple((start, min(stop, int(now_s))) for start, stop in self.stretches if start <= now_s)
-        return Timeline(kept, tuple(sorted({*self.retractions, Retraction(first, end, above)})))
+    def next_serial(self, held: int) -> int:
+        """For a new retraction. `held` is the highest serial among its windows."""
+        highest = max([held, *(each.serial for each in self.retractions)])
+        return (highest // SERIALS_PER_RETRACTION + 1) * SERIALS_PER_RETRACTION
+
+    def retracting(self, now_s: float, *retractions: Retraction) -> "Timeline":
+        """With these too, and with nothing run after `now_s`. A jump that was a return is no leap."""
+        kept = [each for each in self.stretches if each.start_s <= now_s]
+        if kept and (kept[-1].end_s > now_s + MATCH_S or all(each.restores for each in retractions)):
+            kept[-1] = kept[-1]._replace(end_s=min(kept[-1].end_s, int(now_s)), leapt=False)
+        return Timeline(tuple(kept), tuple(sorted({*self.retractions, *retractions})), self.term)
+
+    def due(self, applied: Collection[Retraction]) -> list[list[Retraction]]:
+        """The others, by serial and in its order, since a later one may restore what an earlier set aside."""
+        others = sorted((each for each in self.retractions if each not in applied), key=attrgetter("serial"))
+        return [list(group) for _, group in groupby(others, attrgetter("serial"))]
 
     def void_serials(self, window: int) -> int:
         """The window's highest void serial, or zero unless it was retracted."""
-        return max((each.serial for each in self.retractions if each.first <= window < each.end), default=0)
+        return max((each.serial for each in self.retractions if each.covers(window)), default=0)
 
-    def was_leapt_over(self, time_s: float) -> bool:
-        """Whether the site passed this time by a leap that was longer than all that it has run since."""
-        later = [(start, end) for start, end in self.stretches if end > time_s + STEP_S]
-        return not later or sum(end - start for start, end in later) < later[0][0] - time_s
+    def undoes_leaps(self, step_s: float, restarted: bool) -> bool:
+        """Whether a step back is as long as the last few leaps that were seen, however long ago they were.
 
-    def undoes_a_leap(self, time_s: float, made_s: float) -> bool:
-        """Whether a step back to this time is as long as the newest gap, however long ago that was.
-
-        The gap may be a little longer, since it also holds the time that a restart took.
+        After a restart it seems shorter, by the time that the restart took.
         """
-        if not self.stretches:
+        gaps = [later.start_s - one.end_s for one, later in pairwise(self.stretches) if later.leapt]
+        return any(_undoes(step_s, gap_s, restarted) for gap_s in accumulate(reversed(gaps)))
+
+    def may_undo_a_gap(self, time_s: float, made_s: float) -> bool:
+        """Whether a step back to this time is a correction, if the gaps were leaps and not shutdowns.
+
+        It is, if it is as long as the newest gap, or ends in one that is longer than all that was run since.
+        """
+        later = [each for each in self.stretches if each.end_s > time_s + STEP_S]
+        if not later or time_s < made_s - STEP_S:
             return False
-        (_, before), (start, end) = [(0, made_s), *self.stretches][-2:]
-        step_s = end - time_s
-        return start - before > STEP_S and -STEP_S / 2 <= start - before - step_s <= STEP_S + step_s / 10
+        before, last = [Stretch(0, int(made_s)), *self.stretches][-2:]
+        gap_s = last.start_s - before.end_s
+        undone = gap_s > STEP_S and _undoes(last.end_s - time_s, gap_s, restarted=True)
+        return undone or sum(each.run_s for each in later) < later[0].start_s - time_s
 
     def run_back_s(self, now_s: float, duration_s: float) -> float | None:
-        """The time since which the site has run for this long, or None if it has not yet."""
-        for start, stop in reversed(self.stretches):
-            end = min(stop, now_s)
-            if end - start >= duration_s:
-                return end - duration_s
-            duration_s -= max(end - start, 0)
+        """A time since which the site has run for this long, or None if it has not yet."""
+        for each in reversed(self.stretches):
+            run_s = min(each.end_s, now_s) - each.start_s - each.idle_s
+            if run_s >= duration_s:
+                return each.start_s + run_s - duration_s
+            duration_s -= max(run_s, 0)
         return None
+
+
+def _undoes(step_s: float, gap_s: float, restarted: bool) -> bool:
+    return step_s > MATCH_S and -MATCH_S <= gap_s - step_s <= (STEP_S + step_s / 10 if restarted else MATCH_S)

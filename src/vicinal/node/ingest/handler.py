@@ -62,6 +62,9 @@ Reply = Callable[[int, bytes], None]
 """Takes the answer's status and body: a `Receipt`, or text if the batch as a whole fails."""
 UNKNOWN_TOKEN = HTTPStatus.UNAUTHORIZED, b"send the gateway's own token as `Authorization: Bearer TOKEN`"
 
+_NO_MAJORITY = b"no majority: no peer has confirmed this node's clock"
+_UNCONFIRMED = b"this node is not yet sure of the time"
+
 
 class _Submission(msgspec.Struct, gc=False):
     """A batch that waits for the writes of its reports."""
@@ -158,8 +161,8 @@ class Ingest:
                 submissions.append(_Submission(batch, reply, [Outcome.RETRY] * len(batch.reports)))
             else:
                 reply(*batch)
-        if (now_s := self._clock.now_s(at_s)) is None:
-            _turn_away(submissions, b"no majority: no peer has confirmed this node's clock")
+        if (now_s := self._clock.vouched_s(at_s)) is None:
+            _turn_away(submissions, _NO_MAJORITY if self._clock.now_s(at_s) is None else _UNCONFIRMED)
             return
         if self._forwarder.stands_aside():
             # A gateway moves back to its first choice as soon as that answers an empty batch.

@@ -15,6 +15,7 @@ ORDER_S = 60.0
 
 @dataclass
 class _Order:
+    name: str
     until_s: float
     answer: Released
 
@@ -24,11 +25,13 @@ class GatewayOrders:
         self.resends = Resends(data_dir, outages)
         self._orders: dict[str, _Order] = {}
 
-    def order_release(self, gateway: str) -> Released:
+    def order_release(self, gateway: str, name: str) -> Released:
         """Orders a gateway to send what it withholds. Repeating the order tells how that is going."""
         now_s = monotonic_s()
-        self._orders = {name: order for name, order in self._orders.items() if order.until_s > now_s}
-        return self._orders.setdefault(gateway, _Order(now_s + ORDER_S, Released())).answer
+        order = self._orders.get(gateway)
+        if order is None or order.name != name or order.until_s <= now_s:
+            order = self._orders[gateway] = _Order(name, now_s + ORDER_S, Released())
+        return order.answer
 
     def releases(self, batch: Batch) -> bool:
         """Whether the receipt for this batch carries the order."""

@@ -54,6 +54,8 @@ class Release(Message, frozen=True, tag="Release"):
     """Orders a gateway, for the operator, to send what it withholds. Answered by `Released`."""
 
     gateway: str
+    order: str = ""
+    """The same while one command repeats it."""
 
 
 class Released(Message, frozen=True, tag="Released"):

@@ -109,7 +109,7 @@ class Link:
 
     async def _from_operator(self, request: SiteRequest | Release) -> object:
         if isinstance(request, Release):
-            return self._ingest.orders.order_release(request.gateway)
+            return self._ingest.orders.order_release(request.gateway, request.order)
         return await self._config_state.handle(request)
 
     def protocol_for(self, certificate: dict[str, Any]) -> asyncio.Protocol:

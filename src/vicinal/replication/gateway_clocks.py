@@ -1,0 +1,53 @@
+"""The gateways' clocks as one node hears them, each as an offset from this machine's monotonic clock."""
+
+import math
+from bisect import bisect_left, bisect_right
+
+AGREEMENT_S = 2.0
+"""Two clocks this close agree."""
+GATEWAY_MEMORY_S = 30.0
+GATEWAY_SHARE_MIN = 0.3
+"""Of the gateways with a possible time, this share must agree with a time to witness it."""
+EARLIEST_S = 1_577_836_800
+"""2020. A clock that says less has not been set."""
+
+
+class Offsets(list[float]):
+    """Sorted."""
+
+    @property
+    def median_s(self) -> float | None:
+        return self[(len(self) - 1) // 2] if self else None
+
+    def agreeing(self, offset_s: float) -> int:
+        return bisect_right(self, offset_s + AGREEMENT_S) - bisect_left(self, offset_s - AGREEMENT_S)
+
+    def bear_out(self, offset_s: float) -> bool:
+        return self.agreeing(offset_s) >= max(GATEWAY_SHARE_MIN * len(self), 1)
+
+    def at_least(self, offset_s: float) -> "Offsets":
+        return Offsets(self[bisect_left(self, offset_s) :])
+
+    def have_a_time(self) -> bool:
+        """Whether most of them agree on one, and so are not each wrong in its own way."""
+        return self.median_s is not None and 2 * self.agreeing(self.median_s) > len(self)
+
+
+class GatewayClocks:
+    def __init__(self) -> None:
+        self._heard: dict[str, tuple[float, float]] = {}
+        self._recent = -math.inf, Offsets()
+
+    def hear(self, gateway: str, sent_s: float, monotonic_s: float) -> None:
+        if sent_s >= EARLIEST_S:
+            self._heard[gateway] = (monotonic_s, sent_s - monotonic_s)
+
+    def since(self, monotonic_s: float) -> Offsets:
+        return Offsets(sorted(offset_s for at_s, offset_s in self._heard.values() if at_s > monotonic_s))
+
+    def recent(self, monotonic_s: float) -> Offsets:
+        """Worked out at most once a second, unless there are few."""
+        worked_out_s, offsets = self._recent
+        if len(self._heard) < 32 or not offsets or monotonic_s - worked_out_s > 1.0:
+            self._recent = monotonic_s, self.since(monotonic_s - GATEWAY_MEMORY_S)
+        return self._recent[1]

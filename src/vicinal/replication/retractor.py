@@ -1,0 +1,123 @@
+"""Decides when to take back windows that were published by a wrong time, and when that was itself wrong.
+
+| Finds | Acts |
+|---|---|
+| The clock's `correction` | At once: what lies in the future is retracted |
+| Windows in the future that the timeline knows nothing of | Once the time has stood for ten minutes |
+| A jump ahead by the step that led to the last retraction | Restores what that set aside |
+
+Each needs a majority of nodes and the gateways to confirm the time afresh.
+"""
+
+import logging
+import math
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+
+from vicinal.aio import monotonic_s
+from vicinal.core.errors import Unavailable
+from vicinal.core.timing import FOREVER, Timing
+from vicinal.replication.clock import INSIST_S, AgreedClock, Correction
+from vicinal.replication.durable_state import DurableState
+from vicinal.replication.timeline import MATCH_S, STEP_S, Retraction
+
+log = logging.getLogger(__name__)
+
+
+class Retractor:
+    def __init__(
+        self, clock: AgreedClock, timing: Timing, states: Callable[[], Iterable[DurableState]]
+    ) -> None:
+        self._clock, self._timing, self._states = clock, timing, states
+        self._due_s: float | None = None
+        """Since when there has been something to do."""
+
+    def newest(self) -> int:
+        """The newest window with a value or a vote."""
+        return max((max([each.newest_window, *each.votes]) for each in self._states()), default=-1)
+
+    async def look(self) -> None:
+        """Adds to the clock's timeline what is due. Call it about once a second."""
+        clock, at_s = self._clock, monotonic_s()
+        now_s = clock.witnessed_s(at_s)
+        if now_s is None or clock.restart_due:
+            return
+        correction = clock.correction or self._unrecorded_future(now_s, at_s)
+        if not (correction or self._clocks_returned(now_s, at_s)):
+            self._due_s = None
+            return
+        self._due_s = at_s if self._due_s is None else self._due_s
+        if not clock.confirmed_since(self._due_s, at_s):
+            return
+        undone = self._mistaken_restorations() if correction else clock.timeline.latest
+        first = min([self._timing.window_at(now_s), *(each.first for each in undone)])
+        held = await self._highest_serial(first)
+        if clock.restart_due or clock.stood_s(monotonic_s()) < monotonic_s() - at_s:
+            return
+        serial = clock.timeline.next_serial(held)
+        if correction:
+            made = [self._future(correction, now_s, serial), *self._undoing(undone, now_s, now_s, serial)]
+        else:
+            log.error("the clocks are back where they were, so the windows that were retracted are restored")
+            made = self._undoing(undone, clock.timeline.stretches[-1].start_s, now_s, serial)
+        clock.timeline = clock.timeline.retracting(now_s, *made)
+
+    def _future(self, correction: Correction, now_s: float, serial: int) -> Retraction:
+        timing, timeline = self._timing, self._clock.timeline
+        last_s = max(timing.close_s(self.newest()), timeline.end_s or 0)
+        log.error("windows up to %d s ahead were published by wrong clocks", last_s - now_s)
+        end = timing.window_at(last_s + MATCH_S) + 1  # Other nodes' cells may have got a little further.
+        step_s, seen = correction
+        return Retraction(timing.window_at(now_s), end, serial, int(now_s), int(step_s), seen)
+
+    def _mistaken_restorations(self) -> list[Retraction]:
+        """The last ones, if they were made on the strength of the very jump that is being corrected."""
+        timeline = self._clock.timeline
+        since_s = timeline.stretches[-1].start_s if self._clock.correction else math.inf
+        mistaken = all(each.restores and each.at_s >= since_s for each in timeline.latest)
+        return timeline.latest if mistaken else []
+
+    def _undoing(
+        self, retractions: list[Retraction], until_s: float, now_s: float, serial: int
+    ) -> list[Retraction]:
+        ends = [(each, min(each.end, self._timing.window_at(until_s))) for each in retractions]
+        return [
+            Retraction(each.first, end, serial, int(now_s), restores=each.serial)
+            for each, end in ends
+            if each.first < end
+        ]
+
+    def _unrecorded_future(self, now_s: float, at_s: float) -> Correction | None:
+        """Release 0.1 kept no timeline, and a cell that was cut off may have run on past a retraction."""
+        timeline, ahead_s = self._clock.timeline, self._timing.close_s(self.newest()) - now_s
+        if ahead_s <= STEP_S or (timeline.end_s or 0) > now_s + STEP_S:
+            return None
+        if timeline.void_serials(self._timing.window_at(now_s)) or self._clock.stood_s(at_s) >= INSIST_S:
+            return Correction(ahead_s, seen=False)
+        return None
+
+    def _clocks_returned(self, now_s: float, at_s: float) -> bool:
+        """Whether the first gap since the last retraction is a jump that takes back its step.
+
+        If the leap before that step was seen, this is more likely that leap again, so it must stand.
+        A step that was made while the site was down is longer than it seemed.
+        """
+        timeline = self._clock.timeline
+        last = next((each for each in timeline.latest if each.step_s), None)
+        if last is None or len(timeline.stretches) < 2:
+            return False
+        before, present = timeline.stretches[-2:]
+        if not (present.leapt and before.start_s - STEP_S <= last.at_s < present.start_s <= now_s):
+            return False
+        beyond_s = present.start_s - before.end_s - last.step_s
+        if abs(beyond_s) <= MATCH_S and not last.seen:
+            return True
+        fits = beyond_s >= -MATCH_S and (beyond_s <= MATCH_S or not last.seen)
+        return fits and self._clock.stood_s(at_s) >= INSIST_S
+
+    async def _highest_serial(self, first: int) -> int:
+        serial = 0
+        for state in self._states():
+            with suppress(Unavailable):
+                serial = max([serial, *(await state.read(state.store.serials(first, FOREVER))).values()])
+        return serial

@@ -1,0 +1,40 @@
+"""Clocks that go wrong together lose no acknowledged report."""
+
+import pytest
+
+from verification.simulation import clocks
+from verification.simulation.clocks import Episodes
+from vicinal.replication.clock import INSIST_S
+
+
+async def lasting_step_back(faults):
+    await faults.step_back(INSIST_S + 90)
+
+
+async def short_step_back(faults):
+    await faults.step_back(25)
+
+
+@pytest.mark.parametrize("seed", range(2 * len(clocks.EPISODES)))
+def test_no_acknowledged_report_ends_unpublished(seed):
+    verdict = clocks.run(seed)
+    assert verdict.violations == () and verdict.acknowledged > 10
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("episode", [short_step_back, Episodes.paused_machine, Episodes.stale_boot])
+def test_a_passing_error_retracts_nothing(episode, seed, caplog):
+    assert clocks.run(seed, episode).violations == ()
+    assert "wrong clocks" not in caplog.text
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_windows_that_were_wrongly_retracted_are_restored_when_the_clocks_return(seed, caplog):
+    assert clocks.run(seed, lasting_step_back, lasting_step_back).violations == ()
+    assert "are restored" in caplog.text
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_retraction_that_reached_no_majority_is_dropped(seed, caplog):
+    assert clocks.run(seed, Episodes.late_retraction).violations == ()
+    assert "wrong clocks" in caplog.text

@@ -1,0 +1,301 @@
+"""Schedules in which clocks go wrong together, and the nodes retract and restore windows.
+
+The invariant: once the clocks are right again, every acknowledged report that a right clock dated is in
+its window's value on every disk, the present is published, and nothing of the future is.
+"""
+
+import asyncio
+from contextlib import suppress
+from itertools import count
+
+from verification.simulation.clients import on
+from verification.simulation.loop import VirtualLoop
+from verification.simulation.schedule import Verdict
+from verification.simulation.world import Host, World, true_s
+from vicinal.aio import monotonic_s, outcome
+from vicinal.core.errors import Unavailable
+from vicinal.core.timing import Timing
+from vicinal.replication.clock import AGREEMENT_S, INSIST_S
+from vicinal.replication.retractor import Retractor
+from vicinal.replication.store import StoredReport, Value
+from vicinal.replication.timeline import Timeline
+
+TIMING = Timing(20, 1)
+GATEWAYS = ("g1", "g2")
+RESTART_S = 2.0
+SETTLE_S = 2 * INSIST_S + 300
+
+
+class PausedClock:
+    """An `AgreedClock` on a machine whose monotonic clock stood still for `host.paused_s`."""
+
+    def __init__(self, clock, host):
+        vars(self).update(_clock=clock, _host=host)
+
+    def __setattr__(self, name, value):
+        setattr(self._clock, name, value)
+
+    def __getattr__(self, name):
+        found = getattr(self._clock, name)
+        if not callable(found):
+            return found
+
+        def call(*given):
+            paused_s, names = self._host.paused_s, found.__code__.co_varnames[1:]
+            times = ("monotonic_s", "asked_s", "since_s")
+            answer = found(*(v - paused_s if n in times else v for n, v in zip(names, given, strict=False)))
+            return answer - paused_s if name == "gateways_offset_s" and answer else answer
+
+        return found if name == "wall_s" else call
+
+
+class KeepingHost(Host):
+    """It keeps its timeline and applies retractions as `Timekeeper` does."""
+
+    def __init__(self, world, name):
+        super().__init__(world, name)
+        self.saved, self.applied, self.set_aside = Timeline(), (), {}
+        self.paused_s = 0.0
+        self.on_retraction = lambda: None
+
+    def make_clock(self):
+        for due in self.saved.due(self.applied):
+            self._apply(due)
+        self.applied = self.saved.retractions
+        return PausedClock(super().make_clock(self.saved), self)
+
+    def boot(self):
+        if not self.tasks:
+            super().boot()
+            self.tasks.spawn(self._keep_time())
+
+    def _apply(self, due):
+        platter, serial = self.platter, due[0].serial
+        values, reports = self.set_aside.setdefault(serial, ([], []))
+        since = [each for each in self.applied if each.serial >= serial]
+        for each in due:
+            values += [
+                platter.values.pop(w) for w, one in list(platter.values.items()) if each.voids(w, one.serial)
+            ]
+            platter.votes = {key: vote for key, vote in platter.votes.items() if not each.voids(*key)}
+            for window in filter(each.covers, list(platter.reports)):
+                if not any(one.covers(window) for one in since):
+                    reports += platter.reports.pop(window).values()
+        for each in due:
+            values, reports = self.set_aside.get(each.restores, ([], []))
+            for one in sorted(values, key=lambda one: one.serial):
+                held = platter.values.get(one.window)
+                if each.covers(one.window) and not (held and held.serial >= one.serial + serial):
+                    value = Value(one.window, one.serial + serial, one.used, one.summary, one.detail)
+                    platter.values[one.window] = value
+                    self.world.judge.commit(value, true_s())
+            for report in reports:
+                if each.covers(report.window):
+                    platter.reports.setdefault(report.window, {})[report.id] = report
+
+    async def _keep_time(self):
+        retractor = Retractor(self.clock, TIMING, lambda: [self.replica.state] if self.replica else [])
+        while not self.clock.restart_due:
+            await asyncio.sleep(1 + self.thaw_s())
+            await retractor.look()
+            self.saved = self.clock.timeline
+        self.world.tasks.spawn(self._restart())
+
+    async def _restart(self):
+        self.crash()
+        if not self.on_retraction():
+            await asyncio.sleep(RESTART_S)
+            self.boot()
+
+
+class ClockWorld(World):
+    def __init__(self, seed):
+        super().__init__(seed, TIMING, KeepingHost)
+        self.error_s = 0.0
+        """Of every gateway's clock."""
+
+    def on_commit(self, value):
+        self.judge.commit(value, true_s())
+
+    def set_clocks(self, error_s):
+        self.error_s = error_s
+        for host in self.hosts.values():
+            host.skew_s = error_s
+
+    async def gateway(self, name):
+        """It never sends an acknowledged report again, nor one that an earlier wrong clock dated."""
+        waiting, last, serial = [], None, count()
+        while True:
+            await asyncio.sleep(2)
+            error_s, window = self.error_s, TIMING.window_at(true_s() + self.error_s)
+            if last == (error_s, window - 1):
+                waiting.append((error_s, StoredReport.of(window - 1, f"{name} {next(serial)}".encode())))
+            last, waiting = (error_s, window), [each for each in waiting if each[0] in (0, error_s)]
+            due = [each for each in waiting if each[1].window < window]
+            with suppress(Unavailable):
+                await self._post(name, [report for _, report in due])
+                waiting = [each for each in waiting if each not in due]
+                self.judge.acknowledged |= {report.id: report for wrong_s, report in due if not wrong_s}
+
+    async def _post(self, name, reports):
+        host = self.any_host()
+
+        async def post(replica):
+            host.clock.hear_gateway(name, true_s() + self.error_s, monotonic_s())
+            now_s = host.clock.vouched_s(monotonic_s())
+            if now_s is None or abs(true_s() + self.error_s - now_s) > AGREEMENT_S:
+                raise Unavailable("the clocks disagree")
+            if reports:
+                await outcome(replica.take([(report, name) for report in reports]))
+
+        if self.cut[name, host.name]:
+            raise Unavailable("no route")
+        await on(host, post)
+
+    def complaint(self):
+        current = TIMING.window_at(true_s())
+        for host in self.hosts.values():
+            values = host.platter.values
+            if not current - 2 <= max(values, default=0) < current:
+                return f"the newest window is {max(values, default=0) - current} from the present"
+            if lost := [
+                report.window - current
+                for report in self.judge.acknowledged.values()
+                if report.window < current - 2
+                and not (report.window in values and report.id in values[report.window].used_ids())
+            ]:
+                return f"{len(lost)} acknowledged reports ended unpublished"
+        return None
+
+
+class Episodes:
+    """Each leaves every machine running, with a right clock."""
+
+    def __init__(self, world):
+        self.world, self.random, self.hosts = world, world.random, list(world.hosts.values())
+        self.gap_s = 100
+        """The length of the last gap in the timeline, which a wrong step may happen to have too."""
+
+    async def shutdown(self, seconds=None, error_s=0):
+        self.gap_s = seconds or self.random.choice([70, 100, 400])
+        for host in self.hosts:
+            host.crash()
+        await asyncio.sleep(self.gap_s)
+        self.world.set_clocks(error_s)
+        for host in self.hosts:
+            host.boot()
+
+    async def step_back(self, seconds=None):
+        """After a shutdown of about that length."""
+        await self.shutdown()
+        await asyncio.sleep(60)
+        await self._wrong(-self.gap_s - 20, seconds or self.random.choice([25, 300, INSIST_S + 90]))
+
+    async def leap(self):
+        await self._wrong(self.random.choice([90, 400, 900]), self.random.choice([15, 50]))
+
+    async def flapping_leap(self):
+        error_s = self.random.choice([400, 900])
+        for seconds in (30, self.random.choice([30, INSIST_S + 60])):
+            await self._wrong(error_s, seconds)
+            await asyncio.sleep(60)
+
+    async def boot_in_a_leap(self):
+        await self.shutdown(5, error_s=900)
+        await self._wrong(900, 60)
+
+    async def stale_boot(self):
+        await self.shutdown(30, error_s=-1800)
+        await self._wrong(-1800, 25)
+
+    async def paused_machine(self):
+        """For as long as the last gap. It then hears one peer before the other peer and the gateways."""
+        await self.shutdown()
+        await asyncio.sleep(60)
+        paused, _, other = self.random.sample(self.hosts, 3)
+        links = [(name, paused.name) for name in (*GATEWAYS, other.name)]
+        paused.frozen_until_s = monotonic_s() + self.gap_s
+        self.world.cut.update(links)
+        for _ in range(self.gap_s * 10):
+            await asyncio.sleep(0.1)
+            paused.paused_s, paused.skew_s = paused.paused_s + 0.1, paused.skew_s - 0.1
+        await asyncio.sleep(8)
+        self.world.cut.subtract(links)
+        await asyncio.sleep(30)
+        paused.skew_s = 0.0
+
+    async def late_retraction(self):
+        """Power fails when one node has saved a retraction. It returns last, after the leap's time."""
+        first = asyncio.get_running_loop().create_future()
+
+        def power_cut(knows):
+            for host in self.hosts:
+                host.crash()
+                host.on_retraction = lambda: None
+            first.set_result(knows)
+            return True
+
+        for host in self.hosts:
+            host.on_retraction = lambda host=host: first.done() or power_cut(host)
+        await self._wrong(90, 30)
+        with suppress(TimeoutError):
+            knows = await asyncio.wait_for(first, 100)
+            await asyncio.sleep(130)
+            for host in sorted(self.hosts, key=lambda host: host is knows):
+                await asyncio.sleep(60 * (host is knows))
+                host.boot()
+        for host in self.hosts:
+            host.on_retraction = lambda: None
+
+    async def _wrong(self, error_s, seconds):
+        """One node may be down for part of it."""
+        down = self.random.choice([None, None, *self.hosts])
+        self.world.set_clocks(error_s)
+        await asyncio.sleep(seconds * 0.8)
+        if down:
+            down.crash()
+        await asyncio.sleep(seconds * 0.2)
+        self.world.set_clocks(0)
+        if down:
+            await asyncio.sleep(self.random.choice([0.5, 20]))
+            down.boot()
+
+
+EPISODES = (
+    Episodes.step_back,
+    Episodes.leap,
+    Episodes.flapping_leap,
+    Episodes.boot_in_a_leap,
+    Episodes.stale_boot,
+    Episodes.paused_machine,
+    Episodes.late_retraction,
+)
+
+
+def run(seed, *episodes):
+    """Plays these episodes, or else two that the seed chooses."""
+    world = ClockWorld(seed)
+    episodes = episodes or (EPISODES[seed % len(EPISODES)], world.random.choice(EPISODES))
+    with asyncio.Runner(loop_factory=VirtualLoop) as runner:
+        runner.run(_play(world, episodes))
+    judge = world.judge
+    counts = len(episodes), world.messages, len(judge.committed), len(judge.acknowledged), 0
+    return Verdict(seed, tuple(dict.fromkeys(judge.violations)), *counts)
+
+
+async def _play(world, episodes):
+    for host in world.hosts.values():
+        host.boot()
+    for name in GATEWAYS:
+        world.tasks.spawn(world.gateway(name))
+    faults = Episodes(world)
+    await asyncio.sleep(100)
+    for episode in episodes:
+        await episode(faults)
+        give_up_s = monotonic_s() + SETTLE_S
+        await asyncio.sleep(60)
+        while (complaint := world.complaint()) and monotonic_s() < give_up_s:
+            await asyncio.sleep(20)
+        if complaint:
+            world.judge.fail(f"after {episode.__name__}, {complaint}")
+            return
