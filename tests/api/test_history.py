@@ -224,6 +224,24 @@ def test_a_day_of_25_hours_holds_25_hours_of_windows(tmp_path):
         assert day == rows[2]
 
 
+def test_a_step_that_is_shorter_than_the_window_is_refused(tmp_path):
+    with Rig(tmp_path / "site", timing=Timing(7200, 720)) as rig:
+        rig.publish(range(START_S // 7200, START_S // 7200 + 12))
+        for path in "history?step=hour", "rolling?period=hour", "nowcast":
+            assert "7200 s" in rig.get(f"{DISTRICT}/{path}", expect=400)["detail"]
+        assert {row["status"] for row in rig.get(f"{DISTRICT}/history?step=day")["results"]} == {"exact"}
+
+
+def test_an_hour_that_is_no_whole_number_of_windows_gives_the_times_that_it_holds(tmp_path):
+    with Rig(tmp_path / "site", timing=Timing(2400, 240)) as rig:
+        rig.publish(range(START_S // 2400, START_S // 2400 + 3))
+        rows = rig.get(f"{DISTRICT}/history?step=hour&kind=pm25&stat=avg")["results"]
+        assert [(row["window_start"][11:16], row["window_end"][11:16]) for row in rows] == [
+            ("00:00", "01:20"),
+            ("01:20", "02:00"),
+        ]
+
+
 def test_a_period_that_retention_has_cut_into_is_not_served(tmp_path):
     rig = Rig(tmp_path / "site", timing=Timing(3600, 60))
     write_settings(rig.site.path, replace(rig.site.settings, lateness_days=1, retention_days=3))

@@ -17,19 +17,21 @@ from vicinal.api.query.requests import Piece, Tallied, Tallies
 from vicinal.api.rollups.loader import UNCACHED_MAX, pieces_of
 from vicinal.api.rows import GAPS, items, results_of
 from vicinal.api.workers import WORKERS
-from vicinal.core.arrays import Ints
-from vicinal.core.errors import Unavailable
-from vicinal.core.kinds import CHANNELS
-from vicinal.core.timing import DAY_S, Timing
-from vicinal.results.rollup import Rolled, Tally
+from vicinal.core.arrays import Bools, Ints
+from vicinal.core.channels import kind_of
+from vicinal.core.errors import InputError, Unavailable
+from vicinal.core.kinds import CHANNELS, CODES
+from vicinal.core.timing import DAY_S, Timing, time_text
+from vicinal.results.rollup import Rolled, Tally, has_small_values
 from vicinal.results.selection import Selection
 from vicinal.results.table import STATUSES, Values
+from vicinal.site.site import Site
 
 HOUR_S = 3600
 COLLECTS_MAX = 4
 
 Period = tuple[int, int]
-"""[start, end) in Unix seconds. It holds the windows that start in it."""
+"""[start, end) in Unix seconds. It holds the windows that start in it, and its rows give their extent."""
 
 
 def hours_from(start_s: float) -> Iterator[Period]:
@@ -48,6 +50,11 @@ def days_from(start_s: float, zone: ZoneInfo) -> Iterator[Period]:
 
 def windows_of(timing: Timing, period: Period) -> Piece:
     return -(-period[0] // timing.window_s), -(-period[1] // timing.window_s)
+
+
+def check_length(timing: Timing, name: str, length_s: int) -> None:
+    if length_s < timing.window_s:
+        raise InputError(f"this site's windows last {timing.window_s} s, so it has no results by the {name}")
 
 
 async def _oldest_s(node: ReadNode) -> float:
@@ -122,24 +129,31 @@ async def _ask(node: ReadNode, cell: str, request: Tallies) -> list[Tallied | No
         return list(itertools.chain(*await gather(asks)))
 
 
-def rolled_of(
-    timing: Timing, periods: list[Period], tallies: list[list[Tallied]]
-) -> tuple[Ints, Ints, Rolled]:
+def rolled_of(site: Site, periods: list[Period], tallies: list[list[Tallied]]) -> tuple[Ints, Ints, Rolled]:
     """A row for each period and key that has a window: the period's place, the key, and the result."""
-    parts = [(at, part) for at, each in enumerate(tallies) for part in each]
+    timing, parts = site.settings.timing, [(at, part) for at, each in enumerate(tallies) for part in each]
     keys: Ints = np.array([at << 32 | key for at, part in parts for key in part.keys], np.int64)
     tally = Tally.concatenate([Tally.empty(0), *(Tally.from_bytes(part.tally) for _, part in parts)])
     keys, tally = tally.merged_by(keys)
     period, key = np.divmod(keys, 1 << 32)
     lengths = np.array([max(end - first, 1) for first, end in (windows_of(timing, p) for p in periods)], int)
-    return period, key, tally.roll(lengths[period], key % CHANNELS, timing.readings)
+    channel = key % CHANNELS
+    return period, key, tally.roll(lengths[period], channel, timing.readings, _small(site)[kind_of(channel)])
+
+
+def _small(site: Site) -> Bools:
+    """(CODES,). It goes by each kind as it was first defined, so that no version can fall."""
+    small = np.zeros(CODES, bool)
+    for kinds in reversed(dict.fromkeys(site.shared_settings(each).kinds for each in site.configurations)):
+        small[[kind.code for kind in kinds]] = [has_small_values(kind) for kind in kinds]
+    return small
 
 
 def render(
     catalog: Catalog, subject: Subject, periods: list[Period], tallies: list[list[Tallied]], final: bool
 ) -> bytes:
     """A JSON fragment. A period with no published window has no rows. Runs in a worker."""
-    period, key, rolled = rolled_of(catalog.site.settings.timing, periods, tallies)
+    period, key, rolled = rolled_of(catalog.site, periods, tallies)
     low, high = rolled.bound(subject.selection.confidence)
     values = Values(
         scope=subject.scope,
@@ -156,6 +170,16 @@ def render(
         suspect=rolled.suspect,
         reason=np.full_like(key, GAPS),
     )
-    each = [periods[at] for at in period.tolist()]
+    timing = catalog.site.settings.timing
+    held = [windows_of(timing, each) for each in periods]
+    spans = [(timing.start_s(first), timing.start_s(end)) for first, end in held]
+    each = [spans[at] for at in period.tolist()]
     results = results_of(subject.ids, catalog.kinds, each, values, subject.selection.stats)
+    # Earlier releases let a kind change its unit once its sensors were retired.
+    tables = {
+        time_text(timing.start_s(end)): catalog.site.shared_settings(catalog.site.due(end - 1)).kinds
+        for _, end in held
+    }
+    for row in results:
+        row.unit = tables[row.window_end].by_name.get(row.kind, row).unit
     return items([row for row in results if row.status == "exact" or not final])

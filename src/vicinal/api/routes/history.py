@@ -13,7 +13,7 @@ from vicinal.api.http.routing import ARROW, CSV, JSON, Param, Route, choice
 from vicinal.api.http.streaming import content_type, send, write
 from vicinal.api.node import ReadNode
 from vicinal.api.query.catalog import Catalog
-from vicinal.api.rollups.periods import HOUR_S
+from vicinal.api.rollups.periods import HOUR_S, check_length
 from vicinal.api.routes.excerpts import FORMS, assemble, format_param
 from vicinal.api.rows import Results
 from vicinal.core.errors import InputError, Unavailable
@@ -63,6 +63,8 @@ async def history(scope: str | None, node: ReadNode, request: web.Request) -> we
 async def _query_of(node: ReadNode, request: web.Request, scope: str | None, form: str) -> Query:
     query, timing = request.query, node.site.settings.timing
     step, zone = one_of("step", query.get("step"), list(STEPS)), zone_of(query.get("tz", "UTC"))
+    if step != "window":
+        check_length(timing, step, HOUR_S if step == "hour" else DAY_S)
     start_s, end_s = (time_s(query[side], side, zone) if side in query else None for side in ("from", "to"))
     if start_s is not None and end_s is not None and start_s > end_s:
         raise InputError("from must not be later than to")

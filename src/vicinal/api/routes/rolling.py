@@ -60,7 +60,8 @@ async def rolling(scope: str, node: ReadNode, request: web.Request) -> web.Strea
         node, scope, [request.match_info["id"]], selection_of(request, node.catalog.kinds)
     )
     form = format_of(request, FORMATS)
-    length_s = ROLLING[one_of("period", request.query.get("period"), list(ROLLING))]
+    length_s = ROLLING[period := one_of("period", request.query.get("period"), list(ROLLING))]
+    periods.check_length(node.site.settings.timing, period, length_s)
     end_s = await _end_of(node, request, subject, node.site.settings.timing.window_s)
     rows = await period_rows(node, subject, [(max(end_s - length_s, 0), end_s)], False)
     if form != "json":
@@ -73,6 +74,7 @@ async def district_nowcast(node: ReadNode, request: web.Request) -> web.StreamRe
     subject = await subject_of(
         node, "district", [name], Selection(confidence_of(request), (PM25.name,), ("avg",), view)
     )
+    periods.check_length(node.site.settings.timing, "hour", HOUR_S)
     end_s = await _end_of(node, request, subject, HOUR_S)
     hours = list(itertools.islice(periods.hours_from(end_s - NOWCAST_HOURS * HOUR_S), NOWCAST_HOURS))
     tallies = await periods.collect(node, subject, hours, joint=True)
@@ -82,9 +84,9 @@ async def district_nowcast(node: ReadNode, request: web.Request) -> web.StreamRe
 def _nowcast(
     catalog: Catalog, name: str, confidence: float, hours: list[Period], tallies: list[list[Tallied]]
 ) -> Nowcast:
-    timing, nothing = catalog.site.settings.timing, Tallied([PM25.code], Tally.empty(1).to_bytes())
+    nothing = Tallied([PM25.code], Tally.empty(1).to_bytes())
     hourly = [
-        periods.rolled_of(timing, [hour], [[nothing, *parts]])[2]
+        periods.rolled_of(catalog.site, [hour], [[nothing, *parts]])[2]
         for hour, parts in zip(hours, tallies, strict=True)
     ]
     rolled = nowcast(hourly[::-1])
