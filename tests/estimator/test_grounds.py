@@ -6,6 +6,8 @@ import pytest
 from tests.estimator.towns import dark_from, hole, judge, layout_at, seen, taught, town, weather
 from vicinal.core.estimates import Reason
 from vicinal.core.kinds import Kind
+from vicinal.core.layout import Layout
+from vicinal.estimator.engine import Estimator
 from vicinal.estimator.history import SPAN_MAX
 
 GRID_M = 1500.0 * np.stack(np.divmod(np.arange(20), 5), axis=1)
@@ -54,6 +56,13 @@ def test_the_first_gateway_does_not_vouch_for_the_others(each):
     assert all_unknown(last_of(layout, weather(layout, 20), layout.city.gateway > 0, 0))
 
 
+def test_a_district_that_was_mostly_never_heard_is_unknown_although_its_sensors_are_not():
+    layout = town(side=8)
+    estimates = last_of(layout, weather(layout, 12), hole(layout, 12, (600, 600)), 0)
+    assert not estimates.reason.all()
+    assert max(estimates.holes, key=lambda each: each.total).reason == Reason.UNVOUCHED
+
+
 def test_the_last_live_sensor_vouches_only_for_as_long_as_others_were_heard_beside_it():
     layout, dark = monitors(window_s=60), np.arange(20) > 0
     values = weather(layout, 60)
@@ -71,6 +80,28 @@ def test_a_sensors_level_outlasts_the_history():
     estimates = estimator.estimate(window + 1, seen(row, dark))
     verdict = judge(layout, estimates, row)
     assert abs(verdict.error.mean()) < 3
+    assert verdict.held.all() and verdict.district_held.all()
+
+
+@pytest.mark.parametrize("born", [False, True])
+def test_cells_that_are_joined_bring_the_levels_of_all_their_silent_sensors(born):
+    layout = town(side=8)
+    west = layout.city.xy_m[:, 0] < 0
+    dark = hole(layout, 1, (-900, 0)) | hole(layout, 1, (900, 0))
+    values, snapshots = weather(layout, 83) + 8 * dark, []
+    for part, first in (west, 50), (~west, 70):
+        half = Layout(layout.city.take(np.flatnonzero(part)), int(part.sum()), layout.timing)
+        own = values[:80, part]
+        snapshots.append(taught(half, own, dark_from(own, dark[part], first), learn_every=20).snapshot())
+    joined = Estimator(layout)
+    joined.assume_past()
+    if born:
+        joined.observe(80, seen(values[80], dark))
+    for snapshot in snapshots:
+        joined.add(snapshot)
+    estimates = joined.estimate(81, seen(values[81], dark))
+    verdict = judge(layout, estimates, values[81])
+    assert not estimates.reason.any() and np.abs(verdict.error).max() < 2
     assert verdict.held.all() and verdict.district_held.all()
 
 

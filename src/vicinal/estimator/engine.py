@@ -136,6 +136,10 @@ class Estimator:
         snapshot.load(state, self._layout, models)
         self._models, self._job = models, None
 
+    def add(self, state: bytes) -> None:
+        """Takes the past of the sensors that it has none of from another cell's `snapshot`."""
+        snapshot.load(state, self._layout, self._models)
+
     def _fresh_models(self) -> list[KindModel]:
         layout = self._layout
         codes = np.unique(layout.city.kind[: layout.owned])

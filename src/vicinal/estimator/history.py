@@ -1,6 +1,6 @@
 """What one channel reported, in bounded memory: recent windows one by one, older ones merged in blocks."""
 
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from dataclasses import dataclass
 
 import numpy as np
@@ -133,6 +133,7 @@ class History:
         self.edges, self.rows = list(edges), list(range(len(total)))
         with np.errstate(invalid="ignore"):
             values, heard = total / count, count > 0
+        self._expected[:] = np.nan
         self.offset[:], self.sightings[:] = 0, np.minimum(count.sum(axis=0), OFFSET_MEMORY)
         for _ in range(REFILL_PASSES):
             apart = values - self._cluster_means(values).take(self._geometry.cluster, axis=1, mode="wrap")
@@ -158,7 +159,30 @@ class History:
             total, count = self.total[cells], self.count[cells].astype(np.float32)
             total[:, sensors] = zeroed(means) * count[:, sensors]
             self.refill(self.edges, total, count)
-            self._expected[:] = np.nan
+
+    def holds(self, before: float = np.inf) -> Bools:
+        """Which sensors it has anything of, in the blocks that begin before a window."""
+        rows = self.rows[: bisect_left(self.edges, before)]
+        return np.asarray(self.count[rows, : self._geometry.sensors].any(axis=0))
+
+    def graft(self, sensors: Ints, edges: list[int], total: Floats, count: Floats) -> None:
+        """Gives these sensors the past that another history has of them, spread over the blocks of this."""
+        own = self.edges or edges
+        ours, theirs = np.array(own)[:, None], np.array(edges)
+        overlap = np.minimum(ours[1:], theirs[1:]) - np.maximum(ours[:-1], theirs[:-1])
+        # What came before the first block is put in one of its own.
+        if edges[0] < own[0]:
+            own = [edges[0], *own]
+            overlap = np.vstack([np.minimum(own[1], theirs[1:]) - theirs[:-1], overlap])
+        share = overlap.clip(0) / np.diff(theirs)
+        totals, counts = np.zeros((2, len(share), self._geometry.sensors), np.float32)
+        cells, first = (self.rows, slice(self._geometry.sensors)), len(share) - len(self.rows)
+        totals[first:], counts[first:] = self.total[cells], self.count[cells]
+        heard = share @ count
+        counts[:, sensors] += (whole := np.ceil(heard - 1e-3))
+        totals[:, sensors] += whole * (share @ total) / np.maximum(heard, 1e-3)
+        self.refill(own, totals, counts)
+        self._shrink()
 
     def forget(self, sensors: Ints, windows: int) -> None:
         """Takes these sensors out of every block that reaches into the newest `windows`.

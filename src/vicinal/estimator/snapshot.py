@@ -11,6 +11,7 @@ from vicinal.core.errors import Damaged
 from vicinal.core.kinds import Transform
 from vicinal.core.layout import Layout
 from vicinal.estimator.corrections import Corrections
+from vicinal.estimator.intervals.grounds import LONG_AGO
 from vicinal.estimator.model import KindModel
 from vicinal.estimator.parameters import UNREADABLE, Fitted, SavedArray, adopt, fitted
 from vicinal.estimator.quantity import LeqQuantity
@@ -81,7 +82,7 @@ def dump(layout: Layout, models: list[KindModel]) -> bytes:
 
 
 def load(state: bytes, layout: Layout, models: list[KindModel]) -> None:
-    """Into models that have seen nothing. A kind that is now modelled in another way starts afresh."""
+    """For the sensors that lack that past. A kind that is now modelled in another way starts afresh."""
     try:
         snapshot = msgspec.msgpack.decode(state, type=SavedEstimator)
         if snapshot.format > FORMAT or snapshot.window_s != layout.timing.window_s:
@@ -117,23 +118,30 @@ def _sources(saved: Saved, layout: Layout, model: KindModel) -> Ints:
 
 
 def _load(saved: Saved, layout: Layout, model: KindModel) -> None:
-    source = _sources(saved, layout, model)
+    source, history = _sources(saved, layout, model), model.by_kernel.history
+    lacking = (source >= 0) & ~history.holds(before=max(saved.edges, default=0))
+    if saved.corrections:  # What has been heard since must be in the same calibration.
+        alike = (saved.corrections[1].read()[:, source] == model.corrections.applied).all(axis=0)
+        lacking &= alike | ~history.holds()
+    wanted = np.flatnonzero(lacking)
 
-    def carried(array: SavedArray, absent: float = 0, dtype: str = "<f4") -> Floats:
-        values = array.read(dtype).take(source, axis=-1)
-        values[..., source < 0] = absent
-        return values
+    def carried(array: SavedArray, dtype: str = "<f4") -> Floats:
+        return array.read(dtype).take(source[wanted], axis=-1)
 
-    model.by_kernel.history.refill(saved.edges, carried(saved.total), carried(saved.count))
-    model.last_heard = np.where(source < 0, model.last_heard, carried(saved.last_heard, dtype="<f8"))
+    if not len(wanted) and history.rows:
+        return
+    if saved.edges:
+        history.graft(wanted, saved.edges, carried(saved.total), carried(saved.count))
+    heard = model.last_heard[wanted]
+    model.last_heard[wanted] = np.maximum(
+        carried(saved.last_heard, "<f8"), np.where(heard > LONG_AGO, heard, -np.inf)
+    )
     if saved.corrections:
-        model.corrections.since, applied, doubt = saved.corrections
-        model.corrections.applied[:], model.corrections.doubt[:] = (
-            carried(applied, np.nan, "<f8"),
-            carried(doubt),
-        )
+        corrections, (since, applied, doubt) = model.corrections, saved.corrections
+        corrections.since = max(corrections.since, since)
+        corrections.applied[:, wanted], corrections.doubt[wanted] = carried(applied, "<f8"), carried(doubt)
     if saved.lifts and isinstance(last := model.channels[-1], LeqQuantity):
-        last.lifts[:] = carried(saved.lifts)
+        last.lifts[:, wanted] = carried(saved.lifts)
     adopt(saved, model)
     if saved.tracker and np.array_equal(source, np.arange(len(saved.ids))):
         model.by_pairs.tracker = _load_tracker(saved.tracker, layout.timing.window_s)

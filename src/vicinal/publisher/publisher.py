@@ -32,7 +32,7 @@ from vicinal.publisher.sensors import (
 from vicinal.results import codec
 from vicinal.results.block import NO_STANDING, Block, Cause, SensorRows, Standing, Summary
 from vicinal.results.columns import Column
-from vicinal.screening.memory import Memory
+from vicinal.screening.memory import NEVER, Memory
 from vicinal.screening.screen import Screen
 from vicinal.screening.variances import absurd_errors
 
@@ -213,6 +213,15 @@ class Publisher:
             self.errors["estimator"] += 1
             self.estimator = Estimator(self.layout)
             self.estimator.assume_past()
+
+    def add(self, snapshot: bytes) -> None:
+        """Takes from another cell's snapshot the sensors that it knows nothing of."""
+        with self._guard("estimator", None):
+            saved, memory = msgspec.msgpack.decode(snapshot, type=_Snapshot), self.screen.memory
+            unheard = memory.window == NEVER
+            for name, column in vars(Memory.load(self.layout, saved.screen)).items():
+                getattr(memory, name)[unheard] = column[unheard]
+            self.estimator.add(saved.estimator)
 
     def _screened(self, window: int, received: Received, fresh: Bools, before: Standing | None) -> Standing:
         """Marks the suspects among the `fresh` sensors, and replaces errors that cannot be right."""

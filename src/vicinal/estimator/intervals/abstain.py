@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from vicinal.core.arrays import Floats, Ints
+from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.estimates import Reason
 from vicinal.estimator.answers import RowEstimates
 from vicinal.estimator.covariance.geometry import Geometry
@@ -49,13 +49,13 @@ def _censored(values: Floats) -> bool:
     return any(2 * np.count_nonzero(values == end) > len(values) for end in (values.min(), values.max()))
 
 
-def without_past(members: Members, targets: Ints) -> Ints:
+def without_past(members: Members, targets: Ints, unseen: Bools, first_window: bool) -> Ints:
     """Sensors that were never seen may all differ from the rest in one way, and no hold-out could show it.
 
-    In the very first window that is all of them, so a district that has more than a few is unknown.
+    So a district is unknown if they are most of it, or more than a few in the very first window.
     """
-    silent = np.bincount(members.district[targets], minlength=len(members.district_size))
-    many = (silent > FEW * members.district_size)[members.district[targets]]
+    silent = np.bincount(members.district[targets], unseen, len(members.district_size))
+    many = (silent > (FEW if first_window else 0.5) * members.district_size)[members.district[targets]]
     return np.asarray(many * Reason.UNVOUCHED)
 
 

@@ -63,6 +63,8 @@ class Inherit(Message, frozen=True, tag="Inherit"):
     cell: str
     summaries: list[bytes]
     snapshot: bytes | None
+    adding: bool = False
+    """Whether the snapshot only adds the sensors that the model knows nothing of."""
 
 
 class Learn(Message, frozen=True, tag="Learn"):

@@ -103,14 +103,16 @@ class InheritingBuilder:
         }
         forebears = dict(owed)
         last = [cell for cell in earlier if site.span(cell.id)[1] == begins]
-        teacher = max(last, key=lambda cell: len(set(cell.gateways) & set(ours.gateways)), default=None)
+        shared = {cell.id: len(set(cell.gateways) & set(ours.gateways)) for cell in last}
+        last.sort(key=lambda cell: -shared[cell.id])
+        teachers = last[:1] + [cell for cell in last[1:] if shared[cell.id]]
         for attempt in itertools.count():
             for cell in list(owed):
                 owed[cell] = await self._recall(site.cell(cell), owed[cell], replica)
                 if owed[cell] >= site.span(cell)[1]:
                     del owed[cell]
-            if teacher and not (attempt and owed):
-                await self._learn_from(teacher, replica)
+            if teachers and not (attempt and owed):
+                await self._learn_from(teachers, replica)
             self._inherited.set()
             if not owed or replica.state.newest_window >= begins + self.worker.history_windows:
                 break
@@ -147,16 +149,21 @@ class InheritingBuilder:
             first = page_end
         return first
 
-    async def _learn_from(self, cell: Cell, replica: Replica) -> None:
-        """Takes an ended cell's models, unless our own cell has published and so knows more."""
+    async def _learn_from(self, cells: list[Cell], replica: Replica) -> None:
+        """Takes the first ended cell's models, unless our own cell has published and so knows more.
+
+        The others add the past of the sensors that it lacks.
+        """
 
         def unborn() -> bool:
             theirs = [heartbeat.published_window for heartbeat in replica.peers.heard().values()]
             return max([replica.state.newest_window, *theirs]) < 0
 
-        inheritance = await self._fetch(cell, AskInheritance(0, 0, True), replica) if unborn() else None
-        if inheritance and inheritance.snapshot and unborn():
-            await self.worker.do(jobs.Inherit(cell.id, [], inheritance.snapshot))
+        for cell in cells if unborn() else ():
+            inheritance = await self._fetch(cell, AskInheritance(0, 0, True), replica)
+            if inheritance and inheritance.snapshot:
+                adding = cell is not cells[0] or not unborn()
+                await self.worker.do(jobs.Inherit(cell.id, [], inheritance.snapshot, adding))
 
     async def _fetch(self, cell: Cell, request: AskInheritance, replica: Replica) -> Inheritance | None:
         """The first complete answer, from this node or else a peer. Failing that, the fullest."""

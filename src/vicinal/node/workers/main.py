@@ -108,8 +108,8 @@ class CellState:
                     self._publisher.health() | {"readings_without_row": self._remapper.without_row},
                     [*self._publisher.warnings(), *self._remapper.warnings(window)],
                 )
-            case jobs.Inherit(cell, summaries, snapshot):
-                self._inherit(cell, summaries, snapshot)
+            case jobs.Inherit():
+                self._inherit(job)
             case _:
                 return self._tend_model(job)
         return Done()
@@ -143,12 +143,12 @@ class CellState:
             or self._site.span(self._cell)[0] > self._site.plans[0].first_window
         )
 
-    def _inherit(self, cell: str, summaries: list[bytes], snapshot: bytes | None) -> None:
-        for summary in map(codec.decode_summary, summaries):
-            self._history.hand_over(cell, summary)
-            self._publisher.inherit(summary, self._site.layout(cell, summary.configuration))
-        if snapshot:
-            self._publisher.restore(snapshot)
+    def _inherit(self, job: jobs.Inherit) -> None:
+        for summary in map(codec.decode_summary, job.summaries):
+            self._history.hand_over(job.cell, summary)
+            self._publisher.inherit(summary, self._site.layout(job.cell, summary.configuration))
+        if job.snapshot:
+            (self._publisher.add if job.adding else self._publisher.restore)(job.snapshot)
 
     def _absorb(self, window: int, halo: list[bytes]) -> None:
         self._reading = window
