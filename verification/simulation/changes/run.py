@@ -102,7 +102,7 @@ class ChangingWorld(World):
     async def propose(self, request, lead_windows):
         self.learn_the_chain()
         site = self.operator
-        change = work_out(site, request, site.shared, site.shared)
+        change = work_out(site, request, site.shared, site.shared, 0.0)
         first_window = max(TIMING.window_at(true_s()) + lead_windows, site.newest.first_window)
         packed = pack_configuration(
             change.header(site, first_window), change.contents, Authority.load(site.path).sign
