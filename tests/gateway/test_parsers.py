@@ -17,6 +17,7 @@ from vicinal.core.report import decode_report
 from vicinal.core.reportcheck import RosterFacts, find_faults
 from vicinal.gateway import datagram
 from vicinal.gateway.windowing.aggregate import Aggregator
+from vicinal.node.workers.remap import in_range
 from vicinal.publisher.publisher import Publisher
 from vicinal.results.codec import decode
 
@@ -80,7 +81,7 @@ def test_every_mutant_report_that_passes_can_be_published():
             passed.append((unpack(body, ROSTER)[0].window, body))
     assert 100 < len(passed) < 1000
     for window, body in passed:
-        block = decode(*publisher.build(window, None, [body], []))
+        block = decode(*publisher.build(window, None, in_range([body], publisher.layout)[0], []))
         known = block.summary.districts.reason == 0
         assert known.any() and np.isfinite(block.summary.districts.offsets[known]).all()
         assert np.isfinite(block.sensors.mean[block.sensors.count > 0]).all()
@@ -112,7 +113,7 @@ def floats(*values):
         ({"means": b"1234"}, "do not fit"),
         ({"counts": b"\x0b\x00" * 6}, "more than 10"),
         ({"means": floats(20, 5, 50, 20, 5, 50)}, "silent sensor"),
-        ({"leqs": floats(50, 151)}, "impossible value"),
+        ({"leqs": floats(50, np.inf)}, "impossible value"),
         ({"suspects": b"\x06\x00"}, "suspects"),
         ({"suspects": b"\x01\x00"}, "suspects"),
         ({"suspects": b"\x00"}, "suspects"),

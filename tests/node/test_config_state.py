@@ -9,6 +9,7 @@ from vicinal.aio import Background, monotonic_s
 from vicinal.core.errors import Unavailable
 from vicinal.node.cluster.config_state import ConfigState
 from vicinal.node.cluster.fence_file import write_notes
+from vicinal.node.messages.cluster import News
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.reconfiguration.messages import AskNotes, Fence, Notes
 from vicinal.site.auth.tokens import Access
@@ -77,3 +78,27 @@ def test_a_fence_ends_lasting_answers_before_it_is_acknowledged(tmp_path):
         assert steady_at_votes == [False]
 
     asyncio.run(story())
+
+
+def test_a_node_with_no_cell_learns_the_time_that_its_peers_gateways_bear_out(tmp_path):
+    site = create_site(tmp_path / "site", make_city(4, 1), loopback_addresses(4))
+    [spare] = {node.name for node in site.settings.nodes}.difference(site.newest.cells[0].replicas)
+
+    def wall_s():
+        return 10.0 * FENCE + monotonic_s()
+
+    async def call(peer, _, request, timeout_s):
+        if isinstance(request, AskNotes):
+            return Notes((1, 0))
+        return News(wall_s(), wall_s(), None, witnessed_s=wall_s())
+
+    async def story():
+        mesh, clock = SimpleNamespace(call=call, strangers=set()), AgreedClock(wall_s, made_s=wall_s() - 7200)
+        async with Background() as background:
+            state = ConfigState(site, spare, tmp_path, Access(site.path), mesh, clock, background, {}, None)
+            background.spawn(state.run())
+            await asyncio.sleep(30)
+            return clock.witnessed_s(monotonic_s())
+
+    with asyncio.Runner(loop_factory=VirtualLoop) as runner:
+        assert runner.run(story()) is not None

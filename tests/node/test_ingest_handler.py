@@ -12,6 +12,7 @@ from tests.gateway.test_parsers import ODD, mutants
 from tests.node.test_upkeep import Lone
 from vicinal.core.report import Batch, Outcome, Receipt, decode_report
 from vicinal.gateway.windowing.aggregate import Aggregator
+from vicinal.replication.reconfiguration.protocol import Reconfiguration
 from vicinal.site.gateway_file import GatewayFile
 
 pytestmark = pytest.mark.live
@@ -74,3 +75,23 @@ def test_a_padded_report_is_refused(tmp_path, monkeypatch):
     report = report_of(file, file.timing.window_at(time.time()) - 1)
     padded = encode([*msgspec.structs.astuple(decode_report(report)), bytes(100_000)])
     assert outcomes_of(lone, file, [padded, report]) == [Outcome.REFUSED, Outcome.STORED]
+
+
+def test_a_report_is_refused_for_its_age_only_by_a_node_that_lacks_no_configuration(tmp_path, monkeypatch):
+    lone = Lone(tmp_path / "site", monkeypatch)
+    file = GatewayFile.load(lone.site.path, lone.site.plans[0].cells[0].gateways[0])
+    old = report_of(file, file.timing.window_at(time.time() - 3 * 86_400))
+
+    async def outcome(plan):
+        batch = Batch(file.roster.gateway, time.time(), [old], plan=plan)
+        _, answer = await lone.node._ingest.submit(f"Bearer {file.token}", encode(batch))
+        return msgspec.msgpack.decode(answer, type=Receipt).outcomes[0]
+
+    async def story():
+        async with lone.running():
+            await lone.publishes()
+            assert [await outcome(plan) for plan in (1, 2)] == [Outcome.REFUSED, Outcome.RETRY]
+            monkeypatch.setattr(Reconfiguration, "is_current", lambda _: False)
+            assert await outcome(1) == Outcome.RETRY
+
+    asyncio.run(asyncio.wait_for(story(), 120))

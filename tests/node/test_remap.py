@@ -3,13 +3,15 @@ import numpy as np
 import pytest
 
 from tests.gateway.street import check_report
+from vicinal.core.city import City
 from vicinal.core.kinds import Kind, Kinds
-from vicinal.core.report import lower_triangle
+from vicinal.core.layout import Layout
+from vicinal.core.report import decode_report, lower_triangle
 from vicinal.core.reportcheck import RosterFacts
 from vicinal.core.roster import Roster
 from vicinal.core.timing import Timing
 from vicinal.gateway.windowing.aggregate import Aggregator
-from vicinal.node.workers.remap import translated
+from vicinal.node.workers.remap import in_range, translated
 
 TIMING, RANGES = Timing(), Kinds()
 
@@ -62,3 +64,25 @@ def test_sensors_that_stay_keep_every_figure_and_the_rest_are_silent(seed):
     staying = set(zip(new.sensors, new.kinds, strict=True))
     expected = {key: value for key, value in figures(report, old).items() if staying.issuperset(key[1:])}
     assert figures(check_report(body, RosterFacts.of(new), TIMING, RANGES), new) == expected
+
+
+@pytest.mark.parametrize("field", ["means", "leqs", "covariance", "leq_sds"])
+@pytest.mark.parametrize("seed", range(10))
+def test_a_figure_out_of_range_silences_only_its_own_sensor(field, seed):
+    random = np.random.default_rng(seed)
+    roster = roster_of({f"{at:02d}": at % 3 for at in range(12)})
+    columns = np.array(roster.kinds), np.array(roster.lat), np.array(roster.lon)
+    layout = Layout(City.from_columns(roster.sensors, ["g"] * 12, ["d"] * 12, *columns), 12)
+    readings = random.uniform(20, 30, (12, TIMING.readings)).astype(np.float32)
+    readings[:, 0] = np.nan
+    sound = Aggregator(roster, TIMING, RANGES).close(7, readings)
+    report, rank = decode_report(sound), int(random.integers(4))
+    sensor, figures_of_field = 3 * rank + Kind.NOISE, np.frombuffer(getattr(report, field), "<f4").copy()
+    diagonal = 2 * 10 + rank * (rank + 3) // 2
+    figures_of_field[{"means": sensor, "covariance": diagonal}.get(field, rank)] = 1e9
+    spoiled = msgspec.msgpack.encode(msgspec.structs.replace(report, **{field: figures_of_field.tobytes()}))
+    check_report(spoiled, RosterFacts.of(roster), TIMING, RANGES)
+
+    (same, mended), dropped = in_range([sound, spoiled], layout)
+    counts = np.frombuffer(check_report(mended, RosterFacts.of(roster), TIMING, RANGES).counts, "<u2")
+    assert (same, dropped, np.flatnonzero(counts == 0).tolist()) == (sound, {f"{sensor:02d}": 7}, [sensor])

@@ -1,11 +1,13 @@
 """What a node tells the operator about a gateway's release."""
 
+from msgspec.structs import replace
+
 from tests.admin.editing import decide, proposed
 from tests.node.changing import city_of, rows_of
 from tests.site.cities import grid_city
 from vicinal.aio import Background
-from vicinal.core.report import FORMAT, Batch
-from vicinal.node.ingest.routing_table import Routes
+from vicinal.core.report import FORMAT, Batch, Report
+from vicinal.node.ingest.routing_table import Routes, routes_of
 from vicinal.site.provisioning.create import create_site
 
 
@@ -21,3 +23,14 @@ def test_only_an_old_gateway_with_a_new_kind_is_told_to_upgrade_and_is_not_sent_
     assert "upgrade this gateway" in routes.trouble(old) and routes.assignment(old) is None
     assert not routes.trouble(upgraded) and "new" in routes.assignment(upgraded).roster.sensors
     assert not routes.trouble(other)
+
+
+def test_a_route_says_if_the_list_has_no_cell_for_one_of_the_reports_sensors(tmp_path):
+    site = create_site(tmp_path / "site", grid_city())
+    routes, listed = Routes(site, Background()), rows_of(site.newest.city)
+    report = Report(FORMAT, "g0", 5, site.newest.city.roster(0).digest(), b"", b"", b"")
+    del listed[site.newest.city.roster(0).sensors[0]]
+    decide(site, 5, city_of(listed), recut=True)
+    routes._routes[2] = routes_of(site.newest)
+    batch = Batch("g0", 0.0, [], plan=1)
+    assert not routes.of(batch, report).whole and routes.of(batch, replace(report, window=4)).whole

@@ -266,7 +266,9 @@ def test_a_restored_node_keeps_the_credentials_that_came_after_its_bundle(tmp_pa
     credentials.rotate(site, Role.GATEWAY, "g0", overlap_s=0)
     with claim(data, site.id, "n1"):
         use(data, lambda store: store.commit([value_of(BASE)]))
-    Access(bundle.path, data).adopt((site.path / paths.GRANTS).read_bytes())
+    running = Access(bundle.path, data)
+    running.adopt((site.path / paths.GRANTS).read_bytes())
+    running.keep()
     back_up(bundle, "n1", data, tmp_path / "backup")
     restore(bundle, "n1", tmp_path / "backup", tmp_path / "restored")
     access = Access(bundle.path, tmp_path / "restored")

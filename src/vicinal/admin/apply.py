@@ -5,18 +5,19 @@ import math
 import tempfile
 import time
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 
 from vicinal.admin.changes import Change, Request, work_out
 from vicinal.admin.client import AdminClient, connected
-from vicinal.admin.differences import describe_settings, some
+from vicinal.admin.differences import describe_settings, districts_concerned, some
 from vicinal.aio import monotonic_s
 from vicinal.core.configuration import SharedSettings
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.timing import time_text
-from vicinal.node.messages.cluster import AskNews, News, Propose
+from vicinal.node.messages.cluster import AskNews, Learn, News, Propose
 from vicinal.replication.reconfiguration.messages import AskNotes, AskPlan, Attempt, Notes, Packed
 from vicinal.replication.reconfiguration.protocol import TRANSFER_S
 from vicinal.replication.store import FOREVER
@@ -31,8 +32,6 @@ RECUT_LEAD_S = 60
 LIST_LEAD_WINDOWS = 2
 """How far ahead a new list applies. Gateways get their rosters with a receipt, once a window."""
 DECISION_S = 45.0
-SPREAD_S = 2.0
-"""How long to wait for the nodes that answer to have a decided change."""
 
 Say = Callable[[str], None]
 
@@ -86,8 +85,10 @@ async def _dry_run(client: AdminClient, request: Request, say: Say) -> None:
         needed = sorted({name for cell in site.newest.cells for name in cell.replicas})
         say(f"It needs every node that holds a cell: {', '.join(needed)}.")
     else:
-        needed = list(site.newest.cells[0].replicas)
-        say(f"It needs {'a majority of ' if len(needed) > 1 else ''}{', '.join(needed)}.")
+        groups = list(dict.fromkeys(tuple(sorted(cell.replicas)) for cell in _concerned(site, change)))
+        needed = sorted({name for group in groups for name in group})
+        for group in groups:
+            say(f"It needs {'a majority of ' if len(group) > 1 else ''}{', '.join(group)}.")
     if absent := [name for name in needed if name not in notes]:
         say(f"There is no answer from {' or '.join(absent)}.")
 
@@ -102,10 +103,11 @@ async def _apply(client: AdminClient, request: Request, say: Say) -> None:
     change = _describe(site, request, news, say)
     if change is None:
         return
+    concerned = [] if change.recut_because else _concerned(site, change)
     if change.recut_because:
         notes = await _prepare_recut(client, change, notes, say)
     else:
-        _check_majorities(site.newest.cells[:1], notes)
+        _check_majorities(concerned, notes)
         _check_heirs(site, change, news)
     header = _header(site, change, request.lead_s, _now_s(await _news(client, list(notes))))
     await _propose(client, pack_configuration(header, change.contents, client.authority.sign), notes, say)
@@ -115,13 +117,14 @@ async def _apply(client: AdminClient, request: Request, say: Say) -> None:
             f"{request.hand_over} can now be switched off, and its credentials revoked. "
             "Keep its disk until `vicinal status` shows that every node has caught up."
         )
-    deadline_s = monotonic_s() + SPREAD_S
-    while True:
-        notes = await client.call_all(AskNotes(False), list(notes))
-        holders = {name for name, each in notes.items() if each.attempt[0] >= header.number}
-        if holders == notes.keys() or monotonic_s() > deadline_s:
-            break
-        await asyncio.sleep(0.05)
+    notes = await client.call_all(AskNotes(False), list(notes))
+    holders = {name for name, each in notes.items() if each.attempt[0] >= header.number}
+    for cell in concerned[1:]:
+        if 2 * len(holders.intersection(cell.replicas)) < len(cell.replicas):
+            raise Unavailable(
+                f"the change is made, but has not reached cell {cell.id}, which publishes without it until "
+                f"it does; run this command again as soon as {' and '.join(cell.replicas)} can be reached"
+            )
     if lacking := [node.name for node in site.settings.nodes if node.name not in holders | site.gone]:
         say(f"Not yet on {', '.join(lacking)}. A node fetches it from the others once it can reach them.")
 
@@ -155,6 +158,19 @@ def _describe(site: Site, request: Request, news: dict[str, News], say: Say) -> 
     else:
         say("This is an edit. The cells stay as they are.")
     return change
+
+
+def _concerned(site: Site, change: Change) -> list[Cell]:
+    """The cells that must take an edit: the first, and those whose results would be wrong without it.
+
+    A window keeps the configuration that it was first published under, so learning one late mends nothing.
+    """
+    old, new = site.newest, change.contents
+    if change.settings.kinds != site.shared.kinds:
+        return change.cells
+    corrections = old.corrections if new.corrections is None else new.corrections
+    districts = districts_concerned(old.city, new.city or old.city, old.corrections, corrections)
+    return [change.cells[0], *(cell for cell in change.cells[1:] if districts.intersection(cell.districts))]
 
 
 async def _prepare_recut(
@@ -205,7 +221,7 @@ def _header(site: Site, change: Change, lead_s: int | None, now_s: float) -> Hea
 
 
 async def _catch_up(client: AdminClient, say: Say, names: list[str] | None = None) -> dict[str, Notes]:
-    """Brings the folder up to the nodes' plans and credentials. Returns the notes of those that answer."""
+    """Brings the folder and the nodes up to each other. Returns the notes of those that answer."""
     site = client.site
     answered = await client.fetch_credentials(names)
     notes: dict[str, Notes] = await client.call_all(AskNotes(False), answered)
@@ -214,6 +230,8 @@ async def _catch_up(client: AdminClient, say: Say, names: list[str] | None = Non
     if not notes:
         raise Unavailable("no node answers, and changes are made through running nodes; see `vicinal status`")
     await _fetch(client, notes, site.path)
+    newest = max(each.attempt for each in notes.values())
+    await asyncio.gather(*(_pass_on(client, name, each.attempt, newest) for name, each in notes.items()))
     if issued := enrolment.update_gateways(site):
         say(f"New gateways need their files: {some(issued)}. See `vicinal bundle SITE --gateway ID`.")
     await client.send_credentials(answered)
@@ -233,6 +251,15 @@ async def _fetch(client: AdminClient, notes: dict[str, Notes], folder: Path) -> 
                     f"node {name} cannot be trusted: {error}; revoke and replace that node"
                 ) from None
             site.extend([Configuration.read(write_packed(folder, packed.plan), site.newest)])
+
+
+async def _pass_on(client: AdminClient, name: str, held: Attempt, newest: Attempt) -> None:
+    """Tells a node what others have decided, since it may be cut off from them."""
+    with suppress(Unavailable):
+        for each in client.site.configurations[held[0] : newest[0]]:
+            await client.call(name, Learn((each.number, 0), each.packed()), TRANSFER_S)
+        if held < newest:
+            await client.call(name, Learn(newest, b""))
 
 
 def _check_majorities(cells: Sequence[Cell], notes: dict[str, Notes]) -> None:

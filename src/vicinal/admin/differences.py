@@ -53,6 +53,17 @@ def of_corrections(old: Sequence[Correction], new: Sequence[Correction]) -> Foun
     return of_mappings("Gains and offsets", _by_sensor(old), _by_sensor(new))
 
 
+def districts_concerned(
+    old: City, new: City, old_corrections: Sequence[Correction], new_corrections: Sequence[Correction]
+) -> set[str]:
+    """Those that gain or lose a sensor, or in which one is calibrated otherwise."""
+    recalibrated = {each.sensor for each in set(old_corrections).symmetric_difference(new_corrections)}
+    if old is new and not recalibrated:
+        return set()
+    before, after = ({(row[0], row[1], row[3]) for row in _rows(city)} for city in (old, new))
+    return {row[2] for row in before ^ after} | {row[2] for row in after if row[0] in recalibrated}
+
+
 def describe_settings(old: SharedSettings, new: SharedSettings) -> list[str]:
     rules = [{rule.name: rule for rule in each.rules} for each in (old, new)]
     mutes = [{f"{mute.target} {mute.id}": mute for mute in each.mutes} for each in (old, new)]

@@ -39,9 +39,10 @@ class RosterFacts:
 def find_faults(
     reports: Sequence[Report], rosters: Sequence[RosterFacts], timing: Timing, kind_table: Kinds
 ) -> dict[int, str]:
-    """Says, by its place in the list, why each report is not whole, possible and made for its roster.
+    """Says, by its place in the list, why each report is not whole, finite and made for its roster.
 
-    Whether a window is too old or has not begun is for the caller, who has the clock.
+    Whether a window is too old or has not begun is for the caller, who has the clock. Ranges are left to
+    `out_of_range`, since the gateway may have gone by others than this node knows.
     """
     faults, plain_kinds = {}, _without_leq(kind_table)
     for place, (report, facts) in enumerate(zip(reports, rosters, strict=True)):
@@ -55,6 +56,13 @@ def find_faults(
         arrays.check(timing.readings)
         faults |= {places[at]: fault for at, fault in arrays.faults.items()}
     return faults
+
+
+def out_of_range(
+    reports: list[Report], kinds: list[bytes], timing: Timing, kind_table: Kinds
+) -> dict[int, Ints]:
+    """By its place in the list, each sound report's sensors whose figures their kind's range rules out."""
+    return _Arrays(reports, kinds, kind_table).out_of_range(timing.readings) if reports else {}
 
 
 def check_origin(report: Report, facts: RosterFacts) -> None:
@@ -109,24 +117,41 @@ class _Arrays:
         self._blame(
             owners[counts > readings], f"the report counts more than {readings} readings of one sensor"
         )
-        heard, low, high = counts > 0, self._low[self._kinds], self._high[self._kinds]
-        means = _floats([report.means for report in reports])
-        self._blame(owners[_impossible(means, heard, low, high)], _IMPOSSIBLE)
+        heard, means = counts > 0, _floats([report.means for report in reports])
+        self._blame(owners[_impossible(means, heard)], _IMPOSSIBLE)
         at, leqs = self._has_leq.nonzero()[0], _floats([report.leqs for report in reports])
-        self._blame(owners[at[_impossible(leqs, heard[at], low[at], high[at])]], _IMPOSSIBLE)
+        self._blame(owners[at[_impossible(leqs, heard[at])]], _IMPOSSIBLE)
         part = part_filled(reports, counts, readings).nonzero()[0]
         self._check_covariances(part)
         self._check_leq_sds(part[self._has_leq[part]])
+
+    def out_of_range(self, readings: int) -> dict[int, Ints]:
+        reports, owners = self._reports, self._owners
+        low, high = self._low[self._kinds], self._high[self._kinds]
+        sd_max = 2 * (high.astype(float) - low)
+        means, leqs = _floats([each.means for each in reports]), _floats([each.leqs for each in reports])
+        outside, at = (means < low) | (means > high), self._has_leq.nonzero()[0]
+        outside[at] |= (leqs < low[at]) | (leqs > high[at])
+        counts = np.frombuffer(b"".join([report.counts for report in reports]), "<u2")
+        part = part_filled(reports, counts, readings).nonzero()[0]
+        at = part[self._has_leq[part]]
+        outside[at] |= _floats([each.leq_sds for each in reports]) > sd_max[at]
+        triangles = owners[part] * CODES + self._kinds[part]
+        at, triangles = part[triangles.argsort(kind="stable")], np.sort(triangles)
+        row_lengths = 1 + np.arange(len(at)) - triangles.searchsorted(triangles)
+        variances = _floats([each.covariance for each in reports])[row_lengths.cumsum() - 1]
+        outside[at] |= variances > sd_max[at] ** 2
+        return {place: outside[owners == place].nonzero()[0] for place in set(owners[outside].tolist())}
 
     def _check_covariances(self, sensors: Ints) -> None:
         """Checks that each is positive definite, so that no sum of sensors gets a negative variance."""
         sizes = np.bincount(self._owners[sensors] * CODES + self._kinds[sensors])
         triangles = sizes.nonzero()[0]
-        (owners, kinds), sizes = np.divmod(triangles, CODES), sizes[triangles]
+        owners, sizes = triangles // CODES, sizes[triangles]
         lengths = sizes * (sizes + 1) // 2
         numbers, fit = self._numbers([report.covariance for report in self._reports], owners, lengths)
-        owners, kinds, sizes, lengths = owners[fit], kinds[fit], sizes[fit], lengths[fit]
-        possible = abs(numbers) <= (self._sd_max(kinds) ** 2).repeat(lengths)
+        owners, sizes, lengths = owners[fit], sizes[fit], lengths[fit]
+        possible = np.isfinite(numbers)
         self._blame(owners.repeat(lengths)[~possible], "the report holds an impossible covariance")
         ends = lengths.cumsum()
         singular, several = numbers[ends - lengths] <= 0, (sizes > 1).nonzero()[0]
@@ -140,7 +165,7 @@ class _Arrays:
     def _check_leq_sds(self, sensors: Ints) -> None:
         sds, fit = self._numbers([report.leq_sds for report in self._reports], self._owners[sensors], None)
         sensors = sensors[fit]
-        possible = (sds > 0) & (sds <= self._sd_max(self._kinds[sensors]))
+        possible = (sds > 0) & np.isfinite(sds)
         self._blame(self._owners[sensors[~possible]], "the report holds an impossible spread of Leq")
 
     def _numbers(self, fields: list[bytes], owners: Ints, lengths: Ints | None) -> tuple[Floats, Bools]:
@@ -152,10 +177,6 @@ class _Arrays:
         with np.errstate(invalid="ignore"):  # A signalling NaN.
             return _floats(fields).astype(float), fits[owners]
 
-    def _sd_max(self, kinds: Ints) -> Floats:
-        spans: Floats = self._high[kinds].astype(float) - self._low[kinds]
-        return 2 * spans
-
     def _blame(self, places: Ints, fault: str) -> None:
         for place in places.tolist():
             self.faults.setdefault(place, fault)
@@ -165,6 +186,6 @@ def _floats(fields: list[bytes]) -> Floats:
     return np.frombuffer(b"".join(fields), "<f4")
 
 
-def _impossible(values: Floats, heard: Bools, low: Floats, high: Floats) -> Bools:
-    impossible: Bools = np.where(heard, ~((values >= low) & (values <= high)), values == values)
+def _impossible(values: Floats, heard: Bools) -> Bools:
+    impossible: Bools = np.where(heard, ~np.isfinite(values), values == values)
     return impossible

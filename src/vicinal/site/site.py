@@ -11,7 +11,7 @@ import msgspec
 
 from vicinal.core.configuration import CellConfiguration, Name, SharedSettings
 from vicinal.core.errors import InputError, Unavailable
-from vicinal.core.kinds import DEFAULT_KINDS, Kinds, KindSettings
+from vicinal.core.kinds import DEFAULT_KINDS, Kinds
 from vicinal.core.layout import Layout
 from vicinal.core.rules import check_districts
 from vicinal.core.timing import FOREVER
@@ -134,7 +134,7 @@ class Site:
                 self.settings, nodes=[*self.settings.nodes, *added.values()]
             )
         self.configurations, self.plans, self._cells = self.configurations + later, plans, cells
-        for derived in ("listing", "widest_kinds", "longest_lateness_days"):
+        for derived in ("listing", "longest_lateness_days"):
             vars(self).pop(derived, None)
 
     def take_up_edits(self) -> None:
@@ -184,15 +184,6 @@ class Site:
         while at and self._layout_key(chain[at]) == self._layout_key(chain[at - 1]):
             at -= 1
         return chain[at]
-
-    @cached_property
-    def widest_kinds(self) -> Kinds:
-        """The newest table of kinds, with ranges widened to take in earlier ones that a gateway may use."""
-        tables, wanted = {self.shared_settings(each).kinds for each in self.configurations}, {}
-        for name in self.shared.kinds.by_name:
-            specs = [table.by_name[name] for table in tables if name in table.by_name]
-            wanted[name] = KindSettings(range=(min(s.low for s in specs), max(s.high for s in specs)))
-        return self.shared.kinds.changed(wanted)
 
     @cached_property
     def longest_lateness_days(self) -> int:

@@ -17,7 +17,7 @@ from vicinal.node.cell import HeldCell
 from vicinal.node.cluster.fence_file import read_notes, write_notes
 from vicinal.node.cluster.file_watch import file_problems, file_warnings
 from vicinal.node.cluster.plan_check import PlanCheck
-from vicinal.node.messages.cluster import AskNews, Grants, News, Propose, SiteRequest, Stranger
+from vicinal.node.messages.cluster import AskNews, Grants, Learn, News, Propose, SiteRequest, Stranger
 from vicinal.node.retention import Retention
 from vicinal.node.rpc.peers import SITE, Mesh
 from vicinal.replication.clock import AgreedClock
@@ -113,6 +113,8 @@ class ConfigState:
                 )
             case Grants(data):
                 await self.adopt(data, confirms=True)
+            case Learn(attempt, packed):
+                await self._reconfiguration.learn(attempt, packed)
             case Propose(attempt, packed):
                 header = await self._checked(packed, attempt[0])
                 await self._reconfiguration.propose(
@@ -131,6 +133,10 @@ class ConfigState:
             raise Unavailable(f"{self._name} waits for a change of plan to be decided")
         self._touched = max(self._touched, window)
         self.note_window(window)
+
+    def is_current(self) -> bool:
+        """Whether a majority of the registrars have lately shown that it lacks no configuration."""
+        return self._reconfiguration.is_current()
 
     def note_window(self, window: int) -> None:
         """Updates `edit_in_use`. Call it before this node can pass on anything of the window."""

@@ -31,7 +31,7 @@ from vicinal.node.cluster.config_state import ConfigState
 from vicinal.node.ingest.forwarder import Forwarder
 from vicinal.node.ingest.orders import GatewayOrders
 from vicinal.node.ingest.quota import Quota
-from vicinal.node.ingest.routing_table import Route, Routes
+from vicinal.node.ingest.routing_table import Route, Routes, RuledOut
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.store import StoredReport
 from vicinal.schema.upstream import GatewayStatus
@@ -51,6 +51,7 @@ PATIENCE_S_A_GATEWAY = 1e-4
 """For each gateway of a node's cells. They all report at once, a third of them to this node."""
 PADDING_BYTES_MAX = 128
 """By which another encoder's report may be longer than ours."""
+OUTDATED = "this node may lack a configuration that has a place for the report"
 NOTICES_MAX = 8
 NOTICE_CHARACTERS_MAX = 300
 STATUS_MEMORY_S = 120.0
@@ -72,6 +73,8 @@ class _Submission(msgspec.Struct, gc=False):
     batch: Batch
     reply: Reply
     outcomes: list[Outcome]
+    current: bool
+    """Whether this node surely has every configuration that concerns the batch."""
     writes: int = 0
     """How many are unfinished."""
     detail: str = ""
@@ -79,6 +82,8 @@ class _Submission(msgspec.Struct, gc=False):
     retry_s: float = RETRY_S
 
     def fail(self, place: int, error: BaseException) -> None:
+        if isinstance(error, RuledOut) and not self.current:
+            error = Unavailable(OUTDATED)
         if isinstance(error, InputError):
             self.outcomes[place], self.refusal = Outcome.REFUSED, str(error)
         else:
@@ -153,12 +158,13 @@ class Ingest:
         queue, self._queue, at_s = self._queue, [], monotonic_s()
         if not queue:
             return
-        submissions = []
+        submissions, current_here = [], self._config_state.is_current()
         for gateway, body, reply in queue:
             if isinstance(batch := _read_batch(gateway, body), Batch):
                 self._clock.hear_gateway(gateway, batch.sent_s, at_s)
                 self._config_state.hear_gateway(batch.plan, batch.proof)
-                submissions.append(_Submission(batch, reply, [Outcome.RETRY] * len(batch.reports)))
+                current = current_here and batch.plan <= self._site.newest.number
+                submissions.append(_Submission(batch, reply, [Outcome.RETRY] * len(batch.reports), current))
             else:
                 reply(*batch)
         if (now_s := self._clock.vouched_s(at_s)) is None:
@@ -209,7 +215,7 @@ class Ingest:
 
     def _admitted(self, offers: list[_Offer], now_s: float) -> list[_Offer]:
         reports, rosters = [offer.report for offer in offers], [offer.route.facts for offer in offers]
-        faults = find_faults(reports, rosters, self._site.settings.timing, self._site.widest_kinds)
+        faults = find_faults(reports, rosters, self._site.settings.timing, self._site.shared.kinds)
         admitted, windows = [], set[int]()
         for at, offer in enumerate(offers):
             try:
@@ -228,15 +234,18 @@ class Ingest:
         if self._site.settings.timing.close_s(window) > now_s + SKEW_S_MAX:
             raise Unavailable("the report's window has not closed yet")
         if window < self._first_accepted(now_s):
-            days = self._site.shared.lateness_days
-            raise InputError(f"late data is accepted for {days} days, and this is older")
+            raise RuledOut(
+                f"late data is accepted for {self._site.lateness_days(now_s)} days, and this is older"
+            )
+        if window < self._config_state.retention.deleted_before:
+            raise InputError("retention has deleted the report's window")
         self._config_state.admit(window)
 
     def _first_live(self, now_s: float) -> int:
         return self._site.settings.timing.window_at(now_s) - LIVE_WINDOWS
 
     def _first_accepted(self, now_s: float) -> int:
-        return self._site.settings.timing.window_at(now_s - self._site.shared.lateness_days * DAY_S)
+        return self._site.settings.timing.window_at(now_s - self._site.lateness_days(now_s) * DAY_S)
 
     def _store(self, offers: list[_Offer], now_s: float) -> None:
         by_cell: defaultdict[str, list[int]] = defaultdict(list)
@@ -267,6 +276,8 @@ class Ingest:
             else:
                 batch = submission.batch
                 self._quota.charge(batch.gateway, offer.report.window, len(batch.reports[offer.place]))
+            if not (offer.route.whole or submission.current):
+                submission.fail(offer.place, Unavailable(OUTDATED))
             submission.writes -= 1
             if not submission.writes:
                 finished.append(submission)

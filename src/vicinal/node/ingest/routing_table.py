@@ -32,6 +32,10 @@ K = TypeVar("K")
 V = TypeVar("V")
 
 
+class RuledOut(InputError):
+    """A refusal that a configuration which this node lacks could overturn."""
+
+
 @dataclass(slots=True)
 class Route:
     """One gateway under one sensor list."""
@@ -40,6 +44,8 @@ class Route:
     packed_roster: bytes
     replicas: tuple[str, ...]
     owners: list[str] = field(default_factory=list)
+    whole: bool = True
+    """Whether every sensor of the roster has a cell."""
 
     def roster(self) -> Roster:
         return msgspec.msgpack.decode(self.packed_roster, type=Roster)
@@ -93,7 +99,7 @@ class Routes:
     def of(self, batch: Batch, report: Report) -> Route:
         """The roster that the report was made under, and the cells that have had its sensors by its window.
 
-        Raises `InputError` if it can never be stored, and `Unavailable` if not now.
+        Raises `InputError` if it cannot be stored, and `Unavailable` if not now.
         """
         if self._last[0] != (key := (report.window, len(self._site.configurations))):
             self._last = key, self._under(self._site.due(report.window))
@@ -106,8 +112,8 @@ class Routes:
         districts = {listed.district_of(sensor) or listed.retired.get(sensor) for sensor in roster.sensors}
         owners = [cell.id for cell in listed.cells if not districts.isdisjoint(cell.districts)]
         if not owners:
-            raise InputError(f"gateway {batch.gateway!r} had no sensors in that window")
-        return Route(RosterFacts.of(roster, due.site), b"", (), owners)
+            raise RuledOut(f"gateway {batch.gateway!r} had no sensors in that window")
+        return Route(RosterFacts.of(roster, due.site), b"", (), owners, None not in districts)
 
     def assignment(self, batch: Batch) -> Assignment | None:
         """The newest sensors and kinds, for a gateway that lacks them and can read them."""
@@ -187,9 +193,7 @@ class Routes:
             raise Unavailable("this node is looking for the report's list of sensors")
         if roster := self._searched[key]:
             return roster
-        if batch.plan > self._site.newest.number:
-            raise Unavailable("this node has yet to learn the gateway's plan")
-        raise InputError("the report was made for another list of sensors: update the gateway's file")
+        raise RuledOut("the report was made for another list of sensors: update the gateway's file")
 
     def _list_of(self, configuration: Configuration) -> Configuration:
         return self._site.configurations[configuration.listed_in - 1]

@@ -50,6 +50,15 @@ class Propose(Message, frozen=True, tag="Propose"):
     plan: bytes
 
 
+class Learn(Message, frozen=True, tag="Learn"):
+    """Brings a node, for the operator, what others have decided. Answered by `Done`."""
+
+    attempt: Attempt
+    """The attempt that is open once that is known."""
+    plan: bytes
+    """Configuration `attempt[0]`, or empty if the node has it."""
+
+
 class Release(Message, frozen=True, tag="Release"):
     """Orders a gateway, for the operator, to send what it withholds. Answered by `Released`."""
 
@@ -65,5 +74,5 @@ class Released(Message, frozen=True, tag="Released"):
     done: bool = False
 
 
-SiteRequest = Request | AskNews | Grants | Propose
+SiteRequest = Request | AskNews | Grants | Propose | Learn
 SiteReply = Reply | News | Stranger | Released

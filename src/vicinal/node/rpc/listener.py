@@ -20,7 +20,7 @@ from vicinal.node.cluster.config_state import ConfigState
 from vicinal.node.ingest.handler import Ingest
 from vicinal.node.ingest.http import Inlet
 from vicinal.node.ingest.server import GatewayServer
-from vicinal.node.messages.cluster import AskNews, Grants, Propose, Release, SiteRequest, Stranger
+from vicinal.node.messages.cluster import AskNews, Grants, Learn, Propose, Release, SiteRequest, Stranger
 from vicinal.node.rpc.peers import REQUESTS, ToCell
 from vicinal.replication.messages import Done
 from vicinal.rpc.connection import Handler, RpcConnection
@@ -140,7 +140,7 @@ class Link:
             for connection in self._peers[peer]:
                 connection.close()
             raise Unavailable(f"the certificate of {peer} is revoked")
-        if isinstance(routed.request, Propose):
+        if isinstance(routed.request, Propose | Learn):
             raise InputError(f"only the operator may propose a plan, and this certificate is node {peer}'s")
         return await self._on_peer_request(routed)
 

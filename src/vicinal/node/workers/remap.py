@@ -6,12 +6,13 @@ import msgspec
 import numpy as np
 
 from vicinal.core.arrays import Bools, Ints
-from vicinal.core.channels import has_leq, limits_of
+from vicinal.core.channels import has_leq
 from vicinal.core.configuration import CellConfiguration
 from vicinal.core.errors import Unavailable
 from vicinal.core.kinds import Kinds
 from vicinal.core.layout import Layout
 from vicinal.core.report import Report, decode_report, lower_triangle, part_filled
+from vicinal.core.reportcheck import out_of_range
 from vicinal.core.roster import Roster
 from vicinal.site.rosters import Rosters
 from vicinal.site.site import Site
@@ -19,18 +20,6 @@ from vicinal.site.site import Site
 WARN_S = 600
 Key = tuple[str, int]
 """A sensor's id and kind."""
-
-
-class _Head(msgspec.Struct, array_like=True, gc=False):
-    """The start of a `Report`."""
-
-    format: int
-    gateway: str
-    window: int
-    roster: int
-
-
-_decode_head = msgspec.msgpack.Decoder(_Head).decode
 
 
 class Remapper:
@@ -42,16 +31,25 @@ class Remapper:
         """Readings of sensors that were not in their block's list."""
         self._strays: dict[str, int] = {}
         """The newest window in which each gateway sent any."""
+        self._out_of_range: dict[str, int] = {}
+        """The last window in which each sensor was."""
 
     def warnings(self, window: int) -> list[str]:
         since = window - WARN_S // self._site.settings.timing.window_s
         self._strays = {gateway: last for gateway, last in self._strays.items() if last >= since}
-        if not self._strays:
-            return []
-        return [
-            f"{self.without_row:,} readings were of sensors that their window's list lacks; gateways that "
-            f"still sent such readings lately: {len(self._strays):,}, such as {min(self._strays)!r}"
-        ]
+        self._out_of_range = {sensor: last for sensor, last in self._out_of_range.items() if last >= since}
+        found = []
+        if self._strays:
+            found.append(
+                f"{self.without_row:,} readings were of sensors that their window's list lacks; gateways "
+                f"that still sent such readings lately: {len(self._strays):,}, such as {min(self._strays)!r}"
+            )
+        if self._out_of_range:
+            found.append(
+                "sensors count as silent because their gateways report values outside the site's range: "
+                f"{len(self._out_of_range):,} lately, such as {min(self._out_of_range)!r}"
+            )
+        return found
 
     def reports(self, bodies: list[bytes], configuration: CellConfiguration) -> list[bytes]:
         """Rewrites reports for this configuration's rosters.
@@ -59,21 +57,16 @@ class Remapper:
         It raises `Unavailable` for an unknown roster, so that the report stays stored and unused.
         """
         layout, remapped = configuration.layout, []
-        narrowed = self._site.widest_kinds != layout.kinds
         gateway_index, digests = layout.city.gateway_index, layout.roster_digests
-        if not narrowed and {_decode_head(body).roster for body in bodies}.issubset(digests):
-            return bodies
         for body in bodies:
             report = decode_report(body)
             gateway = gateway_index.get(report.gateway)
             if gateway is None or digests[gateway] != report.roster:
                 remapped += self._rewritten(report, self._roster_of(report), configuration)
-            elif (
-                narrowed and _impossible(report, layout.city.kind[layout.city.members[gateway]], layout).any()
-            ):
-                remapped += self._rewritten(report, layout.city.roster(gateway), configuration)
             else:
                 remapped.append(body)
+        remapped, dropped = in_range(remapped, layout)
+        self._out_of_range |= dropped
         return remapped
 
     def _roster_of(self, report: Report) -> Roster:
@@ -97,18 +90,32 @@ class Remapper:
         }
         if report.gateway in city.gateway_index:
             gateways.add(city.gateway_index[report.gateway])
-        dropped = [keys[at] for at in np.flatnonzero(_impossible(report, np.array(made_for.kinds), layout))]
         kinds, readings = self._site.shared.kinds, layout.timing.readings
-        return [
-            translated(report, made_for, city.roster(at), readings, kinds, dropped) for at in sorted(gateways)
-        ]
+        return [translated(report, made_for, city.roster(at), readings, kinds) for at in sorted(gateways)]
 
 
-def _impossible(report: Report, kinds: Ints, layout: Layout) -> Bools:
-    """The sensors whose mean is outside the layout's range, since the gateway went by a wider one."""
-    low, high = limits_of(layout.kinds)[kinds].T
-    means = np.frombuffer(report.means, "<f4")
-    return np.asarray((means < low) | (means > high))
+def in_range(bodies: list[bytes], layout: Layout) -> tuple[list[bytes], dict[str, int]]:
+    """The reports that were made for the layout's rosters, in which sensors that are out of range are silent.
+
+    Also returns those sensors, each with its window. Their gateways went by a wider range.
+    """
+    city, kept, dropped = layout.city, [], dict[str, int]()
+    for body in bodies:
+        report = decode_report(body)
+        gateway = city.gateway_index.get(report.gateway)
+        if gateway is not None and layout.roster_digests[gateway] == report.roster:
+            kept.append((body, report, gateway))
+    bodies, kinds = [body for body, _, _ in kept], city.kind.astype(np.uint8)
+    reports, rosters = (
+        [report for _, report, _ in kept],
+        [kinds[city.members[at]].tobytes() for *_, at in kept],
+    )
+    for at, places in out_of_range(reports, rosters, layout.timing, layout.kinds).items():
+        roster = city.roster(kept[at][2])
+        keys = [(roster.sensors[place], roster.kinds[place]) for place in places.tolist()]
+        bodies[at] = translated(reports[at], roster, roster, layout.timing.readings, layout.kinds, keys)
+        dropped |= {sensor: reports[at].window for sensor, _ in keys}
+    return bodies, dropped
 
 
 def translated(

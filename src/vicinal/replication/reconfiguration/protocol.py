@@ -44,6 +44,8 @@ ASK_S = 10.0
 TRANSFER_S = 60.0
 HEAR_S = 1.5
 GOSSIP_S = 1.0
+CURRENT_S = 3.0
+"""For this long after a peer was asked, its answer stands for what it has decided."""
 RETRY_S = 0.25
 PATIENCE_S = 4.0
 PATIENCE_S_MAX = 30.0
@@ -99,6 +101,8 @@ class Reconfiguration:
         self._round = 0
         self._heard = {name}
         """The nodes whose fence and vote it has taken over since the boot."""
+        self._asked_s: dict[str, float] = {}
+        """When each peer was asked for what was last learned from it."""
         self._abandoned: tuple[Attempt, float] | None = None
         """An attempt with fences or an accepted value, and when to give it up."""
         self._news: dict[str, Signal] = {}
@@ -121,6 +125,12 @@ class Reconfiguration:
     def has_heard_peers(self) -> bool:
         """Whether it has heard every node that shares a cell with it, so that no lost fence is still lost."""
         return all(self._heard.issuperset(cell) for cell in self._host.quorums() if self._name in cell)
+
+    def is_current(self) -> bool:
+        """Whether it has lately learned from a majority of the registrars."""
+        since_s = monotonic_s() - CURRENT_S
+        heard = {self._name, *(peer for peer, at_s in self._asked_s.items() if at_s > since_s)}
+        return 2 * len(heard.intersection(self.registrars)) > len(self.registrars)
 
     async def handle(self, request: Request) -> Reply | Promise | Nack | Done:
         match request:
@@ -167,7 +177,7 @@ class Reconfiguration:
 
     async def learn_from(self, peer: str) -> None:
         """Fetches a peer's newer configurations and, the first time, takes over its fence and vote."""
-        first = peer not in self._heard
+        first, asked_s = peer not in self._heard, monotonic_s()
         theirs: Notes = await self._host.call(peer, AskNotes(first), ASK_S if first else HEAR_S)
         self.rumoured_plan = max(self.rumoured_plan, theirs.recut)
         while (number := self._host.newest_configuration() + 1) <= theirs.attempt[0]:
@@ -181,7 +191,17 @@ class Reconfiguration:
                 self.notes = ours
                 await self._save()
         self._heard.add(peer)
+        self._asked_s[peer] = asked_s
         self._note_open_attempt(theirs)
+
+    async def learn(self, attempt: Attempt, packed: bytes) -> None:
+        """Takes what the operator has learned from a node that this one may not reach."""
+        if packed:
+            await self._install(attempt[0], packed)
+        async with self._writing:
+            if self.notes.attempt[0] == attempt[0] and self.notes.attempt < attempt:
+                self.notes = Notes(attempt)
+                await self._save()
 
     async def end_abandoned_attempts(self) -> None:
         """Finishes or undoes each attempt that its proposer has left, for ever.

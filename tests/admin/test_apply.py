@@ -1,0 +1,115 @@
+"""`apply` against the real protocol of six nodes in two cells, which cannot reach each other."""
+
+import asyncio
+import shutil
+import time
+from types import SimpleNamespace
+
+import pytest
+
+from tests.node.changing import city_of, rows_of
+from tests.site.cities import grid_city
+from vicinal.admin import apply
+from vicinal.admin.changes import Request
+from vicinal.admin.client import AdminClient
+from vicinal.aio import Background
+from vicinal.core.errors import Unavailable
+from vicinal.node.cluster.config_state import ConfigState
+from vicinal.site.auth.tokens import Access
+from vicinal.site.plan import Contents
+from vicinal.site.provisioning.create import create_site
+from vicinal.site.site import Site
+
+
+class SplitSite(AdminClient):
+    """The operator's client. It reaches every node but those that are `away`."""
+
+    def __init__(self, root, background):
+        hosts = [f"host{number}.invalid:8400" for number in range(6)]
+        super().__init__(create_site(root / "site", grid_city(16), hosts, sensors_max=60))
+        self.first, self.second = self.site.newest.cells
+        assert not set(self.first.replicas) & set(self.second.replicas)
+        self.away, self.nodes, bundle = set(), {}, shutil.copytree(root / "site", root / "bundle")
+        clock = SimpleNamespace(wall_s=time.time, now_s=lambda _: time.time(), witnessed_s=lambda _: None)
+        for name in (*self.first.replicas, *self.second.replicas):
+            site, access = Site.open(bundle, root / name), Access(bundle, root / name)
+            mesh = SimpleNamespace(call=self._caller(name), callers={}, strangers=set())
+            self.nodes[name] = ConfigState(site, name, root / name, access, mesh, clock, background, {}, id)
+
+    def _caller(self, name):
+        async def call(peer, _, request, timeout_s):
+            if (name in self.first.replicas) != (peer in self.first.replicas):
+                raise Unavailable("cut off")
+            return await self.nodes[peer].handle(request)
+
+        return call
+
+    async def call(self, name, request, timeout_s=0, anyone=False):
+        if name in self.away:
+            raise Unavailable("away")
+        return await self.nodes[name].handle(request)
+
+    async def meet(self):
+        for cell in (self.first, self.second):
+            for name in cell.replicas:
+                for peer in set(cell.replicas) - {name}:
+                    await self.nodes[name]._reconfiguration.learn_from(peer)
+
+    async def add_sensor_to(self, cell):
+        rows = rows_of(self.site.newest.city)
+        rows["added"] = next(row for row in rows.values() if row[1] in cell.districts)
+        await apply._apply(self, Request(lambda _: Contents(city_of(rows))), print)
+
+    def holders(self):
+        return {name for name, node in self.nodes.items() if node.newest_configuration() == 2}
+
+
+@pytest.fixture
+def run(tmp_path):
+    async def told(story):
+        async with Background() as background:
+            site = SplitSite(tmp_path, background)
+            await site.meet()
+            await story(site)
+
+    return lambda story: asyncio.run(told(story))
+
+
+def test_it_brings_an_edit_to_a_cell_that_is_cut_off_from_the_registrars(run):
+    async def story(site):
+        await site.add_sensor_to(site.second)
+        assert site.holders() == site.nodes.keys()
+
+    run(story)
+
+
+def test_it_refuses_a_change_of_sensors_only_in_a_cell_that_it_cannot_reach(run):
+    async def story(site):
+        site.away = set(site.second.replicas[1:])
+        with pytest.raises(Unavailable, match=f"cell {site.second.id} would have no majority"):
+            await site.add_sensor_to(site.second)
+        assert not site.holders()
+        await site.add_sensor_to(site.first)
+        assert site.holders() == site.nodes.keys() - site.away
+
+    run(story)
+
+
+def test_it_fails_if_the_cell_is_lost_while_the_edit_is_decided_and_ends_the_job_when_run_again(run):
+    async def story(site):
+        site.nodes[site.first.replicas[0]].on_vote = lambda: site.away.update(site.second.replicas)
+        with pytest.raises(Unavailable, match=f"has not reached cell {site.second.id}"):
+            await site.add_sensor_to(site.second)
+        site.away.clear()
+        await apply._apply(site, Request(), print)
+        assert site.holders() == site.nodes.keys()
+
+    run(story)
+
+
+def test_only_a_node_that_hears_a_majority_of_the_registrars_is_sure_to_lack_nothing(run):
+    async def story(site):
+        await site.meet()
+        assert {name for name, node in site.nodes.items() if node.is_current()} == set(site.first.replicas)
+
+    run(story)
