@@ -14,7 +14,7 @@ def test_it_agrees_with_dense_conditioning(seed, monkeypatch):
     rng, sensors, span = np.random.default_rng(seed), 5, 13
     place, lags = rng.uniform(0, 3, sensors), np.arange(span)
     space = 0.2 * np.eye(sensors) + 0.8 * np.exp(-np.abs(place - place[:, None]))
-    model = Model(np.ones(sensors), 1 - 0.9**lags, np.stack([space, space]))
+    model = Model(np.ones(sensors), 1 - 0.9**lags, np.stack([space, space]), *np.zeros((2, 1)))
     series, missing = rng.normal(size=(sensors, span)), rng.random((sensors, span)) < 0.3
     missing[:, 5] = True
     rows, apart = np.arange(sensors), np.zeros(sensors, bool)

@@ -30,8 +30,6 @@ class Filled:
     """(sensors, times), with no gaps."""
     covariance: Floats
     """(rows, rows): of the errors in the sums of the wanted readings."""
-    shares: Floats | None = None
-    """(rows, times): where the guesses are averages, how much each reading counts in their sum."""
 
 
 class Conditioner:

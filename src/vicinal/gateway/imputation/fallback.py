@@ -17,29 +17,41 @@ SLOPE_DOUBT = 0.3
 
 def fill_by_averaging(model: Model, series: Floats, missing: Bools, wanted: Bools, rows: Ints) -> Filled:
     """Takes the same arguments as `Conditioner.fill`. Only `rows` are filled."""
-    span = series.shape[1]
-    count = min(STRETCHES, span)
-    stretch = np.arange(span) * count // span
-    member = (stretch[:, None] == np.arange(count)).astype(np.float64)
-    heard = ~missing[rows]
-    sizes = heard @ member
-    # source[i, a, b]: the share that each reading of stretch b has in filling a gap in stretch a.
-    distance = np.abs(np.subtract.outer(np.arange(count), np.arange(count)))
-    source = (sizes > 0)[:, None, :] / (0.5 + distance) ** 3
-    source /= source @ sizes[:, :, None]
+    span, heard = series.shape[1], ~missing[rows]
+    stretch, member, source = _sources(heard)
     times = np.arange(span) - (heard @ np.arange(span) / heard.sum(axis=1))[:, None]
     slope = _shared_slope(series[rows], times * heard)
     level = (series[rows] - slope * times) * heard
     guesses = (source @ (level @ member)[:, :, None])[:, stretch, 0] + slope * times
     series[rows] = np.where(heard, series[rows], guesses)
-    shares = heard * ((wanted[rows] @ member)[:, None, :] @ source)[:, 0, stretch]
-    weights = wanted[rows] - shares
+    weights = wanted[rows] - shares_of(heard, wanted[rows])
     kernel = np.fft.rfft(np.concatenate([model.variogram, [0.0], model.variogram[:0:-1]]))
     spread = np.fft.irfft(np.fft.rfft(weights, 2 * span) * kernel)[:, :span]
     covariance = -(weights @ spread.T) * model.correlation[0][np.ix_(rows, rows)]
     rough = _roughness(series[rows], heard)
     doubt = SLOPE_DOUBT * slope * (weights * times).sum(axis=1)
-    return Filled(series, covariance * rough * rough[:, None] + doubt * doubt[:, None], shares)
+    return Filled(series, covariance * rough * rough[:, None] + doubt * doubt[:, None])
+
+
+def shares_of(heard: Bools, wanted: Bools) -> Floats:
+    """(rows, times): how much each reading counts in the sum of the averages that fill the wanted gaps."""
+    stretch, member, source = _sources(heard)
+    return np.asarray(heard * ((wanted @ member)[:, None, :] @ source)[:, 0, stretch])
+
+
+def _sources(heard: Bools) -> tuple[Ints, Floats, Floats]:
+    """Each time's stretch, the same as a matrix, and `source`.
+
+    source[i, a, b] is the share that each reading of stretch b has in filling a gap of row i in stretch a.
+    """
+    span = heard.shape[1]
+    count = min(STRETCHES, span)
+    stretch = np.arange(span) * count // span
+    member = (stretch[:, None] == np.arange(count)).astype(np.float64)
+    sizes = heard @ member
+    distance = np.abs(np.subtract.outer(np.arange(count), np.arange(count)))
+    source = (sizes > 0)[:, None, :] / (0.5 + distance) ** 3
+    return stretch, member, source / (source @ sizes[:, :, None])
 
 
 def _shared_slope(series: Floats, times: Floats) -> float:

@@ -8,7 +8,7 @@ from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.kinds import KindSpec
 from vicinal.gateway.imputation.calibration import Calibration
 from vicinal.gateway.imputation.conditioning import Conditioner
-from vicinal.gateway.imputation.fallback import fill_by_averaging
+from vicinal.gateway.imputation.fallback import fill_by_averaging, shares_of
 from vicinal.gateway.imputation.model import Model, learn
 from vicinal.gateway.imputation.outliers import least_leap
 
@@ -26,6 +26,8 @@ REJECTED_STEPS = 1.5
 """The deviation of a rejected reading's bias, in usual changes from one reading to the next."""
 FLAT_PER_MOVING = 3
 """In a hold-out. Sensors at a floor are imputed without error, and would hide the others' errors."""
+LEAP_SCALES = 3.0
+"""A sensor whose range in a window is over this many times what its scale allows has left its usual state."""
 NEPERS_PER_DB = np.log(10) / 10
 
 
@@ -68,14 +70,20 @@ class Imputer:
         wanted[:, :CONTEXT] = False
         wanted[wanted[:, CONTEXT:].all(axis=1)] = False
         raw = self._estimate(series, wanted, suspect)
-        covariance = raw.covariance * self.calibration.factor**2
-        leq_factor = self.leq_calibration.factor * (1 if self._conditioner else LONG_WINDOW_LEQ_SLACK)
-        leq_sds = raw.leq_sds * leq_factor
+        factors = np.maximum(self.calibration.factor, self._model.least_factor[raw.rows])
+        covariance = raw.covariance * factors * factors[:, None]
+        missed, leq_sds = wanted[raw.rows].sum(axis=1), raw.leq_sds
+        least = self._model.unexplained[raw.rows] * missed / (self._readings * (self._readings - missed))
+        np.fill_diagonal(covariance, np.maximum(covariance.diagonal(), least))
+        if self._kind.has_leq:
+            factor = self.leq_calibration.factor * (1 if self._conditioner else LONG_WINDOW_LEQ_SLACK)
+            leq_sds = leq_sds * np.maximum(factor, self._model.least_factor[raw.rows])
+            leq_sds = np.max([leq_sds, np.sqrt(least), _sampling_sds(series, wanted, raw)], axis=0)
         if rejected is not None and rejected[raw.rows].any():
             # Those that got through are a biased sample, and all such sensors are biased the same way.
-            count, gaps = rejected[raw.rows], wanted[raw.rows].sum(axis=1)
+            count = rejected[raw.rows]
             step = REJECTED_STEPS * self._model.scale[raw.rows] * count / self._readings
-            bias = np.sqrt(step**2 + covariance.diagonal() * count / gaps)
+            bias = np.sqrt(step**2 + covariance.diagonal() * count / missed)
             covariance = covariance + bias * bias[:, None]
             leq_sds = np.hypot(leq_sds, 2 * bias) if self._kind.has_leq else leq_sds
         return Imputed(raw.rows, raw.means, covariance, raw.leqs, leq_sds)
@@ -100,13 +108,24 @@ class Imputer:
             leqs = np.log(np.where(heard, np.exp(truth * NEPERS_PER_DB), 0).sum(axis=1) / counts)
             self.leq_calibration.add((leqs / NEPERS_PER_DB - raw.leqs) / raw.leq_sds)
 
+    def _scales_now(self, series: Floats, rows: Ints) -> Floats:
+        """The model's scales, raised toward the largest of `rows` for quieter sensors that leap.
+
+        A sensor at its floor has next to no scale, so its leap would count as hundreds of a sibling's.
+        """
+        scale = self._model.scale
+        swing = np.fmax.reduce(series, axis=1) - np.fmin.reduce(series, axis=1)
+        shown = swing / (LEAP_SCALES * np.sqrt(2 * self._model.variogram[-1]))
+        return np.asarray(np.fmax(scale, np.minimum(shown, scale[rows].max())))
+
     def _estimate(self, series: Floats, wanted: Bools, suspect: Bools) -> Imputed:
         """Averages over the readings that are received or `wanted`, before any calibration."""
         model, rows = self._model, np.flatnonzero(wanted.any(axis=1))
         missing = np.isnan(series)
         counted = (wanted | ~missing)[rows, CONTEXT:]
         silent = missing[:, CONTEXT:].all(axis=1)
-        scaled = series / model.scale[:, None]
+        scales = self._scales_now(series, rows)
+        scaled = series / scales[:, None]
         scaled[missing] = 0
         if silent.any():
             scaled[silent], missing[silent] = 0, False
@@ -114,7 +133,7 @@ class Imputer:
             filled = self._conditioner.fill(scaled, missing, wanted, rows, silent | suspect)
         else:
             filled = fill_by_averaging(model, scaled, missing, wanted, rows)
-        scale, counts = model.scale[rows], counted.sum(axis=1)
+        scale, counts = scales[rows], counted.sum(axis=1)
         values, share = filled.series[rows] * scale[:, None], scale / counts
         means = (values[:, CONTEXT:] * counted).sum(axis=1) / counts
         covariance = filled.covariance * share * share[:, None]
@@ -123,9 +142,25 @@ class Imputer:
         gaps = wanted[rows]
         gap_sd = np.minimum(np.sqrt(covariance.diagonal()) * counts / gaps.sum(axis=1) * NEPERS_PER_DB, 10)
         energy = np.exp(np.minimum(values * NEPERS_PER_DB, 200))
-        # The energy of an average level is too low, so where the guesses are averages, average energies.
-        guessed = (energy * (gaps if filled.shares is None else filled.shares)).sum(axis=1)
+        # The energy of an expected level is below the expected energy, and a district adds that bias up.
+        guessed = (energy * shares_of(~missing[rows], gaps)).sum(axis=1)
         total = (energy * ~missing[rows])[:, CONTEXT:].sum(axis=1) + guessed
         rise = np.log1p(guessed / total * np.expm1(gap_sd))
-        leqs = np.log(total / counts) / NEPERS_PER_DB
+        leqs = np.maximum(np.log(total / counts) / NEPERS_PER_DB, means)
         return Imputed(rows, means, covariance, leqs, rise / NEPERS_PER_DB + 1e-3)
+
+
+def _sampling_sds(series: Floats, wanted: Bools, imputed: Imputed) -> Floats:
+    """The error in Leq if the gaps' energy is as rough as that which was heard.
+
+    One loud reading is then both a doubt about its own gaps, and a district's evidence of others unheard.
+    """
+    series, gaps = series[imputed.rows], wanted[imputed.rows]
+    heard = series == series
+    energy = np.where(heard, np.exp((series - imputed.leqs[:, None]) * NEPERS_PER_DB), 0)
+    shares = shares_of(heard, gaps)
+    paired = heard[:, 1:] & heard[:, :-1]
+    paired[:, : CONTEXT - 1] = False
+    roughness = (np.diff(energy) ** 2 * paired).sum(axis=1) / (2 * np.maximum(paired.sum(axis=1), 1))
+    variance = roughness * (gaps.sum(axis=1) + (shares**2).sum(axis=1))
+    return np.asarray(np.log1p(np.sqrt(variance) / (series.shape[1] - CONTEXT)) / NEPERS_PER_DB)

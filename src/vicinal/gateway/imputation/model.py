@@ -6,13 +6,23 @@ own correlation between sensors.
 """
 
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
-from vicinal.core.arrays import Bools, Floats
+from vicinal.core.arrays import Bools, Floats, Ints
 
 PRIOR_CHANGES = 24
 """The wide prior scale fades out over this many of the gateway's own changes."""
+FEW_CHANGES = 6
+"""A variance from this many of a sensor's own changes is doubled, to allow for chance."""
+PRIOR_FADE = 0.25
+"""What is left of the prior's variance, for one sensor, after each of its changes."""
+LIVELY_SCALES, LIVELY_CAUTION = 4.0, 1.25
+"""A sensor with this many times the usual scale is of another sort, or its siblings sit at their floor.
+
+It borrows nothing from them, and their hold-outs do not vouch for it.
+"""
 SLOW_LAG = 4
 RANGES_M = np.array([20.0, 50.0, 120.0, 300.0, 1000.0, 10_000.0])
 CORRELATION_MAX = 0.95
@@ -28,16 +38,68 @@ class Model:
     """(span,): at lags 0, 1, 2 and so on."""
     correlation: Floats
     """(2, sensors, sensors): of slow changes, then of quick ones."""
+    unexplained: Floats
+    """(sensors,): the variance that a sensor shows across its gaps, beyond that of the usual sensor."""
+    least_factor: Floats
+    """(sensors,): for a lively one, the least that its deviations are multiplied by. Else zero."""
 
 
 def learn(series: Floats, distance_m: Floats, span: int, scale_prior: float, scale_min: float) -> Model:
     """`series` is (sensors, times), NaN where missing."""
-    scale = _scales(series, scale_prior, scale_min)
+    steps = _Steps.of(series)
+    scale, usual = _scales(steps, scale_prior, scale_min)
     series = series / scale[:, None]
     slow = series[:, SLOW_LAG:] - series[:, :-SLOW_LAG]
     quick = series[:, 2:] - 2 * series[:, 1:-1] + series[:, :-2]
     correlation = np.stack([_correlation(changes, distance_m) for changes in (slow, quick)])
-    return Model(scale, _variogram(series, span), correlation)
+    variogram = _variogram(series, span)
+    lively = scale > LIVELY_SCALES * np.median(scale)
+    correlation *= lively == lively[:, None]
+    caution = np.where(lively, LIVELY_CAUTION * _slow_excess(series, variogram), 0.0)
+    return Model(scale, variogram, correlation, _unexplained(steps, usual * variogram, scale_prior), caution)
+
+
+class _Steps(NamedTuple):
+    """The changes from each reading to the same sensor's next."""
+
+    sensors: int
+    row: Ints
+    lag: Ints
+    square: Floats
+
+    @classmethod
+    def of(cls, series: Floats) -> "_Steps":
+        rows, columns = np.nonzero(series == series)
+        same = rows[1:] == rows[:-1]
+        return cls(
+            len(series), rows[1:][same], np.diff(columns)[same], np.diff(series[rows, columns])[same] ** 2
+        )
+
+    def sums(self, values: Floats | Bools | None = None) -> Floats:
+        return np.asarray(np.bincount(self.row, values, self.sensors), np.float64)
+
+
+def _unexplained(steps: _Steps, usual_variogram: Floats, prior: float) -> Floats:
+    """A sensor that seldom gives two readings in a row may be as noisy as its changes over gaps allow.
+
+    The shape of its variogram and the calibration both come from its siblings, which may be far steadier.
+    """
+    across = (steps.lag > 1) & (steps.lag <= 2 * len(usual_variogram))
+    own = steps.sums(across * steps.square / 2)
+    usual = steps.sums(across * usual_variogram[np.minimum(steps.lag, len(usual_variogram) - 1)])
+    counts = steps.sums(across | (steps.lag == 1))
+    seen = np.clip(2 * (own - usual), 0, own) / np.maximum(counts, 1)
+    return np.asarray(
+        seen * (1 + FEW_CHANGES / np.maximum(counts, 1)) + prior**2 * PRIOR_FADE ** (counts + 1)
+    )
+
+
+def _slow_excess(series: Floats, variogram: Floats) -> Floats:
+    """How many times more each sensor changes over a few readings than the variogram says, or else one."""
+    lag = min(SLOW_LAG, len(variogram) - 1)
+    changes, known = _known(series[:, lag:] - series[:, :-lag])
+    seen = (changes**2).sum(axis=1) / (2 * np.maximum(known.sum(axis=1), 1))
+    return np.asarray(np.sqrt(np.maximum(seen / variogram[lag], 1)))
 
 
 def _known(changes: Floats) -> tuple[Floats, Bools]:
@@ -45,20 +107,16 @@ def _known(changes: Floats) -> tuple[Floats, Bools]:
     return np.where(known, changes, 0.0), known
 
 
-def _scales(series: Floats, prior: float, least: float) -> Floats:
-    """How much each sensor changes between readings, shrunk toward the figure for its kind."""
-    rows, columns = np.nonzero(series == series)
-    same = rows[1:] == rows[:-1]
+def _scales(steps: _Steps, prior: float, least: float) -> tuple[Floats, float]:
+    """How much each sensor changes between readings, and the square of its kind's figure."""
     # A change across a gap is counted too, since a sensor may never give two readings in a row.
-    squares = (np.diff(series[rows, columns]) ** 2 / np.sqrt(np.abs(np.diff(columns)) + ~same))[same]
-    counts = np.bincount(rows[1:][same], minlength=len(series))
-    sums = np.bincount(rows[1:][same], squares, minlength=len(series))
+    counts, sums = steps.sums(), steps.sums(steps.square / np.sqrt(steps.lag))
     pairs = int(counts.sum())
     own = sorted((sums[counts > 0] / counts[counts > 0]).tolist()) or [prior**2]
     common = own[len(own) // 2]
     trust = min(pairs / PRIOR_CHANGES, 1.0)
     common = max(common, least**2) ** trust * max(prior**2, common) ** (1 - trust)
-    return np.asarray(np.sqrt((sums + 10 * common) / (counts + 10) + least**2))
+    return np.sqrt((sums + 10 * common) / (counts + 10) + least**2), common
 
 
 def _variogram(series: Floats, span: int) -> Floats:
