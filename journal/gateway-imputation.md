@@ -41,6 +41,7 @@ the 95% interval score over the kinds. Coverage is that of the worst run and kin
 | A much wider district curve, 4.3 deviations up at 0.95 | No miss in 16 long-window runs, but the score at 10 s was no better than independent seconds (0.75 against 0.77), and on Dublin's noise it was worse (6.0 against 4.6) |
 | 3.4 deviations, with a quarter more on long windows only | 0.59 against 0.79 at 10 s, and 3.5 against 4.9 on Dublin. On new seeds 3 of 16 long-window runs miss at 0.99. Kept, as 10 s is the product's window |
 
+Every window now averages energies, and the district curve is wider: see bugs/lost-readings-bias-district-leq.md.
 Loud events have a power-law tail, so a district's Leq is often one event at one sensor. If that falls wholly
 inside a gap, nothing that the gateway heard shows it.
 

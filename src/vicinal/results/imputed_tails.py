@@ -22,7 +22,7 @@ SENSOR_CURVES = np.array([[_BELL, _BELL], [_HEAVY, _HEAVY], [_BELL, _HEAVY], [_B
 
 _SUM = [0.85, 1.55, 2.00, 2.40, 3.3, 5.0]
 _SKEWED_SUM = [0.95, 1.85, 2.45, 3.05, 4.6, 8.0]
-_ENERGY_SUM = [[0.85, 1.6, 2.1, 2.6, 4.2, 7.0], [0.95, 1.85, 2.55, 3.4, 6.5, 12.0]]
+_ENERGY_SUM = [[0.9, 1.7, 2.2, 2.7, 4.2, 7.0], [1.0, 2.0, 2.8, 3.9, 7.0, 12.0]]
 
 DISTRICT_CURVES = np.array([[_SUM, _SUM], [_SKEWED_SUM, _SKEWED_SUM], [_SUM, _SUM], _ENERGY_SUM])
 """In units of the standard deviation that a district row's part-filled sensors give it together.

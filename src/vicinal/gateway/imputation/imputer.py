@@ -9,7 +9,7 @@ from vicinal.core.kinds import KindSpec
 from vicinal.gateway.imputation.calibration import Calibration
 from vicinal.gateway.imputation.conditioning import Conditioner
 from vicinal.gateway.imputation.fallback import fill_by_averaging, shares_of
-from vicinal.gateway.imputation.model import Model, learn
+from vicinal.gateway.imputation.model import LIVELY_SCALES, Model, learn
 from vicinal.gateway.imputation.outliers import least_leap
 
 CONTEXT = 3
@@ -109,14 +109,15 @@ class Imputer:
             self.leq_calibration.add((leqs / NEPERS_PER_DB - raw.leqs) / raw.leq_sds)
 
     def _scales_now(self, series: Floats, rows: Ints) -> Floats:
-        """The model's scales, raised toward the largest of `rows` for quieter sensors that leap.
+        """The model's scales, raised toward the largest of `rows` for far quieter sensors that leap.
 
         A sensor at its floor has next to no scale, so its leap would count as hundreds of a sibling's.
         """
         scale = self._model.scale
         swing = np.fmax.reduce(series, axis=1) - np.fmin.reduce(series, axis=1)
         shown = swing / (LEAP_SCALES * np.sqrt(2 * self._model.variogram[-1]))
-        return np.asarray(np.fmax(scale, np.minimum(shown, scale[rows].max())))
+        largest = scale[rows].max()
+        return np.where(LIVELY_SCALES * scale < largest, np.fmax(scale, np.minimum(shown, largest)), scale)
 
     def _estimate(self, series: Floats, wanted: Bools, suspect: Bools) -> Imputed:
         """Averages over the readings that are received or `wanted`, before any calibration."""
@@ -159,8 +160,10 @@ def _sampling_sds(series: Floats, wanted: Bools, imputed: Imputed) -> Floats:
     heard = series == series
     energy = np.where(heard, np.exp((series - imputed.leqs[:, None]) * NEPERS_PER_DB), 0)
     shares = shares_of(heard, gaps)
-    paired = heard[:, 1:] & heard[:, :-1]
+    latest = np.maximum.accumulate(heard * np.arange(heard.shape[1]), axis=1)
+    paired = heard[:, 1:] & np.take_along_axis(heard, latest, 1)[:, :-1]
     paired[:, : CONTEXT - 1] = False
-    roughness = (np.diff(energy) ** 2 * paired).sum(axis=1) / (2 * np.maximum(paired.sum(axis=1), 1))
+    steps = np.diff(np.take_along_axis(energy, latest, 1))
+    roughness = (steps**2 * paired).sum(axis=1) / (2 * np.maximum(paired.sum(axis=1), 1))
     variance = roughness * (gaps.sum(axis=1) + (shares**2).sum(axis=1))
     return np.asarray(np.log1p(np.sqrt(variance) / (series.shape[1] - CONTEXT)) / NEPERS_PER_DB)
