@@ -2,6 +2,7 @@ from random import Random
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from tests.admin.editing import decide, proposed
 from tests.node.changing import city_of, rows_of
@@ -9,10 +10,12 @@ from tests.site.cities import files_in, grid_city, vicinal
 from vicinal.core.configuration import Correction, District
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.kinds import Kind
+from vicinal.core.rules import DEFAULT_RULES
 from vicinal.recording.sensors import write_sensors
 from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.provisioning import enrolment
 from vicinal.site.provisioning.create import create_site
+from vicinal.site.shared import wanted_settings
 from vicinal.site.site import Site
 
 
@@ -190,3 +193,23 @@ def test_history_is_never_deleted_as_a_side_effect(site):
     with pytest.raises(InputError, match="shortens the retention"):
         proposed(site, site.newest.city)
     assert proposed(site).lines == ["retention_days: 40, in place of unset"]
+
+
+def test_a_recut_is_made_when_asked_for_unless_it_has_just_been_made(site):
+    assert decide(site, 1, recut=True).recut_because == "it was asked for"
+    assert not proposed(site, recut=True).lines
+
+
+def test_a_site_on_the_default_rules_of_an_earlier_release_takes_up_the_present_ones(site):
+    earlier = replace(site.shared, rules=tuple(replace(rule, chance=0.5) for rule in DEFAULT_RULES))
+    own = replace(earlier, rules=earlier.rules[:1])
+    assert wanted_settings(site.path, site.settings, earlier).rules == DEFAULT_RULES
+    assert wanted_settings(site.path, site.settings, own).rules == own.rules
+
+
+def test_a_retired_node_that_never_held_a_cell_is_gone_at_once(tmp_path):
+    site = create_site(tmp_path / "site", grid_city(4), [f"host{n}.invalid:8400" for n in range(5)])
+    holder, spare = site.newest.cells[0].replicas[0], "n5"
+    assert not site.cells_of(spare)
+    decide(site, 1, retire_nodes=(holder, spare))
+    assert site.gone == Site.open(site.path).gone == {spare}

@@ -15,6 +15,7 @@ from types import SimpleNamespace
 
 import psutil
 import pytest
+from msgspec.structs import replace
 
 from tests.site.cities import files_in, grid_city, vicinal
 from tests.storage.contract import BASE, report_of, value_of
@@ -25,6 +26,7 @@ from vicinal.replication.timeline import Retraction
 from vicinal.site import locks, paths
 from vicinal.site.auth import credentials
 from vicinal.site.auth.tokens import Access, Role
+from vicinal.site.cells import cut_cells
 from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.plan import Header, write_configuration
 from vicinal.site.provisioning.create import create_site
@@ -32,6 +34,7 @@ from vicinal.site.site import Site
 from vicinal.storage import checkpoint, database, hot
 from vicinal.storage.archive import Archive
 from vicinal.storage.datadir import Stamp, claim, write_stamp
+from vicinal.storage.disk import Disk
 from vicinal.storage.files import CellFiles
 from vicinal.storage.maintenance.backup import back_up, restore
 from vicinal.storage.maintenance.labelling import label_files
@@ -460,3 +463,54 @@ def test_a_folder_that_lost_its_stamp_before_its_files_named_the_site_keeps_them
         label_files(tmp_path)
         with closing(Archive(tmp_path, CELL)) as archive:
             assert archive.value(BASE) == value_of(BASE)
+
+
+def backed_up(tmp_path, values):
+    site = create_site(tmp_path / "site", grid_city(4))
+    with claim(data := site.data_dir("n1"), site.id, "n1"):
+        use(data, lambda store: store.commit(values))
+    back_up(site, "n1", data, tmp_path / "backup")
+    return site, tmp_path / "backup"
+
+
+@pytest.mark.parametrize(
+    "name", ["manifest", "timeline", "deleted", f"cells/{CELL}/history/{BASE // SPAN}.db"]
+)
+@pytest.mark.parametrize("harm", ["unreadable", "missing"])
+def test_one_file_that_cannot_be_read_costs_a_restore_only_that_file(tmp_path, name, harm):
+    site, backup = backed_up(tmp_path, values := [value_of(BASE), value_of(BASE + SPAN)])
+    (backup / name).unlink(missing_ok=True)
+    if harm == "unreadable":
+        (backup / name).mkdir()
+    printed = vicinal("restore", site.path, backup, "--node", "n2")
+    assert (f"Not restored: {backup / name}" in printed) == (name not in ("timeline", "deleted"))
+    with closing(Archive(site.data_dir("n2"), CELL)) as archive:
+        assert archive.value(BASE + SPAN) == values[1]
+
+
+def test_a_cell_whose_plan_the_backup_has_lost_is_restored_and_named(tmp_path):
+    site = create_site(tmp_path / "site", grid_city(4))
+    data, first = site.data_dir("n1"), site.newest
+    cells = cut_cells(first.city, first.cells[0].replicas, 2)
+    with claim(data, site.id, "n1"):
+        use(data, lambda store: store.commit([value_of(BASE)]))
+        with closing(Disk(CellFiles(data, "p2-c1"))) as disk:
+            disk.commit([value_of(BASE + 9)])
+    write_configuration(data / paths.LEARNED, Header(site.id, first.timing, 2, BASE + 9, cells), first.city)
+    back_up(Site.open(site.path, data), "n1", data, backup := tmp_path / "backup")
+    (backup / paths.LEARNED / paths.PLANS / "000002.plan").unlink()
+    assert "Not restored: the plan of cell p2-c1" in vicinal("restore", site.path, backup, "--node", "n2")
+    with closing(Archive(site.data_dir("n2"), "p2-c1")) as archive:
+        assert archive.value(BASE + 9) == value_of(BASE + 9)
+
+
+def test_a_backup_links_no_file_that_has_the_same_serials_but_other_contents(tmp_path):
+    same, other = value_of(BASE + SPAN), replace(value_of(BASE), detail=b"revised otherwise")
+    site, earlier = backed_up(tmp_path, [value_of(BASE), same])
+    with claim(data := tmp_path / "restored", site.id, "n1"):
+        use(data, lambda store: store.commit([other, same]))
+    back_up(site, "n1", data, later := tmp_path / "later", link_to=earlier)
+    links = [CellFiles(later, CELL).history(w // SPAN).path.stat().st_nlink for w in (BASE, BASE + SPAN)]
+    restore(site, "n2", later, site.data_dir("n2"))
+    with closing(Archive(site.data_dir("n2"), CELL)) as archive:
+        assert (archive.value(BASE), links) == (other, [1, 2])

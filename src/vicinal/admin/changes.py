@@ -108,7 +108,7 @@ def work_out(
         because = "the nodes change"
     elif request.sensors_max and [cell.districts for cell in cut()] != [cell.districts for cell in cells]:
         because = "the size of the cells changes"
-    elif request.recut and (lines or old.edit):
+    elif request.recut and (lines or old.edit or not old.signed_settings or _placed(cut()) != _placed(cells)):
         because = "it was asked for"
     elif relisted:
         try:
@@ -131,6 +131,10 @@ def work_out(
         districts if districts != old.districts else None,
     )
     return Change(cells, nodes, sensors_max, settings, contents, because, handed_over, lines)
+
+
+def _placed(cells: list[Cell]) -> list[tuple[tuple[str, ...], tuple[str, ...]]]:
+    return [(cell.districts, cell.replicas) for cell in cells]
 
 
 def _checked_list(old: City, new: City, request: Request, sensors_max: int) -> differences.Found:

@@ -9,6 +9,7 @@ import hashlib
 import logging
 import zlib
 from collections.abc import Mapping
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
@@ -224,7 +225,7 @@ def read_learned(data_dir: Path, after: Configuration) -> list[Configuration]:
     while (path := paths.plan_file(data_dir / paths.LEARNED, chain[-1].number + 1)).exists():
         try:
             learned = Configuration.read(path, chain[-1])
-        except Damaged as damage:
+        except (Damaged, OSError) as damage:
             log.warning("ignoring a configuration until a peer has sent it again: %s", damage)
             break
         if learned.site != after.site:
@@ -282,7 +283,10 @@ def copy_learned(source: Path, data_dir: Path) -> list[Path]:
     for path in sorted((source / paths.LEARNED / paths.PLANS).glob("[0-9]*")):
         if not (folder / path.name).exists():
             make_folder(folder)
-            write_atomic(folder / path.name, data := path.read_bytes(), SECRET)
+            data = b""
+            with suppress(OSError):
+                data = path.read_bytes()
+            write_atomic(folder / path.name, data, SECRET)
             try:
                 unwrap(_PLAN_MAGIC if path.suffix == ".plan" else _PART_MAGIC, FORMAT, data, path)
             except Damaged:

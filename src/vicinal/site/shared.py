@@ -10,12 +10,15 @@ import msgspec
 
 from vicinal.core.configuration import SharedSettings
 from vicinal.core.errors import Damaged
+from vicinal.core.rules import DEFAULT_RULES
 from vicinal.site import alerts_file, paths
 from vicinal.site.files import SECRET, make_folder, unwrap, wrap, write_atomic
 from vicinal.site.settings import Settings
 
 log = logging.getLogger(__name__)
 FORMAT = 1
+EARLIER_CHANCE = 0.5
+"""That of the default rules before 0.3.0."""
 _MAGIC = b"VICISETS"
 
 
@@ -29,12 +32,13 @@ class Started(msgspec.Struct, frozen=True):
 
 
 def wanted_settings(site_path: Path, settings: Settings, old: SharedSettings) -> SharedSettings:
-    """`old`, as `site.toml` and `alerts.toml` change it. A folder with no `alerts.toml` keeps its rules."""
+    """`old`, as `site.toml` and `alerts.toml` change it. With no `alerts.toml`, a site's own rules stay."""
     kinds = settings.kinds_after(old.kinds)
-    has_rules = (site_path / paths.ALERTS).exists()
+    defaults = tuple(msgspec.structs.replace(rule, chance=EARLIER_CHANCE) for rule in DEFAULT_RULES)
+    reads_rules = (site_path / paths.ALERTS).exists() or old.rules == defaults
     return SharedSettings(
         kinds=kinds,
-        rules=alerts_file.load(site_path, kinds).rules_in_force if has_rules else old.rules,
+        rules=alerts_file.load(site_path, kinds).rules_in_force if reads_rules else old.rules,
         lateness_days=settings.lateness_days,
         retention_days=settings.retention_days,
         simulated=settings.simulated,

@@ -54,7 +54,7 @@ class Site:
         """The configurations that are recuts, as they were before any edit."""
         self.id = configurations[0].site
         self.gone: set[str] = set()
-        """Nodes that have handed their history over. Their names and addresses stay taken."""
+        """Retired nodes that have no history left to hand over. Their names and addresses stay taken."""
         self._founding = founding
         self._data_dir = data_dir
         self._cells: dict[str, tuple[int, Cell]] = {}
@@ -114,6 +114,7 @@ class Site:
         if not later:
             return
         plans, cells = list(self.plans), dict(self._cells)
+        placed = {node.name for each in self.configurations[-1:] for node in each.nodes}
         for each in later:
             plans += [] if each.edit else [each]
             cells |= {cell.id: (len(plans) - 1, cell) for cell in each.cells}
@@ -121,7 +122,10 @@ class Site:
                 index, cell = cells[name]
                 cells[name] = (index, msgspec.structs.replace(cell, replicas=replicas))
                 self.gone |= set(cell.replicas).difference(replicas)
-            self.gone -= {node.name for node in each.nodes}
+            placed, before = {node.name for node in each.nodes}, placed
+            if retired := before - placed if placed else None:
+                self.gone |= retired.difference(*(cell.replicas for _, cell in cells.values()))
+            self.gone -= placed
         listed = {node.name for node in self.settings.nodes}
         added = {
             node.name: node

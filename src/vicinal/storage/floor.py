@@ -15,7 +15,7 @@ def read_floor(data_dir: Path) -> int:
     path = data_dir / _NAME
     try:
         return int.from_bytes(unwrap(_MAGIC, FORMAT, path.read_bytes(), path))
-    except (FileNotFoundError, Damaged):
+    except (OSError, Damaged):
         return 0
 
 

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import msgspec
 
-from vicinal.core.errors import Damaged, InputError
+from vicinal.core.errors import Damaged, InputError, VicinalError
 from vicinal.core.timing import time_text
 from vicinal.replication.store import SPAN
 from vicinal.site.auth.tokens import Access
@@ -20,7 +20,7 @@ from vicinal.site.site import Site
 from vicinal.storage import checkpoint, damage, history
 from vicinal.storage.archive import Archive
 from vicinal.storage.database import Database, File, connect, explained
-from vicinal.storage.datadir import TIMELINE, Stamp, check_stamp, read_stamp, write_stamp
+from vicinal.storage.datadir import CELLS, STAMP, TIMELINE, Stamp, check_stamp, read_stamp, write_stamp
 from vicinal.storage.disk import Disk
 from vicinal.storage.files import CellFiles
 from vicinal.storage.floor import read_floor, write_floor
@@ -30,6 +30,8 @@ from vicinal.storage.serials import Span
 FORMAT = 2
 MANIFEST = "manifest"
 _MAGIC = b"VICIBACK"
+SALVAGE_BYTES = 4096
+_CURE = "unless a peer sends it, the node needs a fresh bundle"
 
 Progress = Callable[[Sequence[int], str], Iterable[int]]
 """Wraps one cell's spans, given the cell's id."""
@@ -111,6 +113,9 @@ def restore(site: Site, node: str, backup: Path, data_dir: Path, progress: Progr
         manifest = _listing(backup, site)
         losses.append(f"{error}, so files that are missing go unnamed, and the bundle's credentials apply")
     cells = [cell.id for cell in site.cells_of(site.node(node).name) if cell.id in manifest.cells]
+    if unplanned := sorted(manifest.cells.keys() - {cell.id for plan in site.plans for cell in plan.cells}):
+        cells += unplanned
+        losses.append(f"the plan of cell {', '.join(unplanned)}, whose history is restored: {_CURE}")
     if not cells:
         raise InputError(f"{backup} is of node {manifest.stamp.node}, and has none of the cells of {node}")
     windows = {}
@@ -133,8 +138,7 @@ def restore(site: Site, node: str, backup: Path, data_dir: Path, progress: Progr
                 losses += [_loss(site, source, disk.spans[number], saved.spans[number]) for number in unsound]
             shutil.rmtree(target.folder / damage.FOLDER, ignore_errors=True)  # The backup keeps them.
         keep_configurations(read_configurations(site.path), draft)
-        cure = "unless a peer sends it, the node needs a fresh bundle"
-        losses += [f"{path} is damaged: {cure}" for path in copy_learned(backup, draft)]
+        losses += [f"{path} is damaged: {_CURE}" for path in copy_learned(backup, draft)]
         _copy_timeline(backup, draft)
         write_floor(draft, read_floor(backup))
         note_restoration(draft, manifest.taken_s)
@@ -156,10 +160,9 @@ def _loss(site: Site, source: CellFiles, found: Span, saved: SavedSpan) -> str:
 def _listing(backup: Path, site: Site) -> Manifest:
     """Stands in for a damaged manifest. Each file's rows still have their own checksums."""
     cells = {}
-    for cell in (cell for plan in site.plans for cell in plan.cells):
-        if (files := CellFiles(backup, cell.id)).folder.exists():
-            spans = {number: SavedSpan(0, 0, "") for number in files.history_spans()}
-            cells[cell.id] = SavedCell("", spans)
+    for folder in (backup / CELLS).glob("*/"):
+        spans = {number: SavedSpan(0, 0, "") for number in CellFiles(backup, folder.name).history_spans()}
+        cells[folder.name] = SavedCell("", spans)
     return Manifest(Stamp(site.id, "unknown"), 0.0, cells)
 
 
@@ -167,13 +170,20 @@ class _Linkable(msgspec.Struct, frozen=True):
     files: CellFiles
     spans: dict[int, SavedSpan]
 
-    def link(self, span: Span, target: File) -> SavedSpan | None:
-        saved, path = self.spans.get(span.number), self.files.history(span.number).path
-        with suppress(OSError):  # It is gone, or on another file system.
-            if saved and saved.digest == span.digest and _sha256(path) == saved.sha256:
+    def link(self, span: Span, source: File, target: File) -> SavedSpan | None:
+        """The same serials are not enough: after all replicas were restored, they may have other contents."""
+        saved, earlier = self.spans.get(span.number), self.files.history(span.number)
+        with suppress(OSError, VicinalError):  # It is gone, damaged, or on another file system.
+            if saved and saved.digest == span.digest and _sha256(earlier.path) == saved.sha256:
                 target.path.parent.mkdir(exist_ok=True)
-                os.link(path, target.path)
-                return saved
+                os.link(earlier.path, target.path)
+                try:
+                    same = history.checksums(target) == history.checksums(source)
+                finally:
+                    _drop_log(target)
+                if same:
+                    return saved
+        target.path.unlink(missing_ok=True)
         return None
 
 
@@ -188,7 +198,7 @@ def _back_up_cell(source: CellFiles, target: CellFiles, earlier: _Linkable, prog
             span = Span.empty(number).raised(archive.serials(number * SPAN, (number + 1) * SPAN))
             file, copied = source.history(number), target.history(number)
             if span.count or file.path.exists():  # Else retention has just deleted it.
-                saved.spans[number] = earlier.link(span, copied) or _back_up_span(span, file, copied)
+                saved.spans[number] = earlier.link(span, file, copied) or _back_up_span(span, file, copied)
     _copy_checkpoint(source, target)
     return saved
 
@@ -220,17 +230,20 @@ def _blaming(source: File, verify_copy: Callable[[], None]) -> None:
 
 
 def _finish(copy: File) -> str:
+    _drop_log(copy)
+    return _sha256(copy.path)
+
+
+def _drop_log(copy: File) -> None:
     copy.wal.unlink(missing_ok=True)
     copy.shm.unlink(missing_ok=True)
-    return _sha256(copy.path)
 
 
 def _put_back(source: File, cell: CellFiles, target: File, sha256: str) -> bool:
     """Copies a file back, and returns whether it was sound. If not, its sound rows are kept."""
     target.path.parent.mkdir(parents=True, exist_ok=True)
     try:
-        with suppress(FileNotFoundError):
-            shutil.copyfile(source.path, target.path)
+        _salvage(source.path, target.path)
         with closing(Database(target)) as copy:
             if not sha256:
                 copy.verify()
@@ -243,8 +256,22 @@ def _put_back(source: File, cell: CellFiles, target: File, sha256: str) -> bool:
 
 
 def _copy_timeline(source: Path, target: Path) -> None:
-    with suppress(FileNotFoundError):
-        shutil.copyfile(source / TIMELINE, target / TIMELINE)
+    _salvage(source / TIMELINE, target / TIMELINE)
+
+
+def _salvage(source: Path, target: Path) -> None:
+    """Copies a file, with zeros for what cannot be read. One that cannot be opened is left out."""
+    try:
+        file = source.open("rb")
+    except OSError:
+        return
+    with file, target.open("wb") as copy:
+        for at in range(0, os.fstat(file.fileno()).st_size, SALVAGE_BYTES):
+            try:
+                data = os.pread(file.fileno(), SALVAGE_BYTES, at)
+            except OSError:
+                data = bytes(SALVAGE_BYTES)
+            copy.write(data)
 
 
 def _copy_checkpoint(source: CellFiles, target: CellFiles) -> None:
@@ -254,9 +281,13 @@ def _copy_checkpoint(source: CellFiles, target: CellFiles) -> None:
 
 def _read_manifest(backup: Path, site: Site) -> Manifest:
     path = backup / MANIFEST
-    if not path.is_file():
+    if not path.exists() and ((backup / STAMP).exists() or not (backup / CELLS).is_dir()):
         raise InputError(f"{backup} is not a backup: it has no {MANIFEST}")
-    manifest = msgspec.json.decode(unwrap(_MAGIC, FORMAT, path.read_bytes(), path), type=Manifest)
+    try:
+        data = path.read_bytes()
+    except OSError as error:
+        raise Damaged(f"{path} cannot be read ({error.strerror})") from None
+    manifest = msgspec.json.decode(unwrap(_MAGIC, FORMAT, data, path), type=Manifest)
     if manifest.stamp.site != site.id:
         raise InputError(f"{backup} is a backup of another site")
     return manifest
