@@ -70,7 +70,7 @@ class Pole:
     def schedule(self, now_s, has):
         async def ask():
             async with Background() as background, asyncio.timeout(60):
-                routes = Routes(self.site, background)
+                routes = self.routes = Routes(self.site, background)
                 batch = Batch("g0", now_s, [], plan=self.core.plan, format=FORMAT, schedule=has)
                 while not (schedule := routes.schedule(batch, now_s)) and routes._loading:
                     await asyncio.sleep(0.002)
@@ -238,6 +238,29 @@ def test_fields_may_name_a_kind_that_only_other_gateways_have(pole, tmp_path):
     file = GatewayFile.load(tmp_path / "bundle", "g1")
     MappedParser(PayloadSettings(format="json", fields={"carbon": "co2"}), file.kind_table, Frames(pole.data))
     assert file.format == 1
+
+
+def test_a_bundle_that_is_renewed_within_a_window_does_not_split_it(pole):
+    pole.change(0, add=["new"])
+    enrolment.update_gateways(pole.site)
+    pole.send("s0", 2, START + 25, range(5))
+    pole.core.follow(GatewayFile.load(pole.site.path, "g0"), START + 25)
+    pole.send("s0", 2, START + 30, range(5, 10))
+    assert pole.counts(START + 31) == {("s0", 2): 10}
+
+
+def test_a_retired_gateway_learns_of_the_nodes_that_replace_its_own(pole):
+    rows = {name: row for name, row in pole.rows.items() if row[0] != "g0"}
+    change = {
+        "add_nodes": tuple(f"127.0.0.1:{port}" for port in (9, 19, 29)),
+        "retire_nodes": ("n1", "n2", "n3"),
+    }
+    decide(pole.site, WINDOW + 1, city_of(rows), **change)
+    enrolment.update_gateways(pole.site)
+    pole.ask(START + 20)
+    assignment = pole.routes.assignment(Batch("g0", START + 20, [], plan=1, format=FORMAT))
+    assert {name for name, _, _ in assignment.links} == {"n4", "n5", "n6"}
+    assert {link.name for link in GatewayFile.load(pole.site.path, "g0").links} == {"n4", "n5", "n6"}
 
 
 @pytest.mark.parametrize("senml", [False, True])

@@ -121,13 +121,22 @@ class Routes:
         if not 0 < batch.plan < site.newest.number or batch.plan >= (listing := site.listing).number:
             return None
         with suppress(Unavailable):
-            if (route := self.under(listing, batch.gateway)) and route.roster().format() <= batch.format:
+            route = self.under(listing, batch.gateway) or self._retired(batch.gateway)
+            if route and route.roster().format() <= batch.format:
                 links = tuple(
                     (link.name, link.host, link.port) for link in links_to(route.replicas, site.settings)
                 )
                 kinds = site.shared.kinds if batch.format > 1 else None
                 proof = site.gateway_proof()
                 return Assignment(listing.number, listing.first_window, route.roster(), links, proof, kinds)
+        return None
+
+    def _retired(self, gateway: str) -> Route | None:
+        """A gateway that has lost its sensors may have late data still, so it must learn of new nodes."""
+        for key in sorted(self._packed, reverse=True):
+            if packed := self._packed[key].get(gateway):
+                facts = RosterFacts.of(msgspec.msgpack.decode(packed, type=Roster), self._site.id)
+                return Route(facts, packed, self._site.listing.cells[0].replicas)
         return None
 
     def schedule(self, batch: Batch, now_s: float) -> Schedule | None:

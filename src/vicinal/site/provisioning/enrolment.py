@@ -14,6 +14,7 @@ from vicinal.site.cells import gateway_replicas
 from vicinal.site.files import SECRET, write_atomic
 from vicinal.site.gateway_file import GatewayFile, links_to
 from vicinal.site.provisioning import port_allocation
+from vicinal.site.provisioning.bundle import holders
 from vicinal.site.provisioning.create import is_local, new_gateway
 from vicinal.site.settings import Node, append_nodes, read_settings
 from vicinal.site.site import Site
@@ -55,6 +56,7 @@ def update_gateways(site: Site) -> list[str]:
             file = file.assigned(newest.number, proof, newest.first_window, roster, links)
         if (file := file.with_limits(*limits)) != stored:
             write_atomic(path, file.encode(), SECRET)
+    _update_retired(site)
     if new:
         ca_pem = (site.path / paths.AUTHORITY).read_text(encoding="latin-1")
         udp_ports = port_allocation.radio_ports(len(new), is_local(settings.nodes), taken)
@@ -68,6 +70,20 @@ def update_gateways(site: Site) -> list[str]:
             file = msgspec.structs.replace(file.with_limits(*limits), proof=proof)
             write_atomic(paths.gateway_file(site.path, grant.name), file.encode(), SECRET)
     return [roster.gateway for roster, _ in new]
+
+
+def _update_retired(site: Site) -> None:
+    """A gateway that has lost its sensors may still have a backlog. Any node passes that on to its cells."""
+    newest = site.listing
+    holding = {name for cell in newest.cells for name in cell.replicas}
+    for name in holders(site, Role.GATEWAY).difference(newest.city.gateway_ids):
+        if not (path := paths.gateway_file(site.path, name)).exists():
+            continue
+        file = GatewayFile.read(site.path, name)
+        if not holding.issuperset(link.name for link in file.links):
+            links = links_to(newest.cells[0].replicas, site.settings)
+            file = file.assigned(newest.number, site.gateway_proof(), newest.first_window, file.roster, links)
+            write_atomic(path, file.encode(), SECRET)
 
 
 def _list_nodes(site: Site) -> None:
