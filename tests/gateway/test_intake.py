@@ -137,12 +137,12 @@ def test_a_backlog_is_held_back_and_never_shed_while_other_senders_go_on(make_po
     for name, size in (("BYTES_MAX", 20_000), ("KEPT_BYTES_MAX", 10_000), ("KEPT_BYTES_SPARE", 5000)):
         monkeypatch.setattr(fair_queue, name, size)
     pole, readings = make_pole(10, 10), []
-    while pole.core.has_room("s000"):
+    for k in range(40):
+        pole.send("s000", START - 100_000 - 500 * k, np.full(500, 20.0))
+    while pole.core.has_room("s000") and len(readings) < 2000:
         readings += (pack := backlog(100, before_s=START - 10 * len(readings)))
         pole.post(pack)
     assert pole.core.has_room("s001")
-    for k in range(40):
-        pole.send("s000", START - 100_000 - 500 * k, np.full(500, 20.0))
     assert pole.core.counters["flood"]
     pole.run(10)
     assert counted(pole, readings) == len(readings) > 300 and pole.core.has_room("s000")
@@ -241,7 +241,9 @@ def test_the_draft_of_the_last_release_is_taken_up_unless_its_timing_differs(mak
     pole = make_pole()
     sheet = [np.full(6, 21, "<f4").tobytes(), np.full(6, 7000, "<i4").tobytes(), {}, [1], False, b"", b""]
     sheets = [[ROSTER.digest(), START // 60, msgspec.msgpack.encode(sheet)]]
-    draft = msgspec.msgpack.encode(["site", pole.core.clock.origin, Timing(60, period_s), sheets])
+    draft = msgspec.msgpack.encode(
+        ["site", round(pole.core.clock.basis.origin_s), Timing(60, period_s), sheets]
+    )
     (tmp_path / "open-windows").write_bytes(wrap(b"VICIOPEN", 1, draft))
     pole.start()
     pole.start()

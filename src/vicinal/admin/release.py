@@ -6,6 +6,7 @@ import secrets
 from vicinal.admin.client import connected
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.node.messages.cluster import Release, Released
+from vicinal.site import paths
 from vicinal.site.site import Site
 
 PATIENCE_S = 50.0
@@ -14,7 +15,8 @@ POLL_S = 0.5
 
 async def release(site: Site, gateway: str) -> int:
     """Gives the order until the gateway withholds no more. Returns how many reports it released."""
-    if gateway not in site.newest.city.gateway_index:
+    # A retired gateway is in no list, but keeps its file.
+    if gateway not in site.newest.city.gateway_index and not paths.gateway_file(site.path, gateway).exists():
         raise InputError(f"{site.path} has no gateway {gateway!r}")
     answers: list[Released] = []
     order = Release(gateway, secrets.token_hex(8))

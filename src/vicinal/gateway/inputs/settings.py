@@ -12,7 +12,7 @@ from vicinal.site import paths
 from vicinal.site.settings import is_loopback
 
 GATEWAY = "{gateway}"
-"""In a topic, it stands for the gateway's id."""
+"""In a broker's host, user name or topic, it stands for the gateway's id."""
 Port = Annotated[int, msgspec.Meta(gt=0, lt=65536)]
 
 
@@ -100,6 +100,7 @@ def broker_of(settings: MqttSettings, gateway: str) -> Broker:
     try:
         parts = urlsplit(f"//{address}")
         host, port = parts.hostname, parts.port
+        host = host and host.replace(GATEWAY, gateway)
         (host or "").encode("idna")
     except ValueError:
         host = None
@@ -114,6 +115,7 @@ def broker_of(settings: MqttSettings, gateway: str) -> Broker:
     if any(level != "+" and {"+", "#"} & set(level) for level in [*levels, last.replace("#", "+")]):
         raise InputError(f"in the topic {topic!r}, + and # must each be a whole level, and # the last")
     username = unquote(parts.username) if parts.username else settings.username
+    username = username and username.replace(GATEWAY, gateway)
     password = unquote(parts.password) if parts.password else settings.password
     return Broker(
         host, port or (8883 if scheme == "mqtts" else 1883), scheme == "mqtts", topic, username, password
@@ -132,7 +134,7 @@ def read_inputs(site_path: Path, mqtt_url: str = "", udp_host: str = "") -> Inpu
     except (ValueError, msgspec.ValidationError, InputError) as error:
         raise InputError(f"{path}: {error}") from None
     mqtt = inputs.mqtt or MqttSettings()
-    shared = not mqtt_url and GATEWAY not in mqtt.url and bool({"+", "#"} & set(mqtt.url))
+    shared = not mqtt_url and GATEWAY not in mqtt.url.split("/", 3)[-1] and bool({"+", "#"} & set(mqtt.url))
     mqtt = msgspec.structs.replace(
         mqtt, url=mqtt_url or mqtt.url, shared=shared if mqtt.shared is None else mqtt.shared
     )
