@@ -40,6 +40,7 @@ class Plot:
     stalls: list = field(default_factory=list)
     """(from, until): the gateway gets no CPU."""
     restarts: tuple = ()
+    reboots: tuple = ()
     journeys_s: tuple = ((0.01,), (0.01,))
     """To draw from, for the way out and the way back."""
 
@@ -76,8 +77,10 @@ class Pole:
 
     def __init__(self, plot, path, monkeypatch, seed=0):
         self.plot, self.path, self.chance, self.at_s = plot, path, random.Random(seed), 0.0
+        self.booted_s = -UPTIME_S
         monkeypatch.setattr(time, "time", lambda: START + self.at_s + plot.error_s(self.at_s))
-        monkeypatch.setattr(time, "monotonic", lambda: UPTIME_S + self.at_s)
+        monkeypatch.setattr(time, "monotonic", lambda: self.at_s - self.booted_s)
+        monkeypatch.setattr(clock, "_boot_id", lambda: f"{self.booted_s:.3f}")
         monkeypatch.setattr(clock, "_suspended_s", lambda: 0.0)
         self.events, self.serial, self.sent, self.exact, self.readings = [], itertools.count(), [], set(), {}
         self.note_readings(monkeypatch)
@@ -89,6 +92,8 @@ class Pole:
             self.later(second + 0.01, self.work)
         for at_s in plot.restarts:
             self.later(max(at_s, 0), self.restart)
+        for at_s in plot.reboots:
+            self.later(max(at_s, 0), self.restart, True)
         while self.events:
             self.at_s, _, action, arguments = heapq.heappop(self.events)
             action(*arguments)
@@ -115,9 +120,10 @@ class Pole:
         notices = Notices("g")
         return GatewayCore(make_file(ROSTER), Spool(self.path, notices), notices, time.time())
 
-    def restart(self):
+    def restart(self, reboot=False):
         self.core.step(time.time())
         self.core.flush(time.time())
+        self.booted_s = self.at_s - 0.5 if reboot else self.booted_s
         self.core = self.start()
 
     def later(self, at_s, action, *arguments):
@@ -158,6 +164,15 @@ class Pole:
             self.exact |= {(window, row) for row in np.flatnonzero(unpack(entry.report, ROSTER)[1] == 10)}
             self.sent += self.readings.get((entry.origin, entry.report), [])
 
+    def lost(self):
+        """The rightly stamped readings that were neither sent nor are withheld, as rows and seconds."""
+        kept = [
+            self.readings.get((record.origin, record.report), []) for _, record in self.core.spool.withheld()
+        ]
+        found = {(row, round(true_s - 0.3)) for row, _, true_s in itertools.chain(self.sent, *kept)}
+        rows = [row for row, shared in enumerate(self.plot.shared) if not shared]
+        return set(itertools.product(rows, range(self.plot.seconds))) - found
+
     def misplaced(self):
         """Every stamp must be exactly right, but for an error within the tolerance or a step below a jump."""
         errors_s = {error_s for *_, error_s in self.plot.errors}
@@ -175,6 +190,22 @@ def test_no_value_is_reported_under_a_wrong_time(tmp_path, monkeypatch, seed):
     plot = draw(seed)
     wrong = Pole(plot, tmp_path, monkeypatch, seed).misplaced()
     assert not wrong, (sorted(set(wrong))[:4], plot)
+
+
+def with_reboots(seed):
+    """A machine with no clock chip boots with a wrong time, so reboots come where the error changes too."""
+    plot, chance = draw(seed), random.Random(-seed)
+    edges = [edge for error in plot.errors for edge in error[:2]]
+    plot.reboots = tuple(chance.choice((*edges, chance.uniform(1, 170))) for _ in range(chance.randint(1, 2)))
+    return plot
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_reboots_misdate_and_lose_nothing(tmp_path, monkeypatch, seed):
+    plot = with_reboots(seed)
+    pole = Pole(plot, tmp_path, monkeypatch, seed)
+    assert not pole.misplaced(), (sorted(set(pole.misplaced()))[:4], plot)
+    assert not pole.lost(), (sorted(pole.lost())[:9], len(pole.lost()), plot, pole.core.counters)
 
 
 @pytest.mark.parametrize("error_s", [3, -3, 7, -7, 25, -25, 3600, -3600])

@@ -128,6 +128,7 @@ def test_a_restart_within_a_window_keeps_its_readings(tmp_path, core):
 
 
 def test_readings_that_cannot_be_used_are_counted_and_spoil_nothing(core):
+    core.judge_clock(core.clock.origin, 0.0)
     send(core, START, [1.0, -999, 20], sensors=["stranger", "s001", "s000"])
     send(core, START + 86_400, TRUTH[:, 0], START)
     send(core, 5, TRUTH[:, 0], START)

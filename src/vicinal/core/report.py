@@ -178,6 +178,10 @@ class Receipt(msgspec.Struct, frozen=True):
     """How long a live report may wait behind the other gateways' at a healthy node. Hedge no sooner."""
     schedule: Schedule | None = None
     """For a gateway that has an older one."""
+    retracted: tuple[int, int] | None = None
+    """The first and the end of the windows that the nodes last took back, as dated by a wrong time."""
+    restored: tuple[int, int] | None = None
+    """The same, if they have since found that time to be right."""
 
 
 def content_type(answer: bytes) -> str:

@@ -6,14 +6,14 @@ It touches the spool's files but no socket or timer, so a test can drive it by h
 import math
 import sys
 import time
-from collections.abc import Hashable
+from collections.abc import Callable, Hashable
 from itertools import groupby
 
 from vicinal.core.errors import InputError
 from vicinal.core.report import Assignment, Outcome, Receipt
 from vicinal.core.schedule import Schedule
 from vicinal.gateway import datagram
-from vicinal.gateway.clock import DELAY_S, JUMP_S, Clock
+from vicinal.gateway.clock import JUMP_S, TOLERANCE_S, Clock
 from vicinal.gateway.datagram import Datagram
 from vicinal.gateway.notices import Notices, Tally, listed
 from vicinal.gateway.spool.message_log import NAME_BYTES
@@ -24,6 +24,8 @@ from vicinal.gateway.windowing.quarantine import Quarantine
 from vicinal.gateway.windowing.sheet import UNDATED, Sheet
 from vicinal.site.gateway_file import GatewayFile
 
+POSSIBLE_S = 1_577_836_800, 4_102_444_800
+"""From 2020 until 2100."""
 PIECE_WORK = 5
 WINDOW_WORK = 150
 """What opening and reporting one more window takes, in the units of `FairQueue`."""
@@ -44,13 +46,16 @@ class GatewayCore:
         self._nodes_plan = 0
         self._quarantine = Quarantine(spool, self._lists_under, now_s)
         self.clock = self._quarantine.present
+        self.clock_changes = 0
+        """Rises whenever withheld reports may have become placeable."""
         self._swept_under: Clock | None = None
+        self._told: object = None
         self.lists: list[OpenWindows] = []
         """One for each run of terms with the same sensors and ranges, oldest first."""
         self._queue = FairQueue(self._file_piece)
         self._made: list[Entry] = []
         self._next = self.timing.window_at(now_s)
-        self._jumped_s = self._allowed_s = -math.inf
+        self._allowed_s = -math.inf
         self._allowed = range(0)
         """The windows that readings could be stamped in at `_allowed_s`."""
         self._resent: set[tuple[float, float]] = set()
@@ -152,7 +157,7 @@ class GatewayCore:
     def objection(self, kind: str, time_s: float, value: float, came_s: float) -> str:
         """Which of `DROPS` a reading that waits is sure to meet, if any."""
         window, allowed = self.timing.window_at(time_s), self._allowed_at(came_s)
-        if window not in allowed:
+        if window not in allowed and not self._may_yet_be(time_s):
             return "too_old" if window < allowed.start else "too_early"
         spec = self.file.term_at(window).kinds.named(kind)
         return "" if spec.low <= value <= spec.high else "impossible"
@@ -176,9 +181,11 @@ class GatewayCore:
         """A clock that seems wrong accepts what is stamped by the right one too, for `recovery` to place."""
         right_s, window_at = now_s - self.clock.error_s, self.timing.window_at
         oldest_s = min(now_s, right_s) - self.file.term_at(window_at(right_s)).lateness_days * 86_400
-        if now_s < self._jumped_s + DELAY_S:
-            oldest_s = self._jumped_s
         return range(max(window_at(oldest_s), 0), window_at(max(now_s, right_s)) + 2)
+
+    def _may_yet_be(self, time_s: float) -> bool:
+        """A clock that is not verified can rule out no stamp that any right clock might make."""
+        return POSSIBLE_S[0] <= time_s < POSSIBLE_S[1] and not self.clock_verified
 
     def _allowed_at(self, now_s: float) -> range:
         if not 0 <= now_s - self._allowed_s < 0.5:
@@ -192,7 +199,11 @@ class GatewayCore:
             self._quarantine.file_under(job.basis, piece, job.came_s)
             return work + piece.values.size
         piece = self._quarantine.screen(piece, job.came_s)
-        buffer = self.windows_at(round(1000 * piece.time_s) // (1000 * self.timing.window_s)).buffer
+        window = round(1000 * piece.time_s) // (1000 * self.timing.window_s)
+        if window not in self._allowed_at(job.came_s) and self._may_yet_be(piece.time_s):
+            self._quarantine.file_under(self.clock.basis.aside, piece, job.came_s)
+            return work + piece.values.size
+        buffer = self.windows_at(window).buffer
         sheets, filings = len(buffer.sheets), buffer.filings
         buffer.hear(piece, job.came_s, self._allowed_at(job.came_s))
         if self.tally.drop:
@@ -275,7 +286,7 @@ class GatewayCore:
 
     def release(self) -> None:
         """Takes the operator's word that every earlier clock was right."""
-        for origin in self.spool.waiting():
+        for origin in self.spool.releasable():
             if abs(origin - self.clock.origin) > 1:
                 self.spool.trust(origin)
 
@@ -294,6 +305,7 @@ class GatewayCore:
         if receipt.resend and self.is_new_order(receipt):
             self._resent.add(receipt.resend)
             self.spool.resend(*receipt.resend)
+        self._follow_retractions(receipt)
         if receipt.release:
             self.release()
         self.spool.settle(pairs, receipt.now_s)
@@ -320,43 +332,109 @@ class GatewayCore:
         if self.spool.backlog() > 2 or (not self.clock_verified and self.counters["failed_requests"] > 20):
             self.notices.tell("uplink", f"reports are waiting in the spool: {error}")
 
-    def judge_clock(self, origin: int, ahead_s: float | None) -> bool:
-        """Takes one replica's verdict on the clock. Returns whether it has newly been verified."""
+    def judge_clock(self, origin: int, ahead_s: float | None, node: int = 0, nodes: int = 1) -> bool:
+        """Takes the verdict of one of so many replicas. Returns whether the clock has newly been verified."""
+        now_s, clock = time.time(), self.clock
         if ahead_s is None and not self.clock_verified:
             self.notices.tell("clock", "reports wait, as the nodes answer too slowly to confirm the clock")
-        if ahead_s is None or origin != self.clock.origin or self.clock.jump_s():
+        if self._follow_clock(now_s) or ahead_s is None or origin != clock.origin:
             return False
+        if self.clock_verified:
+            if clock.is_refuted(node, nodes, ahead_s):
+                self._follow_drift(now_s, None)
+        elif (slip := clock.slip) and (ahead_s or not (slip.sudden or slip.from_near)):
+            self._follow_drift(now_s, slip.by_s)
         if ahead_s:
             way = "ahead of" if ahead_s > 0 else "behind"
             self.notices.tell("clock", f"the clock is {abs(ahead_s):,.0f} s {way} a central node's: set it")
             self.clock.error_s = 0.0 if self.clock_verified else ahead_s
             return False
         self.notices.withdraw("clock")
+        newly = not self.clock_verified
+        if newly:
+            self._prove(now_s)
+        if newly and (slip := self.clock.slip) and slip.sudden and self.clock.basis.drift_s:
+            self._follow_drift(now_s, None)  # The nodes were set, so the drift may have been theirs.
+            self._prove(now_s)
         if self._swept_under is not self.clock:
             self._swept_under = self.clock
-            if count := self.spool.drop_premature(self._next, origin):
-                self.notices.tell("premature", f"{count:,} reports were dated in the future, and are dropped")
-        if self.clock_verified:
-            return False
-        self.spool.trust(origin)
+            if leaps := self._quarantine.leaps():
+                self._mark_misdated(
+                    range(sys.maxsize), lambda each: any(abs(each - one) <= 1 for one in leaps)
+                )
+        return newly
+
+    def _prove(self, now_s: float) -> None:
+        """Trusts the clock, and merges its windows with those that other trusted clocks had begun."""
+        origin, spool = self.clock.origin, self.spool
+        for each in self.lists:
+            for window in list(each.buffer.sheets):
+                if window in each.buffer.changed and spool.newest(window, origin, own=False):
+                    each.report(window, now_s)
+        shared = spool.shared(origin)
+        if abs(self.clock.basis.origin_s - origin) > 1:
+            for earlier in spool.releasable():  # Release 0.1 named this clock by its origin alone.
+                if abs(earlier - self.clock.basis.origin_s) <= 1:
+                    spool.trust(earlier)
+        spool.trust(origin)
+        self._quarantine.save(self.clock, now_s)
         self.clock.error_s = 0.0
-        return True
+        for window, entries in sorted(shared.items()):
+            windows = self.windows_at(window)
+            if (ours := windows.rejoin(window)) is not None:
+                self.refile(windows, window, ours, dict.fromkeys(range(windows.shape[0]), 0.0), now_s)
+                windows.buffer.sheets[window].doubtful |= ours.doubtful
+                if window in windows.buffer.changed:
+                    windows.report(window, now_s)
+                if not spool.unsaved_bytes():
+                    spool.drop_refiled(entries)
+                    self._made[:] = [one for one in self._made if one.key not in {e.key for e in entries}]
+                windows.buffer.forget(self._next - 2, now_s)
+
+    def _follow_retractions(self, receipt: Receipt) -> None:
+        """What another clock filed for windows still to come is of the leap that the nodes took back."""
+        told, origin = (self.clock, receipt.retracted, receipt.restored), self.clock.origin
+        if told == self._told or not self.clock_verified or self.clock.doubted:
+            return
+        self._told = told
+        if receipt.restored:
+            self.spool.mark_rightly_dated(range(*receipt.restored))
+        if receipt.retracted:
+            first = max(receipt.retracted[0], self.timing.window_at(self.clock.began_s + 2 * TOLERANCE_S) + 1)
+            self._mark_misdated(range(first, receipt.retracted[1]), lambda each: abs(each - origin) > 1)
+
+    def _mark_misdated(self, windows: range, of_clock: Callable[[int], bool]) -> None:
+        if count := self.spool.mark_misdated(windows, of_clock):
+            text = "they are kept, and their readings are sent under the right time where that is known"
+            self.notices.tell("misdated", f"{count:,} reports were dated by clocks that had leapt: {text}")
+            self.clock_changes += 1
 
     def withheld(self) -> int:
-        return sum(self.spool.waiting().values()) - self.spool.backlog()
+        return sum(self.spool.releasable().values())
 
     def _follow_clock(self, now_s: float) -> bool:
         jump_s = self.clock.jump_s()
         if jump_s:
-            self.flush(now_s - jump_s)
-            self._queue.leave_under(self.clock.basis)
             was_right, error_s = self.clock_verified, self.clock.error_s
-            self.clock, self.lists = self._quarantine.follow_jump(self.lists, now_s, jump_s), []
-            self._next, self._allowed_s = self.timing.window_at(now_s), -math.inf
+            self._leave_clock(now_s - jump_s)
+            self._take_clock(self._quarantine.follow_jump(self.lists, now_s, jump_s), now_s)
             if not self.clock_verified and (was_right or error_s) and abs(error_s + jump_s) > JUMP_S:
                 self.clock.error_s = error_s + jump_s
-            # If the nodes agreed with both clocks they leapt too, and no quarantine holds the old stamps.
-            self._jumped_s = now_s if was_right and not self.clock.error_s else -math.inf
-            self.follow(self.file, now_s)
             self.notices.tell("jump", f"the clock jumped by {jump_s:+,.0f} s")
         return bool(jump_s)
+
+    def _follow_drift(self, now_s: float, by_s: float | None) -> None:
+        """What is filed from now on is judged apart from what has been."""
+        drifted = self.clock
+        self._leave_clock(now_s)
+        self._take_clock(self._quarantine.follow_drift(now_s, by_s), now_s)
+        self.clock.follow(drifted)
+
+    def _leave_clock(self, then_s: float) -> None:
+        self.flush(then_s)
+        self._queue.leave_under(self.clock.basis)
+
+    def _take_clock(self, clock: Clock, now_s: float) -> None:
+        self.clock, self.lists, self._next = clock, [], self.timing.window_at(now_s)
+        self.clock_changes += 1
+        self.follow(self.file, now_s)

@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 from vicinal.core.errors import VicinalError
 from vicinal.gateway import draft
-from vicinal.gateway.clock import JUMP_S, Basis
+from vicinal.gateway.clock import Basis
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.inputs.frames import Frames
 from vicinal.gateway.spool.message_log import LogFile, Logged, MessageLog, RawDatagram, Readings
@@ -139,7 +139,7 @@ class Intake:
         core, path = self.core, self.core.spool.data_dir / draft.NAME
         try:
             origin, messages = draft.read_draft(path, core.file)
-            basis = core.clock.basis if abs(origin - core.clock.origin) <= 1 else Basis("", origin)
+            basis = core.clock.basis if abs(origin - core.clock.basis.origin_s) <= 1 else Basis("", origin)
             self._unread.append(self._log.append(basis, self._is_proved(basis), messages))
             self._log.seal()
             sync(self._log.take_unsynced())
@@ -179,7 +179,7 @@ class Intake:
                 progress.unproved.remove(basis)
 
     def _is_proved(self, basis: Basis) -> bool:
-        return basis in self._proved or self.core.spool.trusts(round(basis.origin_s))
+        return basis in self._proved or self.core.spool.trusts(basis.name)
 
     def _resume_parked(self, now_s: float) -> None:
         self._parked = [(job, basis) for job, basis in self._parked if not self._resume(job, basis, now_s)]
@@ -187,12 +187,12 @@ class Intake:
     def _resume(self, job: Job, basis: Basis, now_s: float) -> bool:
         """Two proved clocks share their windows. An unproved one has its own, whose reports are withheld."""
         core, present = self.core, self.core.clock.basis
-        if basis.boot != present.boot or abs(basis.origin_s - present.origin_s) > JUMP_S:
+        if basis.boot != present.boot or abs(basis.name - present.name) > 1:
             proved = self._is_proved(basis)
             if proved and not core.clock_verified:
                 return False
             if not proved or job.came_s > now_s + core.timing.window_s:
-                job.basis = basis
+                job.basis = basis.aside if proved and basis.on_trial(job.came_s) else basis
         core.take(job, now_s)
         self._nudge()
         return True

@@ -8,17 +8,19 @@ from typing import Literal, NamedTuple
 
 import numpy as np
 
-from vicinal.core.report import SKEW_S_MAX, decode_report
-from vicinal.gateway.clock import DELAY_S, DOUBT_S, EARLY_S, PROMPT_S, is_prompt
+from vicinal.core.report import decode_report
+from vicinal.gateway.clock import DELAY_S, EARLY_S, PROMPT_S, TOLERANCE_S, is_prompt
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.spool.spool import Entry
 from vicinal.gateway.windowing.open_windows import OpenWindows
 from vicinal.gateway.windowing.sheet import Sheet
 
-OWN_EARLY_S = SKEW_S_MAX + DOUBT_S + EARLY_S
+OWN_EARLY_S = TOLERANCE_S + EARLY_S
 """For a sensor's own, right clock, which is known only as well as the verified one is."""
 STEADY_S = 30.0
 """No passing delay stays equal to a clock's error for this long."""
+BACKLOG_S = 12 * 3600
+"""A stamp from longer before a wrong clock began may be that of a still earlier one."""
 
 Stamper = Literal["own", "shared"]
 """A sensor has a right clock of its own, or shares the gateway's."""
@@ -41,6 +43,9 @@ def place_withheld(core: GatewayCore) -> Iterator[Entry | None]:
             continue
         windows, shifts_s, now_s = found.windows, {}, time.time()
         present = core.windows_at(core.timing.window_at(now_s)).buffer
+        if _is_ruled_out(core, found):
+            yield entry
+            continue
         for row in found.runs.keys() - found.sheet.doubtful:
             run, evidence = found.runs[row], sensors[entry.origin, windows.digest, row]
             place = present.rows.get(windows.buffer.full_names[row])
@@ -51,6 +56,17 @@ def place_withheld(core: GatewayCore) -> Iterator[Entry | None]:
             if window in (each := core.windows_at(window)).buffer.changed:
                 each.report(window, now_s)
         yield entry if len(shifts_s) == len(found.runs) else None
+
+
+def _is_ruled_out(core: GatewayCore, found: "_Found") -> bool:
+    """Whether a right clock set these readings aside before its proof, and would now drop them."""
+    runs = found.runs.values()
+    if not (found.aside and all(abs(run.ahead_s) <= TOLERANCE_S for run in runs)):
+        return False
+    cause = "too_early" if any(run.most_s < 0 for run in runs) else "too_old"
+    for row in found.runs:
+        core.tally.add(cause, found.windows.buffer.names[row], found.sheet.count(row))
+    return True
 
 
 class _Run(NamedTuple):
@@ -72,8 +88,10 @@ class _Run(NamedTuple):
     def proven(self) -> Stamper | None:
         """The one clock that can have stamped them, as the other had not shown those times."""
         own_s, shared_s = self.delays_s("own"), self.delays_s("shared")
-        if shared_s[1] < -EARLY_S or self.last_s < self.since_s - EARLY_S:
-            return "own" if own_s[0] >= -EARLY_S and own_s[1] <= DELAY_S else None
+        if shared_s[1] < -EARLY_S:
+            return "own" if own_s[0] >= -EARLY_S else None
+        if self.last_s < self.since_s - EARLY_S:
+            return "own" if own_s[0] >= -EARLY_S and own_s[1] <= BACKLOG_S else None
         shown = shared_s[0] >= -EARLY_S and self.first_s >= self.since_s - EARLY_S
         return "shared" if shown and own_s[1] < -OWN_EARLY_S else None
 
@@ -118,6 +136,7 @@ class _Found(NamedTuple):
     sheet: Sheet
     runs: dict[int, _Run]
     """For each sensor that was heard."""
+    aside: bool
 
 
 def _withheld(core: GatewayCore) -> Iterator[tuple[Entry, _Found | None]]:
@@ -128,10 +147,10 @@ def _withheld(core: GatewayCore) -> Iterator[tuple[Entry, _Found | None]]:
             return
         digest, found, basis = decode_report(record.report).roster, None, record.basis
         windows = next((each for each in core.lists if each.digest == digest), None)
-        if windows and record.sheet and basis and basis.boot == clock.basis.boot:
+        if windows and record.sheet and basis and (ahead_s := basis.ahead_of(clock.basis)) is not None:
             sheet, start_s = Sheet.from_bytes(record.sheet, windows.shape), core.timing.start_s(entry.window)
             if (lags_s := sheet.lags_s) is not None:
-                found, ahead_s = _Found(windows, sheet, {}), basis.origin_s - clock.basis.origin_s
+                found = _Found(windows, sheet, {}, basis.epoch < 0)
                 for row in np.flatnonzero(np.isfinite(sheet.values).any(axis=1)).tolist():
                     readings, (least_s, most_s) = sheet.readings(row), lags_s[row].tolist()
                     first_s, last_s = (start_s + readings[end][0] / 1000 for end in (0, -1))

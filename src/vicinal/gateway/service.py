@@ -145,7 +145,7 @@ class Gateway(asyncio.DatagramProtocol):
         return control.is_held(self._data_dir)
 
     async def _close_windows(self, core: GatewayCore) -> None:
-        loop, origin = asyncio.get_running_loop(), core.clock.origin
+        loop, changes = asyncio.get_running_loop(), core.clock_changes
         while not self._stopping:
             self._nudge.clear()
             self._intake.follow_proof(time.time())
@@ -154,8 +154,8 @@ class Gateway(asyncio.DatagramProtocol):
                 await asyncio.wait([self._start_sync(core)], timeout=SYNC_WAIT_S)
             for entry in entries:
                 self._uplink.send(entry)
-            if core.clock.origin != origin:
-                origin, self._placing_s, self._placing_gap_s = core.clock.origin, 0.0, 0.0
+            if core.clock_changes != changes:
+                changes, self._placing_s, self._placing_gap_s = core.clock_changes, 0.0, 0.0
                 self._uplink.wake()
             # Timers count whole milliseconds, and the wall clock may be set meanwhile.
             timer = loop.call_later(min(again_s - time.time() + 0.001, CHORES_S), self._nudge.set)

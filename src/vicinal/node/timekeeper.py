@@ -58,7 +58,11 @@ class Timekeeper:
             made_s=site.plans[0].path.stat().st_mtime,
             silence_s=min(timing.window_s + AGREEMENT_S, SILENCE_S),
         )
-        self._retractor = Retractor(self.clock, timing, states)
+        turn = max(
+            (cell.replicas.index(node) for cell in site.cells_of(node)[:1] if node in cell.replicas),
+            default=0,
+        )
+        self._retractor = Retractor(self.clock, timing, states, turn)
         self.resend: tuple[float, float] | None = None
         """What was acknowledged in this period has just made way for restored windows."""
         self._apply([files for cell in cells if (files := CellFiles(data_dir, cell)).folder.exists()])

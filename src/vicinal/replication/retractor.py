@@ -22,13 +22,15 @@ from vicinal.replication.durable_state import DurableState
 from vicinal.replication.timeline import MATCH_S, STEP_S, Retraction
 
 log = logging.getLogger(__name__)
+TURN_S = 1.5
 
 
 class Retractor:
     def __init__(
-        self, clock: AgreedClock, timing: Timing, states: Callable[[], Iterable[DurableState]]
+        self, clock: AgreedClock, timing: Timing, states: Callable[[], Iterable[DurableState]], turn: int = 0
     ) -> None:
-        self._clock, self._timing, self._states = clock, timing, states
+        """Nodes take turns, so that they seldom each make a retraction and each restart for the others'."""
+        self._clock, self._timing, self._states, self._turn = clock, timing, states, turn
         self._due_s: float | None = None
         """Since when there has been something to do."""
 
@@ -47,7 +49,7 @@ class Retractor:
             self._due_s = None
             return
         self._due_s = at_s if self._due_s is None else self._due_s
-        if not clock.confirmed_since(self._due_s, at_s):
+        if at_s < self._due_s + self._turn * TURN_S or not clock.confirmed_since(self._due_s, at_s):
             return
         undone = self._mistaken_restorations() if correction else clock.timeline.latest
         first = min([self._timing.window_at(now_s), *(each.first for each in undone)])

@@ -24,7 +24,7 @@ class ReportRecord(msgspec.Struct, array_like=True, frozen=True, tag=0):
     sheet: bytes
     """The readings, so that late ones can be added. Little is left of a complete window's."""
     basis: Basis | None = None
-    """If the clock had not been verified."""
+    """If the clock had not been verified, or was on trial."""
 
 
 class OutcomeRecord(msgspec.Struct, array_like=True, frozen=True, tag=1):
@@ -47,7 +47,14 @@ class RefiledRecord(msgspec.Struct, array_like=True, frozen=True, tag=3):
     offset: int
 
 
-Record = ReportRecord | OutcomeRecord | VerifiedRecord | RefiledRecord
+class MisdatedRecord(msgspec.Struct, array_like=True, frozen=True, tag=4):
+    """The clock of the report at `offset` had leapt, though it was proved; or else it had not after all."""
+
+    offset: int
+    misdated: bool = True
+
+
+Record = ReportRecord | OutcomeRecord | VerifiedRecord | RefiledRecord | MisdatedRecord
 
 
 class Framing(Generic[T]):
@@ -86,6 +93,6 @@ class Framing(Generic[T]):
 
 
 MAGIC = b"\xc1VS3"
-"""Version 1 lacks the basis and tag 3. Versions 1 and 2 have no sheet for a complete window."""
+"""Version 1 lacks the basis and tag 3. Versions 1 and 2 lack tag 4, and a sheet for a complete window."""
 _SPOOL: Framing[Record] = Framing((b"\xc1VS1", b"\xc1VS2", MAGIC), Record)
 pack, unpack = _SPOOL.pack, _SPOOL.unpack

@@ -3,6 +3,7 @@
 import os
 import time
 from collections import Counter
+from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -10,6 +11,7 @@ from pathlib import Path
 from vicinal.core.errors import InputError
 from vicinal.core.report import Outcome, decode_report
 from vicinal.gateway.spool.records import (
+    MisdatedRecord,
     OutcomeRecord,
     Record,
     RefiledRecord,
@@ -18,6 +20,13 @@ from vicinal.gateway.spool.records import (
     pack,
     unpack,
 )
+
+MISDATED = 1 << 64
+"""Added to the origin of a misdated report, which makes it one of a clock that is never trusted."""
+
+
+def is_misdated(origin: int) -> bool:
+    return origin > MISDATED // 2
 
 
 @dataclass(slots=True)
@@ -102,7 +111,7 @@ class Segment:
             self.size += len(chunk)
         return first
 
-    def mark(self, marks: list[OutcomeRecord] | list[VerifiedRecord] | list[RefiledRecord]) -> None:
+    def mark(self, marks: Sequence[OutcomeRecord | VerifiedRecord | RefiledRecord | MisdatedRecord]) -> None:
         """Takes effect even if the disk refuses. A lost mark costs only a repeat of the question."""
         try:
             self.append(list(marks))
@@ -135,9 +144,14 @@ class Segment:
                 self.pending[record.origin] += 1
                 if record.trusted:
                     self.trusted.add(record.origin)
-            case OutcomeRecord() if item := self.items.get(record.offset):
+            case OutcomeRecord() if (item := self.items.get(record.offset)) and not is_misdated(item.origin):
                 self._tally(item, -1)
                 item.outcome, item.settled_s = record.outcome, record.time_s
+                self._tally(item, 1)
+            case MisdatedRecord() if item := self.items.get(record.offset):
+                self._tally(item, -1)
+                item.origin += MISDATED * (record.misdated - is_misdated(item.origin))
+                item.outcome = Outcome.RETRY
                 self._tally(item, 1)
             case VerifiedRecord():
                 self.trusted.add(record.origin)

@@ -9,11 +9,19 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
 
+from msgspec.structs import replace
+
 from vicinal.core.report import REPORT_BYTES_MAX, Outcome
 from vicinal.gateway.clock import Basis
 from vicinal.gateway.notices import Notices
-from vicinal.gateway.spool.records import OutcomeRecord, RefiledRecord, ReportRecord, VerifiedRecord
-from vicinal.gateway.spool.segment import Item, Segment
+from vicinal.gateway.spool.records import (
+    MisdatedRecord,
+    OutcomeRecord,
+    RefiledRecord,
+    ReportRecord,
+    VerifiedRecord,
+)
+from vicinal.gateway.spool.segment import Item, Segment, is_misdated
 from vicinal.site.files import safe_name
 
 SEGMENT_WINDOWS = 360
@@ -21,8 +29,6 @@ SEGMENTS_LOADED_MAX = 3
 BYTES_MAX = 1 << 30
 KEEP_S = 6 * 3600
 UNSAVED_BYTES_MAX = 4 << 20
-AHEAD_S = 10
-"""An earlier clock whose origin is later than the present one's by more than this was ahead."""
 T = TypeVar("T")
 
 
@@ -101,7 +107,8 @@ class Spool:
     def add(self, window: int, origin: int, report: bytes, sheet: bytes, basis: Basis | None = None) -> Entry:
         """Appends a report. To make it durable, call `sync` on `take_unsynced()`."""
         trusted = self.trusts(origin)
-        record = ReportRecord(window, origin, trusted, report, sheet, None if trusted else basis)
+        needed = not trusted or (basis and basis.on_trial(basis.since_s))
+        record = ReportRecord(window, origin, trusted, report, sheet, basis if needed else None)
         try:
             self.save_unsaved()
             return Entry(window, report, origin=origin, offset=self._write(record))
@@ -148,12 +155,11 @@ class Spool:
     def sync_again(self, paths: set[Path]) -> None:
         self._unsynced |= paths
 
-    def newest(self, window: int, origin: int, own_only: bool = False) -> ReportRecord | None:
-        """The window's latest record that was filed under this clock, or else one that was right."""
+    def newest(self, window: int, origin: int, own: bool = True, others: bool = True) -> ReportRecord | None:
+        """The window's latest record among this clock's `own`, and those of trusted `others`."""
 
         def suits(filed_origin: int) -> bool:
-            was_right = self.trusts(filed_origin) and filed_origin <= origin + AHEAD_S
-            return filed_origin == origin or (was_right and not own_only)
+            return own if abs(filed_origin - origin) <= 1 else others and self.trusts(filed_origin)
 
         for record in reversed(self._unsaved.values()):
             if record.window == window and suits(record.origin):
@@ -255,23 +261,40 @@ class Spool:
         for entry in entries:
             self._segment(entry.window // SEGMENT_WINDOWS).mark([RefiledRecord(entry.offset)])
 
-    def drop_premature(self, current: int, origin: int) -> int:
-        """Drops what a clock that was ahead, together with the nodes', filed for windows still to come.
+    def mark_misdated(self, windows: range, of_clock: Callable[[int], bool]) -> int:
+        """Keeps the trusted reports of these windows and origins from being sent. Returns how many."""
+        return self._redate(windows, lambda origin: self.trusts(origin) and of_clock(origin), True)
 
-        `current` is the window by the clock of `origin`, which a node has just verified. Returns how many.
-        """
-        dropped = 0
-        for number in [number for number in self._segments if number >= current // SEGMENT_WINDOWS]:
-            segment = self._segment(number)
-            if marks := [
-                RefiledRecord(item.offset)
-                for item in segment.items.values()
-                if self.trusts(item.origin)
-                and item.window >= current + (0 if item.origin > origin + AHEAD_S else 2)
-            ]:
-                segment.mark(marks)
-                dropped += len(marks)
-        return dropped
+    def mark_rightly_dated(self, windows: range) -> None:
+        self._redate(windows, is_misdated, False)
+
+    def _redate(self, windows: range, of_clock: Callable[[int], bool], misdated: bool) -> int:
+        count = 0
+        for number in list(self._segments):
+            if windows.start // SEGMENT_WINDOWS <= number <= windows.stop // SEGMENT_WINDOWS:
+                segment = self._segment(number)
+                items = [i for i in segment.items.values() if i.window in windows and of_clock(i.origin)]
+                if items:
+                    segment.mark([MisdatedRecord(item.offset, misdated) for item in items])
+                    self._unsynced.add(segment.path)
+                    count += len(items)
+        for offset, record in list(self._unsaved.items()):
+            if misdated and record.window in windows and of_clock(record.origin) and record.basis:
+                self._unsaved[offset] = replace(record, origin=record.basis.aside.name, trusted=False)
+                self._answered.pop(offset, None)
+        return count
+
+    def shared(self, origin: int) -> dict[int, list[Entry]]:
+        """This clock's reports, without their bodies, of the windows that a trusted other has filed too."""
+        found = defaultdict(list)
+        for number, segment in list(self._segments.items()):
+            if any(abs(each - origin) <= 1 for each in +segment.pending):
+                items = self._segment(number).items.values()
+                others = {i.window for i in items if abs(i.origin - origin) > 1 and self.trusts(i.origin)}
+                for item in items:
+                    if item.window in others and abs(item.origin - origin) <= 1:
+                        found[item.window].append(Entry(item.window, b"", origin=origin, offset=item.offset))
+        return found
 
     def trusts(self, origin: int) -> bool:
         """Origins are rounded, so those of one clock can differ by one."""
@@ -297,6 +320,10 @@ class Spool:
 
     def backlog(self) -> int:
         return sum(count for origin, count in self.waiting().items() if self.trusts(origin))
+
+    def releasable(self) -> dict[int, int]:
+        """How many reports wait for their clock to be trusted, for each origin."""
+        return {o: count for o, count in self.waiting().items() if not (self.trusts(o) or is_misdated(o))}
 
     def refused(self) -> int:
         return sum(segment.refused for segment in self._segments.values())

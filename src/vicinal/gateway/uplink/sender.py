@@ -9,6 +9,7 @@ from functools import partial
 from vicinal.aio import Background, first_good
 from vicinal.core.errors import Unavailable
 from vicinal.core.report import BATCH_REPORTS_MAX, FORMAT, Batch, Outcome
+from vicinal.gateway.clock import Clock
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.spool.spool import Entry
 from vicinal.gateway.uplink.backlog_order import BacklogOrder
@@ -192,15 +193,16 @@ class Uplink:
         now_s, router.patience_s = time.monotonic(), receipt.patience_s
         core.notices.heard(notices)
         ahead_s = clock.judge(batch.sent_s, now_s - started_s, receipt.now_s)
-        if core.judge_clock(clock.origin, ahead_s):
-            self.wake()
+        self._judge(clock, replica, ahead_s)
         ordered = receipt.release or core.is_new_order(receipt) or core.is_new_plan(receipt)
         for entry in core.settle(entries, receipt):
             if self._on_stored:
                 self._on_stored(entry)
         if ordered and core.spool.backlog():
             self.wake()
-        settled = Outcome.RETRY not in receipt.outcomes and (bool(entries) or ahead_s == 0)
+        settled = Outcome.RETRY not in receipt.outcomes and (
+            bool(entries) or (ahead_s == 0 and core.clock is clock)
+        )
         if settled:
             self._live.difference_update(entry.key for entry in entries)
         if receipt.retry_after_s > 0:
@@ -210,6 +212,15 @@ class Uplink:
         elif urgent:
             router.failed(replica, now_s)
         return settled
+
+    def _judge(self, clock: Clock, replica: int, ahead_s: float | None) -> None:
+        """When one replica finds fault with a proved clock, the others are asked at once."""
+        core, doubted, replicas = self._core, clock.doubted, self.link.replicas
+        if core.judge_clock(clock.origin, ahead_s, replica, replicas) or core.clock is not clock:
+            self.wake()
+        elif clock.doubted and not doubted:
+            for other in set(range(replicas)) - {replica}:
+                self._tasks.spawn(self._ask(other, [], urgent=False))
 
     def _hold_back(self, asked_s: float, backlog: bool, connections: bool) -> None:
         """A receipt that leaves nothing to retry, and yet asks for a pause, comes from a crowded node."""

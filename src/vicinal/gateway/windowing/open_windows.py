@@ -7,8 +7,9 @@ import numpy as np
 from vicinal.core.arrays import Bools
 from vicinal.core.report import decode_report
 from vicinal.core.schedule import Term
-from vicinal.gateway.clock import Clock
+from vicinal.gateway.clock import TOLERANCE_S, Clock
 from vicinal.gateway.notices import Tally
+from vicinal.gateway.spool.records import ReportRecord
 from vicinal.gateway.spool.spool import Entry, Spool
 from vicinal.gateway.windowing.aggregate import Aggregator, Tallied
 from vicinal.gateway.windowing.buffer import ReadingBuffer
@@ -73,9 +74,9 @@ class OpenWindows:
         arrivals.close(window, sheet.values if sheet else None, now_s)
         if window in self.buffer.changed:
             self.report(window, now_s)
-        elif early := self._spool.unsent(window):
+        elif self._record(window) and (early := self._spool.unsent(window)):
             self._made.append(early)  # It was spooled before it ended, as at a restart.
-        elif arrivals.any_in_touch(window) and not self._spool.newest(window, self._clock.origin):
+        elif arrivals.any_in_touch(window) and not self._record(window):
             # It spares the centre its wait, and shows that the sensors are only slow or late.
             self._file(window, self._aggregator.silence(window, self._simulated), b"")
 
@@ -146,13 +147,34 @@ class OpenWindows:
         self._made.append(self._spool.add(window, self._clock.origin, report, sheet, self._clock.basis))
         self._tally.counts["reports"] += 1
 
-    def _recall(self, window: int) -> Sheet:
+    def rejoin(self, window: int) -> Sheet | None:
+        """Reopens a window from another trusted clock's record. Returns this clock's own readings."""
+        if not self._record(window, own=False):
+            return None
+        ours = self.buffer.sheets.get(window) or self._recall(window)
+        self.buffer.sheets[window] = self._recall(window, own=False)
+        return ours
+
+    def _record(self, window: int, own: bool = True) -> ReportRecord | None:
+        """Only a verified clock takes up another's record, and not if that one must have been ahead of it."""
+        clock, timing = self._clock, self._timing
+        began_s = clock.began_s + 2 * TOLERANCE_S
+        others = self._spool.trusts(clock.origin) and not clock.error_s and timing.start_s(window) < began_s
+        record = self._spool.newest(window, clock.origin, own, others)
+        if record and abs(record.origin - clock.origin) > 1 and timing.close_s(window) > began_s:
+            report = decode_report(record.report)
+            sheet = Sheet.from_bytes(record.sheet, (len(report.counts) // 2, self.shape[1]))
+            if sheet.final is not None or sheet.spent.all():  # It had ended by that clock.
+                return self._spool.newest(window, clock.origin, own, others=False)
+        return record
+
+    def _recall(self, window: int, own: bool = True) -> Sheet:
         """Reopens a window from its spooled readings.
 
         Without a record, the report will hold only the new readings, and the centre keeps the fuller one.
         """
-        origin, verified = self._clock.origin, self._spool.trusts(self._clock.origin)
-        record = self._spool.newest(window, origin, own_only=bool(self._clock.error_s))
+        origin, record = self._clock.origin, self._record(window, own)
+        verified = self._spool.trusts(origin) and not self._clock.basis.on_trial(self._timing.start_s(window))
         report = record and decode_report(record.report)
         rosters = (self.roster, *(term.roster for term in self._gateway_file.terms))
         roster = report and next((each for each in rosters if each.digest() == report.roster), None)
@@ -164,6 +186,6 @@ class OpenWindows:
         sheet = Sheet.from_bytes(record.sheet, shape)
         if sheet.final is None and not sheet.spent.all():
             sheet.early_report = record.report
-        if verified or record.origin != origin:
+        if verified or abs(record.origin - origin) > 1:
             sheet.lags_s = None
         return sheet if report.roster == self.digest else sheet.moved(roster, self.roster)

@@ -1,10 +1,11 @@
-"""Withholds the readings that an earlier, unverified clock may have stamped."""
+"""Withholds the readings that an earlier, wrong or unverified clock may have stamped."""
 
 import contextlib
 import math
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -18,6 +19,16 @@ CLOCKS = "clocks.json"
 CLOCKS_MAX = 64
 NO_ORIGIN = -(10**12)
 """Origins from here down are of no clock, so only the operator can release them."""
+SAVE_S = 20.0
+"""While a clock is unverified, the file knows to within this what time it last showed."""
+
+
+class _Span(NamedTuple):
+    basis: Basis
+    until_s: float | None
+    """None for the clock that was in use."""
+    seen_s: float = 0.0
+    proved: bool = False
 
 
 @dataclass(slots=True)
@@ -33,7 +44,7 @@ class _Ended:
 
 
 class Quarantine:
-    """Remembers the times that this boot's unverified clocks showed.
+    """Remembers the times that unverified clocks, and leaps, showed.
 
     A sensor that shared such a clock can hand over its readings at any later time. They are filed under
     it still, so they are sent only if `recovery` can place them or the operator releases them.
@@ -43,67 +54,135 @@ class Quarantine:
         self._spool, self._lists_under, self._path = spool, lists_under, spool.data_dir / CLOCKS
         self._open: dict[Basis, list[OpenWindows]] = {}
         self._ended: list[_Ended] = []
-        present = Clock()
+        self._saved_s = -math.inf
+        basis, same_boot = Clock().basis, False
         with contextlib.suppress(OSError, msgspec.DecodeError):
-            for basis, until_s in msgspec.json.decode(
-                self._path.read_bytes(), type=list[tuple[Basis, float | None]]
-            ):
-                if basis.boot == present.basis.boot:
-                    self._end(Clock(basis), until_s or now_s + basis.origin_s - present.basis.origin_s)
-        self.present = self._begin(present, now_s - time.monotonic())
+            for span in msgspec.json.decode(self._path.read_bytes(), type=list[_Span]):
+                same_boot = span.basis.boot == basis.boot
+                stopped_s = (
+                    now_s + span.basis.origin_s - basis.origin_s if same_boot else span.seen_s + SAVE_S
+                )
+                if same_boot or not span.proved:
+                    self._end(Clock(span.basis), span.until_s or stopped_s)
+        if same_boot:
+            basis = self._after(self._ended[-1], basis.origin_s)
+        self.present = self._begin(basis, now_s - time.monotonic(), now_s)
 
     def follow_jump(self, lists: list[OpenWindows], now_s: float, jump_s: float) -> Clock:
         """Ends the present clock, whose windows are `lists`, and returns the next."""
         until_s, unseen_s = now_s - jump_s, self.present.unseen_s()
-        self._end(self.present, until_s).caught_up.update(
+        ended = self._end(self.present, until_s)
+        ended.caught_up.update(
             each.buffer.names[row]
             for each in lists
             for row in each.buffer.arrivals.caught_up(until_s).nonzero()[0]
         )
-        self.present = self._begin(Clock(), now_s - unseen_s)
+        basis = self._after(ended, Clock().basis.origin_s)
+        self.present = self._begin(basis, now_s - unseen_s, now_s)
         return self.present
+
+    def follow_drift(self, now_s: float, by_s: float | None) -> Clock:
+        """Ends the present clock, whose error has changed by so much if that is known."""
+        ended, epoch = self._end(self.present, now_s), self._new_epoch()
+        basis = self._after(ended, self.present.basis.origin_s)._replace(epoch=epoch)
+        if by_s is None:
+            basis = basis._replace(line=epoch, drift_s=0.0)
+        self.present = self._begin(basis._replace(drift_s=basis.drift_s + (by_s or 0.0)), now_s, now_s)
+        return self.present
+
+    def leaps(self) -> list[int]:
+        """The origins of the proved clocks that were on trial, and from which the clock has come back."""
+        return [each.clock.origin for each in self._ended if self._was_a_leap(each)]
+
+    def _was_a_leap(self, ended: _Ended) -> bool:
+        basis = ended.clock.basis
+        present = self.present.basis
+        back = (
+            basis.boot == present.boot and basis.on_trial(ended.until_s) and present.is_back_at(basis.left_s)
+        )
+        return back and self._spool.trusts(ended.clock.origin)
+
+    def _after(self, ended: _Ended, origin_s: float) -> Basis:
+        """A proof lasts across a passing error, but not across another clock that was proved."""
+        before, trusts = ended.clock.basis, self._spool.trusts
+        basis, proved = before._replace(origin_s=origin_s), trusts(ended.clock.origin)
+        if proved and not before.on_trial(ended.until_s):
+            basis = basis._replace(left_s=before.origin_s)
+        elif proved and abs(basis.name - before.name) > 1 and basis.is_back_at(before.left_s):
+            return basis._replace(epoch=self._new_epoch())
+        is_other = abs(basis.name - before.name) > 1
+        if is_other and (not before.epoch or (proved and trusts(basis.name))):
+            basis = basis._replace(epoch=self._new_epoch())
+        return basis
+
+    def _new_epoch(self) -> int:
+        return max(each.clock.basis.epoch for each in self._ended) + 1
 
     def _end(self, clock: Clock, until_s: float) -> _Ended:
         self._ended = [*self._ended[1 - CLOCKS_MAX :], _Ended(clock, until_s)]
         return self._ended[-1]
 
-    def _begin(self, clock: Clock, since_s: float) -> Clock:
-        """A clock that has been in use before keeps its first start. The file outlives only the process."""
-        same = [each for each in self._ended if abs(each.clock.origin - clock.origin) <= 1]
-        clock.basis = clock.basis._replace(
-            since_s=min((e.clock.basis.since_s for e in same), default=since_s)
-        )
-        self._ended = [e for e in self._ended if e not in same and not self._spool.trusts(e.clock.origin)]
-        spans = [*((each.clock.basis, each.until_s) for each in self._ended), (clock.basis, None)]
-        with contextlib.suppress(OSError):  # a full disk is reported by the spool
-            self._path.write_bytes(msgspec.json.encode(spans))
+    def _begin(self, basis: Basis, since_s: float, now_s: float) -> Clock:
+        """A clock that has been in use before keeps its first start."""
+        same = [each for each in self._ended if abs(each.clock.origin - basis.name) <= 1]
+        since_s = min((each.clock.basis.since_s for each in same), default=since_s)
+        clock = Clock(basis._replace(since_s=since_s))
+        clock.began_s = now_s
+        self._ended = [
+            each
+            for each in self._ended
+            if each not in same
+            and (not self._spool.trusts(each.clock.origin) or each.clock.basis.on_trial(each.until_s))
+        ]
+        self.save(clock, now_s)
         return clock
+
+    def save(self, present: Clock, now_s: float) -> None:
+        """The spool remembers a proof only for as long as it has reports of that clock."""
+        trusts = self._spool.trusts
+        spans = [_Span(each.clock.basis, each.until_s, 0, trusts(each.clock.origin)) for each in self._ended]
+        spans.append(_Span(present.basis, None, now_s, trusts(present.origin)))
+        self._saved_s = time.monotonic()
+        with contextlib.suppress(OSError):  # a full disk is reported by the spool
+            draft = self._path.with_suffix(".new")
+            draft.write_bytes(msgspec.json.encode(spans))
+            draft.replace(self._path)
+
+    def _may_have_stamped(self, ended: _Ended, piece: Datagram, now_s: float) -> bool:
+        basis, present, trusts = ended.clock.basis, self.present.basis, self._spool.trusts
+        if not ended.showed(piece.time_s, piece.last_s):
+            return False
+        prompt = is_prompt(now_s - piece.time_s)
+        if trusts(ended.clock.origin):
+            return self._was_a_leap(ended) and not prompt
+        if basis.boot != present.boot:  # Every boot may show the same saved time.
+            return not prompt or time.monotonic() < DELAY_S
+        return not (prompt and abs(basis.origin_s - present.origin_s) < 1)  # It only drifted.
+
+    def _shows(self, piece: Datagram, now_s: float) -> bool:
+        return self.present.basis.since_s - EARLY_S <= piece.last_s and piece.time_s <= now_s + EARLY_S
 
     def screen(self, piece: Datagram, now_s: float) -> Datagram:
         """Takes the readings that an ended clock may have stamped, and returns the rest."""
         trusts, present = self._spool.trusts, self.present
-        takers = [
-            e for e in self._ended if e.showed(piece.time_s, piece.last_s) and not trusts(e.clock.origin)
-        ]
-        if not takers:
+        if not (takers := [each for each in self._ended if self._may_have_stamped(each, piece, now_s)]):
             return piece
-        by_present = present.basis.since_s - EARLY_S <= piece.last_s and piece.time_s <= now_s + EARLY_S
-        contested = len(takers) > 1 or (by_present and not trusts(present.origin))
+        believed = trusts(present.origin) or any(map(self._was_a_leap, takers))
+        contested = len(takers) > 1 or (self._shows(piece, now_s) and not believed)
         stamps_s = (piece.time_s + piece.step_s * np.arange(piece.values.shape[1])).tolist()
         for ended in takers:
             taken, then_s = (
                 np.array([ended.showed(s, s) for s in stamps_s]),
                 self._time_by(ended.clock.basis, now_s),
             )
-            if is_prompt(now_s - piece.time_s) and trusts(present.origin):
+            if is_prompt(now_s - piece.time_s) and believed:
                 if then_s > ended.until_s + DELAY_S:
                     continue
                 taken = taken & np.array([[sensor not in ended.caught_up] for sensor in piece.sensors])
             ours = replace(piece, values=np.where(taken, piece.values, np.float32("nan")))
             piece = replace(piece, values=np.where(taken, np.float32("nan"), piece.values))
-            self.file_under(
-                self._no_clock() if contested else ended.clock.basis, ours, now_s if contested else then_s
-            )
+            basis = ended.clock.basis.aside if trusts(ended.clock.origin) else ended.clock.basis
+            self.file_under(self._no_clock() if contested else basis, ours, now_s if contested else then_s)
         return piece
 
     def file_under(self, basis: Basis, piece: Datagram, then_s: float) -> None:
@@ -112,6 +191,8 @@ class Quarantine:
             each.buffer.hear(piece, then_s, each.buffer.windows)
 
     def flush(self, now_s: float) -> None:
+        if time.monotonic() - self._saved_s >= SAVE_S / 2 and not self._spool.trusts(self.present.origin):
+            self.save(self.present, now_s)
         while self._open:
             basis, lists = self._open.popitem()
             for each in lists:

@@ -307,6 +307,7 @@ class Ingest:
         )
         held = (cell for cell in self._site.newest.cells if self._forwarder.node in cell.replicas)
         patience_s = PATIENCE_S_A_GATEWAY * sum(len(cell.gateways) for cell in held)
+        retractions = [self._clock.timeline.latest_windows(restored) for restored in (False, True)]
         answers, crowded_s = [], CROWDED_RETRY_S * self._crowded()
         for submission in submissions:
             batch, outcomes, status, retry_s = submission.batch, submission.outcomes, 200, crowded_s
@@ -317,7 +318,16 @@ class Ingest:
             detail, orders = submission.refusal or submission.detail, (assignment(batch), releases(batch))
             schedule = self._routes.schedule(batch, now_s)
             receipt = Receipt(
-                now_s, outcomes, detail, retry_s, plan, *orders, resend(batch.gateway), patience_s, schedule
+                now_s,
+                outcomes,
+                detail,
+                retry_s,
+                plan,
+                *orders,
+                resend(batch.gateway),
+                patience_s,
+                schedule,
+                *retractions,
             )
             answers.append((status, _encode(receipt)))
         self._outcomes.update(chain.from_iterable(submission.outcomes for submission in submissions))

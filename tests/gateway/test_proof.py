@@ -1,0 +1,198 @@
+"""No clock makes a gateway drop a reading, and a proof lasts only while the clock is right."""
+
+import time
+
+import pytest
+
+from tests.gateway.pole import START, Pole
+from vicinal.core.report import Receipt
+from vicinal.core.timing import Timing
+from vicinal.gateway.spool.spool import read_spool
+
+DAY_S = 86_400
+
+
+@pytest.fixture
+def pole(tmp_path, monkeypatch):
+    pole = Pole(tmp_path, monkeypatch, Timing(10, 1))
+    pole.prove()
+    return pole
+
+
+def exchange(pole, nodes_error_s=0.0, node=0, nodes=1):
+    clock = pole.core.clock
+    pole.core.judge_clock(
+        clock.origin, clock.judge(time.time(), 0.01, pole.true_s + nodes_error_s), node, nodes
+    )
+
+
+def live(pole, seconds, nodes_error_s=None, drift=0.0, shared=True):
+    """One sensor sends each second's true time. The gateway is offline unless the nodes' error is given."""
+    for _ in range(seconds):
+        pole.true_s = round(pole.true_s) + 0.3
+        pole.send("s001", time.time() if shared else pole.true_s, [round(pole.true_s) - START])
+        if nodes_error_s is not None:
+            exchange(pole, nodes_error_s)
+        pole.run(0.7, online=nodes_error_s is not None and abs(pole.error_s - nodes_error_s) < 30)
+        pole.error_s += drift
+        pole._booted_s -= drift
+
+
+def errors_s(pole, first, end):
+    """By how much the readings of each complete window are misdated."""
+    results = {at_s: pole.result("s001", START + at_s) for at_s in range(first, end, 10)}
+    return {at_s: round(each[1] - at_s - 4.5, 2) for at_s, each in results.items() if each and each[0] == 10}
+
+
+def settle(pole):
+    live(pole, 10, 0)
+    pole.place_withheld()
+    live(pole, 10, 0)
+
+
+@pytest.mark.parametrize("shared", [True, False])
+@pytest.mark.parametrize("online", [True, False])
+@pytest.mark.parametrize("leap_s", [3600, 3605, DAY_S, -3600])
+def test_the_readings_of_a_leap_that_the_nodes_shared_get_their_true_time(pole, leap_s, online, shared):
+    live(pole, 20, 0, shared=shared)
+    pole.error_s = leap_s
+    live(pole, 3, leap_s, shared=shared)
+    live(pole, 37, leap_s if online else None, shared=shared)
+    pole.error_s, sent = 0, set(pole.published)
+    settle(pole)
+    if shared or leap_s > 0:
+        assert errors_s(pole, 0, 70) == dict.fromkeys(range(0, 70, 10), 0)
+    pole.true_s += max(leap_s, 0) + 100
+    pole.run(1)
+    assert all(START // 10 <= window < START // 10 + 9 for _, window in pole.published.keys() - sent)
+
+
+@pytest.mark.parametrize("retracted", [True, False])
+def test_reports_that_seem_to_be_of_the_future_are_kept_and_sent_unless_the_nodes_retracted_them(
+    pole, retracted
+):
+    live(pole, 31)
+    pole.cut_power(error_s=-1800)
+    exchange(pole, -1800)
+    windows = START // 10 - 170, START // 10 + 9
+    pole.core.settle([], Receipt(time.time(), [], retracted=windows if retracted else None, release=True))
+    pole.core.release()
+    pole.error_s = 0
+    settle(pole)
+    assert len(errors_s(pole, 0, 30)) == (0 if retracted else 3)
+    assert sum(0 <= entry.window - START // 10 < 3 for entry in read_spool(pole.folder)) == 3
+    pole.start()
+    pole.core.settle([], Receipt(time.time(), [], restored=windows))
+    pole.run(1)
+    assert errors_s(pole, 0, 30) == {0: 0, 10: 0, 20: 0}
+
+
+@pytest.mark.parametrize("error_s", [-120, -30 * DAY_S, 100 * DAY_S, -START + 100])
+@pytest.mark.parametrize("node_first", [True, False])
+def test_a_wrong_boot_clock_drops_nothing_of_the_brokers_queue(pole, error_s, node_first):
+    pole.cut_power(120, error_s)
+    if node_first:
+        exchange(pole)
+    pole.post([("s001", START + second + 0.3, second) for second in range(20, 120)])
+    pole.run(12, online=False)
+    pole.error_s = 0
+    settle(pole)
+    assert errors_s(pole, 20, 120) == dict.fromkeys(range(20, 120, 10), 0)
+
+
+def test_a_right_clock_drops_after_its_proof_what_it_could_not_rule_out_before(pole):
+    pole.cut_power()
+    pole.post([("s001", START + DAY_S, 1), ("s004", START - 99 * DAY_S, 1)])
+    settle(pole)
+    assert (pole.core.counters["too_early"], pole.core.counters["too_old"], pole.core.withheld()) == (1, 1, 0)
+
+
+@pytest.mark.parametrize("error_s", [-80, -130])
+def test_a_boot_with_an_earlier_time_takes_no_reading_for_a_repeat(pole, error_s):
+    """With the second error it has the very origin of the proved boot before it."""
+    live(pole, 80, 0)
+    pole.cut_power(3, error_s)
+    assert not pole.core.clock_verified
+    live(pole, 47)
+    pole.error_s = 0
+    settle(pole)
+    assert errors_s(pole, 90, 140) == dict.fromkeys(range(90, 140, 10), 0)
+
+
+@pytest.mark.parametrize("uptime_s", [3, 9 * DAY_S])
+@pytest.mark.parametrize("offline_s", [1, 30])
+def test_a_window_that_two_boots_share_is_whole_once_both_are_proved(pole, uptime_s, offline_s):
+    live(pole, 14, 0)
+    pole.stop()
+    pole._booted_s, pole._boots = pole.true_s - uptime_s, 1
+    pole.start()
+    live(pole, offline_s)
+    settle(pole)
+    assert errors_s(pole, 0, 30) == {0: 0, 10: 0, 20: 0}
+
+
+@pytest.mark.parametrize("step_s", [1.6, -1.6, 1.9])
+@pytest.mark.parametrize("fraction_s", [0.0, 0.3, 0.6])
+def test_late_readings_count_after_a_small_step(pole, step_s, fraction_s):
+    pole.cut_power(100, fraction_s - step_s / 2)
+    exchange(pole)
+    pole.error_s += step_s
+    pole.run(3)
+    exchange(pole)
+    pole.post([("s001", START + second + 0.3, second) for second in range(10)])
+    pole.run(5)
+    assert errors_s(pole, 0, 10) == {0: 0}
+
+
+@pytest.mark.parametrize("drift", [0.05, -0.05, 0.4, -0.4])
+@pytest.mark.parametrize("ends", ["never", "with a step", "with a slew"])
+def test_a_drifting_clock_loses_its_proof(pole, drift, ends):
+    seconds = round(20 / abs(drift))
+    live(pole, 20, 0)
+    live(pole, seconds, 0, drift)
+    live(pole, 60, 0)
+    assert not pole.core.clock_verified and pole.core.withheld()
+    if ends == "with a slew":
+        live(pole, seconds, 0, -drift)
+    if ends != "never":
+        pole.error_s = 0 if ends == "with a step" else pole.error_s
+        settle(pole)
+    found = errors_s(pole, 0, 3 * seconds + 200)
+    assert found[0] == found[10] == 0 and max(map(abs, found.values())) <= 4
+    assert (20 + seconds + 30 in found) == (ends != "never")
+
+
+def test_a_drift_of_the_nodes_moves_no_reading(pole):
+    live(pole, 20, 0)
+    for step in range(40):
+        live(pole, 2, step / 2)
+    settle(pole)
+    assert set(errors_s(pole, 0, 120).values()) == {0}
+    assert pole.core.withheld()
+
+
+def test_one_wrong_node_ends_no_proof_but_two_do(pole):
+    for _ in range(5):
+        exchange(pole, 100, node=0, nodes=3)
+        exchange(pole, 0, node=1, nodes=3)
+        pole.run(10)
+    assert pole.core.clock_verified
+    exchange(pole, 100, node=0, nodes=3)
+    exchange(pole, 100, node=2, nodes=3)
+    assert not pole.core.clock_verified
+
+
+@pytest.mark.parametrize("error_s", [3, 3600, -DAY_S])
+def test_nothing_is_lost_or_moved_when_only_the_nodes_were_wrong(pole, error_s):
+    live(pole, 14, 0)
+    live(pole, 30, error_s)
+    settle(pole)
+    assert errors_s(pole, 0, 60) == dict.fromkeys(range(0, 60, 10), 0) and not pole.core.withheld()
+
+
+def test_a_verdict_that_finds_the_clock_set_makes_the_next_one_count(pole):
+    pole.cut_power(error_s=3600)
+    pole.error_s = 0
+    exchange(pole)
+    exchange(pole)
+    assert pole.core.clock_verified
