@@ -7,9 +7,10 @@ from xml.etree import ElementTree
 import pytest
 from aiohttp.test_utils import TestClient as Client
 from aiohttp.test_utils import TestServer as Server
+from msgspec.structs import replace as edit
 
 from tests.alerts.site import Reads, make_site
-from tests.alerts.town import UNKNOWN, WARY, broken
+from tests.alerts.town import HEAT, UNKNOWN, WARY, broken
 from vicinal.api.http.server import application
 from vicinal.api.node import ReadNode
 
@@ -117,6 +118,49 @@ def test_an_empty_list_is_an_all_clear_only_if_the_answer_says_so(city):
             assert "heat" in str(await get(path, 404, rule="Heat"))
 
     ask(city, story)
+
+
+@pytest.mark.parametrize("change", [{"name": "warm"}, {"threshold": 50}])
+def test_a_rule_that_has_gone_or_eased_is_no_all_clear_and_brings_back_none(tmp_path, change):
+    site, cells = make_site(tmp_path, windows_ago=12)
+    [cell] = cells.values()
+    for mean in (36, 20, 36):
+        cell.run(3, mean=mean)
+    cell.evaluator = cell.replica(rules=[edit(HEAT, **change)])
+    cell.run(3, mean=36)
+
+    async def story(get):
+        assert (await get("/v1/alerts", rule="heat"))["clear"] == ("threshold" in change)
+        feed = await get("/v1/alerts/cap")
+        assert b"Cancel" in feed and b"AllClear" not in feed
+
+    ask((site, cells, None), story)
+
+
+@pytest.mark.parametrize("trial", [False, True])
+def test_made_up_readings_are_an_all_clear_only_on_a_simulated_site(tmp_path, trial):
+    site, cells = make_site(tmp_path, windows_ago=4, simulated=trial)
+    next(iter(cells.values())).run(4, simulated=True)
+
+    async def story(get):
+        assert (await get("/v1/alerts"))["clear"] == trial
+        assert [each["simulated"] for each in (await get("/v1/alerts/verdicts"))["verdicts"]] == [True, False]
+
+    ask((site, cells, None), story)
+
+
+def test_a_real_alert_shows_no_made_up_value(tmp_path):
+    site, cells = make_site(tmp_path, windows_ago=9)
+    [cell] = cells.values()
+    cell.run(3, mean=36)
+    cell.run(6, mean=21, simulated=True)
+
+    async def story(get):
+        [alert] = (await get("/v1/alerts"))["open"]
+        assert (alert["simulated"], alert["lacking_data"], alert["latest"]) == (False, True, None)
+        assert "21.0" not in alert["detail"]
+
+    ask((site, cells, None), story)
 
 
 def test_warnings_notices_and_undecided_districts_are_listed_apart(tmp_path):

@@ -24,9 +24,7 @@ REQUIRED = "identifier sender sent status msgType scope category event urgency s
 def parse(site, link):
     """Checks the order of the schema's sequences, and returns each element's text."""
     root = ElementTree.fromstring(
-        cap.Writer(
-            site, "city@example.org", Views(site.settings.timing, "http://map", site.shared.simulated)
-        ).message(link)
+        cap.Writer(site, "city@example.org", Views(site.settings.timing, "http://map", site)).message(link)
     )
     assert root.tag == f"{{{cap.CAP}}}alert"
     for parent, order in ((root, ALERT), (root.find("{*}info"), INFO), (root.find(".//{*}area"), AREA)):

@@ -75,6 +75,44 @@ def test_a_window_long_past_is_corrected_with_those_whose_averages_hold_it(resta
     assert spells(cell) == [(50, 53)]
 
 
+def test_a_restart_before_an_old_revision_is_noticed_loses_no_correction():
+    cell = Cell()
+    cell.run(1, **VAGUE)
+    cell.run(800)
+    cell.evaluator = cell.cut_off()
+    cell.revise(START, mean=100)
+    cell.evaluator = cell.replica()
+    cell.run(12)
+    assert spells(cell) == [(0, 0)]
+
+
+@pytest.mark.parametrize("since", [5, 300])
+@pytest.mark.parametrize("rules", [[edit(HEAT, threshold=30)], [edit(HEAT, name="hot", average_s=60)], []])
+def test_a_spell_is_corrected_by_the_rule_that_it_was_judged_by(rules, since):
+    cell = Cell()
+    cell.run(5)
+    cell.run(10, **VAGUE)
+    cell.evaluator = cell.replica(rules=rules)
+    cell.run(since)
+    for window in range(START + 5, START + 15):
+        cell.revise(window, mean=50)
+    cell.run(30)
+    [correction] = [each for each in corrections(cell) if each.rule == "heat"]
+    assert (correction.now, correction.terms.threshold) == (Verdict.OVER, 35)
+    assert (correction.first, correction.last) == (START + 5, START + 14)
+
+
+@pytest.mark.parametrize("since", [5, 150])
+def test_a_rule_with_a_long_average_holds_up_no_other_rules_correction(since):
+    cell = Cell([HEAT, edit(HEAT, name="long", average_s=15_000)])
+    cell.run(1500)
+    cell.run(1, **VAGUE)
+    cell.run(since)
+    cell.revise(START + 1500, mean=50)
+    cell.run(6)
+    assert spells(cell) == [(1500, 1500)]
+
+
 def test_an_edited_rule_does_not_correct_the_old_ones_verdicts():
     cell = Cell()
     cell.run(1, mean=30, sd=1, observed=0.5)
@@ -221,7 +259,7 @@ def test_once_data_has_settled_what_was_told_is_the_rule_run_on_the_final_result
         )
         if at >= 15 and at % 5 == seed % 5:
             judge = Judge(cell.layout, state.rules, state.index)
-            for summary, layout in Disk(cell).summaries(state.window + 1 - judge.depth, state.window + 1):
+            for summary, layout in Disk(cell).summaries(state.window + 1 - judge.reach, state.window + 1):
                 judge.note(summary.window, judge.sampler.sample(summary, layout))
             now = corrected_verdicts(judge, state).get(NORTH, [first])[0]
             assert now == (Verdict.OVER if final[at] else Verdict.UNDER)

@@ -19,9 +19,10 @@ from msgspec.structs import replace as edit
 from tests.alerts.site import Reads, just_after, make_site, replan
 from tests.alerts.town import HEAT, UNKNOWN, WARY, broken
 from vicinal.alerts.notify import dispatcher
+from vicinal.alerts.notify.alertmanager import post_of
 from vicinal.alerts.notify.context import Intervals
 from vicinal.alerts.notify.dispatcher import Dispatcher, Host
-from vicinal.alerts.notify.receiver import DeliveryLog
+from vicinal.alerts.notify.receiver import DeliveryLog, Receiver
 from vicinal.alerts.notify.test_message import send_test
 from vicinal.site.alerts_file import AlertSettings
 
@@ -40,6 +41,8 @@ class Hook:
 
     def __init__(self):
         self.tries, self.accepted, self.refuse = [], [], lambda message: False
+        self.answering = asyncio.Event()
+        self.answering.set()
         app = web.Application()
         app.router.add_post("/hook", self.handle)
         self.server = Server(app)
@@ -47,6 +50,7 @@ class Hook:
     async def handle(self, request):
         message = json.loads(await request.read())
         self.tries.append((request.headers, message))
+        await self.answering.wait()
         if self.refuse(message):
             return web.Response(status=500)
         self.accepted.append(message)
@@ -63,9 +67,9 @@ class Hook:
 class Nodes:
     """Three nodes' dispatchers over one cell. Their clock is `late_s` after its newest window."""
 
-    def __init__(self, path, rule=HEAT, windows_ago=100, **settings):
+    def __init__(self, path, rule=HEAT, windows_ago=100, districts=("north", "south"), **settings):
         self.path, self.settings = path, AlertSettings(**{"webhook_watchdog_s": 0} | settings)
-        self.site, self.cells = make_site(path, rules=(rule,), windows_ago=windows_ago)
+        self.site, self.cells = make_site(path, districts, rules=(rule,), windows_ago=windows_ago)
         [(self.name, self.cell)] = self.cells.items()
         self.names, self.running, self.late_s = self.site.cell(self.name).replicas, {}, 0
         self.cell.on_commit = lambda: [each.wake() for each, _ in self.running.values()]
@@ -163,6 +167,60 @@ async def test_an_all_clear_is_held_while_it_is_out_of_date_and_failures_are_log
         ("warned", None),
     ]
     assert [each.key for each in logged[1:]] == [message["key"] for message in hook.accepted]
+
+
+@with_webhook
+async def test_a_withdrawal_releases_no_all_clear_that_was_held_back(hook, nodes):
+    for mean, windows in ((36, 3), (20, 6), (36, 3)):
+        nodes.cell.run(windows, mean=mean)
+    nodes.cell.evaluator = nodes.cell.replica(rules=[])
+    nodes.cell.run(1, mean=36)
+    nodes.start(0)
+    await until(lambda: "withdrawn" in hook.events())
+    assert hook.events() == ["warned", "opened", "warned", "opened", "withdrawn"]
+
+
+@with_webhook
+async def test_every_step_that_was_refused_comes_later_and_in_order(hook, nodes):
+    hook.refuse = lambda message: True
+    nodes.start(0)
+    for _ in range(3):
+        nodes.cell.run(8, mean=36)
+        nodes.cell.run(2, **UNKNOWN)
+    nodes.cell.run(8, mean=36)
+    nodes.cell.run(6)
+    await until(lambda: hook.tries)
+    hook.refuse = lambda message: False
+    await until(lambda: "cleared" in hook.events())
+    assert hook.events() == ["warned", "opened", *["data_lost", "data_back"] * 3, "cleared"]
+
+
+@with_webhook
+async def test_a_webhook_that_is_slow_to_answer_holds_up_no_other_district(hook, nodes):
+    names = tuple(f"d{number}" for number in range(20))
+    (path := nodes.path / "city").mkdir()
+    city = Nodes(path, WARY, districts=names, webhooks=(hook.url,))
+    hook.answering.clear()
+    city.start(0)
+    try:
+        city.cell.run(1, mean=36, only="d0")
+        await until(lambda: hook.tries)
+        city.cell.run(3, mean=36, only=None)
+        await until(lambda: {message["alert"]["district"] for _, message in hook.tries} == set(names))
+        hook.answering.set()
+        await until(lambda: hook.events().count("opened") == len(names))
+        assert len(hook.accepted) >= 2 * len(names) and hook.events()[0] == "warned"
+    finally:
+        hook.answering.set()
+        await city.stop()
+
+
+def test_deliveries_are_read_in_order_of_time_even_if_the_clock_stepped_back(tmp_path):
+    times = [1_800_000_000 + second for second in (5, 7, 6)]
+    log = DeliveryLog(tmp_path, iter(times).__next__)
+    for _ in times:
+        log.add(Receiver("webhook", "http://hook"), ("key", "opened", "heat", "north"), "", None)
+    assert [each.time.timestamp() for each in log.read(0, 2e9)] == sorted(times)
 
 
 @with_webhook
@@ -342,6 +400,26 @@ def test_alertmanager_notifies_once_through_darkness_and_failover_and_resolves_o
             await nodes.stop()
 
     asyncio.run(story())
+
+
+def test_an_alert_whose_threshold_is_eased_ends_in_alertmanager_though_its_district_is_undecided(tmp_path):
+    async def story():
+        async with alertmanagers(tmp_path, 1) as (urls, _):
+            nodes = Nodes(tmp_path, alertmanagers=tuple(urls))
+            nodes.cell.run(5, mean=36)
+            nodes.start(0)
+            await all_firing(urls, "heat")
+            nodes.cell.evaluator = nodes.cell.replica(rules=[edit(HEAT, threshold=37)])
+            nodes.cell.run(1, mean=36, sd=1, observed=0.5)
+            await all_firing(urls)
+            await nodes.stop()
+
+    asyncio.run(story())
+
+
+def test_no_post_to_alertmanager_ends_before_it_starts():
+    post = post_of({}, {}, starts_s=1_800_000_020, ends_s=1_800_000_010, link="")
+    assert post.starts_at <= post.ends_at
 
 
 def test_a_node_that_returns_does_not_fire_again_what_its_peers_have_resolved(tmp_path):

@@ -233,22 +233,6 @@ def test_an_estimate_of_a_hazard_does_not_wait_for_readings_that_come_late():
     assert warnings(cell.run(1, mean=45, sd=9, observed=0))
 
 
-@pytest.mark.parametrize("together", [True, False])
-def test_sensors_that_send_every_five_minutes_are_not_dark_and_smoke_is_told(together):
-    cell = Cell(DEFAULT_RULES[2:3], town(each=15))
-
-    def run(windows, level):
-        for _ in range(windows):
-            share = (cell.window % 30 == 0) / 10 if together else (cell.window % 2 == 0) / 150
-            yield cell.run(1, mean=np.nan, heard=level if share else np.nan, observed=share, reporting=True)
-
-    assert not any(state.tracks for state in run(150, 12))
-    smoke = list(run(25, 200))
-    assert smoke[7].tracks[0].alert and set(open_alerts(smoke[-1])) == {("smoke", "north")}
-    assert not list(run(90, 12))[-1].tracks[0].alert
-    assert DARK in open_alerts(cell.run(6, **UNKNOWN))
-
-
 @pytest.mark.parametrize(("levels", "warned", "opened"), [([150] * 30, 10, 21), ([900, *[12] * 29], 0, None)])
 def test_slow_sensors_are_judged_by_their_readings_and_not_by_estimates_that_lag(levels, warned, opened):
     cell = Cell(DEFAULT_RULES[2:3], town(each=15))
@@ -257,6 +241,9 @@ def test_slow_sensors_are_judged_by_their_readings_and_not_by_estimates_that_lag
         share = (cell.window % 2 == 0) / 150
         summary = summary_of(cell.layout, cell.window, 12, 9, share, only="north", reporting=True)
         summary.heard.mean[summary.heard.sensors == 1] = level
+        [rows] = np.nonzero(summary.heard.sensors == 1)
+        slow = np.array([rows, *(np.full(len(rows), each) for each in (30, 1, level))])
+        summary = replace(summary, heard=replace(summary.heard, slow=slow))
         return cell.commit(replace(summary, alerts=cell.evaluator.decide(summary)))
 
     assert not any(run(12).tracks for _ in range(60))
@@ -298,8 +285,9 @@ def test_a_kind_that_falls_silent_behind_live_gateways_is_dark():
 def test_made_up_readings_mark_their_alerts_and_a_real_hazard_gets_its_own():
     cell = Cell()
     drill = open_alerts(cell.run(3, mean=36, simulated=True))[NORTH]
-    assert [alert.simulated for alert in open_alerts(cell.run(6, **UNKNOWN)).values()] == [True, True]
-    real = open_alerts(cell.run(1, mean=36))[NORTH]
+    silent = cell.run(6, simulated=True, **UNKNOWN)
+    assert [alert.simulated for alert in open_alerts(silent).values()] == [True, True]
+    real = open_alerts(cell.run(3, mean=36))[NORTH]
     assert real.id != drill.id and not real.simulated
 
 
@@ -389,12 +377,24 @@ def test_removing_a_rule_withdraws_its_alert_without_an_all_clear():
     assert [events(link.record) for link in cell.records()] == [["opened", "withdrawn"]]
 
 
-def test_easing_a_rule_gives_no_all_clear_for_the_old_threshold():
+@pytest.mark.parametrize("change", [{"threshold": 40}, {"average_s": 600}, {"below": True}, {"kind": "pm25"}])
+def test_a_rule_that_asks_something_else_withdraws_its_alert_at_once_in_its_old_terms(change):
     cell = Cell()
-    cell.run(3, mean=36)
-    cell.evaluator = cell.replica(rules=[edit(HEAT, threshold=40)])
-    cell.run(3, mean=36)
-    assert [events(link.record) for link in cell.records()] == [["opened", "withdrawn"]]
+    cell.run(60)
+    alert = open_alerts(cell.run(3, mean=36))[NORTH]
+    cell.evaluator = cell.replica(rules=[edit(HEAT, **change)])
+    [link] = cell.run(1, mean=36).records
+    assert (events(link.record), link.record.terms) == (["opened", "withdrawn"], alert.terms)
+    assert link.record.steps[-1].known.mean is None
+
+
+def test_a_stricter_rule_keeps_its_alert_until_it_is_under_both():
+    cell = Cell()
+    alert = open_alerts(cell.run(3, mean=36))[NORTH]
+    cell.evaluator = cell.replica(rules=[edit(HEAT, threshold=30)])
+    assert open_alerts(cell.run(10, mean=32)) == {NORTH: alert}
+    cell.run(3)
+    assert [events(link.record) for link in cell.records()] == [["opened", "cleared"]]
 
 
 def test_memory_does_not_grow_with_history():

@@ -11,7 +11,7 @@ from msgspec.structs import replace as edit
 from tests.alerts.site import Reader, just_after, make_site
 from tests.alerts.town import HEAT, NORTH, UNKNOWN, WARY, Cell, events, open_alerts
 from vicinal.alerts.merge import SETTLE_S
-from vicinal.alerts.state import Alert, decode, encode
+from vicinal.alerts.state import Alert, Verdict, decode, encode
 
 SETTLE = SETTLE_S // 10
 AT_ONCE = edit(HEAT, duration_s=0, clear_s=10)
@@ -71,6 +71,17 @@ def test_a_window_that_is_built_just_after_its_successor_still_raises_what_it_ca
     assert open_alerts(cell.run(1))[NORTH].opening == opening
     cell.run(20)
     assert [events(link.record) for link in cell.records()] == [["opened", "cleared"]]
+
+
+def test_verdicts_that_were_undecided_for_want_of_missed_windows_count_once_those_are_filled_in():
+    cell = Cell([edit(HEAT, average_s=40, duration_s=110)])
+    cell.run(4, mean=34)
+    first = cell.run(3, mean=36).window - 1
+    missed, cell.window = range(cell.window, cell.window + 3), cell.window + 3
+    assert cell.judged(cell.run(2, mean=36))["verdict"] == Verdict.UNDECIDED
+    for window in missed:
+        cell.commit(cell.build(window, mean=36))
+    assert open_alerts(cell.run(8, mean=36))[NORTH].opening.window == first + 10
 
 
 def test_a_hold_does_not_wait_for_a_window_that_was_missed():

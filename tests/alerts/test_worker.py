@@ -1,6 +1,8 @@
 """A node's worker finds the alerts on its disk, however long ago they last moved."""
 
 import asyncio
+import time
+from contextlib import closing
 from types import SimpleNamespace
 
 from tests.alerts.site import add_plan, make_site, replan
@@ -9,9 +11,11 @@ from tests.publisher.town import WINDOW, make_publisher, make_readings, reports
 from tests.site.cities import grid_city
 from vicinal.alerts.evaluator import Evaluator
 from vicinal.alerts.state import decode
+from vicinal.core.errors import Unavailable
 from vicinal.core.rules import DEFAULT_RULES
 from vicinal.core.timing import Timing
-from vicinal.node.alerting.disk import LocalHistory
+from vicinal.node.alerting.disk import LocalHistory, LocalReads
+from vicinal.node.alerting.notifier import Notifier
 from vicinal.node.messages import worker as jobs
 from vicinal.node.rpc.peers import Inheritance
 from vicinal.node.workers.handover import InheritingBuilder
@@ -21,6 +25,7 @@ from vicinal.replication.store import SPAN, Value
 from vicinal.results.codec import decode_summary
 from vicinal.site.provisioning.create import create_site
 from vicinal.site.rosters import Rosters
+from vicinal.storage.files import CellFiles
 from vicinal.storage.store import SqliteStore
 
 
@@ -53,6 +58,30 @@ def test_a_worker_that_started_on_an_empty_disk_keeps_the_alerts_of_before_a_lon
     assert {key: (a.id, a.opening) for key, a in after.items()} == {
         key: (a.id, a.opening) for key, a in before.items()
     }
+
+
+def test_a_node_fetches_the_past_alerts_of_a_cell_that_it_never_held(tmp_path):
+    site = create_site(tmp_path / "site", town().city, [f"127.0.0.1:{port}" for port in (7001, 7003, 7005)])
+    [cell] = site.plans[0].cells
+    summary, _ = Publisher(site.layout(cell.id, None), DEFAULT_RULES).build(WINDOW, None, [], [])
+
+    async def call(peer, of_cell, request, timeout_s):
+        if (peer, of_cell, request.first) != (cell.replicas[-1], cell.id, WINDOW):
+            raise Unavailable("it is switched off")
+        return Inheritance([summary], None, WINDOW, True)
+
+    notifier = Notifier(site, "newcomer", tmp_path / "data", time.time, dict, call)
+    with closing(LocalReads(tmp_path / "data", dict, notifier.fetch)) as reads:
+        assert asyncio.run(reads.window(cell.id, WINDOW)).summary.alerts == decode_summary(summary).alerts
+
+
+def test_a_disk_keeps_which_spans_were_reviewed(tmp_path):
+    site = create_site(tmp_path / "site", town().city)
+    [cell] = site.plans[0].cells
+    CellFiles(tmp_path, cell.id).folder.mkdir(parents=True)
+    assert LocalHistory(site, cell.id, tmp_path).reviewed() is None
+    LocalHistory(site, cell.id, tmp_path).keep_reviewed({7: 1 << 63})
+    assert LocalHistory(site, cell.id, tmp_path).reviewed() == {7: 1 << 63}
 
 
 def test_a_new_cells_worker_asks_again_for_a_window_that_its_forebear_decides_late(tmp_path):

@@ -96,6 +96,12 @@ class Disk:
         self.cells, self.hidden, self.first_window = [*forebears, cell], copy(hidden), first_window
         self.since = since or dict.fromkeys(cell.layout.city.district_ids, 0)
 
+    def reviewed(self):
+        return getattr(self.cells[-1], "reviewed", None)
+
+    def keep_reviewed(self, digests):
+        self.cells[-1].reviewed = digests
+
     def summaries(self, first, end):
         for window in sorted(self.serials(first, end)):
             yield from (

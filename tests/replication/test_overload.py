@@ -63,6 +63,25 @@ def test_under_overload_no_more_backlog_is_taken_in_a_window_than_its_share():
     play(story)
 
 
+def test_a_report_that_is_half_a_minute_late_goes_before_an_older_backlog():
+    async def story(world, host, *_):
+        await asyncio.sleep(100 * TIMING.window_s)
+        count_builds(world, 1.0)
+        now = TIMING.window_at(true_s())
+        backlog = [
+            (StoredReport.of(window, b"old %d" % window), "g0") for window in range(now - 95, now - 35)
+        ]
+        await clients.on(host, lambda replica: outcome(replica.take(backlog)))
+        await asyncio.sleep(2)
+        report = StoredReport.of(TIMING.window_at(true_s() - 30) - 1, b"late")
+        await clients.on(host, lambda replica: outcome(replica.take([(report, "g1")])))
+        await asyncio.sleep(8)
+        assert report.id in host.platter.values[report.window].used_ids()
+        assert not all(old.id in host.platter.values[old.window].used_ids() for old, _ in backlog)
+
+    play(story)
+
+
 def test_a_report_that_the_busy_replica_lacks_is_published_within_seconds():
     async def story(world, busy, second, third):
         _, missed = count_builds(world, 0.3), await miss_windows(world, 400)

@@ -92,8 +92,8 @@ def test_damage_and_later_formats_are_refused():
     for broken in (b"", detail[:-5], flipped, summary):
         with pytest.raises(Damaged):
             codec.decode(summary, broken)
-    with pytest.raises(VicinalError, match="format 3"):
-        codec.decode_summary(b"\x03" + summary[1:])
+    with pytest.raises(VicinalError, match=f"format {codec.FORMAT + 1}"):
+        codec.decode_summary(bytes([codec.FORMAT + 1]) + summary[1:])
 
 
 def test_a_block_stored_in_format_1_still_reads_the_same_and_can_be_revised():

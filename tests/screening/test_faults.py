@@ -70,6 +70,32 @@ def test_gateways_whose_sensors_huddle_vouch_for_each_other(nearly_all):
     assert not causes(town.run(8, lambda: town.air() + 200 * ((town.gateway < 6) != nearly_all)))
 
 
+@pytest.mark.parametrize("each", [1, 2, 3])
+@pytest.mark.parametrize("gateways", [(27, 28, 35, 36), (26, 27, 28, 34, 35, 36)])
+def test_a_hazard_across_four_gateways_is_believed_however_small_they_are(each, gateways):
+    town = Town(side=8, each=each, scatter=0.6)
+    inside = np.isin(town.gateway, gateways)
+    assert not causes(town.run(10, lambda: np.where(inside, 200, town.air())))
+
+
+@pytest.mark.parametrize("first_share", [0.1, 0.5, 1])
+def test_a_wide_patch_that_leaps_to_fahrenheit_is_not_believed(first_share):
+    town = Town("temperature")
+    inside = town.gateway < 8
+    town.run(3, lambda: town.air(20, 0.2))
+    town.publish(town.air(20, 0.2) + 48 * first_share * inside)
+    block = town.run(20, lambda: town.air(20, 0.2) + 48 * inside)
+    assert set(causes(block)) == set(np.flatnonzero(inside))
+
+
+def test_a_few_thermometers_of_whole_degrees_are_stuck_only_once_their_neighbours_have_left_them():
+    town = Town("temperature")
+    coarse = np.arange(len(town.x)) % 40 == 0
+    assert not causes(town.run(60, lambda: np.where(coarse, 18, town.air(18.2, 0.1))))
+    block = town.run(12, lambda: np.where(coarse, 18, town.air(19.2, 0.1) + 0.5 - 3 * (town.gateway == 35)))
+    assert all(causes(block).get(sensor) == Cause.STUCK for sensor in np.flatnonzero(coarse)[:8])
+
+
 def test_a_third_of_the_town_that_has_frozen_does_not_hide_smoke():
     town = Town()
     west, last = town.gateway < 12, town.run(30, town.air).sensors.mean

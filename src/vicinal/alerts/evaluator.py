@@ -13,8 +13,8 @@ from msgspec.structs import replace
 from vicinal.alerts import lifecycle, merge
 from vicinal.alerts.history import History
 from vicinal.alerts.judging.assessment import Assessment
-from vicinal.alerts.judging.corrections import Reviewer
 from vicinal.alerts.judging.recent import Recent, may_differ
+from vicinal.alerts.judging.reviews import Reviews
 from vicinal.alerts.judging.verdicts import Judge, index_of, terms_of, windows_in
 from vicinal.alerts.lifecycle import Evidence
 from vicinal.alerts.loader import Loader
@@ -73,7 +73,7 @@ class Evaluator:
         self._loader = Loader(history, self.reach) if history else None
         self._noted: dict[int, set[tuple[int, int]]] = {}
         """For each window, hashes of the versions and the state of each summary."""
-        self._reviewer = Reviewer(self._recent, history, self._tracks) if history else None
+        self._reviews = Reviews(self._recent, history, self._tracks) if history else None
         self._reviewed = -1
         self._is_warm = False
 
@@ -100,23 +100,26 @@ class Evaluator:
             return
         if state.live and is_new:
             self._merger.add(state, self._inherited(state, layout))
-        if self._reviewer:
-            self._reviewer.note(state)
+        if self._reviews:
+            self._reviews.note(state)
             untold = overtaken and (state.judged["verdict"] == Verdict.OVER.value).any()
             if untold or may_differ(summary, state):
-                self._reviewer.touch(window, window, max(window, self._newest), urgent=bool(untold))
+                self._reviews.touch(window, window, max(window, self._newest), urgent=bool(untold))
 
     def review(self) -> None:
         """Works between windows. The first call reads the history, and later ones look for corrections."""
         if not self._is_warm:
             self._pull(self._newest + 1)
-        elif self._reviewer and self._loader and self._newest > self._reviewed:
+        elif self._reviews and self._loader and self._newest > self._reviewed:
             self._reviewed = self._newest
             self._pull(self._newest + 1)
-            self._reviewer.work(self._newest, self._loader.followed_from(self._newest + 1))
+            self._reviews.work(self._newest, self._loader.followed_from(self._newest + 1))
 
-    def decide(self, summary: Summary) -> bytes:
-        """The state for a block's first version, which may yet lose the vote."""
+    def decide(self, summary: Summary, trial: bool = False) -> bytes:
+        """The state for a block's first version, which may yet lose the vote.
+
+        In a `trial` the whole site is simulated, so no real alert goes on.
+        """
         window, judge = summary.window, self._judge
         if window > self._newest + 1 - self._settle:
             self._pull(window + 1)
@@ -125,7 +128,7 @@ class Evaluator:
             at: its for at, its in self._proposed.items() if at > since and at not in self._noted
         }
         proposed = {at: each.verdicts for at, each in self._proposed.items()}
-        now = Assessment(judge, self._recent, self._tracks, proposed, summary)
+        now = Assessment(judge, self._recent, self._tracks, proposed, summary, trial)
         as_read = now.judgement.as_read
         # A window that is built just after its successor may still be due, and so may raise an alert.
         live = window > max(self._merger.checkpoint, self._newest + 1 - self._settle)
@@ -142,11 +145,11 @@ class Evaluator:
             return encode(state)
         missed = window <= self._newest or self._missed(window)
         tracks, records = self._advanced(now, window, missed)
-        if self._reviewer:
-            records += () if missed else self._corrections(self._reviewer, window, tracks)
+        if self._reviews:
+            records += () if missed else self._corrections(self._reviews, window, tracks)
             announced = {(r.first, r.last) for link in records if not isinstance(r := link.record, Alert)}
             state = replace(
-                state, unreviewed=tuple(s for s in self._reviewer.unreviewed if s not in announced)
+                state, unreviewed=tuple(s for s in self._reviews.unreviewed if s not in announced)
             )
         kept = [
             each for _, each in sorted(tracks.items()) if each.phase != Phase.QUIET or merge.is_lasting(each)
@@ -172,8 +175,7 @@ class Evaluator:
         for before, evidence in now.evidence():
             track = _without_trigger(before)
             if not missed and lifecycle.is_withdrawn(track, evidence):
-                known = evidence.known() if evidence else Known(window)
-                track, record = lifecycle.close(track, Event.WITHDRAWN, known)
+                track, record = lifecycle.close(track, Event.WITHDRAWN, Known(window))
                 records.append(record)
             if evidence and self._needs_trigger(track, evidence, window, missed):
                 trigger = evidence.trigger(self._salt(window, track.district))
@@ -226,9 +228,9 @@ class Evaluator:
         if not self._is_warm and newest is not None:
             for summary, layout in loader.changed(newest + 1, since=newest + 1 - self.reach):
                 self.note(summary, layout)
-                if summary.window == newest and self._reviewer and (state := decode(summary.alerts)):
+                if summary.window == newest and self._reviews and (state := decode(summary.alerts)):
                     for first, last in state.unreviewed:
-                        self._reviewer.touch(first, last, newest)
+                        self._reviews.touch(first, last, newest)
         self._is_warm = True
         for summary, layout in loader.changed(end):
             self.note(summary, layout)
@@ -237,9 +239,9 @@ class Evaluator:
                 self._merger.add(state, self._inherited(state, layout))
                 self._recent.oldest = min(self._recent.oldest, state.window)
 
-    def _corrections(self, reviewer: Reviewer, window: int, tracks: dict[Key, Track]) -> list[Link]:
-        reviewer.review_urgent(self._newest)
-        links = [Link(window, finding.after, finding.correction) for finding in reviewer.findings]
+    def _corrections(self, reviews: Reviews, window: int, tracks: dict[Key, Track]) -> list[Link]:
+        reviews.review_urgent(self._newest)
+        links = [Link(window, finding.after, finding.correction) for finding in reviews.findings]
         for key in {(link.record.rule, link.record.district) for link in links}:
             tracks[key] = replace(tracks.get(key) or Track(*key), corrected_at=window)
         return links

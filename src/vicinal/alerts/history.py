@@ -36,3 +36,9 @@ class History(Protocol):
 
     def digests(self) -> Mapping[int, int]:
         """For each `window // SPAN` that has blocks, a number that changes with them."""
+
+    def reviewed(self) -> Mapping[int, int] | None:
+        """What `keep_reviewed` was last given, if that is known."""
+
+    def keep_reviewed(self, digests: Mapping[int, int]) -> None:
+        """Keeps, through a restart, the digests of the spans that owe no correction."""

@@ -37,8 +37,6 @@ class Evidence:
     lacking: bool = False
     restored: bool = False
     """Data has been back for long enough to say so."""
-    real: bool = False
-    """Its last reading was not made up."""
 
     def trigger(self, salt: str) -> Trigger:
         assert self.calls_for is not None
@@ -54,8 +52,11 @@ def is_raised_by(track: Track, event: Event | None) -> bool:
 
 
 def is_withdrawn(track: Track, now: Evidence | None) -> bool:
-    """Whether it is no longer watched, or is an exercise that a real hazard could hide behind."""
-    return now is None or bool(now.real and track.alert and track.alert.simulated)
+    """Whether the evidence can no longer end it: its rule has changed or gone, or its exercise is over."""
+    if now is None or (alert := track.alert) is None:
+        return now is None
+    changed = alert.terms and now.terms and not now.terms.answers_for(alert.terms)
+    return bool(changed and not alert.is_notice) or alert.simulated != now.simulated
 
 
 def raised(track: Track, trigger: Trigger) -> Track:
@@ -67,7 +68,7 @@ def raised(track: Track, trigger: Trigger) -> Track:
             alert = Alert(
                 name, *track.key, trigger.terms, (replace(trigger.step, dated=True),), (), trigger.simulated
             )
-        else:
+        elif alert.simulated == trigger.simulated:
             alert = opened(alert, trigger.terms, trigger.step)
     return replace(
         track, alert=alert, trigger=trigger, phase=Phase.OPEN if alert and alert.opening else track.phase
@@ -83,7 +84,8 @@ def reviewed(track: Track, now: Evidence) -> tuple[Track, Link | None]:
     if (alert := track.alert) is None:
         return track, None
     if now.clear if alert.opening else now.receded:
-        return close(track, _ending(alert, now), now.known())
+        ending = Event.NOTICE_ENDED if alert.is_notice else Event.WARNING_ENDED
+        return close(track, Event.CLEARED if alert.opening else ending, now.known())
     if now.restored if alert.lacking_data else now.lacking:
         event = Event.DATA_LOST if now.lacking else Event.DATA_BACK
         return replace(track, alert=_stepped(alert, event, now.known(), now.lacking)), None
@@ -104,21 +106,6 @@ def close(track: Track, event: Event, known: Known) -> tuple[Track, Link | None]
         return quiet, None
     record = Link(known.window, track.closed_at, _stepped(track.alert, event, known, lacking=False))
     return replace(quiet, closings=track.closings + 1, closed_at=known.window), record
-
-
-def _ending(alert: Alert, now: Evidence) -> Event:
-    """The event that ends an alert.
-
-    After a rule is eased, the value may be over the alert's own threshold.
-    """
-    old, new = alert.terms, now.terms
-    if alert.is_notice:
-        return Event.NOTICE_ENDED
-    if old and new:
-        eased = new.threshold < old.threshold if old.below else new.threshold > old.threshold
-        if eased or (old.channel, old.below) != (new.channel, new.below):
-            return Event.WITHDRAWN
-    return Event.CLEARED if alert.opening else Event.WARNING_ENDED
 
 
 def _stepped(alert: Alert, event: Event, known: Known, lacking: bool) -> Alert:

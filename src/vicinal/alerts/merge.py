@@ -75,7 +75,7 @@ def _followed(ours: Track | None, later: Track) -> Track:
         ours = lifecycle.raised(ours, later.trigger)
     track = max(ours, later, key=lambda each: (each.progress, -each.alert.raised_at if each.alert else 0))
     warning = ours.alert if ours.level == Level.WARNING and later.closings == ours.closings else None
-    if warning and later.alert and later.alert.opening:
+    if warning and later.alert and later.alert.opening and later.alert.simulated == warning.simulated:
         track = replace(later, alert=lifecycle.opened(warning, later.alert.terms, later.alert.opening))
     phase = later.phase if later.progress == track.progress else track.phase
     corrected_at = _latest(ours.corrected_at, later.corrected_at)

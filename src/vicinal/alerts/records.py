@@ -3,11 +3,12 @@
 import asyncio
 import math
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass, field
 
 from cachetools import LRUCache
 
-from vicinal.alerts.state import Alert, Key, Link, State, Track, decode
+from vicinal.alerts.state import Alert, Key, Link, State, Step, Track, decode
 from vicinal.alerts.status import Reads, Status
 from vicinal.core.errors import VicinalError
 from vicinal.site.site import Site
@@ -35,6 +36,7 @@ class RecordReader:
     def __init__(self, site: Callable[[], Site], reads: Reads) -> None:
         self._site, self._reads = site, reads
         self._records: LRUCache[tuple[str, int], tuple[Link, ...]] = LRUCache(RECORDS_CACHED_MAX)
+        self._steps: LRUCache[tuple[str, int], dict[str, Step]] = LRUCache(RECORDS_CACHED_MAX)
         self._cells: dict[int, dict[str, str]] = {}
 
     async def page(
@@ -86,6 +88,21 @@ class RecordReader:
         ]
         page.links = sorted(links, key=lambda link: (-link.window, link.record.id))
         return page
+
+    async def dropped_steps(self, alert: Alert, first: int) -> list[Step]:
+        """Those from that window on, as far as the blocks that took them can be read now."""
+        found = []
+        for window in (window for window in alert.dropped if window >= first):
+            if (cell := self.cell_of(alert.district, window)) and (cell, window) not in self._steps:
+                with suppress(VicinalError):
+                    if state := await self._state(cell, window):
+                        last = ((each.id, each.steps[-1]) for track in state.tracks if (each := track.alert))
+                        self._steps[cell, window] = {
+                            name: step for name, step in last if step.window == window
+                        }
+            if cell and (step := self._steps.get((cell, window), {}).get(alert.id)):
+                found.append(step)
+        return found
 
     async def states_at(self, window: int) -> dict[str, State]:
         cells = [cell.id for cell in self._site().plan_at(window).cells]

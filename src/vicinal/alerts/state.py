@@ -50,6 +50,10 @@ class Mark(IntFlag):
     """The district has lately given the rule too little to go on."""
     BACK = 16
     """Probably under, and with readings."""
+    SIMULATED = 32
+    """Judged on made-up readings."""
+    GAPPED = 64
+    """Some windows of its average had yet to be published."""
 
 
 class Phase(IntEnum):
@@ -78,7 +82,7 @@ class Event(StrEnum):
     CLEARED = "cleared"
     WARNING_ENDED = "warning_ended"
     WITHDRAWN = "withdrawn"
-    """Its rule, or the district's sensors of that kind, were removed. This is no all-clear."""
+    """Its rule no longer asks what it did, or it was an exercise that has ended. This is no all-clear."""
     NOTICE = "notice"
     NOTICE_ENDED = "notice_ended"
 
@@ -119,6 +123,12 @@ class Terms(msgspec.Struct, frozen=True, array_like=True):
     def question(self) -> tuple[object, ...]:
         """Verdicts can be compared only if this is the same."""
         return self.name, self.channel, self.threshold, self.average_s, self.confidence, self.below
+
+    def answers_for(self, earlier: "Terms") -> bool:
+        """Whether to be under by these terms is to be under by the earlier ones."""
+        eased = self.threshold < earlier.threshold if self.below else self.threshold > earlier.threshold
+        same = ("name", "channel", "average_s", "below")
+        return not eased and all(getattr(self, name) == getattr(earlier, name) for name in same)
 
 
 class Known(msgspec.Struct, frozen=True, array_like=True):

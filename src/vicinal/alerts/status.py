@@ -2,7 +2,6 @@
 
 import asyncio
 import itertools
-import math
 from collections.abc import Awaitable, Callable, Hashable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
@@ -163,7 +162,7 @@ class StatusReader:
         block. A later plan's cell that does not answer may have begun, so its districts are unavailable.
         """
         site, status = self._site(), Status()
-        found = await self._search(site, status)
+        found = await self._search(site, status, now_s)
         status.sources = frozenset(head.number for each in found.values() for head in each.heads)
         going: set[str] = set()
         windows: list[tuple[frozenset[str], int]] = []
@@ -195,15 +194,15 @@ class StatusReader:
         status.as_of = as_of if as_of >= 0 else None
         return status
 
-    async def _search(self, site: Site, status: Status) -> dict[Tenure, _Found]:
+    async def _search(self, site: Site, status: Status, now_s: float) -> dict[Tenure, _Found]:
         """The newest plan first. No cell is read whose districts a later one has settled."""
         if self._tenures[0] != len(site.configurations):
             self._tenures = len(site.configurations), tenures_by_cell(site)
-        tenures, days = self._tenures[1], site.shared.retention_days
+        tenures, days = self._tenures[1], site.retention_days(now_s)
         found: dict[Tenure, _Found] = {}
         for plan in reversed(site.plans):
             first, end = site.span(plan.cells[0].id)
-            if (status.newest - end) * site.settings.timing.window_s > (days or math.inf) * DAY_S:
+            if (status.newest - end) * site.settings.timing.window_s > days * DAY_S:
                 break
             waiting = {
                 cell.id: unsettled

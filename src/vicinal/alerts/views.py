@@ -78,6 +78,7 @@ class VerdictView(KnownView):
     pending: bool = False
     """Surely over, but not yet for the rule's duration."""
     lacking_data: bool = False
+    simulated: bool = False
     corrected: "VerdictView | None" = None
     """What late data has since shown. The rest is what was known at the time."""
 
@@ -163,6 +164,13 @@ class Verdicts:
     def series(self, key: Key) -> int | None:
         return self._series.get(key)
 
+    def about(self, alert: Alert) -> int | None:
+        """The series that can speak for an alert: by its terms or stricter ones, and as real as it is."""
+        if alert.terms is None or (series := self.series((alert.terms.name, alert.district))) is None:
+            return None
+        fits = self.keys[series][0].answers_for(alert.terms)
+        return series if fits and (alert.simulated or not self.has(series, Mark.SIMULATED)) else None
+
     def known(self, series: int) -> Known:
         as_read = self._as_read[series] if len(self._as_read) else np.nan
         suspects = self._suspects(*self.keys[series]) if self._suspects else ()
@@ -180,9 +188,14 @@ class Verdicts:
 
 
 class Views:
-    def __init__(self, timing: Timing, url: str, simulated: bool = False) -> None:
-        """`simulated` says that the whole site is."""
-        self.timing, self._map_url, self.simulated = timing, url.rstrip("/"), simulated
+    def __init__(self, timing: Timing, url: str, site: Site | None = None) -> None:
+        self.timing, self._map_url, self._site = timing, url.rstrip("/"), site
+        self.simulated = site is not None and site.shared.simulated
+        """Whether the whole site now is."""
+
+    def _was_simulated(self, window: int) -> bool:
+        """Earlier releases did not mark the records of a site that was."""
+        return self._site is not None and self._site.shared_settings(self._site.due(window)).simulated
 
     def time(self, window: int) -> datetime:
         return datetime.fromtimestamp(self.timing.close_s(window), UTC)
@@ -211,7 +224,7 @@ class Views:
             closed=None if alert.is_open else steps[-1].time,
             clearing=False,
             lacking_data=alert.lacking_data,
-            simulated=alert.simulated or self.simulated,
+            simulated=alert.simulated or self._was_simulated(alert.steps[0].window),
             summary=wording.summary(alert, alert.terms, last.known, alert.lacking_data),
             detail=wording.detail(alert.terms, last.known, steps[-1].time),
             link=self.link(alert.district, alert.terms),
@@ -225,7 +238,7 @@ class Views:
         view.lacking_data = alert.is_open and (view.lacking_data or stale)
         view.clearing = alert.is_open and track.phase == Phase.CLEARING
         terms, known = alert.terms, alert.steps[-1].known
-        if verdicts and terms and (series := verdicts.series((terms.name, alert.district))) is not None:
+        if verdicts and (series := verdicts.about(alert)) is not None:
             view.latest = self.verdict(verdicts, series, track)
             terms, known = verdicts.keys[series][0], verdicts.known(series)
             if not known.suspects and known.as_read is not None:
@@ -247,7 +260,7 @@ class Views:
             told=correction.told,
             start=start,
             end=end,
-            simulated=correction.simulated or self.simulated,
+            simulated=correction.simulated or self._was_simulated(correction.last),
             summary=wording.correction(correction, start, end),
             detail=wording.detail(correction.terms, correction.known, self.time(correction.known.window)),
             link=self.link(correction.district, correction.terms),
@@ -259,6 +272,7 @@ class Views:
         terms, district = verdicts.keys[series]
         view = self.bare_verdict((terms.name, district), verdicts.verdict(series), verdicts.known(series))
         view.lacking_data = verdicts.has(series, Mark.LACKING)
+        view.simulated = verdicts.has(series, Mark.SIMULATED)
         if track:
             view.level, view.pending = track.level, track.phase == Phase.PENDING
         return view

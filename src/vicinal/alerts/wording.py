@@ -2,7 +2,17 @@
 
 from datetime import datetime
 
-from vicinal.alerts.state import SUSPECTS_MAX, Alert, Correction, Event, Known, Level, Terms, Verdict
+from vicinal.alerts.state import (
+    SUSPECTS_MAX,
+    Alert,
+    Correction,
+    Event,
+    Known,
+    Level,
+    Terms,
+    Verdict,
+    public_rule,
+)
 from vicinal.core.channels import is_leq
 
 _SUBJECTS = {"temperature": "air temperature", "pm25": "PM2.5", "pm10": "PM10", "no2": "NO2"}
@@ -20,8 +30,12 @@ def subject(terms: Terms) -> str:
 def summary(alert: Alert, terms: Terms | None, known: Known, lacking: bool) -> str:
     """What an alert means, given these numbers."""
     event, district = alert.steps[-1].event, alert.district
+    name = "notice" if alert.is_notice else alert.level.value
     if event == Event.WITHDRAWN:
-        return f"District {district} is no longer watched for {alert.rule}. This is not an all-clear."
+        return (
+            f"The {name} of the rule {public_rule(alert.rule)} in district {district} is withdrawn, "
+            "as what it watched has changed or gone. This is not an all-clear."
+        )
     if terms is None:
         if event == Event.CLEARED:
             return f"District {district} can be seen again."
@@ -40,7 +54,7 @@ def summary(alert: Alert, terms: Terms | None, known: Known, lacking: bool) -> s
         return f"{what} is back {short} {threshold}."
     if event == Event.WARNING_ENDED:
         return f"{what} is no longer likely to be {past} {threshold}, so the warning has ended."
-    verdict, name = _verdict(terms, known), alert.level.value
+    verdict = _verdict(terms, known)
     if alert.opening is None and verdict != Verdict.UNDER and known.mean is not None:
         return f"Warning: {subject(terms)} in district {district} may be {past} {threshold}."
     was = f"was {past}" if alert.opening else f"may have been {past}"

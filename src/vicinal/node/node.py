@@ -114,7 +114,7 @@ class Node:
             newest=lambda: {
                 key: each.newest_window for key, cell in self._cells.items() for each in cell.states
             },
-            call=lambda peer, request, timeout_s: mesh.call(peer, SITE, request, timeout_s),
+            call=mesh.call,
         )
         self._failed: asyncio.Queue[asyncio.Task[None]] = asyncio.Queue()
 

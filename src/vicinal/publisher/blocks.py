@@ -11,7 +11,7 @@ import numpy as np
 from vicinal.core.arrays import Bools, Floats
 from vicinal.core.estimates import DistrictError, Evidence, Observations, Reason
 from vicinal.publisher.district_errors import shrink_holes
-from vicinal.publisher.districts import district_rows, heard_rows, revised_rows, with_silent_faults
+from vicinal.publisher.districts import district_rows, revised_rows, with_silent_faults
 from vicinal.publisher.indices import Indices
 from vicinal.publisher.observations import Received, subset_sd, sums
 from vicinal.publisher.sensors import silent_rows, with_received, without_idle_guesses, without_spare_curves
@@ -37,7 +37,7 @@ def first_block(
     evidence: list[Evidence],
     outside: Observations,
 ) -> Block:
-    """`screened` and `holes` are those of the screened view. The alert state is left empty."""
+    """`screened` and `holes` are those of the screened view. What alerts go by is left out."""
     indices = received.indices
     screened, screened_holes = without_spare_curves(without_idle_guesses(indices, screened, holes), holes)
     # Nothing says what a suspect or muted sensor would have read, had it not been silent.
@@ -56,7 +56,6 @@ def first_block(
         with_silent_faults(indices, districts, read, standing),
         received.silent_gateways(),
         b"",
-        heard=heard_rows(indices, read, received.simulated),
     )
     block = Block(summary, read, holes, evidence, received.pair_variance, outside)
     return _with_screened(indices, block, districts, screened, screened_holes, standing, received)
@@ -85,7 +84,6 @@ def revised_block(before: Block, received: Received, standing: Standing) -> Bloc
                 summary.districts, with_silent_faults(indices, fresh, read, standing), changed
             ),
             first=summary.view(View.FIRST),
-            heard=heard_rows(indices, read, received.simulated),
         ),
         sensors=read,
         holes=holes,
@@ -136,12 +134,15 @@ def _with_screened(
         districts = revised_rows(
             districts, district_rows(indices, counted, holes, variance, stand_ins), doubted
         )
+    last_read = np.full(len(layout.city), np.nan, np.float32)
+    last_read[standing.sensor] = standing.last_read
     suspects = Suspects(
         listed.astype(np.int32),
         cause[sensor[listed]],
         since[sensor[listed]],
         np.where(read.count[listed] > 0, read.mean[listed], np.nan),
         stand_ins[listed],
+        last_read[sensor[listed]],
     )
     districts = replace(districts, version=block.summary.districts.version)
     summary = replace(

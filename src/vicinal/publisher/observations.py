@@ -38,8 +38,8 @@ class Received:
     pair_variance: Floats
     reported: Bools
     """For each gateway of the layout."""
-    simulated: Bools
-    """For each district row: whether a report that was marked as made up has fed it."""
+    made_up: Bools
+    """For each gateway: whether a reading was taken from a report of its that was marked so."""
 
     @classmethod
     def nothing(cls, indices: Indices) -> "Received":
@@ -54,7 +54,7 @@ class Received:
             suspect=np.zeros(size, bool),
             rejected=np.zeros(size, bool),
             pair_variance=np.zeros(indices.pairs, np.float32),
-            simulated=np.zeros(indices.totals, bool),
+            made_up=np.zeros(indices.gateways, bool),
             reported=np.zeros(indices.gateways, bool),
         )
 
@@ -68,8 +68,12 @@ class Received:
         received.leq[indices.leq_sensor], received.leq_sd[indices.leq_sensor] = mean[owned:], sd[owned:]
         for name in ("count", "mean", "sd", "leq", "suspect"):
             getattr(received, name)[indices.outside] = getattr(block.outside, name)
-        if block.summary.heard:
-            received.simulated[:] = block.summary.heard.simulated
+        if (heard := block.summary.heard) and heard.made_up is not None:
+            received.made_up[:] = heard.made_up
+        elif heard:  # Format 2 marks only the rows.
+            received.made_up[
+                indices.pair_gateway[(heard.simulated & (heard.sensors > 0))[indices.pair_total]]
+            ] = True
         received.pair_variance[:] = block.imputed_variance
         received.reported[indices.own_gateways] = True
         received.reported[block.summary.silent_gateways] = False
@@ -169,10 +173,8 @@ class Received:
             fuller &= sensors >= indices.layout.owned
         else:
             self.reported[gateways] = True
-            made_up = np.zeros(indices.gateways, bool)
-            made_up[gateways] = [report.simulated for report in reports]
-            self.simulated[indices.pair_total[made_up[indices.pair_gateway]]] = True
-            self.simulated |= self.simulated[indices.plain_total]
+        if any(marks := [report.simulated for report in reports]):
+            self.made_up[gateways] |= marks & np.logical_or.reduceat(fuller, np.cumsum(sizes) - sizes)
 
         with_leq = np.flatnonzero(indices.has_leq.take(sensors))
         mean, leq = _floats([r.means for r in reports]), _floats([r.leqs for r in reports])

@@ -22,6 +22,7 @@ from vicinal.estimator.engine import Estimator
 from vicinal.estimator.history import SPAN_MAX
 from vicinal.publisher.blocks import first_block, revised_block
 from vicinal.publisher.district_errors import first_holes
+from vicinal.publisher.heard import heard_in
 from vicinal.publisher.indices import Indices
 from vicinal.publisher.observations import Received
 from vicinal.publisher.sensors import (
@@ -115,7 +116,10 @@ class Publisher:
         block = first_block(window, received, standing, estimated, holes, evidence, outside)
         block = replace(block, summary=replace(block.summary, configuration=self.configuration.name))
         with self._guard("alerts", window):
-            return _with_alerts(block, self.alerts.decide(block.summary))
+            block = self._with_heard(block, received)
+            return _with_alerts(
+                block, self.alerts.decide(block.summary, self.configuration.settings.simulated)
+            )
         return block
 
     def revise(self, block: Block, reports: list[bytes]) -> Block:
@@ -131,7 +135,7 @@ class Publisher:
         block = revised_block(block, received, standing)
         if block.summary.districts is not before.districts:
             with self._guard("alerts", window):
-                block = _with_alerts(block, self.alerts.revised(before.alerts))
+                block = _with_alerts(self._with_heard(block, received), self.alerts.revised(before.alerts))
         return block
 
     def absorb_block(self, block: Block, halo: list[bytes]) -> None:
@@ -143,7 +147,8 @@ class Publisher:
             self._forget(window, block.standing)
             self.estimator.observe(window, self._observations(window, received.trusted(), block.standing))
         with self._guard("screen", window):
-            self.screen.memory.observe(window, received.mean, block.standing)
+            made_up = received.made_up[self.layout.city.gateway]
+            self.screen.memory.observe(window, received.mean, block.standing, made_up)
         with self._guard("alerts", window):
             self.alerts.note(block.summary)
 
@@ -223,12 +228,18 @@ class Publisher:
                 getattr(memory, name)[unheard] = column[unheard]
             self.estimator.add(saved.estimator)
 
+    def _with_heard(self, block: Block, received: Received) -> Block:
+        heard = heard_in(block, received, self.screen.memory, self.configuration.settings.simulated)
+        return replace(block, summary=replace(block.summary, heard=heard))
+
     def _screened(self, window: int, received: Received, fresh: Bools, before: Standing | None) -> Standing:
         """Marks the suspects among the `fresh` sensors, and replaces errors that cannot be right."""
         standing = before or NO_STANDING
         with self._guard("screen", window):
             muted = self.configuration.muted(window)
-            standing = self.screen.judge(window, received.mean, received.suspect, muted, fresh, before)
+            standing = self.screen.judge(
+                window, received.mean, received.suspect, muted, fresh, before, received.leq
+            )
             _mark(received, standing)
             count = received.fullness()
             part = np.flatnonzero(fresh & (count < self._indices.readings))

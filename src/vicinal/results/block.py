@@ -8,6 +8,9 @@ import numpy as np
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.estimates import DistrictError, Evidence, Observations
 
+CADENCE_S_MAX = 900
+"""Slow sensors may be this long between readings."""
+
 
 class View(StrEnum):
     """Which value of a result is wanted. Every view has the same rows."""
@@ -95,6 +98,8 @@ class Suspects:
     """The row's mean as read. NaN if the sensor is silent, when it stays listed."""
     estimate: Floats
     """What stands for it in its district's screened mean. NaN if that is unknown."""
+    last_read: Floats | None = None
+    """What a silent one last read, or NaN. None before format 3."""
 
 
 NO_SUSPECTS = Suspects(*(np.zeros(0, kind) for kind in ("i4", "u1", "i8", "f4", "f4")))
@@ -127,14 +132,31 @@ NO_STANDING = Standing(*(np.zeros(0, kind) for kind in ("i4", "u1", "u1", "i8", 
 
 @dataclass(frozen=True)
 class Heard:
-    """What each district row's sensors said, suspects apart. It is there even when the row is unknown."""
+    """What each district row's sensors said, suspects apart. It is there even when the row is unknown.
+
+    A row with any real reading leaves out the made-up ones. The optional fields came with format 3, and are
+    None where they have nothing to say.
+    """
 
     sensors: Ints
     """How many gave a reading."""
     mean: Floats
     """Theirs. NaN if there is none."""
     simulated: Bools
-    """Whether a report that fed the row was marked as made up."""
+    """Whether all the row's readings were made up, or without any, its last ones."""
+    current: Ints | None = None
+    current_mean: Floats | None = None
+    """As the first two, with the last reading of each slow sensor whose next is not overdue."""
+    slow: Floats | None = None
+    """(4, groups) of the readings that stand for more windows than this one, or for none as they are odd:
+    the district row, those windows, the sensors and their mean."""
+    odd: Floats | None = None
+    """(rows, 2): how far one sensor that may yet prove suspect raises the row, and how far one lowers it.
+    An Leq's are in energy."""
+    made_up: Bools | None = None
+    """For each gateway of the layout: whether it gave made-up readings."""
+    tainted: Bools | None = None
+    """Whether the result of a row that is not `simulated` may owe something to made-up readings."""
 
 
 @dataclass(frozen=True)

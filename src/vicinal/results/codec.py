@@ -33,8 +33,9 @@ from vicinal.results.block import (
 )
 from vicinal.results.columns import Column, pack, unpack, unpack_at, unpack_many
 
-FORMAT = 2
-"""Format 1 lacks the fields that have defaults here. `_lift` does the rest."""
+FORMAT = 3
+"""Format 2 lacks some columns of `Heard` and `Suspects`. Format 1 also lacks the fields that have defaults
+here, and `_lift` does the rest."""
 
 T = TypeVar("T")
 Columns = dict[str, Column]

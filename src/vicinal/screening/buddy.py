@@ -18,7 +18,7 @@ from functools import cached_property
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.kinds import KindSpec
+from vicinal.core.kinds import Kind, KindSpec
 from vicinal.results.block import Cause
 from vicinal.screening.neighbours import SAMPLE, WITNESSES, GatewayNeighbours, Neighbours
 
@@ -41,12 +41,16 @@ WIDE = ((8, 0, 0.0), (3, 13, 0.15), (2, 5, 0.25))
 """A patch is wide if it has the gateways, the sensors and the share of the network in one of these rows."""
 WIDE_GATEWAYS = 3.5
 """Or if it has more sensors than one has witnesses, and as many as this many gateways."""
+WHOLE_GATEWAYS, WHOLE_LINKS = 4, 3
+"""Or if it has most sensors of this many gateways, however small, and these nearest ones are mostly in it."""
 TIE = 0.45
 """A patch with this share of the network leaves no majority to judge it by."""
 BLOCKED = 0.5
 """A concentration under this many knees is what a blocked inlet reads."""
 DEAD = 0.0, -40.0
 """What dead sensors of other kinds read: nothing, or a thermometer's lowest value."""
+LEAP = {Kind.TEMPERATURE.value: 27.0}
+"""No air leaps to this far from the rest of the network, as a change to Fahrenheit does."""
 
 
 @dataclass(frozen=True)
@@ -61,6 +65,11 @@ class Scores:
     reviewed: Bools
     """Not wanted, but scored, because a wanted sensor is its witness or its patch's."""
 
+    def or_worse(self, other: "Scores") -> "Scores":
+        """With the other's verdict on each sensor that it scores higher."""
+        worse = other.score > self.score
+        return Scores(*(np.where(worse, vars(other)[name], ours) for name, ours in vars(self).items()))
+
 
 class BuddyCheck:
     """Needs three sensors or more."""
@@ -71,18 +80,18 @@ class BuddyCheck:
         self._gateway_size = np.bincount(gateway)
         span = kind.high - kind.low
         self._knee = (kind.margin / KNEES or span / 2000) if kind.transform == "root" else None
-        self._learned = not kind.margin
+        self._learned, self._leap = not kind.margin, LEAP.get(kind.code, np.inf)
         least = LOG_MARGIN if self._knee else kind.margin / GROSS or span / 200
-        self._margin = least * max(self.neighbours.distance_m / DENSE_M, 1) ** SPARSE_POWER
+        self.margin = least * max(self.neighbours.distance_m / DENSE_M, 1) ** SPARSE_POWER
 
     @cached_property
     def _gateway_neighbours(self) -> GatewayNeighbours:
         return GatewayNeighbours(self._xy_m, self._gateway)
 
-    def scores(self, values: Floats, wanted: Bools, suspect: Bools, frozen: Bools) -> Scores:
+    def scores(self, values: Floats, wanted: Bools, suspect: Bools, frozen: Bools, last: Floats) -> Scores:
         """`values` is in real units, NaN where silent. Only `wanted` and `reviewed` scores are right.
 
-        The `frozen` sensors used to move, and have stopped.
+        The `frozen` sensors used to move, and have stopped. `last` has their previous values.
         """
         x = np.log(np.maximum(values, 0) + np.float32(self._knee)) if self._knee else values
         heard = np.flatnonzero(x == x)
@@ -98,7 +107,9 @@ class BuddyCheck:
         near_raised[self.neighbours.of(np.flatnonzero(excess > RELEASE))] = True
         dead = frozen | (x < np.log((1 + BLOCKED) * self._knee) if self._knee else np.isin(x, DEAD))
         dead &= excess < 0
-        patch, believed = self._patches(x, far, dead[far], len(heard), usual, margin)
+        leapt = (np.abs(values[far] - last[far]) > self._leap / GROSS) | suspect[far]
+        unreal = dead[far] | leapt & (np.abs(x[far] - usual) > self._leap)
+        patch, believed = self._patches(x, far, unreal, len(heard), usual, margin)
         touched = np.bincount(patch, wanted[far] | wanted[self.neighbours.of(far)].any(axis=1))[patch] > 0
         reviewed, doubted = np.zeros(len(x), bool), np.flatnonzero(suspect & (x == x))
         reviewed[far[touched]] = reviewed[doubted[wanted[self.neighbours.of(doubted)].any(axis=1)]] = True
@@ -128,8 +139,8 @@ class BuddyCheck:
         spread = spread[spread == spread]
         rough = ROUGH * _median(spread) if len(spread) else 0.0
         if self._learned:
-            return max(2 * rough, self._margin)
-        return min(max(rough, self._margin), 2 * self._margin)
+            return max(2 * rough, self.margin)
+        return min(max(rough, self.margin), 2 * self.margin)
 
     def _single_scores(self, x: Floats, sensors: Ints, usual: float, margin: float) -> Floats:
         own, around = x[sensors], x.take(self.neighbours.of(sensors))
@@ -141,7 +152,7 @@ class BuddyCheck:
         # One that reads as the network does may be just upwind of a plume, as a few of its witnesses are.
         below = np.where(own > usual - margin, ranked[start + count // 4], middle) - own
         # A few witnesses that are as wild, with none in between, are more faults and no skirt.
-        wild = np.flatnonzero((above > GROSS * self._margin) & (ECHO * spread > margin))
+        wild = np.flatnonzero((above > GROSS * self.margin) & (ECHO * spread > margin))
         lift, gap = around[wild] - middle[wild, None], above[wild, None]
         echoes, skirt = lift > SKIRT[0] * gap, lift < SKIRT[1] * gap
         spread[wild[(3 * echoes.sum(axis=1) <= count[wild]) & ~(echoes & skirt).any(axis=1)]] = 0
@@ -169,7 +180,7 @@ class BuddyCheck:
         return members, self._gateway[members]
 
     def _patches(
-        self, x: Floats, far: Ints, dead: Bools, heard: int, usual: float, margin: float
+        self, x: Floats, far: Ints, unreal: Bools, heard: int, usual: float, margin: float
     ) -> tuple[Ints, Bools]:
         """The patch of each sensor that is far from the network, and whether that patch is real air."""
         if not len(far):
@@ -182,7 +193,10 @@ class BuddyCheck:
         label = _components(len(far), np.nonzero(joined)[0], linked[joined])
         size = np.bincount(label)
         patches = len(size)
-        gateways = np.bincount(np.unique(self._gateway[far].astype(np.int64) * patches + label) % patches)
+        pairs, shared = np.unique(self._gateway[far].astype(np.int64) * patches + label, return_counts=True)
+        gateways = np.bincount(pairs % patches)
+        on_gateway = np.bincount(self._gateway, x == x)[pairs // patches]
+        whole = np.bincount(pairs % patches, 2 * shared > on_gateway) >= WHOLE_GATEWAYS
 
         def count(marks: Bools) -> Ints:
             return np.bincount(label, marks.reshape(len(far), -1).sum(axis=1))
@@ -193,12 +207,13 @@ class BuddyCheck:
             wide |= (gateways >= least_gateways) & (size >= max(least_size, share * heard))
         border = ~joined & (around == around)
         solid = count(joined[:, :LINKS]) > count(border[:, :LINKS])
+        whole &= count(joined[:, :WHOLE_LINKS]) > count(border[:, :WHOLE_LINKS])
         # A peak is vouched for by each member's two nearest outside it, on gateways other than its own.
         foreign = border & (self._gateway[links] != self._gateway[far, None])
         foreign &= np.cumsum(foreign, axis=1) <= 2
         rising = foreign & (around > usual + margin) & (around < own[:, None])
         peak = (size >= QUORUM) & (2 * count(rising) > count(foreign))
-        believed = (solid & wide | peak | (size >= TIE * heard)) & (2 * count(dead) < size)
+        believed = (solid & wide | whole | peak | (size >= TIE * heard)) & (2 * count(unreal) < size)
         return label, believed[label]
 
     def _border(self, x: Floats, members: Ints, label: Ints) -> tuple[Ints, Ints]:

@@ -15,6 +15,8 @@ from vicinal.screening.persistence import HABIT_AT_FIRST, next_habit
 
 NEVER = -(1 << 48)
 STEP_RATE = np.float32(0.1)
+SLOWING_MAX = 3
+"""A gap between readings that is more than this many times the one before was an outage."""
 
 
 @dataclass
@@ -24,6 +26,9 @@ class Memory:
     window: Ints
     cadence: Ints
     """The windows between that one and the one before."""
+    pace: Ints
+    """The lesser of its last two cadences, since an outage makes one long."""
+    made_up: Bools
     value: Floats
     step: Floats
     """How far its mean usually moves from one window to the next."""
@@ -40,6 +45,8 @@ class Memory:
         return cls(
             window=np.full(size, NEVER),
             cadence=np.zeros(size, np.int64),
+            pace=np.zeros(size, np.int64),
+            made_up=np.zeros(size, bool),
             value=np.full(size, np.nan, np.float32),
             step=first_steps(layout.kinds)[layout.city.kind],
             repeats=np.zeros(size, np.int32),
@@ -49,7 +56,7 @@ class Memory:
             since=np.zeros(size, np.int64),
         )
 
-    def observe(self, window: int, values: Floats, standing: Standing) -> None:
+    def observe(self, window: int, values: Floats, standing: Standing, made_up: Bools | bool = False) -> None:
         """Takes any block, in any order. `values` is NaN where silent."""
         later = self.window < window
         new = later & (values == values)
@@ -64,9 +71,18 @@ class Memory:
         np.copyto(self.step, self.step + STEP_RATE * (move - self.step), where=new & (move == move))
         np.copyto(self.habit, next_habit(self.habit, self.repeats), where=new & (move > 0))
         np.copyto(self.repeats, (self.repeats + 1) * (move == 0), where=new)
-        np.copyto(self.cadence, window - self.window, where=new)
+        gap = window - self.window
+        np.copyto(self.pace, np.where(self.cadence > 0, np.minimum(gap, self.cadence), gap), where=new)
+        np.copyto(self.cadence, gap, where=new)
+        np.copyto(self.made_up, made_up, where=new)
         np.copyto(self.value, values, where=new)
         np.copyto(self.window, window, where=new)
+
+    def stands_for(self, window: int) -> Ints:
+        """How many windows each sensor's reading in this one stands for. A first reading has only its own."""
+        since_last = np.minimum(window - self.window, SLOWING_MAX * self.cadence)
+        windows = np.where(self.window < window, since_last, self.pace)
+        return np.where((windows > 0) & (windows < -NEVER), windows, 1)
 
     def newly_suspect(self, window: int, standing: Standing) -> Bools:
         """Which of the standing's sensors it is the first to call suspect."""
@@ -82,7 +98,8 @@ class Memory:
         memory = cls.blank(layout)
         _, to, source = np.intersect1d(_keys(layout), unpack(saved["key"]), return_indices=True)
         for name, column in vars(memory).items():
-            column[to] = unpack(saved[name])[source]
+            if name in saved:  # Earlier releases kept less.
+                column[to] = unpack(saved[name])[source]
         return memory
 
 

@@ -28,6 +28,13 @@ def next_habit(habit: Floats, ended_run: Ints) -> Floats:
     return habit + np.float32(HABIT_RATE) * (run - (run + 1) * habit)
 
 
+def rounded(values: Floats, sensors: Ints, neighbours: Neighbours) -> Bools:
+    """Which sensors give whole or half units, and would repeat if they read what their witnesses do."""
+    own, around = values[sensors, None], values[neighbours.of(sensors)]
+    unit = np.where(own % 1 == 0, 1.0, np.where(own % 0.5 == 0, 0.5, np.nan))
+    return np.asarray((around <= own + unit).any(axis=1) & (around >= own - unit).any(axis=1))
+
+
 def saturated(values: Floats, sensors: Ints, neighbours: Neighbours) -> Bools:
     """Which sensors are at a ceiling or floor: passed by none, or shared by a witness and passed by none."""
     if not len(sensors):

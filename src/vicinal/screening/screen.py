@@ -11,7 +11,7 @@ from vicinal.core.sentinels import sentinels
 from vicinal.results.block import Cause, Standing
 from vicinal.screening.buddy import GROSS, RELEASE, BuddyCheck, Scores
 from vicinal.screening.memory import Memory
-from vicinal.screening.persistence import frozen, improbable, saturated
+from vicinal.screening.persistence import frozen, improbable, rounded, saturated
 
 PATIENCE_S, STRIKES_MIN = 60, 6
 """A sensor is suspect once it has been odd for this long and in this many windows, or at once if grossly."""
@@ -50,6 +50,7 @@ class Screen:
         muted: Bools,
         fresh: Bools,
         before: Standing | None = None,
+        leq: Floats | None = None,
     ) -> Standing:
         """Arrays have an entry for each sensor. `values` is NaN where silent. Gateways give `flagged`.
 
@@ -65,7 +66,7 @@ class Screen:
             strikes[(memory.cause == Cause.MUTED) & np.isnan(values)] = self.strikes_max
         else:
             strikes, cause, since = before.spread(size)
-        scores = self._check(window, np.where(muted, np.nan, values), judged, (cause | memory.cause) > 0)
+        scores = self._check(window, np.where(muted, np.nan, values), judged, (cause | memory.cause) > 0, leq)
         at = np.flatnonzero(
             judged & ((scores.score > RELEASE) | flagged | (memory.strikes > 0) | (strikes > 0))
         )
@@ -91,7 +92,9 @@ class Screen:
         last_read = np.where(np.isnan(values[listed]) & doubted, last_read[listed], np.nan)
         return Standing(listed.astype(np.int32), strikes[listed], cause[listed], since[listed], last_read)
 
-    def _check(self, window: int, values: Floats, judged: Bools, suspect: Bools) -> Scores:
+    def _check(
+        self, window: int, values: Floats, judged: Bools, suspect: Bools, leq: Floats | None
+    ) -> Scores:
         """The score of a stuck sensor, and of a sentinel, is gross."""
         memory = self.memory
         size = len(values)
@@ -110,14 +113,20 @@ class Screen:
             own = values.take(sensors)
             if not (wanted := judged.take(sensors) & (own == own)).any():
                 continue
-            found = check.scores(own, wanted, suspect.take(sensors), stopped.take(sensors))
+            known = suspect.take(sensors), stopped.take(sensors), memory.value.take(sensors)
+            found = check.scores(own, wanted, *known)
+            if leq is not None and ((loud := leq.take(sensors)) - own > check.margin).any():
+                # Rules go by the Leq, which a few loud readings can lift far above the mean.
+                found = found.or_worse(check.scores(np.where(loud > own, loud, own), wanted, *known))
             if len(repeating := np.flatnonzero(same.take(sensors) & wanted)):
                 at = sensors[repeating]
                 peers = np.count_nonzero(memory.repeats.take(sensors) > 0) / np.count_nonzero(own == own)
                 too_long = improbable(memory.repeats[at] + 1, memory.habit[at], peers)
                 too_long |= memory.cause[at] == Cause.STUCK
                 stuck = repeating[too_long & ~found.raised[repeating] & ~(found.score[repeating] > GROSS)]
-                stuck = stuck[~saturated(own, stuck, check.neighbours)]
+                stuck = stuck[
+                    ~saturated(own, stuck, check.neighbours) & ~rounded(own, stuck, check.neighbours)
+                ]
                 found.score[stuck], found.cause[stuck] = np.inf, Cause.STUCK
             odd = np.flatnonzero((found.score != 0) | found.raised | found.reviewed)
             for name, column in vars(scores).items():
@@ -140,7 +149,8 @@ class Screen:
         was = np.where(late | (memory.cause[at] == Cause.MUTED), Cause.NONE, memory.cause[at])
         odd = score > np.where((was > 0) | listed, RELEASE, 1)
         at_once = score > np.where(late, np.where(memory.strikes[at] > 0, 0, HINDSIGHT), GROSS)
-        strikes = memory.strikes[at] * ~late + np.where(odd, 1, np.where(score == score, -self._pardon, 0))
+        pardon = self._pardon * memory.stands_for(window)[at]
+        strikes = memory.strikes[at] * ~late + np.where(odd, 1, np.where(score == score, -pardon, 0))
         # One that is high, and no longer odd, has been joined by its neighbours. It was right all along.
         strikes[scores.raised[at] & (score <= RELEASE) & (was != Cause.ERRATIC)] = 0
         strikes = np.where(odd & at_once | flagged, full, strikes.clip(0, full))

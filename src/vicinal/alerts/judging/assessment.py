@@ -6,10 +6,11 @@ from functools import cached_property, partial
 import numpy as np
 
 from vicinal.alerts.judging.recent import ABSENT, MISSING, Recent
+from vicinal.alerts.judging.samples import SIMULATED
 from vicinal.alerts.judging.suspects import SuspectSensors
 from vicinal.alerts.judging.verdicts import Judge, windows_in
 from vicinal.alerts.lifecycle import Evidence
-from vicinal.alerts.state import Event, Key, Known, Mark, Phase, Track, Verdict, notice_rule
+from vicinal.alerts.state import Event, Key, Known, Level, Mark, Phase, Track, Verdict, notice_rule
 from vicinal.core.arrays import Bools, Ints
 from vicinal.core.rules import DARK
 from vicinal.results.block import Summary
@@ -18,6 +19,8 @@ RECEDE_S = 60
 """How long a warning or a notice must be unfounded, an alert surely so, and data be back, to say so."""
 HEARD_MIN = 0.5
 """Of a district's readings in one window."""
+JUDGED_AGAIN_MAX = 60
+"""Windows, for each that is decided."""
 RELAPSE_S = 1800
 """A warning that comes this soon after the last one ended must be unfounded for the rule's `clear_s`."""
 
@@ -30,11 +33,13 @@ class Assessment:
         tracks: Mapping[Key, Track],
         proposed: Mapping[int, Ints],
         summary: Summary,
+        trial: bool,
     ) -> None:
         """`proposed` are the `firm_verdicts` of undecided windows that this replica has built."""
-        self._proposed = proposed
+        self._proposed, self._trial = proposed, trial
         self._judge, self._recent, self._tracks, self._window = judge, recent, tracks, summary.window
         self._sample = sample = judge.sampler.sample(summary, judge.layout)
+        self._simulated = sample.terms[judge.series_row, SIMULATED] > 0
         self._suspects = SuspectSensors(summary, judge.layout)
         self._visible = recent.visibility(summary.window, sample)
         self._recede, self._relapse = windows_in(judge.layout, RECEDE_S), windows_in(judge.layout, RELAPSE_S)
@@ -58,19 +63,24 @@ class Assessment:
         for key in sorted(keys):
             track = self._tracks.get(key) or Track(*key)
             if (series := judge.series_of.get(key)) is not None:
-                yield track, self._hazard(track, series)
+                yield track, self._fit_for(track, self._hazard(track, series))
             elif key[0] == DARK and key[1] in judge.sampler.districts:
-                yield track, self._darkness(track)
+                yield track, self._fit_for(track, self._darkness(track))
+            elif key in self._notice_series:
+                yield track, self._fit_for(track, self._notice(track, self._notice_series[key]))
             else:
-                yield (
-                    track,
-                    self._notice(track, self._notice_series[key]) if key in self._notice_series else None,
-                )
+                yield track, None
+
+    def _fit_for(self, track: Track, now: Evidence) -> Evidence:
+        """To a real alert, made-up readings are no readings."""
+        if now.simulated and track.alert and not track.alert.simulated and not self._trial:
+            return Evidence(now.terms, partial(Known, self._window), False, lacking=now.terms is not None)
+        return now
 
     def firm_verdicts(self) -> Ints:
         """`MISSING` where too little was heard for any replica that builds the window to judge it alike."""
         heard = self._sample.observed[self._recent.series_district] >= HEARD_MIN
-        return np.where(heard, self.judgement.judged["verdict"], MISSING)
+        return np.where(heard & ~self._simulated, self.judgement.judged["verdict"], MISSING)
 
     def _marks(self) -> Ints:
         judge, judgement = self._judge, self.judgement
@@ -98,6 +108,8 @@ class Assessment:
             (Mark.SUSPECT, suspect),
             (Mark.LACKING, lacking),
             (Mark.BACK, (judge.excess(mean) < 0) & ~lacking),
+            (Mark.SIMULATED, self._simulated),
+            (Mark.GAPPED, judgement.gapped),
         )
         return np.asarray(sum(mark.value * each for mark, each in flags), np.uint8)
 
@@ -107,9 +119,25 @@ class Assessment:
 
     @cached_property
     def _past(self) -> tuple[Ints, Ints]:
-        """Verdicts and marks, (windows, series), from this window back."""
+        """Verdicts and marks, (windows, series), from this window back. Real and made-up ones do not mix."""
         verdicts, marks = self._recent.before(self._window, self._proposed)
+        other = ((marks & Mark.SIMULATED.value > 0) != self._simulated) & (verdicts <= Verdict.OVER.value)
+        verdicts[other], marks[other] = Verdict.UNDECIDED.value, Mark.LACKING.value
+        self._judge_gaps_again(verdicts, marks)
         return np.vstack([self.judgement.judged["verdict"], verdicts]), np.vstack([self.marks, marks])
+
+    def _judge_gaps_again(self, verdicts: Ints, marks: Ints) -> None:
+        """In a hold, a verdict that lacked only the windows that have since been filled in becomes `over`."""
+        judge, holding = self._judge, self.judgement.judged["verdict"] == Verdict.OVER.value
+        for key in (key for key, track in self._tracks.items() if track.level == Level.ALERT):
+            holding[judge.series_of.get(key, slice(0))] = False
+        doubted = (verdicts == Verdict.UNDECIDED.value) & (marks & Mark.GAPPED.value > 0) & holding
+        doubted &= np.logical_and.accumulate(verdicts != Verdict.UNDER.value)
+        for back in np.flatnonzero(doubted.any(1))[:JUDGED_AGAIN_MAX].tolist():
+            if judge.remembers(window := self._window - 1 - back):
+                again = judge.judge(window)
+                over = (again.judged["verdict"] == Verdict.OVER.value) & ~again.gapped
+                verdicts[back, doubted[back] & over] = Verdict.OVER.value
 
     @cached_property
     def _runs(self) -> dict[str, list[int]]:
@@ -146,7 +174,7 @@ class Assessment:
         return Evidence(
             terms,
             partial(self._known, series),
-            bool(sight.simulated[row]),
+            bool(self._simulated[series]),
             Event.OPENED if sure else Event.WARNED if likely else None,
             pending=runs["over"][series] > 0,
             receded=runs["unlikely"][series] >= (to_clear if relapsed else min(self._recede, to_clear)),
@@ -156,7 +184,6 @@ class Assessment:
             and runs["clear"][series] >= min(self._recede, to_clear) + unread,
             lacking=runs["heard"][series] == 0,
             restored=runs["heard"][series] >= self._recede,
-            real=bool(sight.real[row]),
         )
 
     def _darkness(self, track: Track) -> Evidence:
@@ -164,7 +191,11 @@ class Assessment:
         known = Known(self._window, observed=round(float(self._sample.observed[place]), 4))
         calls_for = Event.OPENED if sight.dark[place] else None
         return Evidence(
-            None, lambda: known, bool(sight.fed[place]), calls_for, clear=bool(sight.bright[place])
+            None,
+            lambda: known,
+            bool(self._sample.all_simulated[place]),
+            calls_for,
+            clear=bool(sight.bright[place]),
         )
 
     def _notice(self, track: Track, watched: list[int]) -> Evidence:
@@ -175,7 +206,7 @@ class Assessment:
         return Evidence(
             judge.keys[series][0],
             partial(self._known, series),
-            bool(self._visible.simulated[judge.series_row[series]]),
+            bool(self._simulated[series]),
             None if trusted[series] else Event.NOTICE,
             receded=trusted[series] >= self._recede,
         )

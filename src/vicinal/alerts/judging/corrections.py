@@ -2,12 +2,13 @@
 
 A *review* judges a run of windows afresh, and compares each verdict with what has been told: the first
 verdict, or a later correction. So the outcome does not depend on the order in which late data came, and
-reviewing twice does no harm. Every replica reviews, and the next live block announces what its builder found.
+reviewing twice does no harm. Each window is judged by the rules that it was published under. Every replica
+reviews, and the next live block announces what its builder found.
 """
 
 from collections import deque
 from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cache, partial
 from itertools import groupby, pairwise
 from typing import TypeVar
@@ -18,7 +19,7 @@ from numpy.typing import NDArray
 
 from vicinal.alerts.history import History
 from vicinal.alerts.judging.recent import ABSENT, Recent
-from vicinal.alerts.judging.verdicts import Judge, windows_in
+from vicinal.alerts.judging.verdicts import Judge, judge_of, windows_in
 from vicinal.alerts.lifecycle import identity
 from vicinal.alerts.state import (
     JUDGED,
@@ -39,7 +40,7 @@ from vicinal.alerts.state import (
 from vicinal.core.arrays import Bools, Ints
 from vicinal.core.errors import Unavailable
 from vicinal.core.layout import Layout
-from vicinal.core.timing import FOREVER, SPAN
+from vicinal.core.timing import FOREVER
 from vicinal.results.block import Summary
 
 SETTLE_S = 30
@@ -81,6 +82,7 @@ class Finding:
 class _Table:
     """A run of windows, judged afresh. The arrays are (windows, series)."""
 
+    judge: Judge
     first: int
     final: NDArray[np.void]
     verdicts: Ints
@@ -89,6 +91,8 @@ class _Table:
     simulated: Bools
     revised: Bools
     """(windows,): whether its average may have changed."""
+    others: set[tuple[Terms, str]] = field(default_factory=set)
+    """The rules and districts of its revised windows that the judge lacks."""
 
 
 @dataclass(frozen=True)
@@ -103,16 +107,16 @@ class _Told:
 
 
 class Reviewer:
-    def __init__(self, recent: Recent, history: History, tracks: Mapping[Key, Track]) -> None:
-        """`recent` and `tracks` are the evaluator's own, which it keeps up to date."""
-        self._recent, self._history, self._tracks = recent, history, tracks
-        self._judge = judge = recent.judge
-        self._hold = max((windows_in(judge.layout, terms.duration_s) for terms in judge.rules), default=0)
+    def __init__(
+        self, recent: Recent, history: History, tracks: Mapping[Key, Track], averages_s: range
+    ) -> None:
+        """It reviews the rules with these averages. The evaluator keeps `recent` and `tracks` up to date."""
+        self._recent, self._history, self._tracks, self._averages_s = recent, history, tracks, averages_s
+        ours = (key for key in recent.judge.keys if key[0].average_s in averages_s)
+        self._judge = judge = judge_of(recent.judge.layout, ours)
         self._settle, self._wait_max = (windows_in(judge.layout, s) for s in (SETTLE_S, WAIT_S_MAX))
         self._runs: list[_Run] = []
         self._under_way: tuple[_Run, Iterator[None]] | None = None
-        self._digests: Mapping[int, int] | None = None
-        self._polled = -1
         self._disturbed = FOREVER
         """The first window that has been revised since the review that is under way began."""
         self._touched: dict[int, int] = {}
@@ -142,7 +146,7 @@ class Reviewer:
             run.urgent |= other.urgent
         self._runs.append(run)
 
-    def _split_settled(self, newest: int) -> None:
+    def split_settled(self, newest: int) -> None:
         """Late data that keeps trickling in for the newest windows must not hold up the older ones."""
         self._touched = {window: at for window, at in self._touched.items() if newest - at < self._settle}
         for run in [run for run in self._runs if run.since <= newest and not self._is_due(run, newest)]:
@@ -157,7 +161,7 @@ class Reviewer:
     def review_urgent(self, newest: int) -> None:
         """Reviews the urgent runs that need nothing from the disk, for a block that is about to be built."""
         for run in [run for run in self._runs if run.urgent]:
-            if run in self._runs and self._remembers(run.first - self._hold, newest):
+            if run in self._runs and self._remembers(run.first - self._judge.hold, newest):
                 self._runs.remove(run)
                 deque(self._review(run, newest), 0)
 
@@ -169,15 +173,8 @@ class Reviewer:
             if finding.correction.id not in announced:
                 self.touch(finding.correction.first, finding.correction.last, state.window)
 
-    def work(self, newest: int, followed_from: int) -> None:
-        """Does a bounded share. It finds the revisions before `followed_from`, which begins a span."""
-        if newest - self._polled >= self._settle:
-            self._split_settled(newest)
-            self._polled, known, self._digests = newest, self._digests, self._history.digests()
-            revisable = range((newest - self._history.lateness_windows) // SPAN, followed_from // SPAN)
-            for span, digest in self._digests.items():
-                if known is not None and span in revisable and known.get(span) != digest:
-                    self.touch(span * SPAN, (span + 1) * SPAN - 1, newest)
+    def work(self, newest: int) -> None:
+        """Does a bounded share."""
         budget = STEP_WINDOWS
         while budget > 0 and (self._under_way or self._begin(newest)):
             assert self._under_way is not None
@@ -200,13 +197,11 @@ class Reviewer:
 
     def _review(self, run: _Run, newest: int, resumable: bool = False) -> Iterator[None]:
         """Yields after each window. A spell may reach a hold time past those that changed."""
-        judge, before = self._judge, run.first - self._hold
-        end = max(run.first + 1, min(run.last + judge.reach + self._hold, newest + 1, run.end))
-        # Most late data changes nothing, and then the windows before it need not be judged.
-        for first in (run.first, before) if self._remembers(run.first, newest) else (before,):
-            table = yield from self._judged_afresh(first, end, newest)
-            if not (chosen := self._candidates(table)):
-                break
+        table, end = yield from self._table(self._judge, run, newest)
+        if table.others:
+            keys = [*self._judge.keys, *sorted(table.others, key=repr)]
+            table, end = yield from self._table(judge_of(self._judge.layout, keys), run, newest)
+        first = table.first
         if resumable and self._disturbed < end:  # What it judged from there on is out of date.
             run.end = end = max(self._disturbed, first)
             if run.last >= end:
@@ -215,11 +210,21 @@ class Reviewer:
             self.findings.remove(finding)
             if not first <= finding.correction.first <= finding.correction.last < end:
                 self.touch(finding.correction.first, finding.correction.last, newest, run.urgent)
-        self._find(table, chosen, run, newest)
+        self._find(table, self._candidates(table), run, newest)
         self._follow_up(run, newest)
 
+    def _table(self, judge: Judge, run: _Run, newest: int) -> Generator[None, None, tuple[_Table, int]]:
+        """The windows that the run bears on, and their end."""
+        end = max(run.first + 1, min(run.last + judge.reach + judge.hold, newest + 1, run.end))
+        # Most late data changes nothing, and then the windows before it need not be judged.
+        if judge is self._judge and self._remembers(run.first, newest):
+            table = yield from self._judged_afresh(judge, run.first, end, newest)
+            if table.others or not self._candidates(table):
+                return table, end
+        return (yield from self._judged_afresh(judge, run.first - judge.hold, end, newest)), end
+
     def _find(self, table: _Table, chosen: list[int], run: _Run, newest: int) -> None:
-        judge, first = self._judge, table.first
+        judge, first = table.judge, table.first
         records = cache(partial(self._records_in, patient=newest - run.since < self._wait_max))
         for series in chosen:
             terms, district = judge.keys[series]
@@ -248,36 +253,43 @@ class Reviewer:
             self._runs.append(_Run(first, last, last, last - self._settle))
 
     def _remembers(self, window: int, newest: int) -> bool:
-        return self._judge.remembers(window) and window - self._judge.span > newest + 1 - self._recent.length
+        return self._recent.judge.remembers(window) and window > newest + 1 - self._recent.length
 
-    def _judged_afresh(self, first: int, end: int, newest: int) -> Generator[None, None, _Table]:
+    def _judged_afresh(self, like: Judge, first: int, end: int, newest: int) -> Generator[None, None, _Table]:
         """Judges windows again: from memory if they are recent, and otherwise from the disk."""
-        like, recent = self._judge, self._recent
-        windows: Iterable[int] = range(first - like.reach, end)
-        if not (remembered := self._remembers(first, newest)):
+        recent = self._recent
+        windows: Iterable[int] = range(max(first - like.reach, newest - recent.length), end)
+        if not (remembered := like is self._judge and self._remembers(first, newest)):
             recent = Recent(Judge(like.layout, like.rules, like.index), 1, self._history)
             windows = _noted(recent, self._history.summaries(first - like.reach, end))
-        shape, changed = (end - first, len(like.keys)), -1
+        shape, changed = (end - first, len(recent.judge.keys)), -1
         flags = np.zeros(shape, bool), np.zeros(shape, bool), np.zeros(shape[0], bool)
-        table = _Table(first, np.zeros(shape, JUDGED), np.full(shape, ABSENT, np.uint8), *flags)
+        table = _Table(recent.judge, first, np.zeros(shape, JUDGED), np.full(shape, ABSENT, np.uint8), *flags)
         for window in windows:
-            if first_told := recent.told(window):
-                changed = window if first_told.changed else changed
+            if told := recent.told(window):
+                changed = window if told.changed else changed
                 if (at := window - first) >= 0:
                     table.final[at] = recent.judge.judge(window).judged
                     table.revised[at] = window < changed + like.reach
-                    table.verdicts[at], table.filled[at], table.simulated[at], _ = first_told
+                    table.verdicts[at], table.filled[at], table.simulated[at] = told[:3]
+                    others = told.others if table.revised[at] else ()
+                    table.others.update(key for key in others if self._is_ours(*key))
             if window >= first or not remembered:
                 yield
         return table
+
+    def _is_ours(self, terms: Terms, district: str) -> bool:
+        return terms.average_s in self._averages_s and district in self._history.since
 
     def _candidates(self, table: _Table) -> list[int]:
         """The series that may have something to announce."""
         final, judged = table.final["verdict"], table.verdicts != ABSENT
         expected = np.where(table.filled, Verdict.UNDER.value, table.verdicts)
         chosen, over = (judged & (final != expected)).any(0), (judged & (final == Verdict.OVER.value)).any(0)
-        for key, track in self._tracks.items():
-            if (series := self._judge.series_of.get(key)) is not None:
+        for series, (terms, district) in enumerate(table.judge.keys):
+            if terms.average_s not in self._averages_s:
+                chosen[series] = over[series] = False
+            elif track := self._tracks.get((terms.name, district)):
                 raised = table.filled.any() and (track.alert or (track.closed_at or -1) >= table.first)
                 chosen[series] |= bool(raised) or (track.corrected_at or -1) >= table.first
                 over[series] &= not (
@@ -293,7 +305,7 @@ class Reviewer:
         return [link for state in states if state for link in state.records]
 
     def _finding(self, table: _Table, series: int, spell: slice, told: _Told, track: Track) -> Finding:
-        terms, final = self._judge.keys[series][0], table.final[spell, series]
+        terms, final = table.judge.keys[series][0], table.final[spell, series]
         now, level = Verdict(final["verdict"][0]), LEVELS[told.level[spell].max()]
         was = Verdict(told.verdict[spell].min() if now == Verdict.OVER else told.verdict[spell].max())
         first, last = table.first + spell.start, table.first + spell.stop - 1
@@ -368,6 +380,7 @@ def _spells(table: _Table, series: int, told: _Told, hold: int) -> Iterator[slic
     # A block that was decided too late to count had the right verdict, and yet its alert was never told.
     news |= over & ~told.corrected & (np.convolve(was_over & judged, np.ones(hold))[: len(over)] == hold)
     kind = np.where(over, 1, np.where(news, 2 + (final * 3 + verdict) * 3 + level, 0))
+    kind = 2 * kind + table.simulated[:, series]
     edges = [0, *(np.flatnonzero(np.diff(kind)) + 1).tolist(), len(kind)]
     yield from (slice(start, stop) for start, stop in pairwise(edges) if news[start:stop].any())
 

@@ -7,6 +7,7 @@ answer whichever replica built each window and in whatever order they were decid
 from collections.abc import Mapping
 from dataclasses import dataclass
 from enum import IntFlag
+from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
@@ -14,13 +15,13 @@ import numpy as np
 from vicinal.alerts.history import History
 from vicinal.alerts.judging import samples
 from vicinal.alerts.judging.samples import Sample
-from vicinal.alerts.judging.verdicts import CADENCE_S_MAX, LAG_S, Judge, windows_in
-from vicinal.alerts.state import State
+from vicinal.alerts.judging.verdicts import LAG_S, Judge, windows_in
+from vicinal.alerts.state import SeriesIndex, State, Terms
 from vicinal.core.arrays import Bools, Ints
 from vicinal.core.layout import Layout
 from vicinal.core.timing import FOREVER
 from vicinal.results import rollup
-from vicinal.results.block import Summary
+from vicinal.results.block import CADENCE_S_MAX, Summary
 
 DARK_AFTER_S = 60
 ABSENT = 255
@@ -34,11 +35,13 @@ class Seen(IntFlag):
 
     NOTED = 1
     SEEN = 2
-    IDLE = 4
+    AWAITED = 4
+    """Its sensors are slow, and not overdue."""
     READINGS = 8
     RAPID = 16
     """Its sensors report in every window."""
     SIMULATED = 32
+    LATE = 64
 
 
 @dataclass(frozen=True)
@@ -52,11 +55,6 @@ class Visibility:
     """For each district: whether it has been out of sight for a minute, and whether in sight for one."""
     unread: Ints
     """For each watched row, how many windows have passed since one had a reading."""
-    simulated: Bools
-    real: Bools
-    """For each watched row, what its last reading was. With none, it goes by the rest of the cell."""
-    fed: Bools
-    """For each district: whether its recent readings were made up, or if it has none, any of the cell's."""
 
 
 class Told(NamedTuple):
@@ -68,12 +66,22 @@ class Told(NamedTuple):
     simulated: Bools
     changed: bool
     """As `may_differ`."""
+    others: frozenset[tuple[Terms, str]]
+    """The rules and districts that it judged, and that this judge does not."""
 
 
 def may_differ(summary: Summary, state: State) -> bool:
     """Whether verdicts that rest on this window may have been made without all of it, or never told."""
     changed = not state.is_checkpoint or bool((summary.districts.version > 1).any())
     return changed and state.index is not None
+
+
+@lru_cache(16)
+def _unmatched(
+    rules: tuple[Terms, ...], index: SeriesIndex, matched: tuple[int, ...]
+) -> frozenset[tuple[Terms, str]]:
+    keys = index.keys(rules)
+    return frozenset(keys).difference(keys[series] for series in matched)
 
 
 class Recent:
@@ -97,6 +105,7 @@ class Recent:
         self._marks = np.zeros((length, len(judge.keys)), np.uint8)
         self._filled = np.zeros((length, len(judge.keys)), bool)
         self._changed = np.zeros(length, bool)
+        self._others: list[frozenset[tuple[Terms, str]]] = [frozenset()] * length
         self._rows = np.zeros((length, len(judge.rows)), np.uint8)
         self._held = np.zeros((length, len(names)), bool)
         self._districts = np.zeros((length, len(names)), np.uint8)
@@ -111,11 +120,15 @@ class Recent:
         if (slot := self._slot(window)) is None:
             return
         self._held[slot, sample.districts if window < self._first_window else slice(None)] = True
+        self._rows[slot, sample.rows] &= ~Seen.SIMULATED.value & 255
         self._rows[slot, sample.rows] |= _row_flags(sample)
         self._districts[slot, sample.districts] |= _district_flags(sample)
         if state is None:
             return
         ours, theirs = judge.match(state, layout)
+        if state.index is not None and len(theirs) < len(state.judged):
+            others = _unmatched(state.rules, state.index, tuple(theirs.tolist()))
+            self._others[slot] = self._others[slot] | others if self._others[slot] else others
         stayed = self._since[self.series_district[ours]] <= window
         ours, theirs = ours[stayed], theirs[stayed]
         self._verdicts[slot, ours] = state.judged["verdict"][theirs]
@@ -128,7 +141,9 @@ class Recent:
         if self._windows[slot := window % self.length] != window:
             return None
         simulated = _has(self._rows[slot, self.judge.series_row], Seen.SIMULATED)
-        return Told(self._verdicts[slot], self._filled[slot], simulated, bool(self._changed[slot]))
+        return Told(
+            self._verdicts[slot], self._filled[slot], simulated, bool(self._changed[slot]), self._others[slot]
+        )
 
     def before(self, window: int, proposed: Mapping[int, Ints]) -> tuple[Ints, Ints]:
         """The verdicts and the marks of the windows before this one, newest first: (windows, series).
@@ -160,16 +175,10 @@ class Recent:
         slots, noted = self._back(window, self._cadence)
         rows = np.vstack([_row_flags(sample), self._rows[slots[noted]]])
         districts = np.vstack([_district_flags(sample), self._districts[slots[noted]]])
-        read, reported = _has(rows, Seen.READINGS), _has(districts, Seen.READINGS)
-        last, known = read.argmax(0), read.any(0)
-        made_up = _has(rows[last, np.arange(len(last))], Seen.SIMULATED)
-        fed = np.asarray(_has(districts, Seen.SIMULATED).any(0))
+        read = _has(rows, Seen.READINGS)
         return Visibility(
-            *self._darkness(rows, districts),
-            unread=np.where(known, last, self.length),
-            simulated=np.where(known, made_up, fed.any()),
-            real=known & ~made_up,
-            fed=np.where(reported.any(0), fed, fed.any()),
+            *self._darkness(*(_on_their_way(flags, self.judge.lag) for flags in (rows, districts))),
+            unread=np.where(read.any(0), read.argmax(0), self.length),
         )
 
     def _darkness(self, rows: Ints, districts: Ints) -> tuple[Bools, Bools, Bools]:
@@ -178,10 +187,10 @@ class Recent:
         reported, seen = _has(districts, Seen.READINGS), _has(rows, Seen.SEEN)
         rapid = _has(rows, Seen.RAPID).any(0)
         patience = np.where(rapid, minute, self._cadence)
-        silent, unseen = _since(districts, reported), _since(rows, seen)
-        lacking = (silent[district_of] >= lag) | (
-            2 * _since(rows, seen & _has(rows, Seen.READINGS)) >= patience
-        )
+        overdue = ~_has(rows[0], Seen.AWAITED)
+        silent, unseen = _since(districts, reported), _since(rows, seen) * overdue
+        unread = _since(rows, seen & _has(rows, Seen.READINGS)) * overdue
+        lacking = (silent[district_of] >= lag) | (2 * unread >= patience)
 
         # Where only slow sensors have been heard so far, a district may not have had its turn yet.
         awaited = ~reported.any(0) & (_has(rows, Seen.READINGS).any() and not rapid.any())
@@ -192,7 +201,7 @@ class Recent:
         # The newest windows may still be on their way, so sight is judged a little before them.
         lately = slice(lag - 1, lag - 1 + minute)
         bright = reported[lately].all(0) & (silent < lag)
-        patchy = rapid & ~_has(rows[lately], Seen.SEEN | Seen.IDLE).all(0)
+        patchy = rapid & ~_has(rows[lately], Seen.SEEN | Seen.AWAITED).all(0)
         bright[district_of[patchy | (2 * unseen >= patience)]] = False
         return lacking, dark, bright
 
@@ -205,29 +214,35 @@ class Recent:
         """The window's place in the ring, or None if a later window has it."""
         slot = window % self.length
         if self._windows[slot] < window:
-            self._windows[slot], self._changed[slot] = window, False
+            self._windows[slot], self._changed[slot], self._others[slot] = window, False, frozenset()
             self._verdicts[slot], self._filled[slot] = ABSENT, False
             self._marks[slot] = self._rows[slot] = self._districts[slot] = self._held[slot] = 0
         return slot if self._windows[slot] == window else None
+
+
+def _on_their_way(flags: Ints, lag: int) -> Ints:
+    """Where the last readings came late, by up to `lag` windows, those since are taken to be like them."""
+    last = _has(flags[: lag + 1], Seen.READINGS).argmax(0)
+    theirs = flags[last, np.arange(len(last))]
+    return np.where((np.arange(len(flags))[:, None] < last) & _has(theirs, Seen.LATE), theirs, flags)
 
 
 def _row_flags(sample: Sample) -> Ints:
     terms, count = sample.terms, sample.terms[:, rollup.COUNT]
     flags = (
         Seen.NOTED.value
-        + Seen.SEEN.value * terms[:, samples.SEEN]
-        + Seen.IDLE.value * terms[:, samples.IDLE]
+        + Seen.SEEN.value * terms[:, samples.SEEN] * ((count > 0) | ~sample.awaited)
+        + Seen.AWAITED.value * sample.awaited
         + Seen.READINGS.value * (count > 0)
         + Seen.RAPID.value * sample.rapid
-        + Seen.SIMULATED.value * sample.simulated
+        + Seen.SIMULATED.value * terms[:, samples.SIMULATED]
+        + Seen.LATE.value * sample.late
     )
     return np.asarray(flags, np.uint8)
 
 
 def _district_flags(sample: Sample) -> Ints:
-    flags = (
-        Seen.NOTED.value + Seen.READINGS.value * sample.reported + Seen.SIMULATED.value * sample.any_simulated
-    )
+    flags = Seen.NOTED.value + Seen.READINGS.value * sample.reported + Seen.LATE.value * sample.any_late
     return np.asarray(flags, np.uint8)
 
 

@@ -1,10 +1,11 @@
 """What one window adds to the rules' averages, and how well it saw each district.
 
-A rule goes by the screened value. Where that is unknown it falls back on the mean of the sensors that were
-heard, with a wide bound, so that smoke is still told of while the estimator is learning or overloaded.
+A rule goes by the screened value. Where that is unknown, or may rest on made-up readings, it falls back on
+the mean of the sensors that are current, with a wide bound. So smoke is still told of while the estimator is
+learning or overloaded.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from weakref import WeakKeyDictionary
 
 import numpy as np
@@ -15,18 +16,19 @@ from vicinal.core.estimates import Reason
 from vicinal.core.layout import Layout
 from vicinal.core.spread import KNOT_Z
 from vicinal.results import rollup
-from vicinal.results.block import Summary, View
+from vicinal.results.block import Heard, Summary, View
 
 HEARD_SHARE_MIN = 0.75
 """Of a row's sensors. With fewer, their mean can warn, but decides nothing."""
 
 # The columns after those of `rollup`.
-SEEN, GLIMPSED, IDLE, READ_KNOWN, READ_TOTAL = range(rollup.TERMS, rollup.TERMS + 5)
-"""A window is *seen* if its value can be relied on, and *glimpsed* if it has one from too few sensors. It is
-*idle* if it has none although its gateways reported, as between the readings of slow or late sensors."""
-HEARD, HEARD_TOTAL, HEARD_SQUARES, REPEATS, UNSERVED = range(READ_TOTAL + 1, READ_TOTAL + 6)
-"""Sensors heard, sums of their mean, their readings beyond one each, and the share with no gateway."""
-TERMS = UNSERVED + 1
+SEEN, GLIMPSED, SIMULATED, READ_KNOWN, READ_TOTAL, HEARD = range(rollup.TERMS, rollup.TERMS + 6)
+"""A window is *seen* if its value can be relied on, and *glimpsed* if it has one from too few sensors."""
+ODD = slice(HEARD + 1, HEARD + 3)
+POLL = slice(ODD.stop, ODD.stop + 4)
+"""Sums over the readings of w, w times the value, w times its square, and w squared, where w is the number
+of windows that a reading stands for."""
+TERMS = POLL.stop
 
 
 @dataclass(frozen=True)
@@ -34,18 +36,33 @@ class Sample:
     """One summary, for the rows and districts that it shares with the sampler's layout."""
 
     rows: Ints
-    """Places among the sampler's rows. The next four follow it."""
+    """Places among the sampler's rows. The next five follow it."""
     terms: Floats
     extremes: Floats
-    simulated: Bools
+    late: Bools
+    """Whether it was revised."""
+    awaited: Bools
+    """Whether its sensors are slow, and enough of them are not overdue."""
     rapid: Bools
     """Whether its sensors keep up with the windows: some gave several readings, or most gave all theirs."""
+    slow: Floats | None
+    """`Heard.slow`, with places among `rows`."""
     districts: Ints
-    """Places among the sampler's districts. The next three follow it."""
+    """Places among the sampler's districts. The next four follow it."""
     reported: Bools
     """Whether any of its gateways did."""
     observed: Floats
-    any_simulated: Bools
+    any_late: Bools
+    all_simulated: Bools
+
+    def terms_over(self, span: int) -> Floats:
+        """The terms for an average of so many windows, which is the most that a reading can stand for."""
+        if self.slow is None:
+            return self.terms
+        place, windows, sensors, mean = self.slow.astype(np.float64)
+        terms, more = self.terms.copy(), _poll_terms(sensors, mean, np.minimum(windows, span))
+        np.add.at(terms[:, POLL], place.astype(int), more - _poll_terms(sensors, mean, 1.0))
+        return terms
 
 
 @dataclass(frozen=True)
@@ -74,19 +91,32 @@ class Sampler:
         silent[summary.silent_gateways] = True
         served = np.bincount(match.pair_row, match.pair_size * ~silent[match.pair_gateway])
         plain = ~is_leq(layout.total_channel)
-        made_up = summary.heard.simulated if summary.heard else np.zeros(len(plain), bool)
-        reports, readings, sensors, fed = (
+        heard = summary.heard or Heard(np.zeros(len(plain), int), np.full(len(plain), np.nan), plain & False)
+        reports, readings, sensors, revised, real = (
             np.bincount(layout.total_district, each * plain)[match.their_districts]
-            for each in (served, read.count, layout.total_size, made_up)
+            for each in (served, read.count, layout.total_size, read.version > 1, ~heard.simulated)
         )
-        rows = match.their_rows
-        terms, extremes = _terms(summary, layout, rows, served[rows] / layout.total_size[rows])
-        reported, observed = reports + readings > 0, readings / (sensors * layout.timing.readings)
-        count, size = summary.view(View.SCREENED).count[rows], layout.total_size[rows]
-        rapid = count > (summary.heard.sensors[rows] if summary.heard else size)
+        rows, size = match.their_rows, layout.total_size
+        current, mean = heard.sensors, heard.mean
+        if heard.current is not None and heard.current_mean is not None:
+            attended = served >= HEARD_SHARE_MIN * size
+            current = np.where(attended, heard.current, current)
+            mean = np.where(attended, heard.current_mean, mean)
+        count = summary.view(View.SCREENED).count
+        rapid = count > np.where(heard.sensors > 0, heard.sensors, size)
         rapid |= count >= HEARD_SHARE_MIN * size * layout.timing.readings
         return Sample(
-            match.rows, terms, extremes, made_up[rows], rapid, match.districts, reported, observed, fed > 0
+            match.rows,
+            *_terms(summary, heard, layout, rows, current[rows], mean[rows].astype(np.float64)),
+            late=read.version[rows] > 1,
+            awaited=((current > heard.sensors) & (current >= HEARD_SHARE_MIN * size))[rows],
+            rapid=rapid[rows],
+            slow=None if heard.slow is None else _among(heard.slow, rows, len(size)),
+            districts=match.districts,
+            reported=reports + readings > 0,
+            observed=readings / (sensors * layout.timing.readings),
+            any_late=revised > 0,
+            all_simulated=real == 0,
         )
 
     def _match(self, layout: Layout) -> _Match:
@@ -106,54 +136,68 @@ class Sampler:
         return self._matches[layout]
 
 
-def _terms(summary: Summary, layout: Layout, rows: Ints, served: Floats) -> tuple[Floats, Floats]:
-    """`served` is the share of each row's sensors whose gateway reported."""
+def _among(slow: Floats, rows: Ints, totals: int) -> Floats:
+    place = np.full(totals, -1)
+    place[rows] = np.arange(len(rows))
+    places = place[slow[0].astype(int)]
+    return np.vstack([places, slow[1:]])[:, places >= 0]
+
+
+def _terms(
+    summary: Summary, heard: Heard, layout: Layout, rows: Ints, current: Ints, mean: Floats
+) -> tuple[Floats, Floats]:
+    """`current` counts each row's sensors that can stand in for its result, and `mean` is theirs."""
     read, channel, size = summary.districts, layout.total_channel[rows], layout.total_size[rows]
-    samples = rollup.Samples.of_districts(summary.view(View.SCREENED), rows)
-    seen, attended = np.isfinite(samples.mean), served >= HEARD_SHARE_MIN
-    if summary.heard and not seen.all():
-        heard, mean = summary.heard.sensors[rows], summary.heard.mean[rows].astype(np.float64)
-        unheard = (1 - heard / size)[:, None, None]
-        reach = rollup.gap_offsets(mean, mean[:, None] * rollup.SIDES, channel) * unheard
-        samples = rollup.Samples.of_districts(summary.view(View.SCREENED), rows, (mean, reach))
-        slow = attended & (samples.count == heard) & (layout.timing.readings > 1)
-        seen = seen | ((heard > 0) & (slow | (heard >= HEARD_SHARE_MIN * size)))
-    valued = np.isfinite(samples.mean)
+    screened, sensors = summary.view(View.SCREENED), heard.sensors[rows]
+    if heard.tainted is not None:
+        read, screened = (
+            replace(each, reason=np.where(heard.tainted, Reason.UNVOUCHED.value, each.reason))
+            for each in (read, screened)
+        )
+    samples = rollup.Samples.of_districts(screened, rows)
+    if not (seen := np.isfinite(samples.mean)).all():
+        unsure = (size - current + (current - sensors) / np.sqrt(np.maximum(current, 1))) / size
+        reach = rollup.gap_offsets(mean, mean[:, None] * rollup.SIDES, channel) * unsure[:, None, None]
+        samples = rollup.Samples.of_districts(screened, rows, (mean, reach))
+        seen = seen | (current >= HEARD_SHARE_MIN * size)
     terms = np.empty((len(rows), TERMS))
     terms[:, : rollup.TERMS] = samples.terms(channel, size, layout.timing.readings)
     terms[:, rollup.COUNT], terms[:, rollup.VERSION] = read.count[rows], read.version[rows]
     terms[:, rollup.SUSPECT] = read.suspect[rows]
-    terms[:, SEEN], terms[:, GLIMPSED] = seen, valued & ~seen
-    terms[:, IDLE] = ~valued & attended & (read.count[rows] == 0)
+    terms[:, SEEN], terms[:, GLIMPSED] = seen, np.isfinite(samples.mean) & ~seen
+    terms[:, SIMULATED], terms[:, HEARD] = heard.simulated[rows], sensors
     as_read = np.where(read.reason[rows] == Reason.KNOWN.value, read.mean[rows], samples.mean)
     terms[:, READ_KNOWN] = np.isfinite(as_read)
     terms[:, READ_TOTAL] = np.nan_to_num(linear(as_read, is_leq(channel)))
-    terms[:, HEARD:] = 0
-    if summary.heard:
-        heard, mean = summary.heard.sensors[rows], np.nan_to_num(summary.heard.mean[rows].astype(np.float64))
-        terms[:, HEARD:] = np.column_stack(
-            [heard, heard * mean, heard * mean**2, samples.count - heard, 1 - served]
-        )
+    terms[:, ODD] = 0 if heard.odd is None else heard.odd[rows]
+    terms[:, POLL] = _poll_terms(sensors, np.nan_to_num(heard.mean[rows].astype(np.float64)), 1.0)
     return terms, samples.extremes()
 
 
-def polled(sums: Floats, size: Ints, channel: Ints) -> tuple[Bools, Floats, Floats]:
+def _poll_terms(sensors: Floats | Ints, mean: Floats, windows: Floats | float) -> Floats:
+    weight = sensors * windows
+    return np.column_stack([weight, weight * mean, weight * mean**2, weight * windows])
+
+
+def polled(
+    sums: Floats, span: int, size: Ints, channel: Ints, rolled: Floats
+) -> tuple[Bools, Floats, Floats]:
     """The rows whose span is a poll of slow sensors, and for those the readings' mean and its offsets.
 
     Few such sensors report in any window, so each window's estimate lags by minutes. But over a span in which
-    most have reported, the readings themselves are a fair sample of the average.
+    most have reported, the readings themselves are a fair sample of the average, if each sensor counts once.
+    The more sensors it lacks, the further its bound reaches toward the `rolled` mean of the windows' results.
     """
-    count, windows = sums[:, HEARD], np.maximum(sums[:, rollup.WINDOWS], 1)
-    unserved = sums[:, UNSERVED] / windows
-    chosen = (
-        (HEARD_SHARE_MIN * size <= count) & (count <= size * windows / 4) & (sums[:, REPEATS] <= count / 10)
-    )
-    chosen &= (unserved <= 1 - HEARD_SHARE_MIN) & ~is_leq(channel)
-    count, sums, unserved = count[chosen], sums[chosen], unserved[chosen, None, None]
-    mean = sums[:, HEARD_TOTAL] / count
-    spread = np.maximum(sums[:, HEARD_SQUARES] / count - mean**2, 0)[:, None, None] * KNOT_Z**2
+    unheard = 1 - sums[:, POLL.start] / (span * size)
+    chosen = (unheard <= 1 - HEARD_SHARE_MIN) & (sums[:, HEARD] <= size * sums[:, rollup.WINDOWS] / 4)
+    chosen &= ~is_leq(channel)
+    (weight, total, squares, weight_squares), unheard = sums[chosen, POLL].T, unheard[chosen].clip(0)
+    mean, count = total / weight, (weight**2 / weight_squares)[:, None, None]
+    spread = np.maximum(squares / weight - mean**2, 0)[:, None, None] * KNOT_Z**2
     reach = rollup.gap_offsets(mean, mean[:, None] * rollup.SIDES, channel[chosen])
-    return chosen, mean, np.sqrt((spread + reach**2) / count[:, None, None]) + reach * unserved
+    apart = np.nan_to_num((rolled[chosen] - mean)[:, None] * rollup.SIDES).clip(0) / (1 - HEARD_SHARE_MIN)
+    room = np.maximum(reach, apart[:, :, None]) * unheard[:, None, None]
+    return chosen, mean, np.sqrt((spread + reach**2) / count) + room
 
 
 def linear(values: Floats, leq: Bools | bool) -> Floats:

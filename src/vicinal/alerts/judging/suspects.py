@@ -42,14 +42,17 @@ class SuspectSensors:
     def believing(self, row: int, value: float, after: int = -1) -> float | None:
         """The district's value if it believed those that turned suspect after that window, and are not muted.
 
-        None if there is no such sensor.
+        One that is silent counts at its last reading. None if there is no such sensor.
         """
         suspects = self._suspects
         chosen = (self._total == row) & (suspects.cause != Cause.MUTED.value) & (suspects.since > after)
-        chosen &= np.isfinite(suspects.read)
+        read = suspects.read
+        if suspects.last_read is not None:
+            read = np.where(np.isnan(read), suspects.last_read, read)
+        chosen &= np.isfinite(read)
         if not chosen.any():
             return None
         leq, screened = is_leq(int(self._layout.total_channel[row])), np.array(value)
         estimates = np.where(np.isnan(suspects.estimate[chosen]), screened, suspects.estimate[chosen])
-        shift = (linear(suspects.read[chosen], leq) - linear(estimates, leq)).sum()
+        shift = (linear(read[chosen], leq) - linear(estimates, leq)).sum()
         return float(level(linear(screened, leq) + shift / self._layout.total_size[row], leq))

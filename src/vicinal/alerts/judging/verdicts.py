@@ -4,7 +4,7 @@ An average goes on over a gap with the windows that exist, and its bound has roo
 enough to be over. To be under, nearly all of the span must have been seen.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -15,7 +15,7 @@ from vicinal.alerts.judging import samples
 from vicinal.alerts.judging.average import Average
 from vicinal.alerts.judging.samples import Sample, Sampler, row_keys, shared_places
 from vicinal.alerts.state import JUDGED, SeriesIndex, State, Terms, Verdict
-from vicinal.core.arrays import Floats, Ints
+from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.channels import is_leq, leq_channel, limits_of
 from vicinal.core.layout import Layout
 from vicinal.core.rules import Rule
@@ -30,8 +30,6 @@ LAG_S = 30
 """Readings may be this late without casting doubt on a verdict."""
 AHEAD_CHANCE = 0.75
 """But estimates of the windows that are still awaited count, if they make a hazard this likely."""
-CADENCE_S_MAX = 900
-"""Slow sensors may be this long between readings."""
 
 _Z_STEPS = np.diff(KNOT_Z, prepend=0.0)
 
@@ -67,6 +65,15 @@ def index_of(layout: Layout, rules: Sequence[Terms], named: Sequence[Sequence[st
     return SeriesIndex(tuple(place), tuple(places))
 
 
+def judge_of(layout: Layout, keys: Iterable[tuple[Terms, str]]) -> "Judge":
+    """A judge of these rules in these districts, as far as the layout has them. Each question is put once."""
+    first: dict[tuple[object, ...], Terms] = {}
+    named: dict[Terms, list[str]] = {}
+    for terms, district in keys:
+        named.setdefault(first.setdefault(terms.question, terms), []).append(district)
+    return Judge(layout, tuple(named), index_of(layout, tuple(named), list(named.values())))
+
+
 def windows_in(layout: Layout, span_s: int) -> int:
     return max(1, -(-span_s // layout.timing.window_s))
 
@@ -80,6 +87,8 @@ class Judgement:
     """NaN unless the span has a suspect reading."""
     worst: Floats
     """The end of the bound that is nearest the hazard, at the confidence that an all-clear needs."""
+    gapped: Bools
+    """Whether the span lacks a window."""
 
 
 class Judge:
@@ -100,13 +109,17 @@ class Judge:
         self._weights = self._knot_weights(0.0)
         self._clear_weights = self._knot_weights(CLEAR_CONFIDENCE)
         spans = np.array([windows_in(layout, terms.average_s) for terms, _ in self.keys])
-        lag, patience = LAG_S // layout.timing.window_s, windows_in(layout, CADENCE_S_MAX)
+        holds = np.array([windows_in(layout, terms.duration_s) for terms, _ in self.keys])
+        self.lag = windows_in(layout, LAG_S) if layout.timing.window_s <= LAG_S else 0
+        """How many windows may be without readings because those come late."""
+        self._limits = limits_of(layout.kinds)[layout.total_channel[rows]].T
         self._averages: list[tuple[Average, Ints, Ints]] = []
         for span in np.unique(spans).tolist():
             chosen = np.flatnonzero(spans == span)
             summed, places = np.unique(self.series_row[chosen], return_inverse=True)
-            average = Average(summed, len(self.rows), span, lag, patience)
+            average = Average(summed, len(self.rows), span, self.lag, int(holds[chosen].max()))
             self._averages.append((average, chosen, places))
+        self.hold = int(holds.max(initial=0))
         self.span = int(spans.max(initial=1))
         self.reach = max((average.reach for average, _, _ in self._averages), default=1)
         """How many windows a verdict can depend on."""
@@ -114,11 +127,6 @@ class Judge:
     def note(self, window: int, sample: Sample) -> None:
         for average, _, _ in self._averages:
             average.note(window, sample)
-
-    @property
-    def depth(self) -> int:
-        """As `reach`, but for the windows that it has noted."""
-        return max((average.depth for average, _, _ in self._averages), default=1)
 
     def remembers(self, window: int) -> bool:
         """Whether it has kept all that was noted of the windows that this one's verdicts depend on."""
@@ -140,14 +148,18 @@ class Judge:
         count = len(self.keys)
         judged, offsets = np.empty(count, JUDGED), np.empty((count, 2, KNOTS))
         mean, as_read, can_be = np.empty(count), np.empty(count), np.empty((count, 2), bool)
+        gapped = np.empty(count, bool)
         for (average, series, places), (sums, extremes) in zip(self._averages, spans, strict=True):
+            gapped[series] = sums[places, rollup.WINDOWS] < average.windows
             rolled = self._roll(average, sums.copy(), extremes)
             for column, values in zip(
                 (mean, offsets, judged["observed"], as_read, can_be), rolled, strict=True
             ):
                 column[series] = values[places]
         down, up = (offsets * self._weights).sum(-1).T
-        judged["mean"], judged["lo"], judged["hi"] = mean, mean - down, mean + up
+        judged["mean"] = mean
+        judged["lo"] = np.maximum(mean - down, np.minimum(mean, self._limits[0]))
+        judged["hi"] = np.minimum(mean + up, np.maximum(mean, self._limits[1]))
         # From here on, up is toward the hazard.
         offsets = np.where(self.side[:, None, None] > 0, offsets, offsets[:, ::-1])
         down, up = (offsets * self._weights).sum(-1).T
@@ -155,7 +167,8 @@ class Judge:
         under, over = (-excess > up) & can_be[:, 0], (excess >= down) & can_be[:, 1]
         judged["verdict"] = Verdict.UNDECIDED.value + over.astype(int) - under
         judged["probability"] = probability_over(excess, offsets)
-        return Judgement(judged, as_read, mean + self.side * (offsets * self._clear_weights).sum(-1)[:, 1])
+        worst = mean + self.side * (offsets * self._clear_weights).sum(-1)[:, 1]
+        return Judgement(judged, as_read, worst, gapped)
 
     def excess(self, values: Floats, series: slice | int = slice(None)) -> Floats:
         """How far past their thresholds they are. One that equals it may be stored a hair short of it."""
@@ -177,24 +190,23 @@ class Judge:
         size, readings = layout.total_size[self.rows[average.rows]], layout.timing.readings
         windows = np.maximum(span, sums[:, rollup.WINDOWS])
         observed = sums[:, rollup.COUNT] / (windows * size * readings)
-        poll = samples.polled(sums, size, channel) if readings > 1 and (observed < 0.5).any() else None
-        # Between the readings of slow sensors nothing is missing, so those windows are no gaps.
-        slow = (sums[:, rollup.COUNT] <= sums[:, samples.SEEN] * size) & (sums[:, samples.SEEN] > 0)
-        between = sums[:, samples.IDLE] * slow * (readings > 1)
-        windows -= between
-        sums[:, rollup.WINDOWS] -= between
-        sums[:, rollup.SENSORS] -= between * size
         rolled = rollup.roll(sums[:, : rollup.TERMS], extremes, windows, channel, readings, 1 - 1e-9)
         seen, glimpsed = sums[:, samples.SEEN], sums[:, samples.GLIMPSED]
-        unseen, allowed = span - seen - sums[:, samples.IDLE], span * rollup.GAP_SHARE_MAX
+        unseen, allowed = span - seen, span * rollup.GAP_SHARE_MAX
         void = unseen - glimpsed > max(allowed, GAP_S_MAX // layout.timing.window_s)
         may_be_over = 3 * glimpsed <= seen
         may_be_under = may_be_over & (unseen <= max(allowed, LAG_S // layout.timing.window_s))
         known = np.where(sums[:, rollup.SUSPECT] > 0, sums[:, samples.READ_KNOWN], 0)
         as_read = samples.level(sums[:, samples.READ_TOTAL] / np.where(known, known, np.nan), is_leq(channel))
         mean, offsets = rolled.mean, self._possible(rolled, sums, windows, channel)
-        if poll is not None:
-            mean[poll[0]], offsets[poll[0]] = poll[1:]
+        if (odd := sums[:, samples.ODD]).any():
+            offsets = (
+                offsets + _room(mean, odd / np.maximum(seen + glimpsed, 1)[:, None], channel)[:, :, None]
+            )
+        if (sums[:, samples.POLL.start] > sums[:, samples.HEARD]).any():
+            poll, *polled = samples.polled(sums, span, size, channel, mean)
+            mean[poll], offsets[poll] = polled
+            void[poll], may_be_under[poll], may_be_over[poll] = False, True, True
         return (
             np.where(void, np.nan, mean),
             offsets,
@@ -217,6 +229,12 @@ class Judge:
     def _knot_weights(self, least: float) -> Floats:
         by_rule = {terms: offsets_at(np.eye(KNOTS), max(least, terms.confidence)) for terms in self.rules}
         return np.array([by_rule[terms] for terms, _ in self.keys]).reshape(-1, 1, KNOTS)
+
+
+def _room(mean: Floats, odd: Floats, channel: Ints) -> Floats:
+    """(rows, 2): how much lower and higher the mean is without its oddest sensor, which may be broken."""
+    leq, mean = is_leq(channel)[:, None], mean[:, None]
+    return np.abs(samples.level(samples.linear(mean, leq) + odd * rollup.SIDES, leq) - mean) * (odd > 0)
 
 
 def probability_over(excess: Floats, offsets: Floats) -> Floats:

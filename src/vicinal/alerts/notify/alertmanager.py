@@ -37,6 +37,7 @@ class Post(msgspec.Struct, rename="camel"):
     labels: dict[str, str]
     annotations: dict[str, str]
     starts_at: datetime
+    """Never after `ends_at`, or Alertmanager refuses the request."""
     ends_at: datetime
     generator_url: str = msgspec.field(name="generatorURL")
 
@@ -57,7 +58,7 @@ class _Firing(msgspec.Struct):
 def post_of(labels: dict[str, str], notes: dict[str, Any], starts_s: float, ends_s: float, link: str) -> Post:
     annotations = {name: str(value) for name, value in notes.items() if value is not None}
     starts, ends = (datetime.fromtimestamp(time_s, UTC) for time_s in (starts_s, ends_s))
-    return Post(labels, annotations, starts, ends, link)
+    return Post(labels, annotations, min(starts, ends), ends, link)
 
 
 class AlertmanagerSender:
@@ -86,9 +87,7 @@ class AlertmanagerSender:
         error = await self.receiver.post(self._context.session, body) if body else None
         for post, about in posts.values():
             if about[0] not in self._logged or (self._logged[about[0]] and not error):
-                self._context.log.add(
-                    snapshot.now_s, self.receiver, about, post.annotations["summary"], error
-                )
+                self._context.log.add(self.receiver, about, post.annotations["summary"], error)
                 self._logged[about[0]] = error
         self.receiver.pending = len(body) if error else 0
         if error:
@@ -128,7 +127,8 @@ class AlertmanagerSender:
             if (head := due.get(name := alert.district))
             and not (name in self._posted and snapshot.is_fresh(name) and head.is_checkpoint)
         }
-        answers = await self._context.ask_replicas(doubted, self.receiver.id, [])
+        peers = (peer for name in doubted for peer in self._context.replicas(name))
+        answers = await self._context.ask_all(peers, self.receiver.id, [])
         behind = {head for head in doubted.values() if any(is_behind(head, each) for _, each in answers)}
         return {name: head for name, head in due.items() if head not in behind}
 
@@ -151,6 +151,8 @@ class AlertmanagerSender:
                     yield _resolved(warning, view.warned, view.opened, going_on=True)
         for link in snapshot.recent:
             if link.record.district in due and (found := self._past(link, snapshot)):
+                if found[0].identity not in wanted:
+                    firing.pop(found[0].identity, None)
                 yield found
         for identity, each in [item for item in firing.items() if item[0] not in wanted]:
             key, post = (each.rule, each.district), each.post
@@ -159,7 +161,7 @@ class AlertmanagerSender:
                     del firing[identity]
                 continue
             replaced = snapshot.is_fresh(each.district) and snapshot.track(key).level == Level.ALERT
-            over = replaced or (snapshot.is_clear(key) if each.is_alert else snapshot.is_fresh(each.district))
+            over = replaced or (snapshot.is_over(key) if each.is_alert else snapshot.is_fresh(each.district))
             if over:
                 del firing[identity]
                 ends = max(post.starts_at, datetime.fromtimestamp(now_s - 1, UTC))
@@ -181,8 +183,7 @@ class AlertmanagerSender:
             post = post_of(labels, {"summary": told.text}, issued_s, issued_s + CORRECTION_SHOWN_S, told.link)
             return post, (record.id, CORRECTION, *key)
         accepted = self._logged.get(f"{record.id}.{record.steps[-1].event}", "") is None
-        true = snapshot.is_clear(key) if record.opening else snapshot.is_quiet(key)
-        if not true or (accepted and snapshot.now_s > issued_s + RESOLVED_RESEND_S):
+        if not snapshot.is_true(record) or (accepted and snapshot.now_s > issued_s + RESOLVED_RESEND_S):
             return None
         return self._alert(view := snapshot.view(record), issued_s), _about(record, view)
 
@@ -221,7 +222,7 @@ def _resolved(post: Post, starts: datetime, ends: datetime, going_on: bool) -> t
     summary = "This has been replaced by another. It is not an all-clear." if going_on else "This has ended."
     notes, labels = post.annotations | {"summary": summary, "state": state}, post.labels
     about = (f"{notes['id']}.{state}", state, labels["alertname"], labels["district"])
-    return Post(labels, notes, starts, ends, post.generator_url), about
+    return Post(labels, notes, min(starts, ends), ends, post.generator_url), about
 
 
 def _about(alert: Alert, view: AlertView) -> About:

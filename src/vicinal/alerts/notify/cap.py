@@ -67,7 +67,7 @@ class Writer:
             identifier=identifier(link),
             sender=self._sender,
             sent=self._stamp(link.window),
-            status="Exercise" if record.simulated or self._views.simulated else "Actual",
+            status="Exercise" if self._views.record(link).simulated else "Actual",
             msgType="Cancel" if event == Event.WITHDRAWN else "Update" if earlier else "Alert",
             scope="Public",
         )

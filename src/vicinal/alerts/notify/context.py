@@ -37,11 +37,11 @@ class SenderContext:
     snapshot: Callable[[], Awaitable[Snapshot]]
     replicas: Callable[[str | None], Sequence[str]]
     """The nodes that speak for a district, in order. For None, those that send the watchdog."""
+    replicas_at: Callable[[str, float], Sequence[str]]
+    """Those that spoke for it at the close of a window."""
     ask: Callable[[str, str, list[str]], Awaitable[Progress]]
     """Takes a node, a receiver and keys, and gives its `Progress`. That is empty if it does not answer."""
 
-    async def ask_replicas(
-        self, districts: Iterable[str | None], receiver: str, keys: list[str]
-    ) -> list[Progress]:
-        peers = sorted({name for district in districts for name in self.replicas(district)} - {self.node})
+    async def ask_all(self, nodes: Iterable[str], receiver: str, keys: list[str]) -> list[Progress]:
+        peers = sorted(set(nodes) - {self.node})
         return await asyncio.gather(*(self.ask(peer, receiver, keys) for peer in peers))

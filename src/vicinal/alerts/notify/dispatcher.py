@@ -4,7 +4,7 @@ import asyncio
 import logging
 import math
 from collections.abc import Awaitable, Callable, Mapping, Sequence
-from contextlib import suppress
+from contextlib import AsyncExitStack, suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -16,7 +16,7 @@ from vicinal.alerts.notify.receiver import DeliveryLog, Receiver, receivers_of
 from vicinal.alerts.notify.snapshot import RECENT_MAX, RECENT_S, Snapshot
 from vicinal.alerts.notify.webhook import WebhookSender
 from vicinal.alerts.records import RecordReader
-from vicinal.alerts.state import Link
+from vicinal.alerts.state import Alert, Link
 from vicinal.alerts.status import STALE_AFTER_S, Reads, Status, StatusReader
 from vicinal.alerts.views import Views, map_url
 from vicinal.site.alerts_file import AlertSettings
@@ -34,7 +34,7 @@ class Host:
     name: str
     data_dir: Path
     reads: Reads
-    """The blocks on this node's disk. A cell that it does not hold has none."""
+    """The blocks on this node's disk. Of a cell that it does not hold, only `window` gives any."""
     now_s: Callable[[], float]
     ask: Callable[[str, str, list[str]], Awaitable[Progress]]
     """As `SenderContext.ask`."""
@@ -44,7 +44,7 @@ class Host:
 
 class Dispatcher:
     def __init__(self, host: Host, settings: AlertSettings, intervals: Intervals | None = None) -> None:
-        self.receivers, self.log = receivers_of(settings), DeliveryLog(host.data_dir)
+        self.receivers, self.log = receivers_of(settings), DeliveryLog(host.data_dir, host.now_s)
         self._host, self._settings, self._intervals = host, settings, intervals or Intervals()
         self._statuses = StatusReader(lambda: host.site, host.reads)
         self._past = RecordReader(lambda: host.site, host.reads)
@@ -72,6 +72,7 @@ class Dispatcher:
         connector = aiohttp.TCPConnector(limit=0)
         async with (
             aiohttp.ClientSession(connector=connector, timeout=timeout) as session,
+            AsyncExitStack() as senders,
             asyncio.TaskGroup() as tasks,
         ):
             context = SenderContext(
@@ -83,11 +84,13 @@ class Dispatcher:
                 self._intervals,
                 self._read,
                 self._replicas,
+                self._replicas_at,
                 host.ask,
             )
             for receiver, waker in zip(self.receivers, self._wakers, strict=True):
                 if receiver.kind == "webhook":
                     self._webhooks[receiver.id] = WebhookSender(receiver, context)
+                    senders.callback(self._webhooks[receiver.id].close)
                 sender = self._webhooks.get(receiver.id) or AlertmanagerSender(receiver, context)
                 tasks.create_task(self._repeat(sender.send, receiver, waker))
 
@@ -118,12 +121,16 @@ class Dispatcher:
         async with self._reading:
             if self._snapshot is None or self._changes != self._read_at:
                 changes, status = self._changes, await self._statuses.status(now_s)
-                views = Views(
-                    site.settings.timing,
-                    map_url(site, self._settings, self._host.name),
-                    site.shared.simulated,
-                )
-                self._snapshot = Snapshot(now_s, status, await self._read_recent(status, now_s), views, 0.0)
+                views = Views(site.settings.timing, map_url(site, self._settings, self._host.name), site)
+                recent = await self._read_recent(status, now_s)
+                alerts = [*(link.record for link in recent), *(alert for _, alert in status.open)]
+                first = site.settings.timing.window_at(now_s - RECENT_S)
+                dropped = {
+                    alert.id: await self._past.dropped_steps(alert, first)
+                    for alert in alerts
+                    if self._webhooks and isinstance(alert, Alert) and alert.dropped
+                }
+                self._snapshot = Snapshot(now_s, status, recent, views, 0.0, dropped)
                 self._read_at = changes
             return replace(self._snapshot, now_s=now_s, publishing_until_s=self._publishing_until_s())
 
@@ -148,6 +155,11 @@ class Dispatcher:
         plan = site.plan_at(max(newest.values(), default=0))
         oldest = min(max(newest.get(cell.id, -1), plan.first_window - 1) for cell in plan.cells)
         return site.settings.timing.close_s(oldest + 1) + STALE_AFTER_S if oldest >= 0 else -math.inf
+
+    def _replicas_at(self, district: str, close_s: float) -> Sequence[str]:
+        site = self._host.site
+        cell = self._past.cell_of(district, site.settings.timing.window_at(close_s) - 1)
+        return site.cell(cell).replicas if cell else ()
 
     def _replicas(self, district: str | None) -> Sequence[str]:
         site = self._host.site

@@ -4,7 +4,7 @@ import hashlib
 import logging
 import time
 from base64 import b64encode
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
@@ -82,12 +82,15 @@ class Delivery(msgspec.Struct):
 class DeliveryLog:
     """A file of JSON lines for each day. A disk that fails never holds back a message."""
 
-    def __init__(self, data_dir: Path) -> None:
-        self._folder = data_dir / KEPT
+    def __init__(self, data_dir: Path, now_s: Callable[[], float] = time.time) -> None:
+        self._folder, self._now_s = data_dir / KEPT, now_s
         self.error: str | None = None
 
-    def add(self, now_s: float, to: Receiver, about: About, text: str, error: str | None) -> None:
-        entry = Delivery(datetime.fromtimestamp(now_s, UTC), to.id, to.kind, to.host, *about, text, error)
+    def add(self, to: Receiver, about: About, text: str, error: str | None) -> None:
+        """Dates the entry as it is written, so that none appears behind a page that has been read."""
+        entry = Delivery(
+            datetime.fromtimestamp(self._now_s(), UTC), to.id, to.kind, to.host, *about, text, error
+        )
         try:
             make_folder(self._folder)
             with (self._folder / f"deliveries-{entry.time:%Y-%m-%d}.jsonl").open("ab") as file:
@@ -98,16 +101,17 @@ class DeliveryLog:
             self.error = f"the log of deliveries cannot be written: {failure}"
 
     def read(self, first_s: float, end_s: float) -> Iterator[Delivery]:
-        """The deliveries in a period, oldest first."""
+        """The deliveries in a period, oldest first. A file is out of order if the clock stepped."""
         for path in sorted(self._folder.glob("deliveries-????-??-??.jsonl")):
             day_s = (
                 datetime.fromisoformat(path.stem.removeprefix("deliveries-")).replace(tzinfo=UTC).timestamp()
             )
+            entries = []
             for line in path.read_bytes().splitlines() if first_s - 86_400 < day_s < end_s else ():
                 with suppress(msgspec.DecodeError):
-                    entry = msgspec.json.decode(line, type=Delivery)
-                    if first_s <= entry.time.timestamp() < end_s:
-                        yield entry
+                    entries.append(msgspec.json.decode(line, type=Delivery))
+            entries.sort(key=lambda entry: entry.time)
+            yield from (entry for entry in entries if first_s <= entry.time.timestamp() < end_s)
 
 
 def recall(path: Path, kind: type[T]) -> T | None:

@@ -8,7 +8,7 @@ this node may have been cut off since, so what it may say depends on the block's
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 
-from vicinal.alerts.state import Alert, Key, Link, Track
+from vicinal.alerts.state import Alert, Event, Key, Link, Step, Track
 from vicinal.alerts.status import STALE_AFTER_S, Head, Status
 from vicinal.alerts.views import AlertView, Verdicts, Views
 
@@ -27,6 +27,8 @@ class Snapshot:
     views: Views
     publishing_until_s: float
     """When some cell of the site will be overdue. Zero on a node that does not send the watchdog."""
+    dropped: Mapping[str, list[Step]] = field(default_factory=dict)
+    """By an alert's id, the steps of the last `RECENT_S` that it no longer carries."""
     _verdicts: dict[Head, Verdicts] = field(default_factory=dict)
 
     def is_current(self, district: str) -> bool:
@@ -48,8 +50,22 @@ class Snapshot:
     def is_quiet(self, key: Key) -> bool:
         return self.is_fresh(key[1]) and self.track(key).alert is None
 
-    def is_clear(self, key: Key) -> bool:
-        """Whether an all-clear is true now."""
+    def is_true(self, ended: Alert) -> bool:
+        """Whether what its ending says is so now. Without a verdict that speaks for it, nobody can tell."""
+        key, event = (ended.rule, ended.district), ended.steps[-1].event
+        if event == Event.WITHDRAWN:
+            return self.is_fresh(ended.district)
+        if ended.is_notice or not self.is_quiet(key):
+            return self.is_quiet(key)
+        if ended.terms is None:
+            return ended.district in self.status.heads
+        verdicts = self.verdicts(ended.district)
+        if verdicts is None or (series := verdicts.about(ended)) is None:
+            return False
+        return event != Event.CLEARED or verdicts.is_under(series)
+
+    def is_over(self, key: Key) -> bool:
+        """Whether an alert with no record on this node can be let go: its rule is under, or has gone."""
         verdicts = self.verdicts(key[1])
         if verdicts is None or (series := verdicts.series(key)) is None:
             return self.is_quiet(key)

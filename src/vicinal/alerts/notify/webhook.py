@@ -24,10 +24,12 @@ from vicinal.core.rules import CORRECTION, WATCHDOG
 
 BACKLOG_S = 3600
 """A node that has never used a webhook tells it of alerts that ended up to this long ago."""
-CONNECTIONS = 5
+CONNECTIONS_MAX = 256
+"""Each track has one of its own, so a webhook that is slow to answer delays no other district's alert."""
 ROUND_S = 1.0
-"""After this long a round begins no more messages, so that a new alert can go ahead of a backlog."""
-FAILURES_PER_ROUND_MAX = 3
+"""A round waits this long for answers. Slower ones come during later rounds."""
+PROBES = 3
+"""While a webhook refuses everything, a round tries only this many tracks again."""
 _HEARTBEAT: Key = (WATCHDOG, "")
 
 
@@ -60,16 +62,17 @@ class _Item(NamedTuple):
     key: str
     event: str
     time_s: float
+    turn_s: float
+    """Orders a track's messages. It is after `time_s` if a step was dated before the one before it."""
     record: Alert | Link | None = None
     step: int = 0
 
     def may_be_sent(self, snapshot: Snapshot) -> bool:
         """Whether it may go now. An ending waits while it would mislead, and holds up no other message."""
-        if self.event == Event.CLEARED:
-            return snapshot.is_clear(self.track)
-        if self.event == Event.WARNING_ENDED:
+        if isinstance(self.record, Alert) and self.event in (Event.CLEARED, Event.WARNING_ENDED):
             # The next window's block may be on its way without this one, and make an alert of the warning.
-            return snapshot.is_quiet(self.track) and snapshot.has_all_after(self.track[1], self.time_s)
+            settled = self.event == Event.CLEARED or snapshot.has_all_after(self.track[1], self.time_s)
+            return settled and snapshot.is_true(self.record)
         return self.record is None or snapshot.is_current(self.track[1])
 
 
@@ -81,6 +84,12 @@ class WebhookSender:
         self._ours_s: dict[str, float] = {}
         """When each owed message falls to this node, by the monotonic clock."""
         self._failures: Counter[str] = Counter()
+        self._sending: dict[Key, asyncio.Task[bool]] = {}
+        self._accepts, self._unsaved = True, False
+
+    def close(self) -> None:
+        for task in self._sending.values():
+            task.cancel()
 
     def delivered(self, keys: list[str]) -> list[str]:
         return [key for key in keys if key in self._receipts.keys]
@@ -91,12 +100,13 @@ class WebhookSender:
         owed, now_s = self._owed(snapshot), monotonic_s()
         self._ours_s = {item.key: self._ours_s.get(item.key) or now_s + self._delay_s(item) for item in owed}
         self._failures = Counter({key: count for key, count in self._failures.items() if key in self._ours_s})
-        failed = False
-        if due := [item for item in owed if self._ours_s[item.key] <= now_s]:
-            known = len(self._receipts.keys)
-            failed = await self._send_all(await self._left_to_us(due, snapshot))
-            if len(self._receipts.keys) > known:
-                await asyncio.to_thread(remember, self._path, msgspec.json.encode(self._receipts))
+        due = [item for item in owed if self._ours_s[item.key] <= now_s and item.track not in self._sending]
+        if due:
+            self._begin(await self._left_to_us(due, snapshot))
+        failed = await self._await_answers()
+        if self._unsaved:
+            self._unsaved = False
+            await asyncio.to_thread(remember, self._path, msgspec.json.encode(self._receipts))
         waiting = [at_s for key, at_s in self._ours_s.items() if key not in self._receipts.keys]
         self.receiver.pending = len(waiting)
         if not any(key not in self._receipts.keys for key in self._failures):
@@ -115,7 +125,7 @@ class WebhookSender:
             if key in wanted or at_s > now_s - RECENT_S
         }
         owed = (item for item in items if item.key not in receipts.keys and item.may_be_sent(snapshot))
-        return sorted(owed, key=lambda item: item.time_s)
+        return sorted(owed, key=lambda item: item.turn_s)
 
     def _replicas(self, item: _Item) -> list[str]:
         return list(self._context.replicas(item.track[1] if item.record else None))
@@ -135,10 +145,13 @@ class WebhookSender:
         A checkpoint that this node has skipped may have ended what it would tell, so it first fetches that.
         """
         context, keys = self._context, [item.key for item in due]
-        districts = {item.track[1] if item.record else None for item in due}
-        answers = await context.ask_replicas(districts, self.receiver.id, keys)
+        peers = {name for item in due for name in self._replicas(item)}
+        for item in (item for item in due if item.record):
+            peers.update(context.replicas_at(item.track[1], item.time_s))
+        answers = await context.ask_all(peers, self.receiver.id, keys)
         theirs = {key for delivered, _ in answers for key in delivered}
         self._receipts.keys |= dict.fromkeys(theirs, snapshot.now_s)
+        self._unsaved |= bool(theirs)
         busy = {self._replicas(item)[0] for item in due if item.key in theirs and self._rank(item)}
         left = []
         for item in (item for item in due if item.key not in theirs):
@@ -151,7 +164,7 @@ class WebhookSender:
                 left.append(item)
         return left
 
-    async def _send_all(self, items: list[_Item]) -> bool:
+    def _begin(self, items: list[_Item]) -> None:
         """Sends each track's messages in order. Hazards go first, and a track that was refused goes last."""
         tracks: dict[Key, list[_Item]] = {}
         for item in items:
@@ -162,21 +175,25 @@ class WebhookSender:
                 i.event not in (Event.OPENED, Event.WARNED) for i in items
             )
 
-        queue, failures = iter(sorted(tracks.values(), key=urgency)), 0
-        end_s = monotonic_s() + ROUND_S
+        async def in_order(items: list[_Item]) -> bool:
+            for item in items:
+                if not await self._send(item):
+                    return False
+            return True
 
-        async def drain() -> None:
-            nonlocal failures
-            while (
-                failures < FAILURES_PER_ROUND_MAX and monotonic_s() < end_s and (items := next(queue, None))
-            ):
-                for item in items:
-                    if not await self._send(item):
-                        failures += 1
-                        break
+        untried = sum(not self._failures[items[0].key] for items in tracks.values())
+        queue = sorted(tracks.values(), key=urgency)[: None if self._accepts else untried + PROBES]
+        for items in queue[: CONNECTIONS_MAX - len(self._sending)]:
+            self._sending[items[0].track] = asyncio.create_task(in_order(items))
 
-        await asyncio.gather(*(drain() for _ in range(CONNECTIONS)))
-        return failures > 0
+    async def _await_answers(self) -> bool:
+        """Returns whether any was a refusal."""
+        if self._sending:
+            await asyncio.wait(self._sending.values(), timeout=ROUND_S)
+        done = [self._sending.pop(track) for track, task in list(self._sending.items()) if task.done()]
+        outcomes = await asyncio.gather(*done)
+        self._accepts = any(outcomes) if outcomes else self._accepts
+        return not all(outcomes)
 
     async def _send(self, item: _Item) -> bool:
         context = self._context
@@ -186,12 +203,12 @@ class WebhookSender:
         error = await self.receiver.post(context.session, message, item.key)
         if item.record and not (error and self._failures[item.key]):
             about = (item.key, item.event, public_rule(item.track[0]), item.track[1])
-            context.log.add((await context.snapshot()).now_s, self.receiver, about, message.text, error)
+            context.log.add(self.receiver, about, message.text, error)
         if error:
             self._failures[item.key] += 1
             self.receiver.fail(error)
         else:
-            self._receipts.keys[item.key] = snapshot.now_s
+            self._receipts.keys[item.key], self._unsaved = snapshot.now_s, True
         return error is None
 
 
@@ -201,19 +218,22 @@ def _items(snapshot: Snapshot, since_s: float, watchdog_s: int) -> Iterator[_Ite
     links = [link for link in snapshot.recent if close_s(link.window) >= since_s]
     ended = (link.record for link in reversed(links) if isinstance(link.record, Alert))
     for alert in (*ended, *(alert for _, alert in snapshot.status.open)):
-        for place, step in enumerate(alert.steps):
+        dropped = (step for step in snapshot.dropped.get(alert.id, ()) if close_s(step.window) >= since_s)
+        steps = sorted({step.number: step for step in (*dropped, *alert.steps)}.items())
+        whole, turn_s = replace(alert, steps=tuple(step for _, step in steps)), -math.inf
+        for place, step in enumerate(whole.steps):
             repeats = step.event in (Event.DATA_LOST, Event.DATA_BACK)
             key = f"{alert.id}.{step.event}" + (f".{step.number}" if repeats else "")
             key += f".{step.known.window}" if step.dated else ""
-            yield _Item(
-                (alert.rule, alert.district), key, step.event, close_s(step.known.window), alert, place
-            )
+            turn_s = max(turn_s, time_s := close_s(step.known.window))
+            yield _Item((alert.rule, alert.district), key, step.event, time_s, turn_s, whole, place)
     for link in links:
         if isinstance(record := link.record, Correction) and record.is_news:
-            yield _Item((record.rule, record.district), record.id, CORRECTION, close_s(link.window), link)
+            time_s = close_s(link.window)
+            yield _Item((record.rule, record.district), record.id, CORRECTION, time_s, time_s, link)
     if watchdog_s and snapshot.now_s < snapshot.publishing_until_s:
         beat_s = int(snapshot.now_s // watchdog_s * watchdog_s)
-        yield _Item(_HEARTBEAT, f"{WATCHDOG}.{beat_s}", WATCHDOG, beat_s)
+        yield _Item(_HEARTBEAT, f"{WATCHDOG}.{beat_s}", WATCHDOG, beat_s, beat_s)
 
 
 def _message(item: _Item, snapshot: Snapshot, context: SenderContext) -> Message:

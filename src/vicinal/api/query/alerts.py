@@ -86,12 +86,11 @@ class AlertReader:
         if state.index is None:
             return {(change.rule, change.district): (change.now, change.known) for change in state.changes}
         judge = Judge(self._layout(head.cell, head.summary), state.rules, state.index)
-        end = state.window + 1
-        while end > (first := max(0, state.window + 1 - judge.depth)):
-            for cell, *windows in self._catalog.cells_over(first, end):
-                if not set(site.cell(cell).districts).isdisjoint(state.index.districts):
-                    await self._note(judge, cell, *windows)
-            end = first
+        for cell, *windows in self._catalog.cells_over(
+            max(0, state.window + 1 - judge.reach), state.window + 1
+        ):
+            if not set(site.cell(cell).districts).isdisjoint(state.index.districts):
+                await self._note(judge, cell, *windows)
         return corrected_verdicts(judge, state)
 
     async def _note(self, judge: Judge, cell: str, first: int, end: int) -> None:
@@ -106,7 +105,7 @@ class AlertReader:
 
     def views(self) -> Views:
         site = self._catalog.site
-        return Views(site.settings.timing, map_url(site, self._current_settings()), site.shared.simulated)
+        return Views(site.settings.timing, map_url(site, self._current_settings()), site)
 
     def cap_writer(self) -> cap.Writer:
         return cap.Writer(self._catalog.site, self._current_settings().sender, self.views())

@@ -15,7 +15,7 @@ from vicinal.alerts.notify import cap
 from vicinal.alerts.notify.receiver import Delivery, DeliveryLog
 from vicinal.alerts.notify.snapshot import RECENT_S, Snapshot
 from vicinal.alerts.records import Page
-from vicinal.alerts.state import Alert, Event, Key, Level, Link, Track, public_rule
+from vicinal.alerts.state import Alert, Event, Key, Level, Link, Mark, Track, public_rule
 from vicinal.alerts.status import Head, Status
 from vicinal.alerts.views import (
     AlertView,
@@ -228,12 +228,17 @@ def _series(reader: AlertReader, status: Status, chosen: _Chosen) -> Iterator[tu
 
 
 def _undecided(reader: AlertReader, status: Status, chosen: _Chosen) -> list[str]:
-    """A district that was asked about, and that none of the chosen rules watches, is undecided too."""
+    """If none of the chosen rules watches any district that was asked about, all those are undecided.
+
+    So is one that is judged on made-up readings, unless the whole site is.
+    """
     found = {name for name, head in status.heads.items() if head.state is None and chosen.has(None, name)}
-    unwatched = set() if chosen.district is None or chosen.rule in (DARK, SUSPECT) else {chosen.district}
+    asked = set(status.heads) if chosen.district is None else {chosen.district}
+    unwatched, trial = set() if chosen.rule in (DARK, SUSPECT) else asked, reader.views().simulated
     for judged, series, key in _series(reader, status, chosen):
         unwatched.clear()
-        if not judged.is_under(series) and status.tracks.get(key, Track(*key)).level != Level.ALERT:
+        under = judged.is_under(series) and (trial or not judged.has(series, Mark.SIMULATED))
+        if not under and status.tracks.get(key, Track(*key)).level != Level.ALERT:
             found.add(key[1])
     return sorted(found | unwatched)
 
@@ -247,9 +252,9 @@ def _shared(node: ReadNode, key: Hashable, media: str, make: Callable[[], bytes]
 def _misleads(link: Link, snapshot: Snapshot) -> bool:
     """Whether it is an all-clear for a district that is not clear now, which the feed leaves out."""
     record = link.record
-    cleared = isinstance(record, Alert) and record.steps[-1].event == Event.CLEARED
-    stale = record.district in snapshot.status.stale
-    return cleared and (stale or not snapshot.is_clear((record.rule, record.district)))
+    if not isinstance(record, Alert) or record.steps[-1].event != Event.CLEARED:
+        return False
+    return record.district in snapshot.status.stale or not snapshot.is_true(record)
 
 
 def _limit(request: web.Request) -> int:

@@ -1,9 +1,11 @@
 """This node's committed summaries, as the evaluator and the dispatcher read them."""
 
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Awaitable, Callable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
+
+import msgspec
 
 from vicinal.alerts.tenure import since_by_district, tenures_by_cell
 from vicinal.core.errors import VicinalError
@@ -11,8 +13,10 @@ from vicinal.core.layout import Layout
 from vicinal.core.timing import SPAN
 from vicinal.results.block import Summary
 from vicinal.results.codec import decode_summary
+from vicinal.site.files import write_atomic
 from vicinal.site.site import Site
 from vicinal.storage.archive import Archive
+from vicinal.storage.files import CellFiles
 
 
 def _readable(archive: Archive, first: int, end: int) -> Iterator[Summary]:
@@ -32,6 +36,7 @@ class LocalHistory:
         self.site_id, self.first_window = site.id, site.span(cell)[0]
         self.since = since_by_district(tenures[cell])
         self._site, self._cell = site, cell
+        self._reviewed = CellFiles(data_dir, cell).folder / "reviewed.json"
         self._handed: dict[tuple[int, str], Summary] = {}
         self._archives = {
             other: Archive(data_dir, other)
@@ -82,6 +87,15 @@ class LocalHistory:
             lambda archive: {span: d for span, (_, d) in archive.spans().items()},
         )
 
+    def reviewed(self) -> dict[int, int] | None:
+        with suppress(OSError, msgspec.DecodeError):
+            return msgspec.json.decode(self._reviewed.read_bytes(), type=dict[int, int])
+        return None
+
+    def keep_reviewed(self, digests: Mapping[int, int]) -> None:
+        with suppress(OSError):
+            write_atomic(self._reviewed, msgspec.json.encode(digests))
+
     def close(self) -> None:
         for archive in self._archives.values():
             archive.close()
@@ -114,9 +128,17 @@ class _Entry:
 class LocalReads:
     """The dispatcher's `alerts.status.Reads`. It blocks, so the dispatcher has a thread of its own."""
 
-    def __init__(self, data_dir: Path, newest: Callable[[], Mapping[str, int]]) -> None:
-        """`newest` gives each cell's newest window on this disk."""
-        self._data_dir, self._newest = data_dir, newest
+    def __init__(
+        self,
+        data_dir: Path,
+        newest: Callable[[], Mapping[str, int]],
+        elsewhere: Callable[[str, int], Awaitable[list[bytes]]] | None = None,
+    ) -> None:
+        """`newest` gives each cell's newest window on this disk.
+
+        `elsewhere` fetches a window's summary of another cell. After a recut it has a district's past alerts.
+        """
+        self._data_dir, self._newest, self._elsewhere = data_dir, newest, elsewhere
         self._archives: dict[str, Archive] = {}
         self._last: dict[str, _Entry] = {}
 
@@ -132,7 +154,10 @@ class LocalReads:
         return self._last.get(cell)
 
     async def window(self, cell: str, window: int) -> _Entry | None:
-        return next(iter(await self.windows(cell, window, window + 1)), None)
+        found = await self.windows(cell, window, window + 1)
+        if not found and self._elsewhere and cell not in self._newest():
+            found = [_Entry(window, decode_summary(each)) for each in await self._elsewhere(cell, window)]
+        return next(iter(found), None)
 
     async def windows(self, cell: str, first: int, end: int) -> list[_Entry]:
         return [_Entry(summary.window, summary) for summary in _readable(self._archive(cell), first, end)]

@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING, Any
 
 import msgspec
 
-from vicinal.aio import together
+from vicinal.aio import monotonic_s, together
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.node.messages.alerts import (
     AlertReply,
@@ -24,6 +24,7 @@ from vicinal.node.messages.alerts import (
     AskDelivered,
     Delivered,
 )
+from vicinal.node.rpc.peers import SITE, AskInheritance, Inheritance
 from vicinal.replication.store import Value
 from vicinal.schema.upstream import ReceiverStatus
 from vicinal.site import alerts_file, paths
@@ -47,7 +48,7 @@ class Notifier:
         data_dir: Path,
         now_s: Callable[[], float],
         newest: Callable[[], dict[str, int]],
-        call: Callable[[str, AlertRequest, float], Awaitable[Any]],
+        call: Callable[[str, str, AlertRequest | AskInheritance, float], Awaitable[Any]],
     ) -> None:
         """`newest` gives the newest window of each cell on this disk.
 
@@ -63,6 +64,7 @@ class Notifier:
         self._own: dict[str, int] = {}
         self._theirs: dict[str, int] = {}
         """Each cell's newest window, here and on other nodes. The thread reads them: replace them whole."""
+        self._silent_until_s: dict[str, float] = {}
         self._differing: dict[str, list[str]] = {}
         self._running: tuple[asyncio.AbstractEventLoop, Dispatcher] | None = None
 
@@ -130,12 +132,15 @@ class Notifier:
                 asyncio.run_coroutine_threadsafe(self._ask(peer, receiver, keys), home)
             )
 
+        async def fetch(cell: str, window: int) -> list[bytes]:
+            return await asyncio.wrap_future(asyncio.run_coroutine_threadsafe(self.fetch(cell, window), home))
+
         async def dispatch() -> None:
             # A node with no receivers never pays for these.
             from vicinal.alerts.notify.dispatcher import Dispatcher, Host
             from vicinal.node.alerting.disk import LocalReads
 
-            with closing(LocalReads(self._data_dir, lambda: self._own)) as reads:
+            with closing(LocalReads(self._data_dir, lambda: self._own, fetch)) as reads:
                 host = Host(self._site, self._name, self._data_dir, reads, self._now_s, ask, self._heard)
                 self._running = loop, Dispatcher(host, self._settings)
                 await self._running[1].run()
@@ -155,16 +160,35 @@ class Notifier:
     async def _ask(self, peer: str, receiver: str, keys: list[str]) -> "Progress":
         with suppress(Unavailable, TimeoutError):
             async with asyncio.timeout(ASK_S):
-                answer: Delivered = await self._call(peer, AskDelivered(receiver, keys), ASK_S)
+                answer: Delivered = await self._call(peer, SITE, AskDelivered(receiver, keys), ASK_S)
                 return answer.keys, answer.checkpoints
         return [], {}
+
+    async def fetch(self, cell: str, window: int) -> list[bytes]:
+        """A summary from the cell's replicas. If none answers, they are not waited for again for a while."""
+
+        async def ask(peer: str) -> list[bytes]:
+            with suppress(Unavailable, TimeoutError):
+                async with asyncio.timeout(ASK_S):
+                    request = AskInheritance(window, window + 1, False)
+                    answer: Inheritance = await self._call(peer, cell, request, ASK_S)
+                    return answer.summaries
+            return []
+
+        if monotonic_s() >= self._silent_until_s.get(cell, 0):
+            peers = (peer for peer in self._site.cell(cell).replicas if peer != self._name)
+            for summaries in asyncio.as_completed(map(asyncio.create_task, map(ask, peers))):
+                if found := await summaries:
+                    return found
+            self._silent_until_s[cell] = monotonic_s() + SURVEY_S
+        raise Unavailable(f"no replica of cell {cell} gave its window {window}")
 
     async def _survey(self) -> None:
         """The nodes that send the watchdog keep an eye on all the others."""
 
         async def ask(peer: str) -> None:
             with suppress(Unavailable):
-                status: AlertStatus = await self._call(peer, AskAlertStatus(), SURVEY_S / 2)
+                status: AlertStatus = await self._call(peer, SITE, AskAlertStatus(), SURVEY_S / 2)
                 theirs.update(_joined(theirs, status.newest))
                 ours = self._digests()
                 if names := [name for name in ours if status.settings.get(name) != ours[name]]:

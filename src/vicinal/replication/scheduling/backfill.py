@@ -26,6 +26,8 @@ GATHER_S = 0.3
 FAILOVER_DELAY_S = 2.0
 PRESSED_S_A_CELL, PRESSED_PAUSE_S_MAX = 2.0, 10.0
 """Under overload, late reports gather for this much longer, and shifts are this far apart."""
+FRESH_S = 60
+"""Readings that are only this late still count in the alerts' verdicts, so they go before any backlog."""
 RECENT_WINDOWS = 6
 """Missed windows among so many are filled in without that pause."""
 WAITING_REPORTS_MAX = 600_000
@@ -167,7 +169,7 @@ class Backfill:
                 return
 
     def _due(self, first: int, end: int) -> list[int]:
-        """The last two windows, then those with reports, the longest waiting first."""
+        """The last two windows, then the fresh ones, then those with reports, the longest waiting first."""
         ahead = self._peers.ahead(self._able())
         cells, turn_s, pause_s = self._config.intake.cells, FAILOVER_DELAY_S * len(ahead), self._pause_s()
 
@@ -192,7 +194,8 @@ class Backfill:
             and window not in self._failed
             and (redelivered or window not in self._gaps)
         ]
-        return sorted(due, key=lambda w: (w < end - 2, w not in self._state.waiting, since[w], w))
+        fresh = end - FRESH_S // self._config.timing.window_s
+        return sorted(due, key=lambda w: (w < end - 2, w < fresh, w not in self._state.waiting, since[w], w))
 
     async def _left_to_us(self, windows: list[int]) -> list[int]:
         """Behind a busy peer, only those that it has twice been found not to be getting to."""

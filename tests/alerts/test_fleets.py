@@ -1,0 +1,132 @@
+"""Verdicts on sensors that are slow, late, missing or broken."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace as edit
+
+from tests.alerts.fleet import HAZE, Fleet, lacking, verdicts
+from tests.alerts.town import Cell
+from vicinal.core.rules import DEFAULT_RULES, Rule
+from vicinal.results.block import NO_STANDING
+
+SMOKE = DEFAULT_RULES[2]
+
+
+def test_each_sensor_counts_once_however_often_it_sends():
+    fleet = Fleet()
+    often = fleet.sensor % 8 == 0
+    level = np.where(fleet.district == 0, np.where(often, 72, 45), np.where(often, 35, 64))
+    states = fleet.run(40, level, np.where(often, 10, 120), fleet.sensor % 16 * 120 // 16)
+    assert states[-1].judged["mean"] == pytest.approx([48.4, 60.4], abs=1)
+    assert "over" not in verdicts(states, 0) and "under" not in verdicts(states, 1)
+
+
+def test_two_sensors_of_sixteen_give_no_all_clear():
+    fleet = Fleet()
+    sheltered = fleet.sensor % 8 == 0
+    fleet.run(15, np.where(sheltered, 42, 72), 10, fleet.sensor)
+    assert "under" not in verdicts(fleet.run(40, np.where(sheltered, 42, np.nan), 10, fleet.sensor))
+    assert fleet.story()[:2] == ["warned", "opened"] and "cleared" not in fleet.story()
+
+
+@pytest.mark.parametrize("seed", range(16))
+def test_a_sure_verdict_is_true_whatever_the_cadences_delays_and_deaths(seed):
+    fleet = Fleet(seed=seed)
+    rng, size = fleet.rng, len(fleet.sensor)
+    quick = rng.random(size) < rng.choice([0.1, 0.3])
+    every_s = np.where(quick, rng.choice([1, 10]), rng.choice([40, 60, 120, 200]))
+    phase_s, late = rng.integers(600, size=size) * (seed % 4 > 0), rng.choice([0, 0, 2])
+    # The quick sensors of each district lie on the other side of the threshold from its average.
+    level = np.where((fleet.district == 0) == quick, 75.0, 40.0)
+    truth = np.bincount(fleet.district, level) / 16
+    states = fleet.run(45, level, every_s, phase_s, late=late)
+    dead = ~quick & (rng.random(size) < rng.choice([0.5, 1]))
+    states += fleet.run(25, np.where(dead, np.nan, level), every_s, phase_s, late=late)
+    for district, mean in enumerate(truth):
+        assert ("under" if mean > 55.5 else "over") not in verdicts(states, district)
+
+
+@pytest.mark.parametrize("every_s", [1, 10])
+def test_the_windows_that_lack_a_kind_are_missing_though_its_gateways_report(every_s):
+    fleet = Fleet()
+    assert verdicts(fleet.run(15, 10, every_s))[-1] == "under"
+    states = fleet.run(17, np.nan) + fleet.run(12, 10, every_s)
+    assert "under" not in verdicts(states[6:24]) and verdicts(states)[-1] == "under"
+
+
+@pytest.mark.parametrize("late", [1, 2, 3])
+def test_a_fleet_that_is_up_to_30_s_late_lacks_no_data_and_clears(late):
+    fleet = Fleet(edit(HAZE, average_s=30))
+    states = fleet.run(12, 100, late=late) + fleet.run(20, 10, late=late)
+    assert fleet.story() == ["warned", "opened", "cleared"] and not any(lacking(states[6:]))
+    assert not fleet.story(rule="dark")
+    assert lacking(fleet.run(late + 4, np.nan, late=late))[-1]
+
+
+@pytest.mark.parametrize("every_s", [300, 420, 480, 900])
+def test_a_fleet_that_sends_all_at_once_lacks_no_data_and_clears_by_its_second_clean_round(every_s):
+    fleet = Fleet(SMOKE)
+    beat = {"every_s": every_s, "phase_s": 10 * fleet.window}
+    fleet.run(every_s // 10, 100, **beat)
+    fleet.run(every_s // 10 + 1, 10, **beat)
+    assert fleet.story() == ["warned", "opened", "cleared"] and not fleet.story(rule="dark")
+    assert "under" not in verdicts(fleet.run(130, np.nan)[-10:])
+    assert fleet.story(rule="dark") == ["opened"]
+
+
+@pytest.mark.parametrize("together", [True, False])
+def test_sensors_that_send_every_five_minutes_are_not_dark_and_smoke_is_told(together):
+    fleet = Fleet(SMOKE)
+    fleet.publisher.screen.judge = lambda *_: NO_STANDING
+    beat = {"every_s": 300, "phase_s": 10 * fleet.window + (0 if together else fleet.sensor % 16 * 300 // 16)}
+    assert not any(state.tracks for state in fleet.run(120, 12, **beat))
+    fleet.run(8, 200, **beat)
+    assert fleet.story()[0] == "warned"
+    fleet.run(17, 200, **beat)
+    assert fleet.story() == ["warned", "opened"]
+    fleet.run(90, 12, **beat)
+    assert fleet.story() == ["warned", "opened", "cleared"] and not fleet.story(rule="dark")
+
+
+def test_slow_sensors_that_met_the_smoke_first_are_suspect_only_until_their_next_reading():
+    fleet = Fleet(SMOKE)
+    beat = {"every_s": 300, "phase_s": fleet.rng.permutation(32) * 300 // 32}
+    fleet.run(90, 12, **beat)
+    fleet.run(30, 200, **beat)
+    assert len(fleet.summary.suspects.row) and fleet.story() == ["warned", "opened"]
+    fleet.run(30, 200, **beat)
+    assert not len(fleet.summary.suspects.row)
+
+
+def test_a_bound_stays_within_the_kinds_range():
+    cell = Cell([HAZE])
+    judged = cell.judged(cell.run(12, mean=300, sd=8000, observed=0), "haze")
+    assert (judged["lo"], judged["hi"]) == (-20, 10_000)
+
+
+@pytest.mark.parametrize(
+    ("rule", "every_s"),
+    [(SMOKE, 1), (edit(SMOKE, average_s=120), 1), (edit(HAZE, average_s=10), 1), (SMOKE, 60)],
+)
+def test_one_broken_sensor_opens_nothing_before_or_after_it_is_found_out(rule, every_s):
+    fleet = Fleet(rule, gateways=2, each=4)
+    fleet.run(40, 50, every_s, 15 * fleet.sensor)
+    fleet.run(60, np.where(fleet.sensor == 0, 190, 50), every_s, 15 * fleet.sensor)
+    assert fleet.summary.suspects.row.tolist() == [0] and "opened" not in fleet.story()
+
+
+def test_one_crackling_microphone_is_suspect_and_opens_nothing():
+    fleet = Fleet(Rule("loud", "noise", 65, average_s=60), each=25)
+    fleet.run(8, 55)
+    fleet.run(20, np.where((fleet.sensor[:, None] == 0) & (np.arange(10) % 5 == 0), 98, 55))
+    assert fleet.summary.suspects.row.tolist() == [0, 100] and not fleet.story()
+
+
+def test_a_suspect_that_dies_still_holds_its_alert_open():
+    fleet = Fleet(edit(HAZE, average_s=10), gateways=6)
+    fleet.run(12, 80)
+    for hot in (600, np.nan):
+        fleet.run(15, np.where(fleet.sensor < 2, hot, 20))
+    assert fleet.story() == ["warned", "opened"] and fleet.story("d1")[-1] == "cleared"
+    fleet.run(12, 20)
+    assert fleet.story()[-1] == "cleared"
