@@ -417,3 +417,27 @@ def test_a_backlog_that_is_never_settled_is_still_offered_whole(play, monkeypatc
             await until(lambda: all(offered(replica) >= set(old) for replica in centre.replicas))
 
     play(story)
+
+
+def test_after_an_outage_the_backlog_keeps_clear_of_a_node_that_still_hangs(play, monkeypatch):
+    monkeypatch.setattr(sender, "LIVE_S", 2.0)
+    monkeypatch.setattr("vicinal.gateway.uplink.http.REQUEST_S_MAX", 3.2)
+
+    async def story(centre):
+        first, second, third = centre.replicas
+
+        def late(replica):
+            return sum(
+                b.sent_s > decode_report(r).window + 8 for _, b in replica.batches for r in b.reports[:1]
+            )
+
+        async with gateway_of(centre):
+            await until(lambda: first.stored)
+            first.awake.clear()
+            second.outcome = third.outcome = Outcome.RETRY
+            await until(lambda: late(second) + late(third) >= 2, timeout_s=60)
+            before = late(first)
+            await until(lambda: late(second) + late(third) >= 5, timeout_s=60)
+            assert late(first) == before
+
+    play(story)

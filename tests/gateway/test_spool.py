@@ -204,3 +204,17 @@ def test_another_sites_reports_are_set_aside(tmp_path):
     spool, notices = open_spool(tmp_path, site="real")
     assert [entry.window for entry in spool.due(9, 999, ())] == [400]
     assert "another site" in notices.current()["foreign"] and any(tmp_path.glob("spool-of-trial/*.spool"))
+
+
+def test_a_file_that_was_acknowledged_long_ago_comes_back_for_late_readings(tmp_path, monkeypatch):
+    spool, _ = open_spool(tmp_path)
+    entries = [spool.add(window, ORIGIN, b"report", b"sheet") for window in (0, 400, 800)]
+    spool.settle([(entry, Outcome.STORED) for entry in entries], 0)
+    monkeypatch.setattr("vicinal.gateway.spool.shelf.BYTES_MAX", spool.size() - 1)
+    let_pass(monkeypatch, KEEP_S + 1)
+    spool.tidy(ORIGIN)
+    spool = Spool(tmp_path, Notices("g"))
+    assert not spool.size() and spool.newest(0, ORIGIN + 99) is None
+    assert spool.newest(400, ORIGIN + 99).sheet == b"sheet"
+    spool.add(800, ORIGIN, b"fuller", b"")
+    assert [entry.report for entry in read_spool(tmp_path)] == [b"report", b"report", b"fuller"]

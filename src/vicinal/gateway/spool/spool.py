@@ -22,6 +22,7 @@ from vicinal.gateway.spool.records import (
     VerifiedRecord,
 )
 from vicinal.gateway.spool.segment import Item, Segment, is_misdated
+from vicinal.gateway.spool.shelf import Shelf
 from vicinal.site.files import safe_name
 
 SEGMENT_WINDOWS = 360
@@ -82,13 +83,27 @@ class Spool:
         self._unsaved_serial = self._lost = 0
         self._unsynced = {data_dir, data_dir.parent}
         self._trusted: set[int] = set()
+        self._site, self._shelf = site, Shelf(self._folder / "old")
         for number, segment in _segments_in(self._folder):
-            segment.load()
-            if site and (others := segment.sites - {site, ""}):
-                self._set_aside(segment, min(others))
-            else:
-                self._segments[number] = segment
-                self._open(segment)
+            self._admit(number, segment)
+
+    def _admit(self, number: int, segment: Segment) -> None:
+        segment.load()
+        if self._site and (others := segment.sites - {self._site, ""}):
+            self._set_aside(segment, min(others))
+        else:
+            self._segments[number] = segment
+            self._open(segment)
+
+    def _unshelve(self, number: int) -> None:
+        if number in self._shelf.sizes and number not in self._segments:
+            path = self._folder / f"{number}.spool"
+            try:
+                self._shelf.take(number, path)
+                self._unsynced.add(self._folder)
+                self._admit(number, Segment(path))
+            except OSError as error:
+                self._notices.tell("unreadable", f"cannot read spool file old/{path.name}: {error.strerror}")
 
     def _set_aside(self, segment: Segment, site: str) -> None:
         folder = self._folder.with_name(f"spool-of-{safe_name(site)}")
@@ -144,9 +159,12 @@ class Spool:
                 spare = [
                     number for number, segment in self._segments.items() if segment.size and _is_done(segment)
                 ]
-                if error.errno not in (errno.ENOSPC, errno.EDQUOT) or not spare:
+                if error.errno not in (errno.ENOSPC, errno.EDQUOT) or not (spare or self._shelf.sizes):
                     raise
-                self._delete(min(spare))
+                if self._shelf.sizes:
+                    self._shelf.drop_oldest()
+                else:
+                    self._delete(min(spare))
 
     def take_unsynced(self) -> set[Path]:
         paths, self._unsynced = self._unsynced, set()
@@ -164,6 +182,7 @@ class Spool:
         for record in reversed(self._unsaved.values()):
             if record.window == window and suits(record.origin):
                 return record
+        self._unshelve(window // SEGMENT_WINDOWS)
         if window // SEGMENT_WINDOWS not in self._segments:
             return None
         segment = self._segment(window // SEGMENT_WINDOWS)
@@ -270,7 +289,7 @@ class Spool:
 
     def _redate(self, windows: range, of_clock: Callable[[int], bool], misdated: bool) -> int:
         count = 0
-        for number in list(self._segments):
+        for number in {*self._segments, *self._shelf.sizes}:
             if windows.start // SEGMENT_WINDOWS <= number <= windows.stop // SEGMENT_WINDOWS:
                 segment = self._segment(number)
                 items = [i for i in segment.items.values() if i.window in windows and of_clock(i.origin)]
@@ -332,7 +351,7 @@ class Spool:
         return sum(segment.size for segment in self._segments.values())
 
     def tidy(self, origin: int) -> None:
-        """Deletes files that were wholly acknowledged long ago, or at all past the limit.
+        """Shelves files that were wholly acknowledged long ago, and deletes any such past the limit.
 
         No wall clock has a say in their age. Past the limit, files that would not be sent go first, since a
         wrong clock may have made them look the newest. `origin` is the present clock's.
@@ -348,8 +367,11 @@ class Spool:
             segment.check_length()
             self._tell_loss(segment)
             expired = time.monotonic() - segment.touched_s > KEEP_S
-            if _is_done(segment) and (expired or self.size() > self._bytes_max):
+            if _is_done(segment) and (self.size() > self._bytes_max or (expired and not segment.size)):
                 self._delete(number)
+            elif _is_done(segment) and expired:
+                self._shelf.put(number, segment.path)
+                del self._segments[number]
         while self.size() > self._bytes_max and len(self._segments) > 1:
             self._delete(min(self._segments, key=worth))
             self._notices.tell("dropped", "the spool is full: the oldest undelivered reports were dropped")
@@ -399,6 +421,7 @@ class Spool:
         return offset
 
     def _segment(self, number: int) -> Segment:
+        self._unshelve(number)
         if number not in self._segments:
             self._segments[number] = Segment(self._folder / f"{number}.spool")
         segment = self._segments[number]

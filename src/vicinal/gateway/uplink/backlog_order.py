@@ -26,6 +26,7 @@ class BacklogOrder:
         self._second_chance: set[Key] = set()
 
     def settled(self, keys: Collection[Key]) -> None:
+        self._unanswered = 0
         self._failures.clear()
         if not self._second_chance.isdisjoint(keys):
             self.stuck, self._second_chance = {}, set()
@@ -41,6 +42,10 @@ class BacklogOrder:
         self.stuck.update((key, None) for key, count in self._failures.items() if count >= replicas)
         if self.turn % (2 * replicas) == 0:
             self.give_second_chance()
+
+    def should_pause(self, replicas: int) -> bool:
+        """After a replica that is down, the next is asked at once, until all have been."""
+        return self._unanswered % replicas == 0
 
     def give_second_chance(self) -> None:
         self._second_chance = set(itertools.islice(self.stuck, BATCH_REPORTS_MAX))

@@ -19,6 +19,8 @@ QUIET_BEFORE_S, QUIET_AFTER_S = 1.0, 1.5
 class _Replica:
     down: bool = False
     """It failed, or was overtaken, and has not answered since. It is asked last."""
+    hung: bool = False
+    """Its last request ran out of time, as would the next."""
     strikes: int = 0
     """Failures since it last stored a report. Each doubles the time until it is probed."""
     contact_s: float = -math.inf
@@ -60,6 +62,14 @@ class Router:
 
     def order(self) -> list[int]:
         return sorted(range(len(self._replicas)), key=lambda i: self._replicas[i].down)
+
+    def order_for_backlog(self) -> list[int]:
+        """A backlog is not hedged, so it keeps clear of the replicas that would hold it up."""
+        order = self.order()
+        return [number for number in order if not self._replicas[number].hung] or order
+
+    def ended(self, replica: int, took_s: float, answered: bool) -> None:
+        self._replicas[replica].hung = not answered and took_s >= RETRY_S_MAX
 
     def hedge_s(self) -> float:
         """How long to wait for one replica before also asking the next.

@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable
 from functools import partial
 
-from vicinal.aio import Background, first_good
+from vicinal.aio import Background, Signal, first_good
 from vicinal.core.errors import Unavailable
 from vicinal.core.report import BATCH_REPORTS_MAX, FORMAT, Batch, Outcome
 from vicinal.gateway.clock import Clock
@@ -41,6 +41,7 @@ class Uplink:
         self._not_before_s = 0.0
         self._batch_size = BATCH_REPORTS_MAX
         self._backlog = BacklogOrder()
+        self._live_failed, self._recovered = False, Signal()
         self._random = random.SystemRandom()  # forked gateways must not share their jitter
 
     def relink(self, link: Link) -> None:
@@ -89,7 +90,11 @@ class Uplink:
                 failures = 0
             else:
                 failures += 1
-                await asyncio.sleep(retry_s(failures, self._random.random()))
+                if (
+                    self._backlog.should_pause(len(self.router.order_for_backlog()))
+                    or not core.clock_verified
+                ):
+                    await self._recovered.wait(retry_s(failures, self._random.random()))
 
     def _backlog_pause_s(self) -> float:
         quiet_s = until_quiet_s(time.time(), self._core.timing, self._random.random())
@@ -100,10 +105,11 @@ class Uplink:
         backlog = self._backlog
         entries = self._core.due(self._batch_size, time.time(), backlog.stuck.keys() | self._live)
         if not entries:
+            if not backlog.stuck:
+                await asyncio.sleep(1.0)
             backlog.give_second_chance()
-            await asyncio.sleep(1.0)
             return True
-        order, started_s = self.router.order(), time.monotonic()
+        order, started_s = self.router.order_for_backlog(), time.monotonic()
         settled = await self._ask(order[backlog.turn % len(order)], entries, urgent=False)
         if settled:
             backlog.settled([entry.key for entry in entries])
@@ -128,14 +134,21 @@ class Uplink:
                 if self._held() or not self._core.clock_verified:
                     await asyncio.sleep(HOLD_POLL_S)
                 elif await self._race([entry]):
+                    self._note_recovery()
                     return
                 else:
-                    failures += 1
+                    failures, self._live_failed = failures + 1, True
                     self.link.stop_sparing()
                     await asyncio.sleep(retry_s(failures, self._random.random()))
         finally:
             self._live.discard(entry.key)
             self.wake()
+
+    def _note_recovery(self) -> None:
+        """Nodes that take reports again wait only seconds for the missed ones, before they estimate."""
+        if self._live_failed:
+            self._live_failed, self._backlog = False, BacklogOrder()
+            self._recovered.fire()
 
     async def _race(self, entries: list[Entry]) -> bool:
         """A hedged request. The losers run on, because cancelling one would close its connection."""
@@ -165,6 +178,7 @@ class Uplink:
         if replica >= link.replicas:
             return False
         core.counters["requests"] += 1
+        asked_s = time.monotonic()
         try:
             await link.connect(replica)
             if self._held():
@@ -188,8 +202,10 @@ class Uplink:
             receipt = await link.post(replica, batch)
         except Unavailable as error:
             router.failed(replica, time.monotonic())
+            router.ended(replica, time.monotonic() - asked_s, answered=False)
             core.unreachable(str(error))
             return None
+        router.ended(replica, time.monotonic() - asked_s, answered=True)
         now_s, router.patience_s = time.monotonic(), receipt.patience_s
         core.notices.heard(notices)
         ahead_s = clock.judge(batch.sent_s, now_s - started_s, receipt.now_s)
