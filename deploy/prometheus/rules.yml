@@ -16,7 +16,7 @@ groups:
           summary: "Cell {{ $labels.cell }} has missed its 15 s deadline."
 
       - alert: VicinalNoMajority
-        expr: max by (cell) (vicinal_majority) == 0
+        expr: max by (cell) (vicinal_majority or 0 * vicinal_planned_cell) == 0
         for: 20s
         labels: {severity: critical}
         annotations:

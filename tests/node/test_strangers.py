@@ -5,6 +5,7 @@ import json
 from contextlib import asynccontextmanager
 
 import pytest
+from msgspec.structs import replace
 
 from tests.site.cities import grid_city
 from vicinal.aio import Background
@@ -154,3 +155,14 @@ def test_nodes_of_different_releases_refuse_each_other(site, monkeypatch, older)
             assert not reached
 
     asyncio.run(story())
+
+
+def test_a_peer_is_dialled_where_it_says_that_it_has_moved_to(site):
+    listed = site.node("n1")
+    relayed = replace(listed, link_port=1)
+    site.settings = replace(site.settings, nodes=[relayed, *site.settings.nodes[1:]])
+    mesh = Mesh(site, "n2", Access(site.path), Background())
+    mesh.callers["n1"] = listed
+    assert mesh._address_of("n1") == relayed
+    mesh.callers["n1"] = moved = replace(listed, host="127.0.0.2")
+    assert mesh._address_of("n1") == moved

@@ -61,7 +61,7 @@ class Change:
     lines: list[str]
     """A line for each kind of difference. Empty if there is nothing to apply."""
 
-    def header(self, site: Site, first_window: int) -> Header:
+    def header(self, site: Site, first_window: int, now_s: float = 0.0) -> Header:
         return Header(
             site.id,
             site.settings.timing,
@@ -73,6 +73,7 @@ class Change:
             edit=not self.recut_because,
             settings=self.settings,
             handed_over=self.handed_over,
+            made_s=now_s,
         )
 
 

@@ -125,6 +125,11 @@ class ReadNode:
         cells = [cell for cell, _, _ in self.catalog.cells_over(first, end)]
         return [cell for cell in cells if self.name in self.site.cell(cell).replicas]
 
+    def planned_cells(self, status: NodeStatus) -> dict[str, int]:
+        """The first window of every cell of the plan in force, whichever nodes hold it."""
+        plan = self.site.plan_at(self.site.settings.timing.window_at(status.now_s))
+        return {cell.id: plan.first_window for cell in plan.cells}
+
     def admits(self, authorization: str | None) -> bool:
         return self.access.reader(authorization) or self.access.node(authorization)
 

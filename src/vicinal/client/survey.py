@@ -10,6 +10,7 @@ from vicinal.schema.health import Coverage, SilentGateway, Status, coverage_of
 from vicinal.schema.upstream import CellStatus, GatewayStatus
 
 PATIENCE_S = 2.0
+NODES_AT_ONCE = 64
 DEADLINE_S = 15.0
 """Every window is due this long after its close."""
 
@@ -40,7 +41,7 @@ class CellView(msgspec.Struct):
 
 class Survey(msgspec.Struct):
     healthy: bool
-    """Every node answers and has caught up without a problem, and every cell publishes on time."""
+    """Every node is up, hears its peers, has caught up and has no problem, and every cell is on time."""
     nodes: list[NodeView]
     cells: list[CellView]
     silent_gateways: list[SilentGateway]
@@ -50,7 +51,7 @@ class Survey(msgspec.Struct):
 
 
 def survey(transport: Transport, names: list[str]) -> Survey:
-    """`names` follow the transport's URLs."""
+    """`names` follow the transport's URLs. The nodes say which others there are, and which cells."""
 
     def ask(name: str, url: str) -> NodeView:
         try:
@@ -59,15 +60,26 @@ def survey(transport: Transport, names: list[str]) -> Survey:
             return NodeView(name, url, str(error), None)
         return NodeView(name, url, None, msgspec.json.decode(body, type=Status))
 
-    with ThreadPoolExecutor(len(names)) as pool:
+    with ThreadPoolExecutor(NODES_AT_ONCE) as pool:
         nodes = list(pool.map(ask, names, transport.urls))
-    statuses = [node.status for node in nodes if node.status]
+        informed = max((node.status for node in nodes if node.status), key=_knowledge, default=None)
+        if informed:
+            added = {name: url for name, url in informed.nodes.items() if name not in names}
+            nodes += pool.map(ask, added, added.values())
+            nodes = [node for node in nodes if node.name not in informed.gone]
+    statuses, planned = (
+        [node.status for node in nodes if node.status],
+        informed.planned_cells if informed else {},
+    )
     views = [(status, cell) for status in statuses for cell in status.cells]
     views.sort(
         key=lambda view: (view[1].majority, view[1].newest_window or 0, view[0].silent_gateways is not None)
     )
     best = {cell.cell: (status, cell) for status, cell in views}
-    cells = [_cell_view(*best[name]) for name in sorted(best, key=lambda name: (len(name), name))]
+    cells = [
+        _cell_view(*best[name]) if name in best else CellView(name, False, None, None, False, None, 0, [])
+        for name in sorted({*best, *planned}, key=lambda name: (len(name), name))
+    ]
     silent = {
         each.gateway: each
         for name, (status, _) in best.items()
@@ -80,9 +92,9 @@ def survey(transport: Transport, names: list[str]) -> Survey:
     gateways = sorted({each.gateway: each for each in heard}.values(), key=lambda each: -each.backlog)
     return Survey(
         healthy=len(statuses) == len(nodes)
-        and not any(status.problems for status in statuses)
+        and not any(status.problems or not all(status.peers.values()) for status in statuses)
         and all(cell.majority and cell.caught_up for _, cell in views)
-        and not any(cell.overdue for cell in cells),
+        and all(cell.majority and not cell.overdue for cell in cells),
         nodes=nodes,
         cells=cells,
         silent_gateways=sorted(silent.values(), key=lambda each: (each.since, each.gateway)),
@@ -91,11 +103,16 @@ def survey(transport: Transport, names: list[str]) -> Survey:
     )
 
 
+def _knowledge(status: Status) -> tuple[int, bool]:
+    return status.configuration, status.clock_agreed
+
+
 def _cell_view(status: Status, cell: CellStatus) -> CellView:
     close_s = None if cell.newest_window is None else (cell.newest_window + 1) * status.window_s
     age_s = None if close_s is None else status.now_s - close_s
     current = cell.cell in status.current_cells
-    overdue = current and age_s is not None and age_s > status.window_s + DEADLINE_S
+    since_s = close_s or status.planned_cells.get(cell.cell, 0) * status.window_s
+    overdue = current and since_s > 0 and status.now_s - since_s > status.window_s + DEADLINE_S
     coverage = coverage_of(cell.estimator)
     ended = not current and close_s is not None
     return CellView(

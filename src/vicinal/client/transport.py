@@ -4,6 +4,7 @@ import selectors
 import ssl
 import threading
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
@@ -79,7 +80,7 @@ class Transport:
         secure = any(url.startswith("https") for url in self.urls)
         self._context = context or (ssl.create_default_context() if secure else None)
         self._sessions: dict[str, ssl.SSLSession | None] = {}
-        self._idle: dict[str, list[HTTPConnection]] = {url: [] for url in self.urls}
+        self._idle: dict[str, list[HTTPConnection]] = defaultdict(list)
         self._lock = threading.Lock()
 
     def get(self, path: str | Callable[[], str]) -> Answer:

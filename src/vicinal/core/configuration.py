@@ -1,6 +1,7 @@
 """What a block is built under: a cell's sensors, and the settings that all replicas must share."""
 
 import math
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Literal
@@ -26,7 +27,7 @@ class Mute(msgspec.Struct, frozen=True):
     id: str
     reason: str
     start_s: float
-    """When it was asked for. It holds from its configuration's first window."""
+    """When it was asked for. It holds from then, or from its configuration's first window if sooner."""
     end_s: float
 
 
@@ -77,12 +78,15 @@ class CellConfiguration:
     corrections: tuple[Correction, ...] = ()
     """Sorted."""
     name: Name | None = None
+    later_mutes: Callable[[], Iterable[Mute]] = tuple
+    """Those of later configurations, oldest first. A mute does not wait behind a scheduled change."""
 
     def muted(self, window: int) -> Bools:
         """Which of the layout's sensors are muted in this window."""
         city, start_s = self.layout.city, self.layout.timing.start_s(window)
         muted = np.zeros(len(city), bool)
-        for mute in self.settings.mutes:
+        begun = (mute for mute in self.later_mutes() if mute.start_s <= start_s)
+        for mute in {(each.target, each.id): each for each in (*self.settings.mutes, *begun)}.values():
             if start_s >= mute.end_s:
                 continue
             if mute.target == "sensor":

@@ -20,6 +20,13 @@ class Status(NodeStatus, frozen=True, kw_only=True):
     window_s: int
     current_cells: list[str]
     """Those of its cells that belong to the plan in force."""
+    configuration: int = 0
+    """The number of the newest that it has."""
+    planned_cells: dict[str, int] = msgspec.field(default_factory=dict)
+    """The first window of every cell of the plan in force, whichever nodes hold it."""
+    nodes: dict[str, str] = msgspec.field(default_factory=dict)
+    """The URL of every node that the site has not let go."""
+    gone: tuple[str, ...] = ()
     silent_gateways: list[SilentGateway] | None
     """Null if the node is too busy to look, or cannot read its disk."""
     subscribers: int

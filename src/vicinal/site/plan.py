@@ -30,11 +30,12 @@ from vicinal.site.files import SECRET, make_folder, unwrap, wrap, write_atomic
 from vicinal.site.settings import Node
 
 log = logging.getLogger(__name__)
-FORMAT = 2
-"""Format 1 has none of the fields that follow `proof`, and always has a list of sensors."""
+FORMAT = 3
+"""Format 2 lacks `made_s`. Format 1 has no field after `proof`, and always has a list of sensors."""
 PARTS = ("city", "retired", "corrections", "districts")
 """Also the suffixes of their files."""
 NAME_BYTES = 8
+LEAP_S = 60
 _PLAN_MAGIC = b"VICIPLAN"
 _PART_MAGIC = b"VICICITY"
 _PART_FORMAT = 1
@@ -80,6 +81,8 @@ class Header(msgspec.Struct, frozen=True):
     """New replicas for cells of earlier plans. In each, one node takes a retired node's place."""
     parts: dict[str, bytes] = {}
     """The digest of each part that it replaces."""
+    made_s: float = 0.0
+    """When it was proposed, by the nodes' clocks."""
 
 
 class Contents(msgspec.Struct, frozen=True):
@@ -136,6 +139,7 @@ class Configuration:
     """`Header.settings`. Use `Site.shared_settings`, which is never None."""
     kinds: Kinds | None
     handed_over: dict[str, tuple[str, ...]]
+    made_s: float
     name: Name
     path: Path = field(repr=False)
     parts: Mapping[str, _Part] = field(repr=False)
@@ -148,6 +152,10 @@ class Configuration:
         fields["parts"] = {**previous.parts, **own} if previous else own
         fields["signed_settings"] = fields.pop("settings")
         return cls(**fields, name=(header.number, hashlib.sha256(data).digest()[:NAME_BYTES]), path=path)
+
+    def made_in_a_leap(self, now_s: float) -> bool:
+        """Whether it is an edit that was dated by clocks which have since been set back."""
+        return self.edit and self.made_s > now_s + LEAP_S
 
     def packed(self) -> bytes:
         """Its header and its own parts as one message, to send to another machine."""
@@ -257,7 +265,7 @@ def checked_header(packed: bytes, previous: Configuration, site_path: Path) -> H
         raise InputError(f"{source} cannot be read: {error}") from None
     if (header.site, header.number) != (previous.site, previous.number + 1):
         raise InputError("the plan does not follow this site's")
-    if header.first_window < previous.first_window:
+    if header.first_window < previous.first_window and not previous.made_in_a_leap(header.made_s):
         raise InputError("the plan begins before the one that it follows")
     whole = header.proof.startswith(_digest(unwrap(_PLAN_MAGIC, FORMAT, wrapped, source), parts))
     if not (whole and proves(header.proof, header.number, site_path)):

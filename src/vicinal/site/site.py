@@ -1,15 +1,16 @@
 """Reads a site's folder, and says which configuration holds for a cell, a window or a block."""
 
+import dataclasses
 import math
 from bisect import bisect_right
-from functools import cached_property
+from functools import cached_property, partial
 from itertools import takewhile
 from pathlib import Path
 from weakref import WeakValueDictionary
 
 import msgspec
 
-from vicinal.core.configuration import CellConfiguration, Name, SharedSettings
+from vicinal.core.configuration import CellConfiguration, Mute, Name, SharedSettings
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.kinds import DEFAULT_KINDS, Kinds
 from vicinal.core.layout import Layout
@@ -137,7 +138,7 @@ class Site:
             self.settings = msgspec.structs.replace(
                 self.settings, nodes=[*self.settings.nodes, *added.values()]
             )
-        self.configurations, self.plans, self._cells = self.configurations + later, plans, cells
+        self.configurations, self.plans, self._cells = _in_order(self.configurations + later), plans, cells
         for derived in ("listing", "longest_lateness_days"):
             vars(self).pop(derived, None)
 
@@ -154,14 +155,16 @@ class Site:
     def founding(self) -> SharedSettings:
         """The shared settings until the first `apply`: those of the files at the node's first start.
 
-        A node that first starts after that takes the first that were signed.
+        A node that first starts after that takes the first that were signed, less what must not act early.
         """
         if self._founding is None:
             signed = next(
                 (each.signed_settings for each in self.configurations if each.signed_settings), None
             )
             self._founding = (
-                msgspec.structs.replace(signed, mutes=()) if signed else self._settings_in_files()
+                msgspec.structs.replace(signed, mutes=(), retention_days=None)
+                if signed
+                else self._settings_in_files()
             )
         return self._founding
 
@@ -223,6 +226,17 @@ class Site:
         chain = self.configurations
         return chain[bisect_right(chain, window, lo=1, key=lambda each: each.first_window) - 1]
 
+    def earliest_change(self, now_s: float) -> int:
+        """The first window that a new configuration may have. An edit made in a leap keeps only its delay."""
+        timing, earliest = self.settings.timing, 0
+        for each in reversed(self.configurations):
+            if not each.made_in_a_leap(now_s):
+                return max(earliest, each.first_window)
+            earliest = max(
+                earliest, each.first_window - timing.window_at(each.made_s) + timing.window_at(now_s)
+            )
+        return earliest
+
     def last_of(self, plan: Plan) -> Configuration:
         """The plan's newest edit, or the plan itself."""
         later = [each.number for each in self.plans if each.number > plan.number]
@@ -281,10 +295,17 @@ class Site:
         if (found := self._of_cells.get(key)) is None:
             settings = self.shared_settings(configuration)
             layout = self._layout(cell_id, configuration)
-            found = CellConfiguration(layout, settings, configuration.corrections, configuration.name)
+            later_mutes = partial(self._mutes_after, configuration.number)
+            found = CellConfiguration(
+                layout, settings, configuration.corrections, configuration.name, later_mutes
+            )
             self._of_cells[key] = found
             self._forget_old_layouts()
         return found
+
+    def _mutes_after(self, number: int) -> list[Mute]:
+        later = [*self.configurations[number:], *self.unread()]
+        return [mute for each in later for mute in self.shared_settings(each).mutes]
 
     def has_loaded(self, cell_id: str, name: Name | None) -> bool:
         """Whether `of_cell` can answer without reading a sensor list."""
@@ -339,3 +360,11 @@ class Site:
 
     def reader_urls(self) -> list[str]:
         return self.settings.reader_urls()
+
+
+def _in_order(chain: list[Configuration]) -> list[Configuration]:
+    """Brings forward the edits that a later one begins before, since wrong clocks dated them."""
+    for at in range(len(chain) - 2, 0, -1):
+        if chain[at].edit and chain[at].first_window > chain[at + 1].first_window:
+            chain[at] = dataclasses.replace(chain[at], first_window=chain[at + 1].first_window)
+    return chain

@@ -8,8 +8,21 @@ _last: dict[str, tuple[int, dict[str, int]]] = {}
 """For each cell, the newest window at the last call and what was found then."""
 
 
-def silent_since(catalog: Catalog, cell: str) -> dict[str, int]:
-    """The first window of each gateway's silence. Further back than a span, it looks at one window a span."""
+def silent_since(catalog: Catalog, node: str, cell: str) -> dict[str, int]:
+    """The first window of each gateway's silence, as far back as the cells on this node show it."""
+    site, since = catalog.site, _within(catalog, cell)
+    first, _ = site.span(cell)
+    if first and (unbroken := {gateway for gateway, window in since.items() if window == first}):
+        for earlier in site.plan_at(first - 1).cells:
+            held = site.cell(earlier.id)
+            if node in held.replicas and not unbroken.isdisjoint(held.gateways):
+                found = silent_since(catalog, node, earlier.id)
+                since = since | {gateway: found[gateway] for gateway in unbroken & found.keys()}
+    return since
+
+
+def _within(catalog: Catalog, cell: str) -> dict[str, int]:
+    """Further back than a span, it looks at one window a span."""
     archive = catalog.archive(cell)
     if (extent := archive.extent()) is None:
         return {}

@@ -67,6 +67,8 @@ async def metrics(node: ReadNode, request: web.Request) -> web.StreamResponse:
     scrape.add("replica_up", "Whether this node's replica process answers", status is not None)
     if status:
         _add_node(scrape, status)
+        for planned in node.planned_cells(status):
+            scrape.add("planned_cell", "One for each cell of the plan in force, on any node", 1, cell=planned)
         for cell in status.cells:
             _add_cell(scrape, node, status, cell)
     for entry in filter(None, await gather(map(read, node.current_cells(status)))):
@@ -104,8 +106,10 @@ def _add_node(scrape: Scrape, status: NodeStatus) -> None:
 def _add_cell(scrape: Scrape, node: ReadNode, status: NodeStatus, cell: CellStatus) -> None:
     if not node.catalog.knows(cell.cell):
         return
-    newest, end = cell.newest_window, node.site.span(cell.cell)[1]
-    timing = node.site.settings.timing
+    first, end = node.site.span(cell.cell)
+    newest, timing = cell.newest_window, node.site.settings.timing
+    if newest is None and first and status.now_s > timing.start_s(first):
+        newest = first - 1
     age_s = None if newest is None or newest + 1 >= end else status.now_s - timing.close_s(newest)
     for name, meaning, value in (
         ("majority", "Whether this node and a peer can vote", cell.majority),

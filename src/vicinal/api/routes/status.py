@@ -28,12 +28,17 @@ async def status(node: ReadNode, request: web.Request) -> web.StreamResponse:
     with contextlib.suppress(VicinalError, TimeoutError):
         async with asyncio.timeout(CROWDED_WAIT_S if node.workers.queued else SILENCE_WAIT_S):
             silent = await _silent_gateways(node, cells)
+    urls = zip([each.name for each in node.site.settings.nodes], node.site.reader_urls(), strict=True)
     window_s, subscribers = node.site.settings.timing.window_s, node.limits.subscribers.inside
     return json_response(
         Status(
             **msgspec.structs.asdict(own),
             window_s=window_s,
             current_cells=cells,
+            configuration=node.site.newest.number,
+            planned_cells=node.planned_cells(own),
+            nodes={name: url for name, url in urls if name not in node.site.gone},
+            gone=tuple(sorted(node.site.gone)),
             silent_gateways=silent,
             subscribers=subscribers,
         )
@@ -45,7 +50,7 @@ async def _silent_gateways(node: ReadNode, cells: list[str]) -> list[SilentGatew
     return [
         SilentGateway(gateway, cell, time_text(start_s(window)))
         for cell in cells
-        for gateway, window in sorted((await node.workers.run(silent_since, cell)).items())
+        for gateway, window in sorted((await node.workers.run(silent_since, node.name, cell)).items())
     ]
 
 
@@ -54,7 +59,7 @@ async def healthz(node: ReadNode, request: web.Request) -> web.StreamResponse:
 
 
 async def readyz(node: ReadNode, request: web.Request) -> web.StreamResponse:
-    """Borrows nothing from peers, so that an operator can wait on it before stopping the next node.
+    """Borrows nothing for its own cells, so that an operator can wait on it before stopping the next node.
 
     A receiver that is down is counted, but fails no probe: that would take every node's reads away at once.
     """
@@ -64,6 +69,8 @@ async def readyz(node: ReadNode, request: web.Request) -> web.StreamResponse:
             own = await node.replica_status()
             cells = node.current_cells(own if len(node.site.plans) > 1 else None)
             await gather(node.replica(cell).answer(Fetch(None, False)) for cell in cells)
+            if not cells:
+                await node.reads.newest(next(iter(node.planned_cells(own))))
     except TimeoutError:
         raise Unavailable(f"node {node.name} hears no majority") from None
     failing = sum(receiver.error is not None for receiver in own.receivers)

@@ -99,7 +99,7 @@ class Mesh:
         self._certificates: dict[str, dict[str, Any]] = {}
         self._dialling: dict[str, asyncio.Task[RpcConnection]] = {}
         self.callers: dict[str, Node] = {}
-        """The addresses that peers have given, for those that the site's files lack."""
+        """The addresses that peers have given, for those that the site's files lack or that have moved."""
         self.edit_in_use: Callable[[], int] = lambda: 0
         self.strangers: set[str] = set()
         """Those whose certificate, when last dialled, was not among the credentials."""
@@ -194,9 +194,16 @@ class Mesh:
             plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(UNACKNOWLEDGED_S * 1000))
         return made[0]
 
+    def _address_of(self, peer: str) -> Node:
+        """The one in `site.toml`, unless the peer says that it has moved since the newest configuration."""
+        given, site = self.callers.get(peer), self._site
+        if given and all(node.name != peer for node in site.settings.nodes):
+            return given
+        signed = next((node for node in site.newest.nodes if node.name == peer), None)
+        return given if given and signed and given != signed else site.node(peer)
+
     async def _dial(self, peer: str) -> RpcConnection:
-        listed = any(node.name == peer for node in self._site.settings.nodes)
-        node = self.callers[peer] if peer in self.callers and not listed else self._site.node(peer)
+        node = self._address_of(peer)
         stranger = False
         try:
             async with asyncio.timeout(CONNECT_S):

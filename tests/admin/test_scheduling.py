@@ -1,0 +1,62 @@
+"""A change that is dated ahead holds up no mute, and one that wrong clocks dated holds up nothing."""
+
+import pytest
+from msgspec.structs import replace
+
+from tests.admin.editing import proposed
+from tests.site.cities import grid_city
+from vicinal.core.configuration import Mute
+from vicinal.core.errors import InputError
+from vicinal.core.timing import DAY_S
+from vicinal.site.auth.ca import Authority
+from vicinal.site.plan import checked_header, pack_configuration, write_packed
+from vicinal.site.provisioning.create import create_site
+from vicinal.site.site import Site
+
+NOW_S = 20_000 * DAY_S
+NOW, TOMORROW = NOW_S // 10, (NOW_S + DAY_S) // 10
+
+
+@pytest.fixture
+def site(tmp_path):
+    """A node's, which has yet to read what is decided."""
+    return Site.open(create_site(tmp_path / "site", grid_city(4)).path, tmp_path / "data")
+
+
+def decide(site, first_window, made_s, recut=False, **settings):
+    newest = Site.open(site.path, data := site.path.with_name("data"))
+    change = proposed(newest, recut=recut, sensors_max=12 if recut else None)
+    header = replace(change.header(newest, first_window, made_s), settings=replace(newest.shared, **settings))
+    packed = pack_configuration(header, change.contents, Authority.load(site.path).sign)
+    checked_header(packed, newest.newest, site.path)
+    write_packed(data / "site", packed)
+    return Site.open(site.path, data)
+
+
+@pytest.mark.parametrize("recut", [False, True])
+def test_a_mute_begins_and_ends_while_an_earlier_change_waits_for_its_date(site, recut):
+    present, mute = site.of_cell("p1-c1", None), Mute("sensor", "s0", "broken", NOW_S, NOW_S + 7200)
+    decide(site, TOMORROW, NOW_S - 60, recut, retention_days=40)
+    decide(site, TOMORROW, NOW_S, mutes=(mute,))
+    assert [present.muted(NOW + at).sum() for at in (-1, 0, 719, 720)] == [0, 1, 1, 0]
+    decide(site, TOMORROW, NOW_S + 100, mutes=(replace(mute, end_s=NOW_S + 100),))
+    later = decide(site, TOMORROW, NOW_S + 200, mutes=())
+    assert [present.muted(NOW + at).sum() for at in (9, 10)] == [1, 0]
+    assert (later.due(NOW).number, later.retention_days(NOW_S + DAY_S)) == (1, 40)
+    assert later.retention_days(NOW_S) > 40
+
+
+def test_an_edit_made_in_a_leap_holds_up_none_after_the_correction(site):
+    leap_s = NOW_S + 365 * DAY_S
+    leapt = decide(site, leap_s // 10 + 2, leap_s, simulated=True)
+    assert leapt.earliest_change(NOW_S) == NOW + 2
+    later = decide(site, NOW + 2, NOW_S)
+    assert [later.due(NOW + at).number for at in (1, 2, 365 * 8640 + 5)] == [1, 3, 3]
+
+
+def test_a_leap_brings_forward_no_change_that_was_scheduled_before_it(site):
+    decide(site, TOMORROW, NOW_S - 60, retention_days=40)
+    with pytest.raises(InputError, match="begins before"):
+        decide(site, NOW, NOW_S)
+    leap_s = NOW_S + 365 * DAY_S
+    assert decide(site, leap_s // 10, leap_s).earliest_change(NOW_S) == TOMORROW

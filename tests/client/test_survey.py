@@ -1,0 +1,91 @@
+"""`status`, probes and metrics go by the plan, and not by which nodes answer."""
+
+import json
+import shutil
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from tests.admin.editing import decide
+from tests.api.rig import DARK, Rig, W, small_city, until
+from tests.site.cities import vicinal
+from vicinal.core.timing import time_text
+from vicinal.site.settings import write_settings
+from vicinal.site.site import Site
+
+RULES = Path(__file__).parents[2] / "deploy/prometheus/rules.yml"
+
+
+def now_window():
+    return int(time.time()) // 10
+
+
+def test_a_cell_that_no_node_answers_for_has_no_majority(tmp_path):
+    with Rig(tmp_path / "site", nodes=6, city=small_city(4), sensors_max=12) as rig:
+        rig.publish(now_window() + 60)
+        first, second = rig.site.newest.cells
+        rig.stop(*second.replicas)
+        cells = json.loads(vicinal("status", rig.site.path, "--json", code=1))["cells"]
+        assert {cell["cell"]: cell["majority"] for cell in cells} == {first.id: True, second.id: False}
+        assert f'vicinal_planned_cell{{cell="{second.id}"}} 1'.encode() in rig.raw("/metrics")[1]
+
+
+@pytest.mark.skipif(not shutil.which("promtool"), reason="needs Prometheus")
+def test_a_critical_rule_fires_for_a_cell_whose_nodes_are_all_down(tmp_path):
+    series = [
+        'vicinal_planned_cell{cell="up"}',
+        'vicinal_planned_cell{cell="down"}',
+        'vicinal_majority{cell="up"}',
+    ]
+    firing = 'ALERTS{alertname="VicinalNoMajority", alertstate="firing", cell="down", severity="critical"}'
+    query = {"expr": 'ALERTS{alertname="VicinalNoMajority"}', "eval_time": "3m"}
+    test = {
+        "input_series": [{"series": each, "values": "1x5"} for each in series],
+        "promql_expr_test": [query | {"exp_samples": [{"labels": firing, "value": 1}]}],
+    }
+    (path := tmp_path / "test.json").write_text(json.dumps({"rule_files": [str(RULES)], "tests": [test]}))
+    subprocess.run(["promtool", "test", "rules", path], check=True)
+
+
+def test_a_folder_that_lacks_a_node_still_finds_it_down(tmp_path):
+    with Rig(tmp_path / "site", nodes=4) as rig:
+        rig.publish(now_window() + 60)
+        older = shutil.copytree(rig.site.path, tmp_path / "older", ignore=shutil.ignore_patterns("data"))
+        write_settings(older, replace(rig.site.settings, nodes=rig.site.settings.nodes[:3]))
+        assert json.loads(vicinal("status", older, "--json"))["healthy"]
+        rig.stop("n4")
+        found = json.loads(vicinal("status", older, "--json"))
+        assert not found["healthy"] and [node["name"] for node in found["nodes"] if node["error"]] == ["n4"]
+
+
+def test_a_node_with_no_cell_is_not_ready_while_it_cannot_read(tmp_path):
+    with Rig(tmp_path / "site", nodes=4) as rig:
+        rig.publish(W)
+        assert rig.raw("/readyz", "n4")[0] == 200
+        rig.cut.add("n4")
+        assert rig.raw("/readyz", "n4")[0] == 503
+
+
+def recut_rig(tmp_path, first_window):
+    rig = Rig(tmp_path / "site")
+    decide(rig.site, first_window, recut=True)
+    rig.site = Site.open(rig.site.path)
+    return rig
+
+
+def test_a_new_cell_that_has_never_published_is_overdue(tmp_path):
+    with recut_rig(tmp_path, now_window() - 180) as rig:
+        assert "overdue" in vicinal("status", rig.site.path, code=1)
+        assert b'vicinal_newest_window_age_seconds{cell="p2-c1"}' in rig.raw("/metrics")[1]
+
+
+def test_a_gateways_silence_is_dated_across_a_recut(tmp_path):
+    with recut_rig(tmp_path, W + 5) as rig:
+        rig.publish(W)
+        rig.publish(range(W + 1, W + 5), silent=[DARK])
+        rig.publish(range(W + 5, W + 8), silent=[DARK])
+        [silent] = until(lambda: rig.get("/v1/status")["silent_gateways"])
+        assert silent["since"] == time_text(10 * (W + 1))
