@@ -67,6 +67,9 @@ class Model:
     async def compare(self, store, chance):
         pending = Counter(window for window, _ in self.reports)
         assert await store.pending() == pending
+        ids = await store.report_ids()
+        assert sorted((window, one) for window in ids for one in ids[window]) == sorted(self.reports)
+        assert set(await store.reports(*pending)) == set(self.reports.values())
         for window in pending:
             assert by_id(await store.reports(window)) == by_id(
                 r for r in self.reports.values() if r.window == window

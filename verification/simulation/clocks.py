@@ -82,6 +82,7 @@ class KeepingHost(Host):
                 if not any(one.covers(window) for one in since):
                     reports += platter.reports.pop(window).values()
         for each in due:
+            self.world.restorations += bool(each.restores)
             values, reports = self.set_aside.get(each.restores, ([], []))
             for one in sorted(values, key=lambda one: one.serial):
                 held = platter.values.get(one.window)
@@ -113,6 +114,7 @@ class ClockWorld(World):
         super().__init__(seed, TIMING, KeepingHost)
         self.error_s = 0.0
         """Of every gateway's clock."""
+        self.restorations = 0
 
     def on_commit(self, value):
         self.judge.commit(value, true_s())
@@ -123,18 +125,24 @@ class ClockWorld(World):
             host.skew_s = error_s
 
     async def gateway(self, name):
-        """It never sends an acknowledged report again, nor one that an earlier wrong clock dated."""
-        waiting, last, serial = [], None, count()
+        """It sends no report that an earlier wrong clock dated.
+
+        When windows are restored, it is ordered to send again what was acknowledged under the wrong time.
+        """
+        waiting, last, serial, in_doubt, restorations = [], None, count(), [], 0
         while True:
             await asyncio.sleep(2)
             error_s, window = self.error_s, TIMING.window_at(true_s() + self.error_s)
             if last == (error_s, window - 1):
                 waiting.append((error_s, StoredReport.of(window - 1, f"{name} {next(serial)}".encode())))
             last, waiting = (error_s, window), [each for each in waiting if each[0] in (0, error_s)]
+            if restorations != self.restorations:
+                waiting, in_doubt, restorations = waiting + in_doubt, [], self.restorations
             due = [each for each in waiting if each[1].window < window]
             with suppress(Unavailable):
                 await self._post(name, [report for _, report in due])
                 waiting = [each for each in waiting if each not in due]
+                in_doubt += [each for each in due if error_s and not each[0]]
                 self.judge.acknowledged |= {report.id: report for wrong_s, report in due if not wrong_s}
 
     async def _post(self, name, reports):

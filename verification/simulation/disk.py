@@ -75,9 +75,12 @@ class FakeStore:
 
         await self._write(change)
 
-    async def reports(self, window):
+    async def reports(self, *windows):
         await asyncio.sleep(0)
-        return list(self._read().reports.get(window, {}).values())
+        return [report for window in windows for report in self._read().reports.get(window, {}).values()]
+
+    async def report_ids(self):
+        return {window: list(held) for window, held in self._read().reports.items()}
 
     async def pending(self):
         return {window: len(held) for window, held in self._read().reports.items()}

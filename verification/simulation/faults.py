@@ -97,7 +97,9 @@ class Faults:
         world.delay_s = {kind: random.uniform(0, 0.8) for kind in random.sample(KINDS, random.randint(0, 3))}
         world.repeat = random.choice([0, 0.2])
         deaf = world.any_host().name
-        kinds = random.choice([(), (), ("Share", "OpenWindow"), ("Accept", "Commit", "Values", "OpenWindow")])
+        kinds = random.choice(
+            [(), (), ("Share", "OpenWindows"), ("Accept", "Commit", "Values", "OpenWindows")]
+        )
         world.deaf = {(deaf, kind) for kind in kinds}
         world.on_answer = self._ambush(random.choice([Share, Prepare, Accept]), random.choice([0, 0.1, 0.5]))
         gap_s = random.uniform(0.5, 4)

@@ -5,8 +5,10 @@ of its serial or a later one is on this disk. So whatever this replica acknowled
 """
 
 import asyncio
+import hashlib
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from dataclasses import dataclass, field
+from itertools import islice
 from typing import TypeVar
 from weakref import WeakValueDictionary
 
@@ -18,6 +20,7 @@ from vicinal.replication.store import ID_BYTES, Mended, Store, StoredReport, Val
 
 T = TypeVar("T")
 WRITE_FAILURE_MEMORY_S = 15.0
+DIGESTS_AT_ONCE = 2000
 
 
 @dataclass
@@ -26,6 +29,9 @@ class Waiting:
 
     since_s: float
     ids: set[bytes] = field(default_factory=set)
+
+    def digest(self) -> int:
+        return int.from_bytes(hashlib.blake2b(b"".join(sorted(self.ids)), digest_size=7).digest()) + 1
 
 
 class DurableState:
@@ -41,6 +47,7 @@ class DurableState:
         self.votes: dict[int, dict[int, Vote]] = {}
         """By window, then serial."""
         self.waiting: dict[int, Waiting] = {}
+        """The longest waiting first."""
         self.waiting_reports = 0
         self.newest_window = -1
         self.newest_reports = 0
@@ -55,8 +62,9 @@ class DurableState:
     async def load(self) -> None:
         for vote in await self.store.votes():
             self.votes.setdefault(vote.window, {})[vote.serial] = vote
-        for window in await self.store.pending():
-            self._note_waiting(await self.store.reports(window))
+        loaded_s = monotonic_s()
+        self.waiting = {w: Waiting(loaded_s, set(ids)) for w, ids in (await self.store.report_ids()).items()}
+        self.waiting_reports = sum(len(each.ids) for each in self.waiting.values())
         extent = await self.store.extent()
         self.newest_window = extent[1] if extent else -1
 
@@ -91,6 +99,19 @@ class DurableState:
 
     async def until_damaged(self) -> None:
         raise await self._damage
+
+    def requeue(self, window: int) -> None:
+        """Makes what still waits of this window wait anew."""
+        if waiting := self.waiting.pop(window, None):
+            self.waiting[window], waiting.since_s = waiting, monotonic_s()
+
+    async def open_windows(self) -> dict[int, int]:
+        """Each that has reports, with their digest, and each that has votes, with zero."""
+        digests, windows = {}, iter(list(self.waiting.items()))
+        while some := list(islice(windows, DIGESTS_AT_ONCE)):
+            digests.update({window: waiting.digest() for window, waiting in some})
+            await asyncio.sleep(0)
+        return digests | dict.fromkeys(self.votes, 0)
 
     async def serial(self, window: int) -> int:
         return (await self.read(self.store.serials(window, window + 1))).get(window, 0)

@@ -131,20 +131,23 @@ class Checked(Message, frozen=True, tag="Checked"):
 
 
 class AskOpen(Message, frozen=True, tag="AskOpen"):
-    """Which windows have votes or unabsorbed reports? Answered by `Numbers`, with report counts."""
+    """Which windows have votes or unabsorbed reports? Answered by `Numbers`: `DurableState.open_windows`."""
 
 
 class AskLate(Message, frozen=True, tag="AskLate"):
-    """Which late windows is it getting to? Answered by `Numbers`, with report counts."""
+    """Which of these late windows is it getting to? Answered by `Numbers`, with report counts."""
+
+    windows: list[int]
 
 
-class AskWindow(Message, frozen=True, tag="AskWindow"):
-    """Answered by `OpenWindow`."""
+class AskWindows(Message, frozen=True, tag="AskWindows"):
+    """Answered by `OpenWindows`, for as many of them, in order, as fit in a page."""
 
-    window: int
+    windows: list[int]
 
 
-class OpenWindow(Message, frozen=True, tag="OpenWindow"):
+class OpenWindows(Message, frozen=True, tag="OpenWindows"):
+    count: int
     votes: list[Vote]
     reports: list[StoredReport]
 
@@ -197,10 +200,10 @@ Request = (
     | Check
     | AskOpen
     | AskLate
-    | AskWindow
+    | AskWindows
     | AskSpans
     | AskSerials
     | AskValues
     | AskChecksums
 )
-Reply = Done | Found | Heartbeat | Promise | Nack | Decided | Checked | OpenWindow | Spans | Numbers | Values
+Reply = Done | Found | Heartbeat | Promise | Nack | Decided | Checked | OpenWindows | Spans | Numbers | Values

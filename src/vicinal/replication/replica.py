@@ -189,8 +189,8 @@ class Replica:
         match request:
             case Hello():
                 return self._heartbeat(request)
-            case AskLate():
-                return Numbers(self._backfill.agenda())
+            case AskLate(windows):
+                return Numbers(self._backfill.agenda(windows))
             case Share():
                 await self._store(request)
                 return Done()

@@ -100,7 +100,10 @@ class Store(Protocol):
     async def add_reports(self, reports: Sequence[StoredReport]) -> None:
         """Repeats are ignored."""
 
-    async def reports(self, window: int) -> list[StoredReport]: ...
+    async def reports(self, *windows: int) -> list[StoredReport]: ...
+
+    async def report_ids(self) -> dict[int, list[bytes]]:
+        """Of every window that has reports. It reads no body."""
 
     async def drop_reports(self, window: int, ids: Iterable[bytes]) -> None:
         """Need not be synced."""

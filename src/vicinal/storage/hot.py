@@ -107,18 +107,30 @@ def _rows(window: int, bodies_by_id: dict[bytes, bytes]) -> list[Row]:
     return rows
 
 
-def _ids_by_row(connection: sqlite3.Connection, windows: Collection[int]) -> list[tuple[int, bytes]]:
+def _ids_by_row(connection: sqlite3.Connection, windows: Collection[int] | None) -> list[tuple[int, bytes]]:
     """Selects many rows as one text, since a thread must win back the GIL for each row that it steps to."""
-    where = f"window IN ({','.join(map(str, windows))})"
+    where = "1" if windows is None else _among(windows)
     query = f"SELECT group_concat(printf('%d %s', window, hex(id))) FROM reports WHERE {where}"
-    text = connection.execute(query).fetchall()[0][0] if windows else None
+    text = connection.execute(query).fetchall()[0][0] if windows is None or windows else None
     rows = [row.split(b" ") for row in text.split(b",")] if text else []
     return [(int(window), unhexlify(ids)) for window, ids in rows]
 
 
-def reports(hot: Database, window: int) -> list[StoredReport]:
+def _among(windows: Collection[int]) -> str:
+    return f"window IN ({','.join(map(str, windows))})"
+
+
+def report_ids(hot: Database) -> dict[int, list[bytes]]:
+    found: dict[int, list[bytes]] = {}
+    with explained(hot.file.path):
+        for window, joined in _ids_by_row(hot.connection, None):
+            found.setdefault(window, []).extend(split_ids(joined))
+    return found
+
+
+def reports(hot: Database, *windows: int) -> list[StoredReport]:
     found = []
-    for _, ids, body in hot.scan("reports", "window = ?", window):
+    for window, ids, body in hot.scan("reports", _among(windows)):
         bodies = [body] if len(ids) == ID_BYTES else _BODIES.decode(body)
         found += [StoredReport(window, *each) for each in zip(split_ids(ids), bodies, strict=True)]
     return found

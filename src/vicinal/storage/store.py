@@ -101,8 +101,11 @@ class SqliteStore:
     async def add_reports(self, reports: Sequence[StoredReport]) -> None:
         await self._write(hot.AddReports(list(reports)))
 
-    async def reports(self, window: int) -> list[StoredReport]:
-        return await self._read(self._hot_thread, lambda: hot.reports(self._hot_reader(), window))
+    async def reports(self, *windows: int) -> list[StoredReport]:
+        return await self._read(self._hot_thread, lambda: hot.reports(self._hot_reader(), *windows))
+
+    async def report_ids(self) -> dict[int, list[bytes]]:
+        return await self._read(self._hot_thread, lambda: hot.report_ids(self._hot_reader()))
 
     async def drop_reports(self, window: int, ids: Iterable[bytes]) -> None:
         await self._write(hot.DropReports(window, list(ids)))

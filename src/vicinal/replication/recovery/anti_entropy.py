@@ -2,8 +2,10 @@
 
 import asyncio
 import logging
+from bisect import bisect_right
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from itertools import accumulate
 
 from vicinal.aio import Signal, until_tick_s
 from vicinal.core.errors import Unavailable
@@ -15,10 +17,10 @@ from vicinal.replication.messages import (
     AskSerials,
     AskSpans,
     AskValues,
-    AskWindow,
+    AskWindows,
     Heartbeat,
     Numbers,
-    OpenWindow,
+    OpenWindows,
     Spans,
     Values,
 )
@@ -29,6 +31,7 @@ from vicinal.replication.store import FOREVER, SPAN
 log = logging.getLogger(__name__)
 PAGE_BYTES = 1 << 20
 PAGE_WINDOWS = 64
+PAGE_REPORTS = 512
 PAGE_TIMEOUT_S = 30.0
 RECENT_WINDOWS = 30
 SWEEP_S = 10.0
@@ -147,9 +150,15 @@ class AntiEntropy:
 
     async def _catch_up(self, peer: str) -> None:
         """Votes and reports first: whatever the peer drops meanwhile is in a value by the time we sweep."""
-        windows = (await self._peers.ask(peer, AskOpen(), Numbers)).by_window
-        for window in sorted(windows, reverse=True):
-            theirs = await self._peers.ask(peer, AskWindow(window), OpenWindow, PAGE_TIMEOUT_S)
+        digests = (await self._peers.ask(peer, AskOpen(), Numbers)).by_window
+        ours = await self._state.open_windows()
+        wanted = sorted(
+            window for window, digest in digests.items() if not digest or digest != ours.get(window)
+        )
+        while wanted:
+            asked = AskWindows(wanted[: -PAGE_REPORTS - 1 : -1])
+            theirs = await self._peers.ask(peer, asked, OpenWindows, PAGE_TIMEOUT_S)
+            del wanted[-theirs.count :]
             await self._state.add_reports(theirs.reports)
             for vote in theirs.votes:
                 await self._state.adopt(vote)
@@ -197,17 +206,15 @@ def _differs(theirs: tuple[int, int] | None, serial: int, checksum: int) -> bool
 
 
 async def answer(
-    state: DurableState, request: AskOpen | AskWindow | AskSpans | AskSerials | AskValues | AskChecksums
-) -> Numbers | OpenWindow | Spans | Values:
+    state: DurableState, request: AskOpen | AskWindows | AskSpans | AskSerials | AskValues | AskChecksums
+) -> Numbers | OpenWindows | Spans | Values:
     """A replica answers these even while it catches up itself, or two restarts would wait for each other."""
     store = state.store
     match request:
         case AskOpen():
-            reports = await state.read(store.pending())
-            return Numbers(dict.fromkeys(state.votes, 0) | reports)
-        case AskWindow(window):
-            votes = list(state.votes.get(window, {}).values())
-            return OpenWindow(votes, await state.read(store.reports(window)))
+            return Numbers(await state.open_windows())
+        case AskWindows(windows):
+            return await _open_page(state, windows)
         case AskSpans(first, digest):
             same = digest == state.digest(first, FOREVER)
             return Spans({} if same else await state.read(store.spans()))
@@ -217,6 +224,13 @@ async def answer(
             return Spans(await state.read(store.checksums(span)))
         case AskValues(windows):
             return await _page(state, windows)
+
+
+async def _open_page(state: DurableState, windows: list[int]) -> OpenWindows:
+    sizes = (len(state.waiting[window].ids) if window in state.waiting else 0 for window in windows)
+    page = windows[: max(bisect_right(list(accumulate(sizes)), PAGE_REPORTS), 1)]
+    votes = [vote for window in page for vote in state.votes.get(window, {}).values()]
+    return OpenWindows(len(page), votes, await state.read(state.store.reports(*page)))
 
 
 async def _page(state: DurableState, windows: list[int]) -> Values:

@@ -5,6 +5,7 @@ import logging
 import math
 from collections.abc import Callable, Iterator
 from contextlib import suppress
+from itertools import chain, islice
 
 from vicinal.aio import Background, Signal, monotonic_s, until_tick_s
 from vicinal.core.errors import Unavailable
@@ -45,6 +46,8 @@ REDELIVERY_S = 6.0
 """After a break, a missed window waits this long for the gateways to send their backlog."""
 GAP_SCAN_S = 3.0
 GAPS_MAX = 500
+CONSIDERED_MAX = 1000
+"""Of the windows that have waited longest. No shift gets through more, and a month's are slow to sort."""
 
 
 class Backfill:
@@ -98,12 +101,14 @@ class Backfill:
         if not self.idle:
             self._wanted.fire()
 
-    def agenda(self) -> dict[int, int]:
-        """The windows that it is getting to, with their reports' counts."""
-        waiting = {window: len(each.ids) for window, each in self._state.waiting.items()}
-        first = max(self._voting.first, self._peers.trusted_from())
-        listed = (dict.fromkeys(self._gaps, 0) | waiting).items()
-        return {window: count for window, count in listed if window >= first and window not in self._failed}
+    def agenda(self, windows: list[int]) -> dict[int, int]:
+        """Those of these windows that it is getting to, with their reports' counts."""
+        waiting, first = self._state.waiting, max(self._voting.first, self._peers.trusted_from())
+        return {
+            window: len(waiting[window].ids) if window in waiting else 0
+            for window in windows
+            if (window in waiting or window in self._gaps) and window >= first and window not in self._failed
+        }
 
     def refusal_s(self) -> float:
         """How long gateways should keep reports for old windows before they offer them again, or zero.
@@ -184,7 +189,10 @@ class Backfill:
             window: at_s for window, at_s in self._failed.items() if now_s - at_s < FAILOVER_DELAY_S
         }
         redelivered = self._gatherer.taking_s() > REDELIVERY_S
-        since = self._gaps | {window: waiting.since_s for window, waiting in self._state.waiting.items()}
+        fresh, waiting = end - FRESH_S // self._config.timing.window_s, self._state.waiting
+        longest = islice((window for window in waiting if first <= window < end), CONSIDERED_MAX)
+        considered = chain(longest, range(min(fresh, end - 2), end), self._gaps)
+        since = self._gaps | {window: waiting[window].since_s for window in considered if window in waiting}
         due = [
             window
             for window, since_s in since.items()
@@ -194,8 +202,7 @@ class Backfill:
             and window not in self._failed
             and (redelivered or window not in self._gaps)
         ]
-        fresh = end - FRESH_S // self._config.timing.window_s
-        return sorted(due, key=lambda w: (w < end - 2, w < fresh, w not in self._state.waiting, since[w], w))
+        return sorted(due, key=lambda w: (w < end - 2, w < fresh, w not in waiting, since[w], w))
 
     async def _left_to_us(self, windows: list[int]) -> list[int]:
         """Behind a busy peer, only those that it has twice been found not to be getting to."""
@@ -206,7 +213,7 @@ class Backfill:
         if monotonic_s() - self._asked_s < FAILOVER_DELAY_S:
             return []
         self._asked_s, waiting = monotonic_s(), self._state.waiting
-        agendas = [(await self._peers.ask(peer, AskLate(), Numbers)).by_window for peer in busy]
+        agendas = [(await self._peers.ask(peer, AskLate(windows), Numbers)).by_window for peer in busy]
         theirs = {window: max(agenda.get(window, -1) for agenda in agendas) for window in windows}
         ours = {window: len(waiting[window].ids) if window in waiting else 0 for window in windows}
         before, self._unclaimed = self._unclaimed, {w: ours[w] for w in windows if theirs[w] < ours[w]}
@@ -225,8 +232,7 @@ class Backfill:
             return
         self._progress_s = monotonic_s()
         self._gaps.pop(window, None)
-        if waiting := self._state.waiting.get(window):
-            waiting.since_s = monotonic_s()
+        self._state.requeue(window)
 
     async def _find_gaps(self, first: int, end: int) -> None:
         """The first plan's history begins when the site first ran, and a later plan's where it applies."""

@@ -131,8 +131,7 @@ class LiveScheduler:
         """The turns at revising it begin only now, or all replicas would find theirs had come."""
         del self.live[window]
         self._gatherer.end(window)
-        if waiting := self._state.waiting.get(window):
-            waiting.since_s = monotonic_s()
+        self._state.requeue(window)
 
     async def _see_to(self, window: int) -> None:
         awaited_s, in_order_s, draft, hedging = monotonic_s(), math.inf, True, False
