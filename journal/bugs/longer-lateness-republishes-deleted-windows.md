@@ -13,3 +13,10 @@
 - **Test:** `tests/node/test_retention.py`, and `test_a_period_that_an_earlier_retention_cut_into_is_not_served`.
 - **Script:** `longer-lateness-republishes-deleted-windows.py`, `raised-lateness-republishes-deleted-windows.py`,
   `longer-retention-sends-a-days-version-back.py`
+
+Since the floor spreads, a node deletes only while it is sure of the settings: it hears a majority of the registrars,
+and before the first `apply` the longest retention among its peers holds.
+
+`raised-lateness-republishes-deleted-windows.py` aged its site by steps of the clock of 50 s, which no longer count as
+time that the site has run. So it cannot set itself up. `test_a_window_that_retention_deleted_is_never_published_again`
+replaces it, and ages its site by stored history.

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from tests.admin.editing import proposed
 from tests.site.cities import grid_city
+from vicinal.admin.apply import _dated_mutes
 from vicinal.core.configuration import Mute
 from vicinal.core.errors import InputError
 from vicinal.core.timing import DAY_S
@@ -60,3 +61,15 @@ def test_a_leap_brings_forward_no_change_that_was_scheduled_before_it(site):
         decide(site, NOW, NOW_S)
     leap_s = NOW_S + 365 * DAY_S
     assert decide(site, leap_s // 10, leap_s).earliest_change(NOW_S) == TOMORROW
+
+
+def test_a_removed_mute_is_recorded_as_ended_only_if_the_change_waits(site):
+    mute = Mute("sensor", "s0", "broken", NOW_S - 60, NOW_S + 7200)
+    muted = decide(site, TOMORROW, NOW_S - 60, mutes=(mute,))
+    assert _dated_mutes(muted, (), NOW_S, waits=True) == (replace(mute, end_s=NOW_S),)
+    assert _dated_mutes(muted, (), NOW_S, waits=False) == ()
+
+
+def test_a_mute_that_was_asked_for_in_a_leap_keeps_its_length(site):
+    leapt = Mute("sensor", "s0", "broken", NOW_S + DAY_S, NOW_S + DAY_S + 7200)
+    assert _dated_mutes(site, (leapt,), NOW_S, False) == (replace(leapt, start_s=NOW_S, end_s=NOW_S + 7200),)

@@ -7,13 +7,18 @@ from random import Random
 import msgspec
 import pytest
 
+from tests.admin.editing import decide
 from tests.gateway.street import make_readings
 from tests.gateway.test_parsers import ODD, mutants
 from tests.node.test_upkeep import Lone
 from vicinal.core.report import Batch, Outcome, Receipt, decode_report
 from vicinal.gateway.windowing.aggregate import Aggregator
+from vicinal.node import upkeep
 from vicinal.replication.reconfiguration.protocol import Reconfiguration
+from vicinal.replication.store import Value
 from vicinal.site.gateway_file import GatewayFile
+from vicinal.site.settings import write_settings
+from vicinal.storage.store import SqliteStore
 
 pytestmark = pytest.mark.live
 encode = msgspec.msgpack.encode
@@ -95,3 +100,38 @@ def test_a_report_is_refused_for_its_age_only_by_a_node_that_lacks_no_configurat
             assert await outcome(1) == Outcome.RETRY
 
     asyncio.run(asyncio.wait_for(story(), 120))
+
+
+def test_a_window_that_retention_deleted_is_never_published_again(tmp_path, monkeypatch):
+    """The settings are lengthened, the node is restarted, and a gateway offers a report of that window."""
+    lone = Lone(tmp_path / "site", monkeypatch)
+    monkeypatch.setattr(upkeep, "SCRUB_PAUSE_S", 0.2)
+    file = GatewayFile.load(lone.site.path, lone.site.plans[0].cells[0].gateways[0])
+    deleted, newest = (int(time.time()) - 60 - days * 86_400 for days in (5, 0))
+
+    async def delete():
+        store = await SqliteStore.open(lone.data, lone.cell)
+        await store.commit([Value(window, 1, b"", b"", b"") for window in (deleted, newest)])
+        await store.close()
+        async with lone.running():
+            await lone.until(lambda: lone.extent()[0] > deleted)
+
+    async def offer():
+        async with lone.running():
+            while True:
+                batch = Batch(file.roster.gateway, time.time(), [report_of(file, deleted)])
+                status, answer = await lone.node._ingest.submit(f"Bearer {file.token}", encode(batch))
+                if status != 503:
+                    return msgspec.msgpack.decode(answer, type=Receipt)
+
+    asyncio.run(delete())
+    write_settings(
+        lone.site.path, msgspec.structs.replace(lone.site.settings, lateness_days=30, retention_days=60)
+    )
+    decide(lone.site, int(time.time()))
+    receipt = asyncio.run(asyncio.wait_for(offer(), 120))
+    assert (receipt.outcomes, receipt.detail) == (
+        [Outcome.REFUSED],
+        "retention has deleted the report's window",
+    )
+    assert lone.extent()[0] > deleted

@@ -72,3 +72,16 @@ def test_one_gateway_that_knows_of_the_change_outweighs_all_that_missed_it(make_
         tier.signal(name, signal.SIGCONT)
     control.resume(tier.root / "gateways" / informed)
     check_it_counts_again(tier, switch)
+
+
+def test_on_a_new_disk_it_waits_for_the_operator_and_not_for_gateways_that_knew_the_old_one(make_tier):
+    tier = make_tier(nodes=1)
+    until(lambda: all((tier.root / "gateways" / name / "trust").exists() for name in tier.gateways))
+    lose_disk(tier, "n1")
+    began = now() + 1
+    until(lambda: "its gateways knew another disk" in problems(tier, "n1"))
+    time.sleep(6)
+    assert not tier.published("n1")["p1-c1"]
+    tier.always = ()
+    tier.apply()
+    exact_throughout(tier.client("n1"), next(iter(tier.rows)), began, now())

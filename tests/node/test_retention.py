@@ -1,6 +1,7 @@
 """A setting acts from its date, and what retention has deleted stays deleted."""
 
 import asyncio
+import math
 from types import SimpleNamespace
 
 import pytest
@@ -12,6 +13,7 @@ from vicinal.core.timing import DAY_S, SPAN
 from vicinal.node.retention import Retention
 from vicinal.site.provisioning.create import create_site
 from vicinal.site.settings import write_settings
+from vicinal.site.site import Site
 
 NOW_S = 20_000 * DAY_S + 1234
 
@@ -32,6 +34,10 @@ def clock():
     return clock
 
 
+def sure():
+    return True
+
+
 def keep(site, retention_days, from_s, lateness_days=1):
     write_settings(
         site.path, replace(site.settings, lateness_days=lateness_days, retention_days=retention_days)
@@ -48,7 +54,7 @@ def ask(retention, deleting=False):
 
 def test_whole_spans_go_from_the_date_of_a_shorter_retention(site, clock, tmp_path):
     keep(site, 2, NOW_S + DAY_S)
-    retention = Retention(site, tmp_path, clock)
+    retention = Retention(site, tmp_path, clock, sure)
     assert (ask(retention, deleting=True), site.lateness_days(NOW_S)) == (0, 35)
     clock.at_s += DAY_S
     floor = ask(retention, deleting=True)
@@ -58,25 +64,41 @@ def test_whole_spans_go_from_the_date_of_a_shorter_retention(site, clock, tmp_pa
 
 def test_the_floor_outlasts_a_longer_retention_a_restart_and_a_lost_disk(site, clock, tmp_path):
     keep(site, 2, NOW_S - 60)
-    floor = ask(Retention(site, tmp_path, clock), deleting=True)
+    floor = ask(Retention(site, tmp_path, clock, sure), deleting=True)
     keep(site, None, NOW_S, lateness_days=35)
-    assert ask(Retention(site, tmp_path, clock)) == floor > 0
-    wiped = Retention(site, tmp_path / "empty", clock)
-    wiped.hear(floor)
+    assert ask(Retention(site, tmp_path, clock, sure)) == floor > 0
+    wiped = Retention(site, tmp_path / "empty", clock, sure)
+    wiped.hear("n2", floor, math.inf)
     assert ask(wiped) == floor
 
 
 def test_a_retention_that_is_undone_before_it_deletes_loses_nothing(site, clock, tmp_path):
     keep(site, 2, NOW_S - 60)
-    retention = Retention(site, tmp_path, clock)
+    retention = Retention(site, tmp_path, clock, sure)
     assert ask(retention) > 0
     keep(site, None, NOW_S)
     assert ask(retention, deleting=True) == 0
 
 
 def test_a_floor_that_wrong_clocks_put_in_the_future_stops_nothing(site, clock, tmp_path):
-    retention = Retention(site, tmp_path, clock)
-    retention.hear((NOW_S + DAY_S) // 10)
+    retention = Retention(site, tmp_path, clock, sure)
+    retention.hear("n2", (NOW_S + DAY_S) // 10, math.inf)
     assert ask(retention, deleting=True) == 0
     clock.at_s += 2 * DAY_S
     assert ask(retention, deleting=True) == 0
+
+
+def test_a_node_that_may_have_missed_a_longer_retention_deletes_nothing(site, clock, tmp_path):
+    keep(site, 2, NOW_S - 60)
+    assert ask(Retention(site, tmp_path, clock, lambda: False), deleting=True) == 0
+
+
+def test_until_the_first_apply_one_nodes_own_retention_deletes_nothing_that_a_peer_keeps(
+    site, clock, tmp_path
+):
+    write_settings(site.path, replace(site.settings, lateness_days=1, retention_days=2))
+    retention = Retention(Site.open(site.path), tmp_path, clock, sure)
+    retention.hear("n2", 0, math.inf)
+    assert ask(retention, deleting=True) == 0
+    retention.hear("n2", 0, 2)
+    assert ask(retention, deleting=True) > 0

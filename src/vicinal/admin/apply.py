@@ -14,7 +14,7 @@ from vicinal.admin.changes import Change, Request, work_out
 from vicinal.admin.client import AdminClient, connected
 from vicinal.admin.differences import describe_settings, districts_concerned, some
 from vicinal.aio import monotonic_s
-from vicinal.core.configuration import SharedSettings
+from vicinal.core.configuration import Mute, SharedSettings
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.timing import time_text
 from vicinal.node.messages.cluster import AskNews, Learn, News, Propose
@@ -23,7 +23,15 @@ from vicinal.replication.reconfiguration.protocol import TRANSFER_S
 from vicinal.replication.store import FOREVER
 from vicinal.site import paths
 from vicinal.site.locks import lock_folder
-from vicinal.site.plan import Cell, Configuration, Header, checked_header, pack_configuration, write_packed
+from vicinal.site.plan import (
+    LEAP_S,
+    Cell,
+    Configuration,
+    Header,
+    checked_header,
+    pack_configuration,
+    write_packed,
+)
 from vicinal.site.provisioning import enrolment
 from vicinal.site.shared import wanted_settings
 from vicinal.site.site import Site
@@ -111,7 +119,10 @@ async def _apply(client: AdminClient, request: Request, say: Say) -> None:
         _check_heirs(site, change, news)
     header = _header(site, change, request.lead_s, _now_s(await _news(client, list(notes))))
     await _propose(client, pack_configuration(header, change.contents, client.authority.sign), notes, say)
-    say(f"{_title(site.newest)} applies from {_start(site, site.newest)}.")
+    if request.mute and site.newest.first_window > site.settings.timing.window_at(header.made_s) + 1:
+        say(f"{_title(site.newest)} waits behind a scheduled change, but its mutes apply at once.")
+    else:
+        say(f"{_title(site.newest)} applies from {_start(site, site.newest)}.")
     if change.handed_over:
         say(
             f"{request.hand_over} can now be switched off, and its credentials revoked. "
@@ -217,7 +228,25 @@ def _header(site: Site, change: Change, lead_s: int | None, now_s: float) -> Hea
     elif lead_s is None:
         lead_s = LIST_LEAD_WINDOWS * timing.window_s if change.contents.city else 0
     first_window = math.ceil((now_s + lead_s) / timing.window_s)
-    return change.header(site, max(first_window, site.newest.first_window))
+    header = change.header(site, max(first_window, site.earliest_change(now_s)), now_s)
+    mutes = _dated_mutes(site, change.settings.mutes, now_s, header.first_window > first_window)
+    return msgspec.structs.replace(header, settings=msgspec.structs.replace(change.settings, mutes=mutes))
+
+
+def _dated_mutes(site: Site, wanted: tuple[Mute, ...], now_s: float, waits: bool) -> tuple[Mute, ...]:
+    """The mutes, with their dates put right.
+
+    One that was asked for in the future keeps its length. If the change `waits` behind another, one that it
+    removes is kept, as having ended now.
+    """
+    mutes = {(each.target, each.id): each for each in wanted}
+    for key, mute in mutes.items():
+        if mute.start_s > now_s + LEAP_S:
+            mutes[key] = msgspec.structs.replace(mute, start_s=now_s, end_s=now_s + mute.end_s - mute.start_s)
+    for mute in site.shared.mutes if waits else ():
+        if mute.end_s > now_s:
+            mutes.setdefault((mute.target, mute.id), msgspec.structs.replace(mute, end_s=now_s))
+    return tuple(mutes.values())
 
 
 async def _catch_up(client: AdminClient, say: Say, names: list[str] | None = None) -> dict[str, Notes]:
@@ -258,7 +287,7 @@ async def _pass_on(client: AdminClient, name: str, held: Attempt, newest: Attemp
     with suppress(Unavailable):
         for each in client.site.configurations[held[0] : newest[0]]:
             await client.call(name, Learn((each.number, 0), each.packed()), TRANSFER_S)
-        if held < newest:
+        if client.site.plans[-1].number <= newest[0]:
             await client.call(name, Learn(newest, b""))
 
 

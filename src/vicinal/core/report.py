@@ -1,5 +1,6 @@
 """What a gateway sends to `POST /v1/reports`, and what it gets back. Both are MessagePack."""
 
+import zlib
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from enum import StrEnum
@@ -129,6 +130,10 @@ class Batch(msgspec.Struct, frozen=True, omit_defaults=True):
     """Reports that it will not send unless it is ordered to, since their clock was never verified."""
     schedule: int | None = None
     """The number of the `Schedule` that it has, or 0. Without this it is sent none."""
+    revoked: int = 0
+    """`digest_of_serials` of the revoked certificates that it knows."""
+    disk: str = ""
+    """The last `Receipt.disk` that it was given."""
 
 
 class Outcome(StrEnum):
@@ -152,6 +157,20 @@ class Assignment(msgspec.Struct, frozen=True, omit_defaults=True):
     """It shows any node that the plan exists."""
     kinds: Kinds | None = None
     """The site's table. Only a gateway of format 2 reads it."""
+
+
+class Revocation(msgspec.Struct, frozen=True):
+    """The serial numbers, in hexadecimal, of nodes' certificates that the site's authority has revoked."""
+
+    serials: tuple[str, ...]
+    signature: bytes = b""
+
+    def message(self) -> bytes:
+        return b"vicinal revoked " + " ".join(self.serials).encode()
+
+
+def digest_of_serials(serials: Iterable[str]) -> int:
+    return zlib.crc32(" ".join(sorted(set(serials))).encode())
 
 
 class Receipt(msgspec.Struct, frozen=True):
@@ -182,6 +201,10 @@ class Receipt(msgspec.Struct, frozen=True):
     """The first and the end of the windows that the nodes last took back, as dated by a wrong time."""
     restored: tuple[int, int] | None = None
     """The same, if they have since found that time to be right."""
+    revocations: tuple[Revocation, ...] = ()
+    """For a gateway that knows others."""
+    disk: str = ""
+    """Names the data folder of a site's only node. If that is lost, the node may have lost a plan too."""
 
 
 def content_type(answer: bytes) -> str:

@@ -10,6 +10,7 @@ import socket
 import time
 from collections.abc import Callable, Iterator
 from functools import partial
+from operator import attrgetter
 from pathlib import Path
 
 import uvloop
@@ -39,6 +40,7 @@ DRAIN_S = 45.0
 """How long a stopping gateway goes on filing a backlog. The next start takes the rest from the log."""
 PLACED_AT_ONCE = 4
 RECEIVE_BUFFER_BYTES = 4 << 20
+_LINKED_BY = attrgetter("links", "token", "ca_pem", "revoked")
 
 
 class Gateway(asyncio.DatagramProtocol):
@@ -98,7 +100,7 @@ class Gateway(asyncio.DatagramProtocol):
             intake.replay(time.time())
             stack.callback(lambda: self._uplink.link.close())
             self._tasks = tasks = await stack.enter_async_context(Background())
-            self._uplink = Uplink(core, Link(self._file), tasks, self._held, self._on_stored)
+            self._uplink = Uplink(core, Link(self._file, self._data_dir), tasks, self._held, self._on_stored)
             stack.callback(setattr, self, "_core", None)
             self._core = core
             async with contextlib.AsyncExitStack() as inputs:
@@ -254,8 +256,8 @@ class Gateway(asyncio.DatagramProtocol):
         if file != old:
             core.follow(file, time.time())
             self._nudge.set()
-        if (file.links, file.token, file.ca_pem) != (old.links, old.token, old.ca_pem):
-            self._uplink.relink(Link(file))
+        if _LINKED_BY(file) != _LINKED_BY(old):
+            self._uplink.relink(Link(file, self._data_dir))
 
     def _tell_troubles(self, core: GatewayCore) -> None:
         core.tell_troubles(time.time())

@@ -81,7 +81,12 @@ class Node:
         mesh.edit_in_use = lambda: config_state.edit_in_use
         self._forwarder = Forwarder(site, name, self._cells, mesh, background)
         orders = GatewayOrders(
-            data_dir, lambda: (self._timekeeper.resend, *(cell.outage() for cell in self._cells.values()))
+            data_dir,
+            lambda: (
+                self._timekeeper.resend,
+                config_state.superseded,
+                *(cell.outage() for cell in self._cells.values()),
+            ),
         )
         self._ingest = Ingest(
             site,

@@ -6,6 +6,7 @@ nodes remember the furthest that any of them has deleted, whatever the settings 
 
 import asyncio
 import math
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
@@ -18,7 +19,11 @@ from vicinal.storage.floor import read_floor, write_floor
 
 
 class Retention(KeepsAll):
-    def __init__(self, site: Site, data_dir: Path, clock: AgreedClock) -> None:
+    def __init__(
+        self, site: Site, data_dir: Path, clock: AgreedClock, may_delete: Callable[[], bool]
+    ) -> None:
+        self._may_delete = may_delete
+        self._peers_days: dict[str, float] = {}
         self._site, self._data_dir, self._clock = site, data_dir, clock
         self._floor = self._kept = read_floor(data_dir)
         self._keeping = asyncio.Lock()
@@ -31,19 +36,24 @@ class Retention(KeepsAll):
             self._floor = 0
         return self._floor
 
-    def hear(self, deleted_before: int) -> None:
-        self._floor = max(self._floor, deleted_before)
+    def hear(self, peer: str, deleted_before: int, days: float) -> None:
+        """Until the first `apply` each node has its own retention, and the longest holds."""
+        self._floor, self._peers_days[peer] = max(self._floor, deleted_before), days
 
     def first_kept(self) -> int:
         """Whole spans go, once the site has run for the retention."""
         now_s = self._clock.witnessed_s(monotonic_s())
-        if now_s is None or (days := self._site.retention_days(now_s)) == math.inf:
+        if now_s is None or (days := self._days(now_s)) == math.inf:
             return self.deleted_before
         since_s = self._clock.timeline.run_back_s(now_s, days * DAY_S)
         return max(self.deleted_before, self._site.settings.timing.window_at(since_s or 0) // SPAN * SPAN)
 
+    def _days(self, now_s: float) -> float:
+        signed = self._site.due(self._site.settings.timing.window_at(now_s)).signed_settings
+        return max([self._site.retention_days(now_s), *(() if signed else self._peers_days.values())])
+
     async def note_deletion(self) -> int:
-        if self._clock.witnessed_s(monotonic_s()) is None:
+        if self._clock.witnessed_s(monotonic_s()) is None or not self._may_delete():
             return 0
         self._floor = floor = self.first_kept()
         await self.keep()

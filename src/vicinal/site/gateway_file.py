@@ -75,6 +75,8 @@ class GatewayFile(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
     """The site's table, where it is more than the shipped one with `ranges`."""
     enrolled_s: int = 0
     """When the site got this gateway. Releases before 0.3.0 do not say."""
+    revoked: tuple[str, ...] = ()
+    """The serial numbers of nodes' revoked certificates. Releases before 0.3.0 pass over them."""
     schedule: Schedule | None = None
     """From the nodes, and never in the file itself. It wins over the sensors and limits above."""
 

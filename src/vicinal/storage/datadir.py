@@ -1,5 +1,6 @@
 """A node's data folder belongs to one node of one site, and to one process at a time."""
 
+import secrets
 from contextlib import suppress
 from pathlib import Path
 from typing import BinaryIO
@@ -16,6 +17,7 @@ FORMAT = 2
 CELLS = "cells"
 STAMP = "stamp"
 TIMELINE = "timeline"
+DISK_ID = "disk"
 _MAGIC = b"VICIDATA"
 
 
@@ -47,6 +49,17 @@ def claim(data_dir: Path, site_id: str, node: str) -> BinaryIO:
         lock.close()
         raise
     return lock
+
+
+def disk_id(data_dir: Path) -> str:
+    """A random name for this folder, made on first use. Backups lack it. It is empty if it cannot be kept."""
+    path = data_dir / DISK_ID
+    try:
+        if not path.exists():
+            write_atomic(path, secrets.token_bytes(8))
+        return path.read_bytes().hex()
+    except OSError:
+        return ""
 
 
 def check_stamp(data_dir: Path, found: Stamp, wanted: Stamp) -> None:

@@ -7,6 +7,7 @@ import asyncio
 import ssl
 import time
 from functools import lru_cache
+from pathlib import Path
 from typing import cast
 
 import httptools
@@ -14,7 +15,8 @@ import msgspec
 
 from vicinal.core.errors import Unavailable
 from vicinal.core.report import CONTENT_TYPE, Batch, Receipt
-from vicinal.site.auth.tls import trusting
+from vicinal.gateway.uplink.trust import Trust
+from vicinal.site.auth.tls import serial_of, trusting
 from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.settings import authority
 
@@ -28,6 +30,7 @@ QUEUE_WAIT_S = 0.1
 """When another request takes the new connection, wait this long for it before opening one more."""
 ANSWER_BYTES_MAX = 4 << 20
 
+_REVOKED = "its certificate has been revoked"
 _decode = msgspec.msgpack.Decoder(Receipt).decode
 
 
@@ -40,6 +43,8 @@ def tls_context(ca_pem: str) -> ssl.SSLContext:
 class _Connection(asyncio.Protocol):
     def __init__(self) -> None:
         self.reusable, self.used_s, self.fresh = False, 0.0, True
+        self.serial = ""
+        """Of the node's certificate."""
         self._transport: asyncio.Transport | None = None
         self._parser: httptools.HttpResponseParser | None = None
         self._answer: asyncio.Future[tuple[int, bytes]] | None = None
@@ -101,7 +106,8 @@ class Link:
     Otherwise a node that thousands call at once spends itself on callers who have already given up.
     """
 
-    def __init__(self, file: GatewayFile) -> None:
+    def __init__(self, file: GatewayFile, data_dir: Path | None = None) -> None:
+        self._trust = Trust(file, data_dir)
         self.replicas = len(file.links)
         self._file = file
         self._tls = tls_context(file.ca_pem)
@@ -133,9 +139,9 @@ class Link:
         """Sends a batch to one replica. Raises `Unavailable` unless that answers with a receipt for it."""
         link, connection = self._file.links[replica], self._idle[replica].pop()
         # A node that has forgotten the plan has restarted, so it is met on a new connection.
-        body = msgspec.msgpack.encode(
-            batch if connection.fresh else msgspec.structs.replace(batch, proof=b"")
-        )
+        proof, trust = batch.proof if connection.fresh else b"", self._trust
+        batch = msgspec.structs.replace(batch, proof=proof, revoked=trust.digest, disk=trust.disk)
+        body = msgspec.msgpack.encode(batch)
         head = (
             f"POST /v1/reports HTTP/1.1\r\nHost: {authority(link.host, link.port)}\r\n"
             f"Authorization: Bearer {self._file.token}\r\n"
@@ -157,6 +163,10 @@ class Link:
             raise self._unavailable(replica, f"status {status}, {text!r}") from None
         if len(receipt.outcomes) != len(batch.reports):
             raise self._unavailable(replica, f"status {status}, with a receipt for another batch")
+        trust.hear(receipt)
+        if connection.serial in trust.revoked:
+            connection.abort()
+            raise self._unavailable(replica, _REVOKED)
         return receipt
 
     @property
@@ -212,6 +222,10 @@ class Link:
         if secure is None or secure.is_closing():
             return "the connection was closed"
         connection.connection_made(secure)
+        connection.serial = serial_of(secure.get_extra_info("peercert"))
+        if connection.serial in self._trust.revoked:
+            connection.abort()
+            return _REVOKED
         self._keep(replica, connection)
         return ""
 

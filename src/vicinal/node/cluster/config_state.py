@@ -60,7 +60,7 @@ class ConfigState:
         self._followed = {name}
         self._touched = -1
         """The newest window that a cell has stored or voted on since the boot."""
-        self._plan_check = PlanCheck(site, name, self._reconfiguration)
+        self._plan_check = PlanCheck(site, name, data_dir, self._reconfiguration)
         self._refused_by: set[str] = set()
         """Peers that do not accept this node's certificate."""
         self._file_problems: list[str] = []
@@ -75,8 +75,10 @@ class ConfigState:
         self.booted_s = monotonic_s()
         self.on_vote: Callable[[], None] = lambda: None
         """Called before this node tells anyone of a fence or a vote."""
+        self.superseded: tuple[float, float] | None = None
+        """When it published alone, having lost the plan that ended its cell. Those reports must return."""
         self.on_credentials: Callable[[], None] = lambda: None
-        self.retention = Retention(site, data_dir, clock)
+        self.retention = Retention(site, data_dir, clock, self._may_delete)
 
     async def run(self) -> None:
         try:
@@ -110,11 +112,14 @@ class ConfigState:
                     caught_up,
                     clock.witnessed_s(at_s),
                     self.retention.deleted_before,
+                    self._site.retention_days(self._now_s()),
                 )
             case Grants(data):
                 await self.adopt(data, confirms=True)
             case Learn(attempt, packed):
                 await self._reconfiguration.learn(attempt, packed)
+                if not packed:
+                    self._plan_check.hear_operator()
             case Propose(attempt, packed):
                 header = await self._checked(packed, attempt[0])
                 await self._reconfiguration.propose(
@@ -137,6 +142,10 @@ class ConfigState:
     def is_current(self) -> bool:
         """Whether a majority of the registrars have lately shown that it lacks no configuration."""
         return self._reconfiguration.is_current()
+
+    def _may_delete(self) -> bool:
+        """Only once it is sure of the settings, since its peers will delete as much."""
+        return self.is_current() and (bool(self._foundings) or self._site.is_alone(self._name))
 
     def note_window(self, window: int) -> None:
         """Updates `edit_in_use`. Call it before this node can pass on anything of the window."""
@@ -188,8 +197,11 @@ class ConfigState:
         unfenced = self._reconfiguration.notes.fence == FOREVER
         return unfenced and plan >= len(self._site.plans) and not self._site.is_alone(self._name)
 
-    def hear_gateway(self, plan: int, proof: bytes) -> None:
-        self._plan_check.hear_gateway(plan, proof)
+    def hear_gateway(self, plan: int, proof: bytes, disk: str = "") -> None:
+        self._plan_check.hear_gateway(plan, proof, disk)
+
+    def vouched_disk(self) -> str:
+        return self._plan_check.vouched_disk()
 
     def hear_peer(self, plans: int) -> None:
         self._plan_check.hear_peer(plans)
@@ -300,6 +312,8 @@ class ConfigState:
         self._site.extend([plan])
         if not plan.edit:
             self._plan_check.note_recut()
+            if any(s.newest_window >= plan.first_window for c in self._cells.values() for s in c.states):
+                self.superseded = self._site.settings.timing.start_s(plan.first_window), self._now_s()
         self.note_window(self._newest_used)
         if plan.handed_over:
             self.edit_in_use = plan.number
@@ -355,7 +369,7 @@ class ConfigState:
             ):
                 self._clock.hear_peer(peer, news.wall_s, asked_s, monotonic_s(), news.witnessed_s)
             self._foundings[peer] = news.founding
-            self.retention.hear(news.deleted_before)
+            self.retention.hear(peer, news.deleted_before, news.retention_days)
             await self.adopt(news.grants, confirms=True)
 
     async def _on_disk(self, work: Callable[..., T], *arguments: Any) -> T:

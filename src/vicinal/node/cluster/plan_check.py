@@ -4,11 +4,14 @@
 |---------------------------------------------|-------------------------------------------------|
 | has heard all that share a cell with it     | at once, since a recut fences every replica     |
 | has not, or is the only node                | `GATEWAY_WAIT_S` after its start                |
-| is the only node, and runs from a bundle    | only once a gateway has reported                |
+| is the only node, and runs from a bundle    | once the operator, or a gateway that knew no    |
+|                                             | other disk of its, has been in touch            |
 | has been told of a newer plan               | only once it has fetched that plan              |
 
 It can be told by a gateway that shows the plan's signature or, until it has heard all its peers, by one peer.
 """
+
+from pathlib import Path
 
 from vicinal.core.errors import Unavailable
 from vicinal.replication.reconfiguration.protocol import Reconfiguration
@@ -16,14 +19,17 @@ from vicinal.replication.recovery.voting_floor import GATEWAY_WAIT_S
 from vicinal.site import paths
 from vicinal.site.auth.signatures import proves, recut_named
 from vicinal.site.site import Site
+from vicinal.storage.datadir import disk_id
 
 
 class PlanCheck:
-    def __init__(self, site: Site, name: str, reconfiguration: Reconfiguration) -> None:
+    def __init__(self, site: Site, name: str, data_dir: Path, reconfiguration: Reconfiguration) -> None:
         self._site, self._name, self._reconfiguration = site, name, reconfiguration
         self._peers_heard = False
         self._gateway_needed = not (site.path / paths.AUTHORITY_KEY).exists()
         """The operator's own folder is rewritten by every change, so it needs no gateway's word."""
+        self._disk = disk_id(data_dir) if self._alone() else ""
+        self._disk_replaced = False
         self._proved_plan = 0
         """The newest whose signature a gateway has shown."""
 
@@ -43,13 +49,29 @@ class PlanCheck:
         """What keeps the node from acting, for the operator."""
         if self._outdated() or self._reconfiguration.rumoured_plan > self._plan():
             return "a newer plan exists, which this node has yet to fetch from a peer or a fresh bundle"
+        if self._gateway_needed and self._alone() and self._disk_replaced:
+            return (
+                "this node is alone, and its gateways knew another disk, which may have held a newer plan; "
+                "it publishes and serves nothing until you run `vicinal apply`"
+            )
         if self._gateway_needed and self._alone():
             return "this node is alone, and publishes and serves nothing until a gateway confirms its plan"
         return None
 
-    def hear_gateway(self, number: int, proof: bytes) -> None:
-        """Notes the configuration that a gateway knows. Only a connection's first batch has a proof."""
+    def vouched_disk(self) -> str:
+        """The name that gateways are to know its disk by, once nothing speaks against it."""
+        return self._disk if self._alone() and not self._gateway_needed else ""
+
+    def hear_operator(self) -> None:
+        """The operator's folder has no plan that this node lacks."""
         self._gateway_needed = False
+
+    def hear_gateway(self, number: int, proof: bytes, disk: str) -> None:
+        """Notes the configuration that a gateway knows. Only a connection's first batch has a proof."""
+        if disk in ("", self._disk):
+            self._gateway_needed = False
+        else:
+            self._disk_replaced = True
         plan, proof = recut_named(number, proof)
         if proof and plan > max(self._plan(), self._proved_plan) and proves(proof, plan, self._site.path):
             self._proved_plan = plan

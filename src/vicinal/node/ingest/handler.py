@@ -162,7 +162,7 @@ class Ingest:
         for gateway, body, reply in queue:
             if isinstance(batch := _read_batch(gateway, body), Batch):
                 self._clock.hear_gateway(gateway, batch.sent_s, at_s)
-                self._config_state.hear_gateway(batch.plan, batch.proof)
+                self._config_state.hear_gateway(batch.plan, batch.proof, batch.disk)
                 current = current_here and batch.plan <= self._site.newest.number
                 submissions.append(_Submission(batch, reply, [Outcome.RETRY] * len(batch.reports), current))
             else:
@@ -307,8 +307,8 @@ class Ingest:
         )
         held = (cell for cell in self._site.newest.cells if self._forwarder.node in cell.replicas)
         patience_s = PATIENCE_S_A_GATEWAY * sum(len(cell.gateways) for cell in held)
-        retractions = [self._clock.timeline.latest_windows(restored) for restored in (False, True)]
-        answers, crowded_s = [], CROWDED_RETRY_S * self._crowded()
+        retracted, restored = map(self._clock.timeline.latest_windows, (False, True))
+        answers, crowded_s, disk = [], CROWDED_RETRY_S * self._crowded(), self._config_state.vouched_disk()
         for submission in submissions:
             batch, outcomes, status, retry_s = submission.batch, submission.outcomes, 200, crowded_s
             if Outcome.RETRY in outcomes:
@@ -327,7 +327,10 @@ class Ingest:
                 resend(batch.gateway),
                 patience_s,
                 schedule,
-                *retractions,
+                retracted,
+                restored,
+                revocations=self._access.revocations(batch.revoked) if batch.format > 2 else (),
+                disk=disk,
             )
             answers.append((status, _encode(receipt)))
         self._outcomes.update(chain.from_iterable(submission.outcomes for submission in submissions))

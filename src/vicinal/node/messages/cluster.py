@@ -1,5 +1,7 @@
 """What a node is asked about the site as a whole, by its peers and by the operator."""
 
+import math
+
 from vicinal.core.configuration import SharedSettings
 from vicinal.replication.messages import Message
 from vicinal.replication.reconfiguration.messages import Attempt, Reply, Request
@@ -29,6 +31,8 @@ class News(Message, frozen=True, tag="News"):
     """`now_s`, if gateways or the site's last run bear it out."""
     deleted_before: int = 0
     """Retention has deleted the windows before this one."""
+    retention_days: float = math.inf
+    """By this node's settings, now."""
 
 
 class Stranger(Message, frozen=True, tag="Stranger"):
@@ -56,7 +60,7 @@ class Learn(Message, frozen=True, tag="Learn"):
     attempt: Attempt
     """The attempt that is open once that is known."""
     plan: bytes
-    """Configuration `attempt[0]`, or empty if the node has it."""
+    """Configuration `attempt[0]`, or empty once the node has every plan that the operator knows."""
 
 
 class Release(Message, frozen=True, tag="Release"):

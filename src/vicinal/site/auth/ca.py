@@ -100,8 +100,17 @@ class Authority:
 
 def is_signed(site_path: Path, message: bytes, signature: bytes) -> bool:
     """Whether this site's authority made the signature. It needs only the certificate."""
+    return _verifies(_public_key(site_path / paths.AUTHORITY), message, signature)
+
+
+def is_signed_by(authority_pem: str, message: bytes, signature: bytes) -> bool:
+    key = x509.load_pem_x509_certificate(authority_pem.encode()).public_key()
+    return _verifies(cast(ec.EllipticCurvePublicKey, key), message, signature)
+
+
+def _verifies(key: ec.EllipticCurvePublicKey, message: bytes, signature: bytes) -> bool:
     try:
-        _public_key(site_path / paths.AUTHORITY).verify(signature, message, ec.ECDSA(hashes.SHA256()))
+        key.verify(signature, message, ec.ECDSA(hashes.SHA256()))
     except InvalidSignature:
         return False
     return True

@@ -15,11 +15,14 @@ from pathlib import Path
 import msgspec
 
 from vicinal.core.errors import InputError
+from vicinal.core.report import Revocation
 from vicinal.site import paths
 from vicinal.site.files import SECRET, check_format, write_atomic
 
 FORMAT = 3
 """Format 2 has only the credentials that hold, and its highest revision overrules the others."""
+SERIAL_DIGITS_MAX = 40
+"""The hash of a node's token is longer."""
 
 
 class Role(StrEnum):
@@ -50,6 +53,11 @@ class GrantList(msgspec.Struct, frozen=True):
     """Those that were revoked or replaced."""
     base: int = 0
     """The revision of the list of format 2 that it inherits from."""
+    revocation: Revocation | None = None
+    """Signed apart, for gateways, which do not get the rest."""
+
+    def revoked_serials(self) -> tuple[str, ...]:
+        return tuple(g.proof for g in self.ended if g.role is Role.NODE and len(g.proof) <= SERIAL_DIGITS_MAX)
 
 
 class _Line(msgspec.Struct):
@@ -113,9 +121,13 @@ def write_grants(site_path: Path, grants: Iterable[Grant]) -> None:
     kept = {grant.proof for grant in held}
     dropped = [Grant(g.role, g.name, g.proof) for g in earlier.merged.held if g.proof not in kept]
     contents = GrantList(held, (*earlier.merged.ended, *dropped), earlier.merged.base)
+    sign = Authority.load(site_path).sign
+    if serials := contents.revoked_serials():
+        revocation = Revocation(serials, sign(Revocation(serials).message()))
+        contents = msgspec.structs.replace(contents, revocation=revocation)
     revision = max([int(time.time() * 1000), *(revision + 1 for revision, _ in earlier.lists.values())])
     line = _Line(FORMAT, msgspec.Raw(msgspec.json.encode(contents)), revision, b"")
-    line.signature = Authority.load(site_path).sign(line.message())
+    line.signature = sign(line.message())
     write_atomic(site_path / paths.GRANTS, msgspec.json.encode(line) + b"\n", SECRET)
 
 

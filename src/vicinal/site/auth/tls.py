@@ -119,6 +119,11 @@ def require_this_release(transport: asyncio.BaseTransport) -> None:
         raise ConnectionRefusedError("it runs another release of Vicinal; install the same one on both")
 
 
+def serial_of(peercert: dict[str, Any]) -> str:
+    """A verified certificate's serial number, as the credentials spell it."""
+    return f"{int(peercert['serialNumber'], 16):x}"
+
+
 def peer_name(peercert: dict[str, Any] | None) -> str | None:
     """The node that a verified certificate names. `Access.peer` also checks that it is not revoked."""
     names = [

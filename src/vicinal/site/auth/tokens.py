@@ -12,10 +12,12 @@ from pathlib import Path
 from typing import Any
 
 from vicinal.core.errors import InputError
+from vicinal.core.report import Revocation, digest_of_serials
 from vicinal.core.timing import time_text
 from vicinal.site import paths
 from vicinal.site.auth.grants import Grant, Signed
 from vicinal.site.auth.grants import Role as Role
+from vicinal.site.auth.tls import serial_of
 from vicinal.site.files import SECRET, make_folder, version_of, write_atomic
 from vicinal.site.settings import read_settings
 from vicinal.site.shared import read_started
@@ -60,6 +62,7 @@ class Access:
         self.confirmed = True
         """Cleared by a node that has peers, until one of them or the operator has shown its own list."""
         self._signed = Signed()
+        self._revoked = 0
         self._kept = b""
         """What the data folder holds."""
         self.damage: dict[Path, str] = {}
@@ -123,7 +126,13 @@ class Access:
 
     def peer(self, peercert: dict[str, Any] | None) -> str | None:
         """The node that this verified certificate proves, unless it was revoked."""
-        return self._holder(Role.NODE, f"{int(peercert['serialNumber'], 16):x}") if peercert else None
+        return self._holder(Role.NODE, serial_of(peercert)) if peercert else None
+
+    def revocations(self, known: int) -> tuple[Revocation, ...]:
+        """Those to send to a gateway, given the digest of what it knows."""
+        if known == self._revoked:
+            return ()
+        return tuple(each.revocation for _, each in self._signed.lists.values() if each.revocation)
 
     def reload(self) -> None:
         """Reads each file again if it has changed. A half-copied one leaves the last good one in force."""
@@ -164,6 +173,7 @@ class Access:
     def _join(self, data: bytes, source: Path) -> None:
         self._signed = self._signed.joined(data, source, self._site_path)
         self._grants = {grant.proof: grant for grant in self._signed.merged.held}
+        self._revoked = digest_of_serials(self._signed.merged.revoked_serials())
 
     def _holder(self, role: Role, proof: str) -> str | None:
         if proof not in self._grants or time.monotonic() - self._checked_s > RELOAD_S:

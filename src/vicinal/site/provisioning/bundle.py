@@ -4,10 +4,12 @@ import shutil
 from collections.abc import Sequence
 from pathlib import Path
 
+import msgspec
+
 from vicinal.core.errors import InputError
 from vicinal.site import paths
 from vicinal.site.auth.ca import names_host
-from vicinal.site.auth.grants import Role, read_grants
+from vicinal.site.auth.grants import Role, read_grants, read_signed
 from vicinal.site.files import PUBLIC, SECRET, new_folder, safe_name, write_new
 from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.site import Site
@@ -17,15 +19,18 @@ def bundle(site: Site, role: Role, name: str, out: Path) -> None:
     if name not in holders(site, role):
         raise InputError(f"{role} {name!r} has no credential; see `vicinal credentials list`")
     with new_folder(out) as draft:
-        {Role.NODE: _node, Role.GATEWAY: _gateway, Role.READER: _reader}[role](site, name, draft)
+        if role is Role.GATEWAY:
+            _gateway(site, name, draft, read_signed(site.path).merged.revoked_serials())
+        else:
+            (_node if role is Role.NODE else _reader)(site, name, draft)
 
 
 def bundle_gateways(site: Site, out: Path) -> int:
     """A bundle for each gateway that is not revoked, in a folder named like its file. Returns how many."""
-    names = holders(site, Role.GATEWAY)
+    names, revoked = holders(site, Role.GATEWAY), read_signed(site.path).merged.revoked_serials()
     with new_folder(out) as draft:
         for name in names:
-            _gateway(site, name, draft / safe_name(name))
+            _gateway(site, name, draft / safe_name(name), revoked)
     return len(names)
 
 
@@ -48,13 +53,13 @@ def _node(site: Site, name: str, draft: Path) -> None:
     shutil.copytree(site.path / paths.PLANS, draft / paths.PLANS)
 
 
-def _gateway(site: Site, name: str, draft: Path) -> None:
+def _gateway(site: Site, name: str, draft: Path, revoked: tuple[str, ...]) -> None:
     path = paths.gateway_file(draft, name)
     path.parent.mkdir(parents=True)
     file = GatewayFile.load(site.path, name, site.settings)
     if signed := site.newest.signed_settings:
         file = file.with_limits(signed.kinds, signed.lateness_days)
-    write_new(path, file.encode(), SECRET)
+    write_new(path, msgspec.structs.replace(file, revoked=revoked).encode(), SECRET)
     inputs = [site.path / paths.INPUTS, *(site.path / paths.INPUT_FILES).rglob("*")]
     _copy(site, draft, [each for each in inputs if each.is_file()], SECRET)
 
