@@ -138,10 +138,12 @@ def test_ticks_on_the_boundary_count_once_and_no_exact_window_lacks_one(tmp_path
 
 
 @pytest.mark.parametrize("seed", range(3))
-@pytest.mark.parametrize("rate, jitter", [(1.2, 0), (1.3, 0.05), (2, 0.1), (5, 0.1), (25, 0)])
-def test_a_faster_sensor_with_delays_ends_exact_and_right(tmp_path, seed, rate, jitter):
+@pytest.mark.parametrize(
+    "rate, jitter, digits", [(1.2, 0, 3), (1.3, 0.05, 3), (2, 0.1, 3), (3, 0, 1), (5, 0.1, 3), (25, 0, 3)]
+)
+def test_a_faster_sensor_with_delays_ends_exact_and_right(tmp_path, seed, rate, jitter, digits):
     rng, street, count = np.random.default_rng(seed), Street(tmp_path), int(200 * rate)
-    stamps = ((np.arange(count) + 0.5 + rng.uniform(-1, 1, count) * jitter) / rate).round(3)
+    stamps = ((np.arange(count) + 0.5 + rng.uniform(-1, 1, count) * jitter) / rate).round(digits)
     delays_s = np.where((rng.random(count) < 0.03) & (stamps > 20), rng.uniform(1, 15, count), 0.2)
     values = rng.uniform(10, 90, count)
     street.play(zip(stamps + delays_s, stamps, values, strict=True), 230)
@@ -150,13 +152,16 @@ def test_a_faster_sensor_with_delays_ends_exact_and_right(tmp_path, seed, rate, 
 
 
 @pytest.mark.parametrize("window_s", [1, 2, 10])
-@pytest.mark.parametrize("style", ["anywhere in the period", "late in it", "in bursts", "at random"])
+@pytest.mark.parametrize(
+    "style", ["anywhere in the period", "late in it", "in bursts", "limping", "at random"]
+)
 def test_a_sensor_that_loses_nothing_is_exact_whatever_its_rhythm(tmp_path, window_s, style):
     rng, street, seconds = np.random.default_rng(1), Street(tmp_path, window_s), np.arange(200)
     stamps = {
         "anywhere in the period": seconds + rng.uniform(0, 0.999, 200),
         "late in it": seconds + rng.uniform(0.8, 0.99, 200),
         "in bursts": (seconds[:, None] + 0.3 + np.arange(5) / 100).ravel(),
+        "limping": (seconds[:, None] + [0.2, 0.55]).ravel(),
         "at random": np.unique(rng.uniform(0, 200, 4000).round(3)),
     }[style]
     street.play(zip(stamps, stamps, rng.uniform(10, 90, len(stamps)), strict=True), 230)

@@ -23,7 +23,7 @@ FAST_SHARE = 0.8
 FAST_GAPS = 3
 CHANCE_MAX = 0.01
 """Stamps are taken to be ticks on the boundaries if random ones would lie as close less often than this."""
-HOLE_GAPS, WIDE_HOLE_GAPS = 1.5, 1.7
+HOLE_GAPS = 1.5
 
 
 class Cadence(NamedTuple):
@@ -37,10 +37,12 @@ class Cadence(NamedTuple):
     @classmethod
     def of(cls, gaps: Sequence[int]) -> "Cadence":
         """`gaps` are sorted. A lost reading only lengthens one, so jitter is judged from the short ones."""
-        usual, short = _median(gaps), gaps[-(-len(gaps) // 10)]
-        near = sum(abs(gap - usual) <= JITTER_SHARE * usual for gap in gaps)
-        steady = 3 * near >= 2 * len(gaps) and sum(gaps) < 2 * usual * len(gaps)
-        most = max(HOLE_GAPS * usual, usual + 2 * (usual - short)) if steady else math.inf
+        usual, short, long = max(_median(gaps), 1), gaps[-(-len(gaps) // 10)], gaps[3 * len(gaps) // 4]
+        most = max(HOLE_GAPS * usual, usual + 2 * (usual - short))
+        if abs(long / usual - round(long / usual)) > JITTER_SHARE / 3:
+            most = max(most, (1 + JITTER_SHARE / 2) * long)  # A common gap that no lost reading explains.
+        if short < (1 - 1.5 * JITTER_SHARE) * usual or sum(gaps) >= 2 * usual * len(gaps):
+            most = math.inf
         return cls(max(gaps[0] - (usual - gaps[0]) / 2, 0), usual, most)
 
 
@@ -140,8 +142,10 @@ class Cadences:
         period_ms = self._period_ms
         offsets = [(stamp + period_ms // 2) % period_ms - period_ms // 2 for stamp in before + stamps]
         if (2 * max(map(abs, offsets)) / period_ms) ** len(offsets) >= CHANCE_MAX:
-            gaps = sorted(b - a for a, b in pairwise(stamps))
-            return row in around.sheet.extra and gaps[-1] > WIDE_HOLE_GAPS * period_ms
+            # One stamp that is far off makes a long gap too, but then the gap beside it is short.
+            gaps = [period_ms, *(b - a for a, b in pairwise(stamps)), period_ms]
+            pairs = (gap + min(a, b) for a, gap, b in zip(gaps, gaps[1:], gaps[2:], strict=False))
+            return row in around.sheet.extra and max(pairs) > (HOLE_GAPS + 1 + JITTER_SHARE / 2) * period_ms
         ticks = {(stamp + period_ms // 2) // period_ms for stamp in stamps}
         if max(ticks) - min(ticks) >= len(stamps):
             return True
