@@ -59,3 +59,12 @@ def test_a_replica_on_an_empty_disk_fetches_a_long_backlog_in_pages(reads):
         assert wiped.replica.voting.caught_up and all(map(wiped.platter.holds, reports))
 
     play(story)
+
+
+def test_a_replica_that_has_caught_up_has_nothing_left_to_fetch():
+    async def story(world, host, *_):
+        host.replica.repair.to_fetch += 1  # As when a window that a sweep had counted comes by a commit.
+        await asyncio.sleep(25)
+        assert host.replica.repair.to_fetch == host.replica.repair.fetched
+
+    play(story)

@@ -33,6 +33,7 @@ from vicinal.node.ingest.orders import GatewayOrders
 from vicinal.node.ingest.quota import Quota
 from vicinal.node.ingest.routing_table import Route, Routes, RuledOut
 from vicinal.replication.clock import AgreedClock
+from vicinal.replication.scheduling.watermark import LIVE_S
 from vicinal.replication.store import StoredReport
 from vicinal.schema.upstream import GatewayStatus
 from vicinal.site.auth.tokens import Access
@@ -242,7 +243,9 @@ class Ingest:
         self._config_state.admit(window)
 
     def _first_live(self, now_s: float) -> int:
-        return self._site.settings.timing.window_at(now_s) - LIVE_WINDOWS
+        """No report counts as backlog while its window may still be waiting for it."""
+        timing = self._site.settings.timing
+        return min(timing.window_at(now_s) - LIVE_WINDOWS, timing.window_at(now_s - LIVE_S))
 
     def _first_accepted(self, now_s: float) -> int:
         return self._site.settings.timing.window_at(now_s - self._site.lateness_days(now_s) * DAY_S)

@@ -170,6 +170,7 @@ class AntiEntropy:
         digest = state.digest(floor, FOREVER)
         theirs = (await self._peers.ask(peer, AskSpans(floor, digest), Spans)).spans
         if not theirs:
+            self.to_fetch = self.fetched
             return
         ours = await state.read(state.store.spans())
         differing = [span for span in theirs if theirs[span] != ours.get(span) and span >= floor // SPAN]
@@ -177,6 +178,7 @@ class AntiEntropy:
         self.to_fetch = self.fetched + lacking
         for span in sorted(differing, reverse=True):
             await self._pull(peer, max(floor, span * SPAN), (span + 1) * SPAN, urgent=False)
+        self.to_fetch = self.fetched
 
     async def _pull(self, peer: str, first: int, end: int, urgent: bool) -> None:
         state = self._state

@@ -198,8 +198,7 @@ class Gatherer:
             if await self._state.serial(window):
                 raise Unavailable("a peer has published it meanwhile")
             age_s, due_s = self.age_s(window), self._due_s(window)
-            limit_s = PRESSED_UNTIL_S if self.pressed() else RECONNECT_UNTIL_S
-            if (left_s := min(max(BEHIND_S, due_s + 0.5), limit_s) - age_s) <= 0:
+            if (left_s := min(max(BEHIND_S, due_s + 0.5), self._limit_s(window)) - age_s) <= 0:
                 self._cut_short = window
             elif (wait_s := until_s(window) - age_s) > 0:
                 await arrivals.changed.wait(min(wait_s + 0.001, RECHECK_S))
@@ -212,6 +211,12 @@ class Gatherer:
                             arrivals.concluded.add(window)
                         return
                 await asyncio.sleep(0.001)
+
+    def _limit_s(self, window: int) -> float:
+        """The age at which time runs out. If a break took nearly all of it, gateways may still reconnect."""
+        if (reconnected_s := self.age_s(window) - self.taking_s() + RECONNECT_S) > RECONNECT_UNTIL_S:
+            return min(reconnected_s, LIVE_S + RECONNECT_S)
+        return PRESSED_UNTIL_S if self.pressed() else RECONNECT_UNTIL_S
 
     def _lull_s(self, window: int) -> float:
         """The age from which a draft is likely to stand."""

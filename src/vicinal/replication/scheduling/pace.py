@@ -29,6 +29,7 @@ class Pace:
         self._syncs_s: deque[float] = deque([0.0], maxlen=7)
         self._syncing_s: list[float] = []
         self._slow_since_s = self._slow_until_s = float("-inf")
+        self._slow_part = ""
         self.slow = False
 
     @contextmanager
@@ -44,18 +45,18 @@ class Pace:
         """How long each part of this replica would take over a window. It also updates `slow`."""
         ours_s = self._parts_s()
         now_s = monotonic_s()
-        if sum(self._excess_s(ours_s).values()) > SLOW_MARGIN_S:
+        if sum((excess_s := self._excess_s(ours_s)).values()) > SLOW_MARGIN_S:
+            self._slow_part = max(excess_s, key=excess_s.__getitem__)
             self._slow_since_s = self._slow_since_s if self.slow else now_s
             self._slow_until_s = now_s + min(now_s - self._slow_since_s, MEMORY_S)
         self.slow = now_s <= self._slow_until_s
         return ours_s
 
     def problem(self) -> str:
-        if not self.slow or monotonic_s() - self._slow_since_s < LASTING_S:
+        """Only a heartbeat updates `slow`, and a cell that rests has none."""
+        if not self._slow_since_s + LASTING_S <= monotonic_s() <= self._slow_until_s:
             return ""
-        excess_s = self._excess_s(self._parts_s())
-        part = max(excess_s, key=excess_s.__getitem__)
-        return f"this node's {part} is slow, so its peers publish in its place"
+        return f"this node's {self._slow_part} is slow, so its peers publish in its place"
 
     def _excess_s(self, ours_s: dict[str, float]) -> dict[str, float]:
         """Part by part, so that long builds on all replicas do not hide a slow disk on one."""

@@ -1,0 +1,44 @@
+"""What a replica concludes once a stall is over."""
+
+import asyncio
+
+import pytest
+
+from tests.replication.test_recovery import play
+from tests.replication.test_silence import Fleet
+from verification.simulation.world import NAMES, TIMING, true_s
+from vicinal.aio import monotonic_s
+from vicinal.replication.scheduling.pace import MEMORY_S
+
+
+@pytest.mark.parametrize("stall_s", [9, 11.5, 12.5, 13.5, 14.5, 20])
+def test_reports_that_waited_through_a_stall_of_all_replicas_are_in_the_first_blocks(stall_s):
+    async def story(world, *hosts):
+        fleet = Fleet(world, 12)
+        await asyncio.sleep(30)
+        await asyncio.sleep(TIMING.close_s(TIMING.window_at(true_s())) - true_s() + 1.9)
+        watching = world.tasks.spawn(fleet.watch(12))
+        links = [(one, other) for one in NAMES for other in NAMES]
+        world.cut.update(links)
+        for host in hosts:
+            host.frozen_until_s = monotonic_s() + stall_s
+        await asyncio.sleep(stall_s)
+        world.cut.subtract(links)
+        wait_s, lacking = await watching
+        assert lacking == 0 and wait_s < stall_s + 15
+
+    play(story)
+
+
+def test_a_replica_that_is_no_longer_greeted_does_not_stay_slow():
+    async def story(world, host, *others):
+        Fleet(world, 12)
+        host.sync_s = 1.0
+        await asyncio.sleep(40)
+        assert "disk is slow" in host.replica.pace.problem()
+        for other in others:
+            other.crash()
+        await asyncio.sleep(MEMORY_S + 10)
+        assert host.replica.pace.problem() == ""
+
+    play(story)
