@@ -110,6 +110,18 @@ def test_a_power_cut_in_the_first_long_window_keeps_its_readings_whatever_the_ne
     assert pole.result("s000", START) == (1, 21)
 
 
+def test_a_boot_that_shows_the_time_of_logged_readings_casts_no_doubt_on_them(make_pole):
+    pole = make_pole()
+    pole.run(30)
+    pole.post([("s000", START + 30, 21)])
+    pole.cut_power(for_s=600, error_s=-610)
+    pole.run(40)
+    pole.error_s = 0.0
+    pole.prove()
+    pole.run(70)
+    assert pole.result("s000", START) == (1, 21)
+
+
 def test_what_an_unproved_clock_took_before_a_power_cut_is_withheld_and_shown(make_pole):
     pole = make_pole(proved=False)
     pole.post([("s000", START, 21)])

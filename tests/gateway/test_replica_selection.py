@@ -91,3 +91,14 @@ def test_background_traffic_stays_clear_of_the_close():
     for tenth in range(200):
         wait_s = until_quiet_s(tenth / 10, Timing(), 0.5)
         assert 1.5 <= (tenth / 10 + wait_s) % 10 < 9 and wait_s <= 3
+
+
+def test_a_backlog_avoids_a_hung_replica_until_it_answers_or_all_are_hung():
+    router = Router(2)
+    for took_s in (10.0, 0.1):
+        router.ended(0, took_s, answered=False)
+        assert router.order_for_backlog() == [1]
+    router.ended(1, 10.0, answered=False)
+    assert router.order_for_backlog() == [0, 1]
+    router.ended(0, 5.0, answered=True)
+    assert router.order_for_backlog() == [0]

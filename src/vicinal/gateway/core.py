@@ -150,6 +150,9 @@ class GatewayCore:
             self.tally.add("flood", greedy)
         return jumped or (idle if self._queue else self._is_behind(now_s))
 
+    def ended_clocks(self) -> tuple[int, ...]:
+        return self._quarantine.ended()
+
     def has_room(self, sender: str) -> bool:
         """Whether to take another of its messages that would have to be kept."""
         return self._queue.has_room(sender)
@@ -198,7 +201,7 @@ class GatewayCore:
         if job.basis:
             self._quarantine.file_under(job.basis, piece, job.came_s)
             return work + piece.values.size
-        piece = self._quarantine.screen(piece, job.came_s)
+        piece = self._quarantine.screen(piece, job.came_s, job.ended)
         window = round(1000 * piece.time_s) // (1000 * self.timing.window_s)
         if window not in self._allowed_at(job.came_s) and self._may_yet_be(piece.time_s):
             self._quarantine.file_under(self.clock.basis.aside, piece, job.came_s)

@@ -72,8 +72,9 @@ class Intake:
         """Begins to file it. One that is `kept` must then be given to `confirm`."""
         return self._take(self._job(message, kept), message, now_s)
 
-    def _job(self, message: Logged, kept: bool) -> Job:
-        return Job(message.sender(), message.pieces(self.core.timing), message.size(), message.came_s, kept)
+    def _job(self, message: Logged, kept: bool, ended: tuple[int, ...] | None = None) -> Job:
+        pieces = message.pieces(self.core.timing)
+        return Job(message.sender(), pieces, message.size(), message.came_s, kept, ended=ended)
 
     def _take(self, job: Job, message: Logged, now_s: float) -> Taken:
         if self.core.take(job, now_s):
@@ -109,9 +110,9 @@ class Intake:
 
     def _append(self, basis: Basis, messages: list[Taken]) -> None:
         spool, logged = self.core.spool, [each.message for each in messages]
-        proved = self._is_proved(basis)
+        proved, ended = self._is_proved(basis), self.core.ended_clocks()
         progress = self._files.setdefault(
-            spool.making_room(lambda: self._log.append(basis, proved, logged)), _Progress()
+            spool.making_room(lambda: self._log.append(basis, proved, ended, logged)), _Progress()
         )
         progress.jobs += [each.job for each in messages if not each.job.done]
         if not proved:
@@ -140,7 +141,7 @@ class Intake:
         try:
             origin, messages = draft.read_draft(path, core.file)
             basis = core.clock.basis if abs(origin - core.clock.basis.origin_s) <= 1 else Basis("", origin)
-            self._unread.append(self._log.append(basis, self._is_proved(basis), messages))
+            self._unread.append(self._log.append(basis, self._is_proved(basis), None, messages))
             self._log.seal()
             sync(self._log.take_unsynced())
             path.unlink()
@@ -161,7 +162,7 @@ class Intake:
                 continue
             self._unread.remove(file)
             self._proved |= proved
-            jobs = [(self._job(message, kept=True), basis) for basis, message in messages]
+            jobs = [(self._job(message, True, heading.ended), heading.basis) for heading, message in messages]
             self._files[file] = _Progress([job for job, _ in jobs], {basis for _, basis in jobs} - proved)
             self._parked += jobs
         self._resume_parked(now_s)

@@ -29,6 +29,8 @@ class Heading(msgspec.Struct, array_like=True, frozen=True, tag=0):
     site: str
     basis: Basis
     proved: bool
+    ended: tuple[int, ...] | None = None
+    """The earlier clocks that may have stamped readings. Only a clock's first heading has them."""
 
 
 class RawDatagram(msgspec.Struct, array_like=True, frozen=True, tag=1):
@@ -98,6 +100,8 @@ _FRAMING: Framing[Heading | Logged] = Framing((b"\xc1VM1",), Heading | Logged)
 class LogFile:
     path: Path
     size: int = 0
+    basis: Basis | None = None
+    """That of its last message."""
 
 
 class MessageLog:
@@ -114,7 +118,9 @@ class MessageLog:
         self._open: LogFile | None = None
         self._unsynced = {data_dir, data_dir.parent}
 
-    def append(self, basis: Basis, proved: bool, messages: Sequence[Logged]) -> LogFile:
+    def append(
+        self, basis: Basis, proved: bool, ended: tuple[int, ...] | None, messages: Sequence[Logged]
+    ) -> LogFile:
         """Writes them, or raises `OSError`. To make them durable, sync `take_unsynced()`."""
         if self._open is None or not self._open.path.exists():
             if not self._folder.is_dir():
@@ -123,7 +129,9 @@ class MessageLog:
             self._number += 1
             self._open = LogFile(self._folder / f"{self._number}.log")
             self._unsynced.add(self._folder)
-        self._write(self._open, [Heading(self._site, basis, proved), *messages])
+        heading = Heading(self._site, basis, proved, None if basis == self._open.basis else ended)
+        self._write(self._open, [heading, *messages])
+        self._open.basis = basis
         return self._open
 
     def note_proof(self, file: LogFile, basis: Basis) -> None:
@@ -153,8 +161,8 @@ class MessageLog:
     def seal(self) -> None:
         self._open = None
 
-    def read(self, file: LogFile) -> tuple[list[tuple[Basis, Logged]], set[Basis]]:
-        """Its intact messages, each with its clock, and the clocks that it knows to be proved.
+    def read(self, file: LogFile) -> tuple[list[tuple[Heading, Logged]], set[Basis]]:
+        """Its intact messages, each with its clock's first heading, and the clocks known to be proved.
 
         Another site's file is set aside. Raises `OSError`.
         """
@@ -170,10 +178,11 @@ class MessageLog:
         if damaged := sum(size for _, size, record in records if record is None):
             text = f"{FOLDER}/{file.path.name} has {damaged} damaged bytes, as after a power cut"
             self._notices.tell("damage", f"{text}; the rest is filed")
-        basis, found = headings[0].basis if headings else Basis("", 0.0), []
+        firsts = {each.basis: each for each in reversed(headings)}
+        heading, found = headings[0] if headings else Heading(self._site, Basis("", 0.0), False), []
         for _, _, record in records:
             if isinstance(record, Heading):
-                basis = record.basis
+                heading = firsts[record.basis]
             elif record is not None:
-                found.append((basis, record))
+                found.append((heading, record))
         return found, {each.basis for each in headings if each.proved}

@@ -93,6 +93,7 @@ class Spool:
             self._set_aside(segment, min(others))
         else:
             self._segments[number] = segment
+            self._unsynced |= {self._folder, segment.path}  # A crash may have come before its sync.
             self._open(segment)
 
     def _unshelve(self, number: int) -> None:
@@ -100,7 +101,6 @@ class Spool:
             path = self._folder / f"{number}.spool"
             try:
                 self._shelf.take(number, path)
-                self._unsynced.add(self._folder)
                 self._admit(number, Segment(path))
             except OSError as error:
                 self._notices.tell("unreadable", f"cannot read spool file old/{path.name}: {error.strerror}")

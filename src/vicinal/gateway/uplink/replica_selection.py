@@ -20,7 +20,7 @@ class _Replica:
     down: bool = False
     """It failed, or was overtaken, and has not answered since. It is asked last."""
     hung: bool = False
-    """Its last request ran out of time, as would the next."""
+    """A request ran out of time, and it has not answered since."""
     strikes: int = 0
     """Failures since it last stored a report. Each doubles the time until it is probed."""
     contact_s: float = -math.inf
@@ -69,7 +69,9 @@ class Router:
         return [number for number in order if not self._replicas[number].hung] or order
 
     def ended(self, replica: int, took_s: float, answered: bool) -> None:
-        self._replicas[replica].hung = not answered and took_s >= RETRY_S_MAX
+        """A quick failure shows no sign of life: the request may have joined a handshake near its end."""
+        state = self._replicas[replica]
+        state.hung = not answered and (state.hung or took_s >= RETRY_S_MAX)
 
     def hedge_s(self) -> float:
         """How long to wait for one replica before also asking the next.

@@ -67,11 +67,12 @@ class ReadingBuffer:
         """Whether old windows should be reported and forgotten before more are opened."""
         return len(self.sheets) >= self._windows_max or self._extras * EXTRA_BYTES > OPEN_BYTES_MAX
 
+    def window_of(self, piece: Datagram) -> int:
+        return round(1000 * piece.time_s) // self._window_ms
+
     def hear(self, piece: Datagram, now_s: float, allowed: range) -> None:
         """Files the readings that belong to `allowed` windows. A run of them must be a period apart."""
         window, stamp = divmod(round(1000 * piece.time_s), self._window_ms)
-        if window not in self.windows:
-            return
         if window not in allowed:
             cause = "too_old" if window < allowed.start else "too_early"
             self._tally.add(cause, piece.sensors[0], piece.values.size)

@@ -35,6 +35,8 @@ class Job:
     """It is live and little work, so it need not wait for its turn."""
     basis: Basis | None = None
     """The earlier clock to file it under, if not the present one."""
+    ended: tuple[int, ...] | None = None
+    """For a message from the log: the clocks that had ended when it came. No later one stamped it."""
     done: bool = False
     """It is filed, or was dropped."""
     shed: bool = False

@@ -1,5 +1,6 @@
 """The open windows of one list of sensors, and their way into the spool."""
 
+import math
 from functools import cached_property
 
 import numpy as np
@@ -186,6 +187,8 @@ class OpenWindows:
         sheet = Sheet.from_bytes(record.sheet, shape)
         if sheet.final is None and not sheet.spent.all():
             sheet.early_report = record.report
+        if self._clock.error_s == math.inf and not self._spool.trusts(origin):
+            sheet.final = None  # It is withheld, so the centre has called nothing exact.
         if verified or abs(record.origin - origin) > 1:
             sheet.lags_s = None
         return sheet if report.roster == self.digest else sheet.moved(roster, self.roster)

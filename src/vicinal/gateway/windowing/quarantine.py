@@ -162,10 +162,20 @@ class Quarantine:
     def _shows(self, piece: Datagram, now_s: float) -> bool:
         return self.present.basis.since_s - EARLY_S <= piece.last_s and piece.time_s <= now_s + EARLY_S
 
-    def screen(self, piece: Datagram, now_s: float) -> Datagram:
-        """Takes the readings that an ended clock may have stamped, and returns the rest."""
+    def ended(self) -> tuple[int, ...]:
+        """The origins of the clocks that it watches for."""
+        return tuple(each.clock.origin for each in self._ended)
+
+    def screen(self, piece: Datagram, now_s: float, among: tuple[int, ...] | None = None) -> Datagram:
+        """Takes the readings that an ended clock may have stamped, and returns the rest.
+
+        For a message from the log, `among` are the clocks that had ended when it came.
+        """
         trusts, present = self._spool.trusts, self.present
-        if not (takers := [each for each in self._ended if self._may_have_stamped(each, piece, now_s)]):
+        earlier = (
+            self._ended if among is None else [each for each in self._ended if each.clock.origin in among]
+        )
+        if not (takers := [each for each in earlier if self._may_have_stamped(each, piece, now_s)]):
             return piece
         believed = trusts(present.origin) or any(map(self._was_a_leap, takers))
         contested = len(takers) > 1 or (self._shows(piece, now_s) and not believed)
@@ -186,9 +196,16 @@ class Quarantine:
         return piece
 
     def file_under(self, basis: Basis, piece: Datagram, then_s: float) -> None:
-        """Takes a piece that came at `then_s` by an earlier clock."""
-        for each in self._lists(basis):
-            each.buffer.hear(piece, then_s, each.buffer.windows)
+        """Takes a piece that came at `then_s` by an earlier clock.
+
+        A wrong stamp may fall in a window whose list lacks the sensor. Then another list takes it.
+        """
+        lists, name = [each.buffer for each in self._lists(basis)], piece.sensors[0]
+        window = lists[0].window_of(piece)
+        buffer = next((each for each in lists if window in each.windows), lists[0])
+        if name not in buffer.rows and len(piece.sensors) == 1:
+            buffer = next((each for each in reversed(lists) if name in each.rows), buffer)
+        buffer.hear(piece, then_s, range(max(window, 0), window + 1))
 
     def flush(self, now_s: float) -> None:
         if time.monotonic() - self._saved_s >= SAVE_S / 2 and not self._spool.trusts(self.present.origin):
