@@ -263,6 +263,23 @@ def test_a_retired_gateway_learns_of_the_nodes_that_replace_its_own(pole):
     assert {link.name for link in GatewayFile.load(pole.site.path, "g0").links} == {"n4", "n5", "n6"}
 
 
+@pytest.mark.parametrize("upset", ["restart", "new sensor", "new kind"])
+def test_slow_sensors_stay_in_touch(pole, upset):
+    """It is heard every 11 windows, and so is overdue 27 windows after the last time."""
+    reported = set()
+    for window in range(80):
+        if window in (0, 11, 22):
+            pole.send("s0", window, START + 10 * window + 1, [0])
+        if window == 25 and upset == "restart":
+            pole.start(START + 250)
+        elif window == 25:
+            pole.edit("", CO2)
+            pole.change(26, add=["new"] * (upset == "new sensor"))
+            pole.ask(START + 250)
+        reported |= {entry.window - WINDOW for entry in pole.core.step(START + 10 * window + 10.5)[0]}
+    assert reported == set(range(22 + 27 + 1))
+
+
 @pytest.mark.parametrize("senml", [False, True])
 def test_a_name_means_what_it_did_in_the_window_of_its_reading(pole, senml):
     pole.change(1, add=["box"], kind=Kind.TEMPERATURE)

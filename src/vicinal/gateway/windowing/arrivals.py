@@ -38,6 +38,8 @@ class Arrivals:
         self._overruns_s = deque([WAIT_S_MAX] * 2 + [-np.inf] * (WAIT_WINDOWS - 2), WAIT_WINDOWS)
         """The longest of each window. The first two closes wait in full."""
         self._closed_s = -np.inf
+        self.inherited_end = 0
+        """`in_touch_end` by what was heard before these arrivals began."""
         self._heard = np.full(sensors, -np.inf)
         """The last window in which it was heard."""
         self._gaps = np.full((sensors, 3), np.nan)
@@ -82,10 +84,14 @@ class Arrivals:
 
     def any_in_touch(self, window: int) -> bool:
         """Whether any sensor is not yet overdue in this window, by its own cadence."""
+        return window < self.in_touch_end()
+
+    def in_touch_end(self) -> int:
+        """The first window in which every sensor is overdue, unless one is heard again."""
         gaps = np.sort(self._gaps, axis=1)[:, 1]
         allowed = np.where(gaps == 1, 1, OVERDUE_GAPS * gaps)
         allowed[np.isnan(gaps)] = max(CADENCE_S_MAX / self._timing.window_s, 1)
-        return bool((window - self._heard <= allowed).any())
+        return int(max((self._heard + allowed).max() + 1, self.inherited_end))
 
     def caught_up(self, now_s: float) -> Bools:
         """The sensors that can have no earlier reading on its way, as their newest has just come promptly."""
