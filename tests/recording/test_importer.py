@@ -1,3 +1,8 @@
+from datetime import date, datetime
+
+import pyarrow as pa
+import pyarrow.csv
+import pyarrow.parquet as pq
 import pytest
 from typer.testing import CliRunner
 
@@ -133,3 +138,46 @@ def test_an_hour_that_the_clocks_repeat_is_named_and_the_rest_is_kept(tmp_path):
     )
     assert "from 2024-10-27 01:00 count as missing" in output
     assert sorted(found(tmp_path / "out", Timing(3600, 3600)).values()) == [50, 53]
+
+
+def import_times(folder, times, suffix, options="", ids=None):
+    """The seconds after 2025-06-16 10:00 UTC that they become, and what the command prints."""
+    table = pa.table({"time": times, "sensor_id": ids or ["a"] * len(times), "pm": [8.0] * len(times)})
+    table = table.append_column("lat", [[57.0] * len(times)]).append_column("lon", [[2.0] * len(times)])
+    (pq.write_table if suffix == "parquet" else pyarrow.csv.write_csv)(table, path := folder / f"in.{suffix}")
+    output = run(folder, {}, f"{path} --pm25 pm {options}")
+    return sorted(second for _, second in found(folder / "out")), output
+
+
+@pytest.mark.parametrize("suffix", ["csv", "parquet"])
+@pytest.mark.parametrize(
+    ("times", "options"),
+    [
+        ([datetime(2025, 6, 16, 6), datetime(2025, 6, 16, 6, 1)], "--timezone America/New_York"),
+        ([202506161000, 202506161001], "--time-format %Y%m%d%H%M"),
+        (["2025-06-16 05:00-05:00", "2025-06-16 05:01-05:00"], ""),
+        ([date(2025, 6, 17), date(2025, 6, 17)], "--timezone Pacific/Kiritimati"),
+    ],
+)
+def test_the_options_for_times_apply_to_every_kind_of_file(tmp_path, suffix, times, options):
+    assert import_times(tmp_path, times, suffix, options)[0] == [0, 60][: len(set(times))]
+
+
+@pytest.mark.parametrize("suffix", ["csv", "parquet"])
+@pytest.mark.parametrize(
+    ("times", "words"),
+    [
+        (["2025-06-16 10:00-11:00", "2025-06-16 11:00-12:00"], "span of time"),
+        (["2025-06-16 10.30", "2025-06-16 11.30"], "not a time"),
+        ([2025061610, 2025061611], "run together"),
+        ([202506161000, 202506161100], "run together"),
+    ],
+)
+def test_a_time_that_only_looks_like_iso_or_unix_time_is_refused(tmp_path, suffix, times, words):
+    with pytest.raises(InputError, match=f"row .*{words}.*--time-format"):
+        import_times(tmp_path, times, suffix)
+
+
+def test_it_refuses_ids_that_replay_would_take_for_two_spellings_of_a_gateway(tmp_path):
+    with pytest.raises(InputError, match="--gateway"):
+        import_times(tmp_path, ["2025-06-16 10:00"] * 2, "csv", ids=["aB3x", "Ab3x"])

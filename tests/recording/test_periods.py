@@ -32,7 +32,20 @@ def test_spellings_of_one_time(text):
     assert parse_time_s(text) == START_S
 
 
-@pytest.mark.parametrize("text", ["06/07/2025 10:00", "45824.4167", "20250616100000", "", "0001-01-01"])
+@pytest.mark.parametrize(
+    "text",
+    [
+        "06/07/2025 10:00",
+        "45824.4167",
+        "20250616100000",
+        "",
+        "0001-01-01",
+        "2025-06-16 10.30",
+        "2025-06-16T10:30,5",
+        "2025-06-16+02:00",
+        "2025-06-16 13:00-14:00",
+    ],
+)
 def test_unclear_times_are_refused(text):
     with pytest.raises(InputError):
         parse_time_s(text)

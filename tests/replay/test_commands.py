@@ -7,6 +7,7 @@ import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
 
+from tests.recording.folders import write
 from tests.replay.recordings import START_S, TIMING, make_source
 from vicinal.recording.periods import Outage
 from vicinal.recording.writer import write_recording
@@ -84,3 +85,16 @@ def test_hourly_readings_are_refused_at_once_without_their_timing(run, tmp_path)
     pq.write_table(pa.table(readings), tmp_path / "readings.parquet")
     done = vicinal("replay", tmp_path, "--out", tmp_path / "out.parquet")
     assert (done.returncode, "set --window and --period" in done.stderr) == (2, True)
+
+
+def test_score_asks_for_a_period_that_the_file_does_not_show_and_blames_no_promise(tmp_path):
+    rows = [f"{START_S + 60 * k},{name},{20 + k % 3}" for k in range(10) for name in ("007", "b", "a")]
+    write(tmp_path, readings="\n".join(["time,sensor_id,value", *rows, ""]))
+    vicinal("replay", tmp_path, "--out", tmp_path / "out.parquet", "--period", 60, "--window", 120)
+    table = pa.Table.from_pylist(
+        [r for r in pq.read_table(tmp_path / "out.parquet").to_pylist() if r["stat"] == "avg"]
+    )
+    pyarrow.csv.write_csv(table, path := tmp_path / "out.csv")
+    scored = vicinal("score", tmp_path, path)
+    assert scored.returncode == 2 and "--period" in scored.stderr
+    assert vicinal("score", tmp_path, path, "--period", 60).returncode == 0

@@ -105,7 +105,7 @@ class GatewayCore:
                     continue
                 onward, moved = divmod(stamp + round(1000 * shift_s), window_ms) if shift_s else (0, stamp)
                 buffer = self.windows_at(window + onward).buffer
-                if (place := buffer.rows.get(name)) is None:
+                if (place := buffer.full_rows.get(name)) is None:
                     self.tally.add("unknown_sensor", name)
                     continue
                 buffer.file(place, window + onward, moved, value, now_s, sheet.simulated)

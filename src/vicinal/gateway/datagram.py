@@ -39,6 +39,8 @@ class Datagram:
     """Whether the readings are made up."""
     span_s: tuple[float, float] | None = None
     """For a piece of a longer message: the first and last stamps of the whole."""
+    qualified: bool = False
+    """Whether its one name is surely `ID/KIND`, even if another sensor's id reads the same."""
 
     @property
     def last_s(self) -> float:

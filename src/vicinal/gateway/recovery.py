@@ -48,7 +48,7 @@ def place_withheld(core: GatewayCore) -> Iterator[Entry | None]:
             continue
         for row in found.runs.keys() - found.sheet.doubtful:
             run, evidence = found.runs[row], sensors[entry.origin, windows.digest, row]
-            place = present.rows.get(windows.buffer.full_names[row])
+            place = present.full_rows.get(windows.buffer.full_names[row])
             prompt_now = place is not None and is_prompt(present.arrivals.latest_lag_s[place])
             if stamper := run.proven() or (prompt_now and evidence.steady(entry.window, run)):
                 shifts_s[row] = 0.0 if stamper == "own" else -run.ahead_s

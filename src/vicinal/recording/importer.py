@@ -18,7 +18,7 @@ from vicinal.core.kinds import DEFAULT_KINDS, Kind
 from vicinal.core.roster import SENSORS_MAX
 from vicinal.recording.conflicts import Conflicts, drop_conflicts, find_conflicts
 from vicinal.recording.rows import Readings
-from vicinal.recording.sensors import SensorRow, city_of, parse_sensor, write_sensors
+from vicinal.recording.sensors import SensorRow, city_of, misspelled, parse_sensor, write_sensors
 from vicinal.recording.tables.batches import NO_TIME, TableBatch, header_of, read_batches
 from vicinal.recording.tables.table import Mistakes, column_name, read_rows
 from vicinal.recording.writer import RowWriter, new_recording
@@ -29,7 +29,32 @@ CELSIUS_USUAL_MAX = 50.0
 CONFLICTING_SHARE_MAX = 0.01
 QUANTITY_COLUMNS = ("parameter", "pollutant", "variable", "species", "kind")
 """A file that has one of these may have a row for each quantity."""
-PERIODS_S = (1, 2, 5, 10, 15, 20, 30, 60, 120, 150, 180, 300, 600, 900, 1200, 1800, 3600, 10_800, 86_400)
+PERIODS_S = (
+    1,
+    2,
+    5,
+    10,
+    15,
+    20,
+    30,
+    60,
+    120,
+    150,
+    180,
+    300,
+    600,
+    900,
+    1200,
+    1800,
+    3600,
+    7200,
+    10_800,
+    14_400,
+    21_600,
+    28_800,
+    43_200,
+    86_400,
+)
 
 
 @dataclass(frozen=True)
@@ -285,7 +310,11 @@ def _city(found: dict[tuple[str, int], SensorRow], dialect: Dialect) -> City:
     [(gateway, served)] = Counter(sensor[1] for sensor in sensors).most_common(1)
     if served > SENSORS_MAX:
         raise InputError(f"gateway {gateway!r} would have {served} sensors, and the limit is {SENSORS_MAX}")
-    return city_of(sensors)
+    city = city_of(sensors)
+    for _, problem in misspelled(city):
+        own = problem.startswith("gateway_id") and not dialect.gateway
+        raise InputError(problem + ". Each device is its own gateway, unless --gateway names a column" * own)
+    return city
 
 
 def _usual_gap_s(rows: Readings) -> list[float]:

@@ -169,7 +169,7 @@ def _read(path: Path, kinds: Kinds, form: ListFormat, check_positions: bool) -> 
     city = city_of(listed)
     for place, problem in [
         *_crowded(city),
-        *_misspelled(city),
+        *misspelled(city),
         *(misplaced(city) if check_positions else ()),
     ]:
         mistakes.add(rows[place], problem)
@@ -239,7 +239,7 @@ def _crowded(city: City) -> Iterator[tuple[int, str]]:
         yield int(place), f"gateway {name!r} has more than {SENSORS_MAX} sensors, which is the limit"
 
 
-def _misspelled(city: City) -> Iterator[tuple[int, str]]:
+def misspelled(city: City) -> Iterator[tuple[int, str]]:
     """Gateways and districts that differ from a commoner one only in case, spacing, form or a full stop."""
     for column, ids, of_sensor in (
         ("gateway_id", city.gateway_ids, city.gateway),

@@ -4,6 +4,8 @@ import math
 from collections.abc import Iterator
 from typing import NamedTuple, Protocol
 
+import numpy as np
+
 from vicinal.core.arrays import Bools, Floats
 from vicinal.core.city import City
 from vicinal.core.kinds import DEFAULT_KINDS, Kinds
@@ -45,3 +47,12 @@ def kinds_of(source: Source) -> Kinds:
 
 def window_range(source: Source, timing: Timing) -> range:
     return range(timing.window_at(source.start_s), math.ceil(source.end_s / timing.window_s))
+
+
+def reads_every_period(source: Source, timing: Timing) -> bool:
+    """Whether some sensor has readings in two periods running. If none has, its period is a longer one."""
+    for frame in source.windows(timing):
+        given = np.isfinite(frame.truth)
+        if timing.readings == 1 or (given[:, 1:] & given[:, :-1]).any():
+            return True
+    return False

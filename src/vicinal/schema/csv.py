@@ -16,6 +16,11 @@ def csv_head(schema: pa.Schema) -> bytes:
     return codecs.BOM_UTF8 + ",".join(f'"{name}"' for name in schema.names).encode() + b"\n"
 
 
+def as_written(texts: pa.Array) -> pa.Array:
+    """Takes off the apostrophes that `csv_rows` adds."""
+    return pc.replace_substring_regex(texts, FORMULA_STARTS.replace("^", "^'", 1), r"\1")
+
+
 def csv_rows(table: pa.Table) -> bytes:
     def stamp(times: pa.Array) -> pa.Array:
         return pc.strftime(times.cast(pa.timestamp("s")), "%Y-%m-%dT%H:%M:%SZ")

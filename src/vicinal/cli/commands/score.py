@@ -31,13 +31,13 @@ def command(
 
     from vicinal.core.errors import InputError
     from vicinal.recording.folder import Recording
-    from vicinal.recording.source import window_range
+    from vicinal.recording.source import reads_every_period, window_range
     from vicinal.recording.tables.times import parse_time_s
     from vicinal.replay.scorer import Scorer
     from vicinal.replay.scoring.display import describe
     from vicinal.replay.scoring.result_file import read_results, timing_of
 
-    timing, recording = timing_of(results, window, period), Recording.open(folder)
+    (timing, period_assumed), recording = timing_of(results, window, period), Recording.open(folder)
     whole = window_range(recording, timing)
     first = math.ceil((parse_time_s(start) - shift) / timing.window_s) if start else whole.start
     stop = math.ceil((parse_time_s(end) - shift) / timing.window_s) if end else whole.stop
@@ -57,6 +57,8 @@ def command(
             raise InputError(f"{results} has no result in the recording's time; after `feed`, give --shift")
         frames = progress.track(recording.windows(timing), windows.stop - whole.start, description="Scoring")
         report = scorer.check_all(frames)
+    if report.broken and period_assumed and not reads_every_period(recording, timing):
+        raise InputError(f"{results} does not show the seconds between readings; give them with --period")
     print(msgspec.json.encode(report).decode() if as_json else describe(report))
     for notice in recording.notices():
         print(notice, file=sys.stderr)

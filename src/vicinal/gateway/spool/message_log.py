@@ -87,7 +87,13 @@ class Readings(msgspec.Struct, array_like=True, frozen=True, tag=2):
         for number in range(len(table)):
             place, time_s, _ = table.item(number)
             yield Datagram(
-                (self.names[place],), time_s, 0.0, values[number], self.simulated, spans_s[devices[place]]
+                (self.names[place],),
+                time_s,
+                0.0,
+                values[number],
+                self.simulated,
+                spans_s[devices[place]],
+                True,
             )
 
 

@@ -48,7 +48,8 @@ class ReadingBuffer:
         self.cadences = Cadences(timing)
         pairs = zip(roster.sensors, roster.kinds, strict=True)
         self.full_names = [f"{sensor}/{kind_table[code].name}" for sensor, code in pairs]
-        self.rows = {name: row for names in (self.full_names, self.names) for row, name in enumerate(names)}
+        self.full_rows = {name: row for row, name in enumerate(self.full_names)}
+        self.rows = self.full_rows | {name: row for row, name in enumerate(self.names)}
         self._low, self._high = limits_of(kind_table)[list(roster.kinds)].T.copy()
         self._timing, self._recall, self._tally = timing, recall, tally
         self._period_ms, self._window_ms = 1000 * timing.period_s, 1000 * timing.window_s
@@ -73,10 +74,11 @@ class ReadingBuffer:
     def hear(self, piece: Datagram, now_s: float, allowed: range) -> None:
         """Files the readings that belong to `allowed` windows. A run of them must be a period apart."""
         window, stamp = divmod(round(1000 * piece.time_s), self._window_ms)
+        rows = self.full_rows if piece.qualified else self.rows
         if window not in allowed:
             cause = "too_old" if window < allowed.start else "too_early"
             self._tally.add(cause, piece.sensors[0], piece.values.size)
-        elif piece.values.size == 1 and (row := self.rows.get(piece.sensors[0])) is not None:
+        elif piece.values.size == 1 and (row := rows.get(piece.sensors[0])) is not None:
             if not math.isnan(value := piece.values.item()):
                 self.arrivals.note(row, *(piece.span_s or (piece.time_s, piece.time_s)), now_s)
                 if not self._low.item(row) <= value <= self._high.item(row):

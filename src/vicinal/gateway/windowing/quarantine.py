@@ -73,8 +73,9 @@ class Quarantine:
         until_s, unseen_s = now_s - jump_s, self.present.unseen_s()
         ended = self._end(self.present, until_s)
         ended.caught_up.update(
-            each.buffer.names[row]
+            names[row]
             for each in lists
+            for names in (each.buffer.names, each.buffer.full_names)
             for row in each.buffer.arrivals.caught_up(until_s).nonzero()[0]
         )
         basis = self._after(ended, Clock().basis.origin_s)

@@ -17,7 +17,14 @@ import pyarrow.parquet as pq
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.errors import InputError
 from vicinal.recording.tables.table import TableHeader, column_name, not_utf8, read_header
-from vicinal.recording.tables.times import YEAR_2255_S, UnclearTime, parse_time_s
+from vicinal.recording.tables.times import (
+    YEAR_2255_S,
+    UnclearTime,
+    are_spans,
+    is_packed_date,
+    may_be_span,
+    parse_time_s,
+)
 
 BATCH_ROWS = 1 << 20
 BATCH_BYTES = 4 << 20
@@ -57,14 +64,20 @@ class TableBatch:
         column = self.columns[name]
         if column.null_count:
             raise self.mistake(pc.index(column.is_null(), True).as_py(), f"{name} is empty")
-        if pa.types.is_integer(column.type) or pa.types.is_floating(column.type):
+        if temporal := pa.types.is_temporal(column.type):
+            pattern = None
+        elif not pattern:
+            self._refuse_look_alikes(name)
+        if not pattern and (pa.types.is_integer(column.type) or pa.types.is_floating(column.type)):
             return self._counts_us(name, column.to_numpy())
         if pa.types.is_timestamp(column.type) and (column.type.tz or zone is UTC):
             ticks = column.cast(pa.int64()).to_numpy()
             per_second = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}[column.type.unit]
             self._refuse(np.abs(ticks) > YEAR_2255_S * per_second, f"{name} is centuries from now")
             return np.asarray(ticks // 1000 if per_second > 10**6 else ticks * (10**6 // per_second))
-        for kind in () if pattern else (_UTC_US, pa.timestamp("us")) if zone is UTC else (_UTC_US,):
+        # Arrow would take a date, or a timestamp with no zone, for UTC.
+        kinds = (_UTC_US, pa.timestamp("us")) if zone is UTC else () if temporal else (_UTC_US,)
+        for kind in () if pattern else kinds:
             if (quick := _try_cast(column, kind)) is not None:
                 time_us = quick.cast(pa.int64()).to_numpy()
                 self._refuse(np.abs(time_us) > YEAR_2255_S * 1e6, f"{name} is centuries from now")
@@ -82,6 +95,20 @@ class TableBatch:
         return np.asarray(
             np.nan_to_num(np.round(self._parsed(name, parse) * 1e6), nan=NO_TIME).astype(np.int64)
         )
+
+    def _refuse_look_alikes(self, name: str) -> None:
+        """Some ways to write a time are also sound ISO 8601 or Unix time. Only a whole column tells."""
+        column = self.columns[name]
+        first = str(column[0].as_py()).removesuffix(".0") if len(column) else ""
+        packed = is_packed_date(first) and not (len(first) == 8 and isinstance(column[0].as_py(), str))
+        if packed or may_be_span(first):
+            texts = [str(each).removesuffix(".0") for each in column.unique().to_pylist()]
+            if packed and all(map(is_packed_date, texts)):
+                raise self.mistake(
+                    0, f"{name} {first} looks like a date run together, and not like Unix time"
+                )
+            if are_spans(texts):
+                raise self.mistake(0, f"{name} {first!r} looks like a span of time; give only its start")
 
     def only(self, chosen: Bools) -> "TableBatch":
         columns = {name: column.filter(chosen) for name, column in self.columns.items()}

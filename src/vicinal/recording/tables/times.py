@@ -1,7 +1,8 @@
 """Times as tables write them."""
 
 import re
-from datetime import UTC, datetime, tzinfo
+from collections.abc import Sequence
+from datetime import UTC, datetime, timedelta, tzinfo
 
 from vicinal.core.errors import InputError
 
@@ -10,6 +11,13 @@ YEAR_2255_S = 9e9
 
 _COUNT = re.compile(r"\d{10}(\d{3}){0,3}([.,]\d*)?")
 _YEAR_FIRST = re.compile(r"^(\d{4})[-/.](\d\d?)[-/.](\d\d?)(?:[ T]+(\d\d?)(?=:))?")
+_MISLEADING = re.compile(r"^\d{4}-?\d\d-?\d\d(?:[^T _]|[T _]\d\d(?::?\d\d)?[.,])")
+"""Python would take any character for the `T`, and a fraction of an hour or a minute for one of a second."""
+_SPAN = re.compile(r"[T ](\d\d?):(\d\d)(?::\d\d)? ?-(\d\d):(\d\d)(?::\d\d)?$")
+_DIGITS_OF_A_DATE = re.compile(
+    r"(19|20)\d\d(0[1-9]|1[0-2])(0[1-9]|[12]\d|3[01])(([01]\d|2[0-4])([0-5]\d){0,2})?"
+)
+_OFFSETS = timedelta(hours=-12), timedelta(hours=14)
 
 
 class UnclearTime(InputError):
@@ -28,7 +36,7 @@ def parse_time_s(text: str, zone: tzinfo = UTC, pattern: str | None = None) -> f
             count /= 1000
         return count
     try:
-        moment = datetime.strptime(text, pattern) if pattern else datetime.fromisoformat(_padded(text))
+        moment = datetime.strptime(text, pattern) if pattern else _iso(_padded(text))
     except (ValueError, re.error):
         example = f"it must match {pattern!r}" if pattern else "write it like 2025-06-16T10:00:00Z"
         raise InputError(f"{text!r} is not a time; {example}") from None
@@ -42,6 +50,32 @@ def parse_time_s(text: str, zone: tzinfo = UTC, pattern: str | None = None) -> f
     if abs(moment.timestamp()) > YEAR_2255_S:
         raise InputError(f"{text!r} is not between the years 1685 and 2255")
     return moment.timestamp()
+
+
+def _iso(text: str) -> datetime:
+    moment = datetime.fromisoformat(text)
+    if _MISLEADING.match(text) or not _OFFSETS[0] <= (moment.utcoffset() or timedelta()) <= _OFFSETS[1]:
+        raise ValueError(text)
+    return moment
+
+
+def may_be_span(text: str) -> bool:
+    return bool(_SPAN.search(text))
+
+
+def are_spans(texts: Sequence[str]) -> bool:
+    """Whether times such as 10:00-11:00 are spans. An offset does not move with the time of day."""
+    found = [[int(part) for part in match.groups()] for text in texts if (match := _SPAN.search(text))]
+    ends = {60 * end_hour + end_minute for _, _, end_hour, end_minute in found}
+    lengths = {
+        (60 * (end_hour - hour) + end_minute - minute) % 1440 for hour, minute, end_hour, end_minute in found
+    }
+    return max(ends, default=0) > 12 * 60 or (len(ends) > 1 and len(lengths) == 1)
+
+
+def is_packed_date(text: str) -> bool:
+    """Whether a number may be a date and time run together, such as 2025061610."""
+    return bool(_DIGITS_OF_A_DATE.fullmatch(text))
 
 
 def format_time(time_s: float) -> str:

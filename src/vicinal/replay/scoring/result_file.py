@@ -16,19 +16,20 @@ from vicinal.recording.tables.batches import dictionary_columns
 from vicinal.recording.tables.times import parse_time_s
 from vicinal.replay.scoring.records import COLUMNS, LABELS, NUMBERS
 from vicinal.results.parquet import PERIOD_KEY, WINDOW_KEY
+from vicinal.schema.csv import as_written
 
 BATCH_ROWS = 250_000
 
 
-def timing_of(path: Path, window_s: int | None, period_s: int | None) -> Timing:
-    """A file's timing, from the options, or else its metadata, its rows or the defaults."""
+def timing_of(path: Path, window_s: int | None, period_s: int | None) -> tuple[Timing, bool]:
+    """The timing from the options, or the file's metadata or rows, and whether the period is a guess."""
     with _reading(path):
         stated = {} if _is_csv(path) else pq.read_metadata(path).metadata or {}
         if window_s is None:
             window_s = int(stated.get(WINDOW_KEY.encode()) or _window_shown(path))
         if period_s is None:
-            period_s = int(stated.get(PERIOD_KEY.encode()) or _period_shown(path, window_s))
-    return Timing(window_s, period_s)
+            period_s = int(stated.get(PERIOD_KEY.encode()) or _period_shown(path, window_s)) or None
+    return Timing(window_s, Timing().period_s if period_s is None else period_s), period_s is None
 
 
 def _window_shown(path: Path) -> float:
@@ -41,7 +42,7 @@ def _window_shown(path: Path) -> float:
 
 
 def _period_shown(path: Path, window_s: int) -> int:
-    """Infers the period. A sensor's sum over its average is the number of readings in a window."""
+    """The period, or 0. A sensor's sum over its average is the number of readings in a window."""
 
     def first(condition: pc.Expression) -> dict[str, Any] | None:
         for batch in read_results(path):
@@ -52,14 +53,14 @@ def _period_shown(path: Path, window_s: int) -> int:
     def text(name: str) -> pc.Expression:
         return pc.field(name).cast(pa.string())
 
-    exact = (text("scope") == "sensor") & (text("status") == "exact") & (pc.field("mean") > 1)
+    exact = (text("scope") == "sensor") & (text("status") == "exact") & (pc.field("mean") != 0)
     if total := first(exact & (text("stat") == "sum")):
         same = (text("id") == str(total["id"])) & (pc.field("window_start") == total["window_start"])
-        if average := first(exact & same & (text("stat") == "avg")):
+        if average := first(exact & same & (text("kind") == str(total["kind"])) & (text("stat") == "avg")):
             ratio = total["mean"] / average["mean"]
             if 1 <= ratio <= window_s and abs(ratio - round(ratio)) < 1e-3 and window_s % round(ratio) == 0:
                 return int(window_s // round(ratio))
-    return Timing().period_s
+    return 0
 
 
 def read_results(path: Path) -> Iterator[pa.RecordBatch]:
@@ -68,12 +69,15 @@ def read_results(path: Path) -> Iterator[pa.RecordBatch]:
             types = dict.fromkeys(("window_start", "window_end", *LABELS), pa.string()) | dict.fromkeys(
                 NUMBERS, pa.float64()
             )
-            yield from csv.open_csv(
+            for batch in csv.open_csv(
                 path,
                 csv.ReadOptions(block_size=8 << 20),
                 csv.ParseOptions(newlines_in_values=True),
                 csv.ConvertOptions(column_types=types),
-            )
+            ):
+                if (place := batch.schema.get_field_index("id")) >= 0:
+                    batch = batch.set_column(place, "id", as_written(batch["id"]))
+                yield batch
         else:
             present = [name for name in (*COLUMNS, "window_end") if name in pq.read_schema(path).names]
             labels = list(dictionary_columns(path).intersection(LABELS))
