@@ -220,6 +220,11 @@ def test_a_right_clock_gets_its_reports_through_slow_journeys(tmp_path, monkeypa
     assert not pole.misplaced() and len(pole.exact) == 24 * 6
 
 
+@pytest.mark.xfail(strict=True, reason="such a link would hide an error of over 2.5 s")
+def test_a_right_clock_gets_its_reports_through_a_link_that_is_always_slow(tmp_path, monkeypatch):
+    assert Pole(Plot(seconds=60, journeys_s=((3,), (3,))), tmp_path, monkeypatch).exact
+
+
 def test_the_clock_is_judged_with_allowance_for_the_journey():
     assert Clock().judge(100, 2.5, 102.4) == Clock().judge(100, 0.1, 98.5) == 0
     assert Clock().judge(100, 0.1, 97) == 3 and Clock().judge(100, 1, 106) == -5

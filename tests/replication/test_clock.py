@@ -136,6 +136,13 @@ def test_a_timeline_that_missed_a_retraction_does_not_bring_the_future_back():
     assert [corrected.void_serials(window) for window in (109, 110, 909, 910)] == [0, 1000, 1000, 0]
 
 
+def test_a_later_term_drops_a_retraction_unless_a_majority_had_it():
+    went_on, retracting = Timeline(term=5), Timeline(term=2).retracting(0, Retraction(1, 9, 1000))
+    assert went_on.merged(retracting).retractions == retracting.merged(went_on).retractions == ()
+    settled = retracting.in_next_term()
+    assert went_on.merged(settled).retractions == settled.merged(went_on).retractions == settled.retractions
+
+
 @pytest.mark.parametrize(("leap_s", "seconds"), [(90, 50), (300, 280), (HOUR_S, 3 * HOUR_S)])
 def test_a_leap_is_undone_at_once_however_long_it_lasted(leap_s, seconds):
     node = running()

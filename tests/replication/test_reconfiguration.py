@@ -291,6 +291,26 @@ def test_a_change_that_lacks_a_fence_is_undone_and_one_that_has_them_all_outlive
     in_virtual_time(story())
 
 
+@pytest.mark.xfail(strict=True, reason="one of them may have accepted the plan, and be on an older disk")
+def test_two_nodes_that_return_from_a_power_cut_in_a_recut_lift_their_fences():
+    async def story():
+        world = World(0)
+        world.loss, world.lag_s = 0, 0.02
+        await asyncio.sleep(2)
+        world.propose(world.nodes["a"], 10)
+        while not all((notes := world.disks[name][-1][1]) and notes.fence < FOREVER for name in "abc"):
+            await asyncio.sleep(0.001)
+        for name in NAMES:
+            await world.kill(name)
+        for name in "ab":
+            world.nodes[name] = Node(world, name, world.disks[name][-1])
+        await asyncio.sleep(30)
+        await world.stop()
+        return [world.nodes[name].reconfiguration.notes.fence for name in "ab"]
+
+    assert in_virtual_time(story()) == [FOREVER, FOREVER]
+
+
 def test_a_fence_from_two_boots_does_not_count():
     async def story():
         world = World(0)

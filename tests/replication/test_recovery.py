@@ -85,6 +85,35 @@ def test_a_peer_and_gateways_that_are_behind_together_do_not_reopen_decided_wind
     play(story)
 
 
+@pytest.mark.xfail(strict=True, reason="it looks just as if both nodes' clocks were behind")
+def test_with_one_replica_down_gateways_that_are_ahead_do_not_hold_back_a_restart():
+    async def story(world, restarted, _, down):
+        world.tasks.spawn(tell_the_time(world, HOUR_S))
+        down.crash()
+        restarted.crash()
+        restarted.boot()
+        await asyncio.sleep(30)
+        assert newest_is_recent(restarted)
+
+    play(story)
+
+
+def test_a_retraction_that_a_recut_brings_from_other_nodes_spares_the_cell():
+    async def story(world, host, *_):
+        first = TIMING.window_at(true_s())
+        timeline = host.clock.timeline.retracting(
+            true_s(), Retraction(first, first + 99, 1000, spared=("cell",))
+        )
+        for each in world.hosts.values():
+            each.crash()
+            each.clock.timeline = timeline
+            each.boot()
+        await asyncio.sleep(30)
+        assert newest_is_recent(host) and max(value.serial for value in host.platter.values.values()) < 1000
+
+    play(story)
+
+
 def test_a_peer_whose_machine_was_suspended_does_not_reopen_decided_windows():
     """Its monotonic clock stood still too, so only the gateways can tell."""
 

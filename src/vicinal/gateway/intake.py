@@ -193,7 +193,7 @@ class Intake:
             if proved and not core.clock_verified:
                 return False
             if not proved or job.came_s > now_s + core.timing.window_s:
-                job.basis = basis.aside if proved and basis.on_trial(job.came_s) else basis
+                job.basis = basis.aside if proved else basis
         core.take(job, now_s)
         self._nudge()
         return True

@@ -62,7 +62,7 @@ class Timekeeper:
             (cell.replicas.index(node) for cell in site.cells_of(node)[:1] if node in cell.replicas),
             default=0,
         )
-        self._retractor = Retractor(self.clock, timing, states, turn)
+        self._retractor = Retractor(self.clock, timing, states, turn, lambda: cells_apart(site, node))
         self.resend: tuple[float, float] | None = None
         """What was acknowledged in this period has just made way for restored windows."""
         self._apply([files for cell in cells if (files := CellFiles(data_dir, cell)).folder.exists()])
@@ -114,8 +114,9 @@ class Timekeeper:
             applied = self._saved.applied
             restoring = [each for each in due if each.restores]
             for files in cells:
-                retract(files, due, applied)
-                for each in restoring:
+                if ours := [each for each in due if files.cell not in each.spared]:
+                    retract(files, ours, applied)
+                for each in filter(ours.__contains__, restoring):
                     reinstate(files, each, raised)
             for each in restoring:
                 self.resend = self._timing.start_s(each.first), each.at_s + STEP_S
@@ -137,6 +138,15 @@ class Timekeeper:
         saved = _Saved(self._site.id, self.clock.timeline, applied)
         write_atomic(self._path, wrap(_MAGIC, FORMAT, msgspec.msgpack.encode(saved)))
         self._saved = saved
+
+
+def cells_apart(site: Site, node: str) -> tuple[str, ...]:
+    """Those that no chain of present cells, each sharing a node with the next, leads to from this node."""
+    reached, present = {node}, site.newest.cells
+    for _ in present:
+        reached.update(*(cell.replicas for cell in present if not reached.isdisjoint(cell.replicas)))
+    theirs = {cell.id for each in reached for cell in site.cells_of(each)}
+    return tuple(sorted({cell.id for plan in site.plans for cell in plan.cells} - theirs))
 
 
 def _stored_extents(data_dir: Path, cells: list[str]) -> list[tuple[int, int]]:

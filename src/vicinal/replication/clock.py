@@ -11,8 +11,6 @@ from dataclasses import dataclass
 from statistics import median_low
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from vicinal.replication.gateway_clocks import AGREEMENT_S as AGREEMENT_S
 from vicinal.replication.gateway_clocks import EARLIEST_S, GatewayClocks, Offsets
 from vicinal.replication.gateway_clocks import GATEWAY_MEMORY_S as GATEWAY_MEMORY_S
@@ -356,7 +354,7 @@ class AgreedClock:
         if not isinstance(state, _Witnessed) or self.restart_due:
             return
         if not self._in_term and self._shares_timeline():
-            self._in_term, self.timeline = True, replace(self.timeline, term=self.timeline.term + 1)
+            self._in_term, self.timeline = True, self.timeline.in_next_term()
         if self.correction:  # Peers that have yet to follow know it by the length of the gap.
             return
         now_s = monotonic_s + state.offset_s

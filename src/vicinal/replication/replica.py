@@ -75,7 +75,9 @@ class Replica:
         self._clock = clock
         self._builder = builder
         self._background = background = Background()
-        self.state = state = DurableState(store, builder.committed, lambda w: clock.timeline.void_serials(w))
+        self.state = state = DurableState(
+            store, builder.committed, lambda w: clock.timeline.void_serials(w, config.cell)
+        )
         self.peers = peers = Peers(config, network, background, lambda: clock.timeline)
         self.pace = Pace(peers)
         self.voting = voting = VotingFloor(config, clock, monotonic_s() if booted_s is None else booted_s)

@@ -27,10 +27,16 @@ TURN_S = 1.5
 
 class Retractor:
     def __init__(
-        self, clock: AgreedClock, timing: Timing, states: Callable[[], Iterable[DurableState]], turn: int = 0
+        self,
+        clock: AgreedClock,
+        timing: Timing,
+        states: Callable[[], Iterable[DurableState]],
+        turn: int = 0,
+        spared: Callable[[], tuple[str, ...]] = tuple,
     ) -> None:
         """Nodes take turns, so that they seldom each make a retraction and each restart for the others'."""
         self._clock, self._timing, self._states, self._turn = clock, timing, states, turn
+        self._spared = spared
         self._due_s: float | None = None
         """Since when there has been something to do."""
 
@@ -70,7 +76,9 @@ class Retractor:
         log.error("windows up to %d s ahead were published by wrong clocks", last_s - now_s)
         end = timing.window_at(last_s + MATCH_S) + 1  # Other nodes' cells may have got a little further.
         step_s, seen = correction
-        return Retraction(timing.window_at(now_s), end, serial, int(now_s), int(step_s), seen)
+        return Retraction(
+            timing.window_at(now_s), end, serial, int(now_s), int(step_s), seen, spared=self._spared()
+        )
 
     def _mistaken_restorations(self) -> list[Retraction]:
         """The last ones, if they were made on the strength of the very jump that is being corrected."""
@@ -84,7 +92,7 @@ class Retractor:
     ) -> list[Retraction]:
         ends = [(each, min(each.end, self._timing.window_at(until_s))) for each in retractions]
         return [
-            Retraction(each.first, end, serial, int(now_s), restores=each.serial)
+            Retraction(each.first, end, serial, int(now_s), restores=each.serial, spared=each.spared)
             for each, end in ends
             if each.first < end
         ]

@@ -63,6 +63,8 @@ class Retraction(msgspec.Struct, array_like=True, frozen=True, order=True):
     """Whether running nodes saw both the leap and this step back."""
     restores: int = 0
     """If not zero, it takes back the retractions of this serial: what they set aside is published again."""
+    spared: tuple[str, ...] = ()
+    """Cells that no heartbeat would have carried it to. A recut may, after they have gone on without it."""
 
     def covers(self, window: int) -> bool:
         return self.first <= window < self.end
@@ -81,8 +83,10 @@ class Timeline(msgspec.Struct, array_like=True, frozen=True):
     term: int = 0
     """Rises whenever a node starts and joins a majority.
 
-    So a retraction that a later term lacks had reached no majority, and the site has gone on without it.
+    A retraction that a later term lacks is dropped, since the site has gone on without it, unless `settled`.
     """
+    settled: int = 0
+    """The retractions up to this serial have reached a majority."""
 
     @property
     def start_s(self) -> int | None:
@@ -117,15 +121,26 @@ class Timeline(msgspec.Struct, array_like=True, frozen=True):
 
     def retractions_with(self, other: "Timeline") -> tuple[Retraction, ...]:
         """Those that stand once both sides have heard each other."""
-        if self.term != other.term:
-            return (self if self.term > other.term else other).retractions
-        return tuple(sorted({*self.retractions, *other.retractions}))
+        term = max(self.term, other.term)
+        standing = {
+            each
+            for side in (self, other)
+            for each in side.retractions
+            if side.term == term or each.serial <= side.settled
+        }
+        return tuple(sorted(standing))
+
+    def in_next_term(self) -> "Timeline":
+        """For a node that has applied its retractions, and has heard a peer with the same."""
+        return replace(
+            self, term=self.term + 1, settled=max((each.serial for each in self.latest), default=0)
+        )
 
     def merged(self, other: "Timeline") -> "Timeline":
         """The stretches of a side that has missed a retraction may lie in the future, and are left out."""
         retractions = self.retractions_with(other)
         informed = [each for each in (self, other) if each.retractions == retractions] or [self]
-        empty = Timeline((), retractions, max(self.term, other.term))
+        empty = Timeline((), retractions, max(self.term, other.term), max(self.settled, other.settled))
         return empty.extended(*(one for each in informed for one in each.stretches))
 
     def next_serial(self, held: int) -> int:
@@ -138,16 +153,19 @@ class Timeline(msgspec.Struct, array_like=True, frozen=True):
         kept = [each for each in self.stretches if each.start_s <= now_s]
         if kept and (kept[-1].end_s > now_s + MATCH_S or all(each.restores for each in retractions)):
             kept[-1] = kept[-1]._replace(end_s=min(kept[-1].end_s, int(now_s)), leapt=False)
-        return Timeline(tuple(kept), tuple(sorted({*self.retractions, *retractions})), self.term)
+        return replace(
+            self, stretches=tuple(kept), retractions=tuple(sorted({*self.retractions, *retractions}))
+        )
 
     def due(self, applied: Collection[Retraction]) -> list[list[Retraction]]:
         """The others, by serial and in its order, since a later one may restore what an earlier set aside."""
         others = sorted((each for each in self.retractions if each not in applied), key=attrgetter("serial"))
         return [list(group) for _, group in groupby(others, attrgetter("serial"))]
 
-    def void_serials(self, window: int) -> int:
+    def void_serials(self, window: int, cell: str = "") -> int:
         """The window's highest void serial, or zero unless it was retracted."""
-        return max((each.serial for each in self.retractions if each.covers(window)), default=0)
+        voiding = (each for each in self.retractions if each.covers(window) and cell not in each.spared)
+        return max((each.serial for each in voiding), default=0)
 
     def undoes_leaps(self, step_s: float, restarted: bool) -> bool:
         """Whether a step back is as long as the last few leaps that were seen, however long ago they were.

@@ -1,0 +1,11 @@
+# Real readings stay withheld if no exchange can prove their clock (open)
+
+- **Found by:** A model, reading the design of 0.2.0.
+- **How it showed:** A link on which every packet takes over 2.5 s never proves a clock. The reports of a boot that
+  never reached a node, and a few seconds around a small error, wait for `vicinal release`.
+- **Cause:** A round trip bounds a clock's error only by its two journeys, and nothing relates one boot's monotonic
+  clock to the next. A right clock looks just like a wrong one.
+- **Fix:** None: sending them could publish exact results under the wrong time. They are kept, counted and named in
+  `status`.
+- **Test:** `tests/gateway/test_clock.py::test_a_right_clock_gets_its_reports_through_a_link_that_is_always_slow`, an
+  expected failure.
