@@ -9,6 +9,7 @@ import signal
 import socket
 import subprocess
 import sys
+import tarfile
 import time
 import urllib.error
 import urllib.request
@@ -87,7 +88,7 @@ class Running:
         return time.time() + self._shift_s
 
     def _command(self, name, *arguments):
-        return [sys.executable, "-m", "vicinal", name, *map(str, [self.site, *arguments])]
+        return [sys.executable, "-m", "vicinal", *name.split(), *map(str, [self.site, *arguments])]
 
     def run(self, *command):
         """What `vicinal COMMAND SITE ...` printed."""
@@ -154,6 +155,18 @@ class Running:
         with out.open(encoding="utf-8-sig", newline="") as file:
             rows = list(csv.DictReader(file))
         return [row | {name: float(row[name]) if row[name] else None for name in NUMBERS} for row in rows]
+
+
+def pack(root, path, now_s):
+    """Writes a fixture."""
+
+    def anonymous(entry):
+        entry.uid, entry.gid, entry.uname, entry.gname, entry.mtime = 0, 0, "", "", now_s
+        return entry
+
+    with tarfile.open(path, "w:xz", preset=8) as archive:
+        for name in ("site", "backup", "expected.json"):
+            archive.add(root / name, name, filter=anonymous)
 
 
 def key(row):

@@ -1,7 +1,7 @@
-"""Real nodes open the files of release 0.1.0 (commit 08ca50a), and answer as that release did.
+"""Real nodes open the files of releases 0.1.0 and 0.2.0, and answer as those releases did.
 
 Only released interfaces may be used here, so that no redesign has a reason to edit this test.
-`released/make_08ca50a.py` says what the fixture holds.
+The scripts in `released/` say what the fixtures hold.
 """
 
 import itertools
@@ -22,9 +22,9 @@ LASTING = ("type", "id", "rule", "district", "severity", "state", "opened", "clo
 """Of an open alert. The rest moves on with each new window."""
 
 
-@pytest.fixture
-def expected(tmp_path):
-    shutil.unpack_archive(FIXTURE, tmp_path)
+@pytest.fixture(params=["08ca50a", "f1a5c4b"])
+def expected(request, tmp_path):
+    shutil.unpack_archive(FIXTURE.with_name(f"{request.param}.tar.xz"), tmp_path)
     return json.loads((tmp_path / "expected.json").read_text())
 
 
@@ -66,6 +66,7 @@ def check_alerts(site, expected):
         new = site.alerts(node)
         found = {record["id"]: record for record in new["open"] + new["past"]}
         for record in old["past"]:
+            record.pop("link", None)  # It names a port, and each copy of the site has its own.
             assert same(record, found.get(record["id"])), (record, found.get(record["id"]))
         for alert in old["open"]:
             assert same({name: alert[name] for name in LASTING}, found.get(alert["id"])), (alert, new)

@@ -17,7 +17,6 @@ import asyncio
 import json
 import shutil
 import socket
-import tarfile
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -27,7 +26,7 @@ import numpy as np
 from vicinal.gateway.closer import Closer
 from vicinal.site.folder import Site, create_site
 
-from tests.formats.running import NODES, Running, key, to_columns
+from tests.formats.running import NODES, Running, key, pack, to_columns
 from vicinal.alerts import rules
 from vicinal.core.city import City
 from vicinal.gateway import datagram
@@ -250,23 +249,13 @@ def record(root):
     (root / "expected.json").write_text(json.dumps(expected, separators=(",", ":")))
 
 
-def pack(root):
-    def anonymous(entry):
-        entry.uid, entry.gid, entry.uname, entry.gname, entry.mtime = 0, 0, "", "", NOW_S
-        return entry
-
-    with tarfile.open(Path(__file__).with_name("08ca50a.tar.xz"), "w:xz", preset=8) as archive:
-        for name in ("site", "backup", "expected.json"):
-            archive.add(root / name, name, filter=anonymous)
-
-
 def main():
     with tempfile.TemporaryDirectory() as folder:
         root = Path(folder)
         write_past(root / "site")
         run_live(root)
         record(root)
-        pack(root)
+        pack(root, Path(__file__).with_name("08ca50a.tar.xz"), NOW_S)
 
 
 if __name__ == "__main__":
