@@ -109,7 +109,7 @@ class CellConfiguration:
     @cached_property
     def limits(self) -> Floats:
         """(CHANNELS, 2): the kinds' ranges, widened to take in whatever calibration makes of them."""
-        limits, (places, _, gains, offsets) = limits_of(self.layout.kinds), self._correction_columns
+        limits, (places, _, gains, offsets) = limits_of(self.layout.kinds).copy(), self._correction_columns
         kind = self.layout.city.kind[places]
         ends = gains[:, None] * limits[kind] + offsets[:, None]
         for code in np.unique(kind).tolist():
