@@ -14,7 +14,7 @@ from vicinal.core.process import start_logging
 from vicinal.node.alerting.disk import LocalHistory
 from vicinal.node.messages import worker as jobs
 from vicinal.node.workers.publishers import Publishers
-from vicinal.node.workers.remap import Remapper
+from vicinal.node.workers.remap import Remapper, in_range
 from vicinal.publisher.publisher import Publisher
 from vicinal.replication.messages import Done
 from vicinal.results import codec
@@ -101,6 +101,7 @@ class CellState:
                     if overloaded:
                         self._keep_suspects(publisher)
                 reports = self._remapper.reports(reports, publisher.configuration)
+                halo, _ = in_range(halo, publisher.layout)
                 return jobs.Built(*publisher.build(window, previous, reports, halo, overloaded=overloaded))
             case jobs.Absorb(window, halo):
                 self._absorb(window, halo)
@@ -154,6 +155,7 @@ class CellState:
         self._reading = window
         if value := self._archive.value(window):
             if publisher := self._publishers.for_absorbing(codec.decode_configuration(value.summary)):
+                halo, _ = in_range(halo, publisher.layout)
                 publisher.absorb(window, value.summary, value.detail, halo, value.serial)
             self._publishers.prepare(window + 1)
             self._publisher.review()
