@@ -1,6 +1,7 @@
 import asyncio
+from datetime import datetime
 
-from tests.api.rig import W
+from tests.api.rig import DARK, W, until
 from vicinal.api.routes import status
 from vicinal.api.workers import Workers
 
@@ -16,3 +17,10 @@ def test_the_status_does_not_wait_for_a_queue_of_heavy_reads(rig, monkeypatch):
     answer = rig.get("/v1/status")
     assert answer["silent_gateways"] is None
     assert answer["cells"]
+
+
+def test_a_long_silence_is_dated_to_its_first_window(rig):
+    rig.publish(range(W, W + 30))
+    rig.publish(range(W + 30, W + 900), silent=[DARK])
+    [silent] = until(lambda: rig.get("/v1/status")["silent_gateways"])
+    assert datetime.fromisoformat(silent["since"]).timestamp() == 10 * (W + 30)

@@ -108,7 +108,7 @@ def test_find_forgives_case_and_spaces(page, rig, story):
     expect(page.locator("#map .chosen")).to_be_in_viewport()
     page.get_by_label("Temperature").check()
     expect(page.locator("#map .chosen")).to_have_count(0)
-    expect(page.locator("#reading h2")).not_to_have_text("s200")
+    expect(page.locator("#detail")).to_be_hidden()
 
 
 def test_the_keyboard_reaches_a_dark_sensor_and_its_chart_and_comes_back(page, rig, story):

@@ -22,27 +22,35 @@ def silent_since(catalog: Catalog, node: str, cell: str) -> dict[str, int]:
 
 
 def _within(catalog: Catalog, cell: str) -> dict[str, int]:
-    """Further back than a span, it looks at one window a span."""
+    """Further back than a span, it looks at one window a span, and at the rest where a silence began."""
     archive = catalog.archive(cell)
     if (extent := archive.extent()) is None:
         return {}
     oldest, newest = extent
     seen, before = _last.get(cell, (-1, {}))
-    recent = range(newest, max(newest - SPAN, oldest - 1), -1)
-    since: dict[str, int] = {}
-    silent: set[str] | None = None
-    for window in (*recent, *range(recent.stop, oldest - 1, -SPAN)):
+
+    def silent_in(window: int) -> set[str] | None:
         for _, _, stored in archive.summaries(window, window + 1):
             summary = decode_summary(stored)
-            here = {
-                catalog.index(cell, summary.configuration).layout.city.gateway_ids[gateway]
-                for gateway in summary.silent_gateways.tolist()
-            }
+            names = catalog.index(cell, summary.configuration).layout.city.gateway_ids
+            return {names[gateway] for gateway in summary.silent_gateways.tolist()}
+        return None
+
+    since: dict[str, int] = {}
+    silent: set[str] | None = None
+    window, step_until = newest, newest - SPAN
+    while window >= oldest:
+        if (here := silent_in(window)) is not None:
             silent = here if silent is None else silent & here
-            since |= {
-                gateway: before.get(gateway, window) if window == seen else window for gateway in silent
-            }
+            since |= {each: before.get(each, window) if window == seen else window for each in silent}
         if not silent or window == seen:
             break
+        earlier = max(window - SPAN, oldest)
+        if window > step_until or earlier == window:
+            window -= 1
+        elif silent <= (silent_in(earlier) or set()):
+            window = earlier
+        else:
+            window, step_until = window - 1, earlier
     _last[cell] = (newest, since)
     return since

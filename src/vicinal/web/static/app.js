@@ -39,6 +39,7 @@ function draw() {
 }
 
 function tick() {
+  city.followClock();
   showAnswer(city, showFreshness(city, nodes));
 }
 
@@ -126,7 +127,7 @@ document.addEventListener("change", ({ target }) => {
   if (target.type !== "radio") return;
   state[target.name] = target.value;
   const { choice, kind } = state;
-  if (target.name === "kind" && choice?.scope === "sensor" && city.sensor(choice.id, kind)?.kind !== kind) state.choice = null;
+  if (target.name === "kind" && choice?.scope === "sensor" && city.sensor(choice.id, kind)?.kind !== kind) return close();
   if (target.name !== "mode") detail.open();
   draw();
 });

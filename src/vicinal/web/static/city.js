@@ -8,6 +8,7 @@ import { assess } from "./verdicts.js";
 export const STATUS = 3, EXACT = 0, PARTIAL = 1, SUSPECT = 4, MISSED = 8;
 const SENSORS_MAX = 150000; // with more in view, only districts are loaded
 const PROMISED_S = 15;
+const CLOCK_STEP_MS = 2000;
 const PAST = { spanS: 86400, limit: 200 };
 
 function decode(base64, Type) {
@@ -70,12 +71,13 @@ export class City {
   #nodes;
   #aheadS = 0;
   #alertsS = 0;
+  #originMs = Date.now() - performance.now();
 
   constructor(nodes, changed) {
     this.#nodes = nodes;
     this.reload = paced(async () => {
       this.site = await nodes.get("/map/site");
-      this.#aheadS = this.site.now_s - Date.now() / 1000;
+      this.#aheadS = this.site.now_s - performance.now() / 1000;
       nodes.learn(this.site.nodes);
       // A frame from the future was published under a wrong clock, and must not hold back the true ones.
       for (const cell of this.cells) cell.retired = !this.site.cells.includes(cell.id) || cell.frame?.start_s > this.site.now_s;
@@ -103,7 +105,21 @@ export class City {
 
   /** By the node's clock, since the reader's may be wrong. */
   get nowS() {
-    return Date.now() / 1000 + this.#aheadS;
+    return performance.now() / 1000 + this.#aheadS;
+  }
+
+  /** The page's own timer may stand still while the computer sleeps. Then a node is asked for the time again. */
+  followClock() {
+    const originMs = Date.now() - performance.now();
+    if (Math.abs(originMs - this.#originMs) < CLOCK_STEP_MS) return;
+    this.#originMs = originMs;
+    this.reload();
+  }
+
+  /** Whether the city has moved on from the window that closed then. */
+  hasPassed(closeS) {
+    const newestS = ({ frame, announced }) => Math.max(frame?.start_s ?? 0, announced?.start_s ?? 0);
+    return this.overdue(closeS) || (this.cells.length > 0 && this.cells.every((cell) => newestS(cell) >= closeS));
   }
 
   /** The close of the oldest window on show, or null if there is none. */

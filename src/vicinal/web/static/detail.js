@@ -6,6 +6,7 @@ import { showGateway } from "./gateway.js";
 import { History, spanS } from "./history.js";
 import { paced } from "./nodes.js";
 import { judgements } from "./risk.js";
+import { nearest } from "./verdicts.js";
 import { CAUSES, REASONS, amount, bound, byId, chips, clock, duration, element, figure, fill, kindName } from "./text.js";
 import { link, moment, percent, plural, seconds, statusOf, tag } from "./text.js";
 
@@ -18,7 +19,7 @@ export class Detail {
   #nodes;
   #city;
   #changed;
-  #found = null; // {row, history, evidence, suspects}, or a gateway's {statuses}, or {problem}
+  #found = null; // {row, history, retired, evidence, suspects}, or a gateway's {statuses}, or {problem}
   #opener = null; // where the keyboard was before it came here
   #load = paced(() => this.#read(), 200);
   #reload = paced(() => void this.#load(), 1000); // a backlog brings many notices a second
@@ -81,7 +82,8 @@ export class Detail {
       const { results, ...why } = await this.#nodes.get(`/map/${choice.scope}s`, { id: choice.id, stat, ...params });
       const row = results.find((each) => each.kind === kind) ?? results[0];
       if (!row) return show({ problem: `It has no ${kindName(kind)} sensors.` });
-      const history = this.#history(choice, row, span), found = { row, history, ...why };
+      const retired = this.#city.hasPassed(seconds(row.window_end)) && !(await this.#city.find(choice.id, choice.scope))?.kinds.includes(row.kind);
+      const history = this.#history(choice, row, span), found = { row, history, retired, ...why };
       if (!show(found)) return;
       byId("past").hidden = false;
       await history.update(this.#nodes, seconds(row.window_end), this.#city.site.truth && stat === "avg");
@@ -109,7 +111,8 @@ export class Detail {
 
   #thresholds({ scope, id }, { kind, stat }) {
     const lines = (scope === "district" && this.#city.risk?.byDistrict.get(id)) || [];
-    return lines.filter(({ terms }) => terms?.kind === kind && terms.stat === stat);
+    const own = lines.filter(({ terms }) => terms?.kind === kind && terms.stat === stat), first = own[0]?.stage === "under" ? nearest(own) : own[0];
+    return own.sort((a, b) => (b === first) - (a === first));
   }
 
   draw() {
@@ -126,7 +129,14 @@ export class Detail {
     fill("evidence", found?.row && (district ? this.#gateways(choice.id) : this.#evidence(found)));
   }
 
-  #reading({ row, history, suspects }) {
+  #reading({ row, history, retired, suspects }) {
+    if (retired) {
+      const endS = seconds(row.window_end), last = row.mean === null ? "unknown" : `${amount(row.mean, row.kind)} (${statusOf(row)})`;
+      return [
+        element("p", tag("retired", "unknown")),
+        element("p", `Its last ${kindName(row.kind)} was ${last} at ${moment(endS)}, ${duration(this.#city.nowS - endS)} ago.`),
+      ];
+    }
     const home = row.scope === "sensor" && this.#city.sensor(row.id, row.kind), truth = history.truth.get(seconds(row.window_start));
     const suspect = suspects?.find((each) => each.kind === row.kind), what = row.stat === "leq" ? "Leq" : "average";
     const facts = [
@@ -159,8 +169,9 @@ export class Detail {
   }
 
   /** Also notes the neighbours' places, for the map to ring. */
-  #evidence({ row, evidence }) {
-    if (row.status !== "partial") return null;
+  #evidence({ row, retired, evidence }) {
+    state.evidence = null;
+    if (retired || row.status !== "partial") return null;
     if (!evidence) return element("p", row.observed ? "Its gateway filled in the missing readings." : "Estimated without live neighbours.");
     const city = this.#city, here = city.sensor(row.id, row.kind)?.at;
     const used = [

@@ -1,4 +1,4 @@
-// One district's or sensor's past. It remembers the estimates that late data has replaced.
+// One district's or sensor's past. It has the estimates that late data has replaced.
 
 import { seconds } from "./text.js";
 
@@ -36,6 +36,7 @@ export class History {
       const step = this.hourly ? "hour" : "window";
       const { results, final_before } = await nodes.get(`/map/${scope}s/history`, { ...range, stat: this.stat, step });
       for (const row of results) this.#take(row);
+      if (!final_before) await this.#readReplaced(nodes, range);
       if (final_before || range.from === this.startS) this.incomplete = Boolean(final_before);
       if (withTruth && !this.hourly) {
         const truth = await nodes.get("/map/truth", { ...range, scope });
@@ -48,6 +49,15 @@ export class History {
     for (const held of [this.rows, this.replaced, this.truth]) {
       for (const startS of held.keys()) if (startS < this.startS) held.delete(startS);
     }
+  }
+
+  /** Late data may have come before this page looked. */
+  async #readReplaced(nodes, { id, kind, from, to }) {
+    const unseen = this.revised.filter((startS) => from <= startS && startS < to && !this.replaced.has(startS));
+    if (!unseen.length) return;
+    const range = { id, kind, from: Math.min(...unseen), to: Math.max(...unseen) + this.stepS };
+    const { results } = await nodes.get(`/map/${this.scope}s/history`, { ...range, stat: this.stat, view: "first" });
+    for (const row of results) if (unseen.includes(seconds(row.window_start))) this.replaced.set(seconds(row.window_start), row);
   }
 
   #take(row) {

@@ -20,19 +20,19 @@ export class Nodes {
   #urls = [location.origin];
   #session = new AbortController(); // the feed from one node
   #reads = new AbortController(); // the requests made since the feed last moved
-  #heardMs = 0;
+  #heardMs = -Infinity; // by a clock that nobody can set
   #refusals = 0;
   #asking = false;
-  #startedMs = Date.now();
+  #startedMs = performance.now();
 
   /** Whether the feed has been alive lately. A change of node does not count as a break. */
   get connected() {
-    return Date.now() - this.#heardMs < 2 * SILENCE_MS;
+    return performance.now() - this.#heardMs < 2 * SILENCE_MS;
   }
 
   /** Whether it is too soon, since the page opened or got its token, to say that nothing answers. */
   get starting() {
-    return this.#asking || Date.now() - this.#startedMs < STARTING_MS;
+    return this.#asking || performance.now() - this.#startedMs < STARTING_MS;
   }
 
   learn(urls) {
@@ -75,7 +75,7 @@ export class Nodes {
           this.#asking = true;
           sessionStorage.token = await askToken(Boolean(sessionStorage.token));
           this.#asking = false;
-          this.#startedMs = Date.now();
+          this.#startedMs = performance.now();
           continue;
         }
       } finally {
@@ -97,7 +97,7 @@ export class Nodes {
       for (let chunk; !(chunk = await reader.read()).done; first = false) {
         clearTimeout(timer);
         timer = watch();
-        this.#heardMs = Date.now();
+        this.#heardMs = performance.now();
         if (first) {
           this.#reads.abort();
           this.#reads = new AbortController();

@@ -12,7 +12,7 @@ export function showFreshness(city, nodes) {
   if (!nodes.connected) problem = `Not live: no central node answers for the whole city.${since} Still trying.`;
   else if (closeS !== null && city.overdue(closeS)) problem = `Out of date: a newer window is overdue.${since}`;
   const stale = Boolean(problem) && !(closeS === null && nodes.starting), [worst] = city.risk?.lines ?? [];
-  const news = { alert: "Alert – ", clearing: "Alert – ", warning: "Warning – ", dark: "Dark – " }[worst?.stage] ?? "";
+  const news = { alert: "Alert – ", clearing: "Alert – ", pending: "Past a threshold – ", warning: "Warning – ", dark: "Dark – " }[worst?.stage] ?? "";
   document.body.classList.toggle("stale", stale);
   document.title = `${stale ? "Not live – " : news}Vicinal`;
   byId("stale").hidden = !stale;

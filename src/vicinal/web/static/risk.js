@@ -2,14 +2,14 @@
 
 import { state } from "./address.js";
 import { amount, bound, clock, duration, element, figure, fill, kindName, link, listed, moment } from "./text.js";
-import { percent, plural, seconds, tag } from "./text.js";
-import { isHazard, isSettled, reach } from "./verdicts.js";
+import { exactDuration, percent, plural, seconds, tag } from "./text.js";
+import { isHazard, isSettled, nearest, reach } from "./verdicts.js";
 
 const THRESHOLD_AT = 0.6; // of a gauge's width
 const UNDECIDED_SHOWN = 4, NEAREST_SHOWN = 3, OTHERS_SHOWN = 5;
 
 const side = (terms) => (terms.below ? "under" : "over");
-const meaning = (terms) => `${side(terms)} ${terms.threshold} ${terms.unit}, ${duration(terms.average_s)} ${terms.stat === "leq" ? "Leq" : "average"}`;
+const meaning = (terms) => `${side(terms)} ${terms.threshold} ${terms.unit}, ${exactDuration(terms.average_s)} ${terms.stat === "leq" ? "Leq" : "average"}`;
 const since = (time) => `since ${moment(seconds(time))}`;
 
 /** All is clear only if the node says so, and what it said is fresh. */
@@ -25,8 +25,8 @@ export function showAnswer(city, stale) {
     told(["alert", "clearing"], "on alert"),
     told(["pending"], "past a threshold"),
     told(["warning"], "under a warning"),
-    told(["undecided"], "undecided"),
     told(["dark"], "dark"),
+    told(["undecided"], "undecided"),
     told(["notice"], "over by suspect sensors alone"),
   ].filter(Boolean);
   const sure = clear && !old, calm = !sure ? "No alerts known" : groups.length ? "All clear" : "No rule watches this city";
@@ -42,11 +42,12 @@ export function showAnswer(city, stale) {
 
 export function showRisk(city) {
   if (!city.risk) return;
-  const { groups, dark, notices } = city.risk, lowest = groups.find(({ terms }) => terms.kind === state.kind);
+  const { groups, dark, notices } = city.risk, ofKind = groups.filter(({ terms }) => terms.kind === state.kind);
+  const closest = nearest(ofKind.flatMap(({ lines }) => lines)), lowest = ofKind.find(({ rule }) => rule === closest?.rule);
   const group = (each) => {
     const { rule, terms, lines } = each, settled = lines.filter(isSettled).length;
     const undecided = Math.min(lines.filter(isHazard).length - settled, UNDECIDED_SHOWN);
-    const shown = Math.max(settled + undecided, each === lowest ? NEAREST_SHOWN : 1), scale = scaleOf(terms, lines);
+    const shown = Math.max(settled + undecided + (each === lowest ? NEAREST_SHOWN : 0), 1), scale = scaleOf(terms, lines);
     return [
       element("h3", rule, element("span.quiet", ` ${meaning(terms)}`)),
       ...listed(`rule ${rule}`, lines, shown, (line) => lineLink(city, line, scale)),
@@ -70,7 +71,7 @@ export function showRisk(city) {
 
 function lineLink(city, line, scale) {
   const { district, stage, terms, known, alert } = line;
-  const name = element("span", element("b", city.nameOf(district)), " ", stage !== "under" && tag(stage), known && alert?.lacking_data && [" ", tag("lacking data", "unknown")]);
+  const name = element("span", element("b", city.nameOf(district)), " ", stage !== "under" && tag(stage), known && (alert ?? known).lacking_data && [" ", tag("lacking data", "unknown")]);
   const value = known ? figures(line) : element("span.quiet", since(alert.opened));
   const made = link("district", district, (terms ?? alert.terms)?.kind, [name, value, known && gauge(line, scale)]);
   made.classList.add("line", stage);
@@ -106,7 +107,7 @@ function gauge({ known, terms }, scale) {
 
 /** What each rule makes of one district: those that are not calm, and the nearest of the kind on show. */
 export function judgements(city, district) {
-  const lines = city.risk?.byDistrict.get(district) ?? [], own = lines.find(({ terms }) => terms?.kind === state.kind);
+  const lines = city.risk?.byDistrict.get(district) ?? [], own = nearest(lines.filter(({ terms }) => terms?.kind === state.kind));
   return lines.filter((line) => line.stage !== "under" || line === own).map((line) => judgement(city, line));
 }
 
@@ -119,7 +120,7 @@ function judgement(city, line) {
   const { lines } = city.risk.groups.find((group) => group.rule === rule), { kind } = terms;
   const facts = {
     Rule: `${kindName(kind)} ${meaning(terms)}`,
-    [`${percent(terms.confidence)} bound`]: known.mean !== null && (known.lo < known.hi ? bound(known, kind) : "exact"),
+    [`${Number((100 * terms.confidence).toFixed(6))}% bound`]: known.mean !== null && (known.lo < known.hi ? bound(known, kind) : "exact"),
     [`Chance ${side(terms)}`]: known.probability !== null && percent(known.probability),
     Heard: `${percent(known.observed)} of readings`,
     Suspects: known.suspects.length && element("span.chips", known.suspects.map((id) => link("sensor", id, kind))),
@@ -128,7 +129,7 @@ function judgement(city, line) {
     Open: alert?.type === "alert" && since(alert.opened),
   };
   const value = element("b", known.mean === null ? "no value" : amount(known.mean, kind));
-  const notes = { pending: `It is surely ${side(terms)}. The alert opens once that has lasted ${duration(terms.duration_s)}.` };
+  const notes = { pending: `It is surely ${side(terms)}. The alert opens once that has lasted ${exactDuration(terms.duration_s)}.` };
   return element(
     "div.judged",
     element(`div.line.${stage}`, head, value, gauge(line, scaleOf(terms, lines))),

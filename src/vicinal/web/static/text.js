@@ -87,6 +87,9 @@ export function bound({ lo, hi }, kind) {
   return `${figure(Math.floor(lo * scale) / scale, kind)} to ${figure(Math.ceil(hi * scale) / scale, kind)}`;
 }
 
+/** For a rule's terms, which rounding would misstate. */
+export const exactDuration = (s) => (s >= 7200 && s % 3600 === 0 ? `${s / 3600} h` : s >= 120 && s % 60 === 0 ? `${s / 60} min` : `${s} s`);
+
 export function duration(s) {
   if (s < 120) return `${Math.round(s)} s`;
   return s < 7200 ? `${Math.round(s / 60)} min` : `${Math.round(s / 3600)} h`;

@@ -2,21 +2,25 @@
 
 const SEVERITIES = ["minor", "moderate", "severe", "extreme"];
 /** Each stage that a rule can be at in a district, from the least to the most pressing. */
-const STAGES = ["under", "notice", "dark", "undecided", "warning", "pending", "clearing", "alert"];
+const STAGES = ["under", "notice", "undecided", "dark", "warning", "pending", "clearing", "alert"];
 
 export const rank = (line) => STAGES.indexOf(line.stage);
-export const isHazard = (line) => rank(line) >= STAGES.indexOf("undecided");
-export const isSettled = (line) => rank(line) > STAGES.indexOf("undecided");
+export const isHazard = (line) => rank(line) >= STAGES.indexOf("undecided") && line.stage !== "dark";
+export const isSettled = (line) => rank(line) > STAGES.indexOf("dark");
 
-function stageOf(verdict, alert) {
+/** A district is `doubted` if the node does not count its verdict of `under` as safe. */
+function stageOf(verdict, alert, doubted) {
   if (alert?.type === "alert") return alert.clearing ? "clearing" : "alert";
   if (verdict?.verdict === "over") return "pending";
   if (alert) return "warning";
-  return verdict.verdict;
+  return doubted ? "undecided" : verdict.verdict;
 }
 
 /** How far past the threshold its bound reaches. Negative if it stops short. */
 export const reach = ({ terms, known }) => (known.mean === null ? 0 : terms.below ? terms.threshold - known.lo : known.hi - terms.threshold);
+
+/** Of lines that are safe, the one that comes closest to its threshold. */
+export const nearest = (lines) => lines.filter(({ stage }) => stage === "under").sort((a, b) => reach(b) - reach(a))[0];
 
 const chance = ({ known }) => Math.round(20 * (known.probability ?? 0));
 const byRisk = (a, b) => rank(b) - rank(a) || chance(b) - chance(a) || reach(b) - reach(a);
@@ -27,9 +31,11 @@ const byRisk = (a, b) => rank(b) - rank(a) || chance(b) - chance(a) || reach(b) 
  */
 export function assess(alerts, { rules, verdicts }) {
   const key = ({ rule, district }) => JSON.stringify([rule, district]), lines = new Map();
+  const blind = new Set([...alerts.stale, ...alerts.unavailable]), undecided = new Set(alerts.undecided);
   const add = (alert, known, terms) => {
     const { rule, district } = alert ?? known;
-    lines.set(key({ rule, district }), { rule, district, stage: stageOf(known, alert), terms, known, alert });
+    const doubted = known.lacking_data || blind.has(district) || (known.simulated && undecided.has(district));
+    lines.set(key({ rule, district }), { rule, district, stage: stageOf(known, alert, doubted), terms, known, alert });
   };
   for (const verdict of verdicts) add(null, verdict, rules[verdict.rule]);
   for (const alert of [...alerts.warnings, ...alerts.open]) {
@@ -37,7 +43,7 @@ export function assess(alerts, { rules, verdicts }) {
   }
   const groups = [...Map.groupBy([...lines.values()].sort(byRisk), (line) => line.rule)]
     .map(([rule, own]) => ({ rule, terms: own[0].terms, lines: own }));
-  const weight = ({ lines: [first], terms }) => 10 * rank(first) + (isHazard(first) ? 1 : -1) * SEVERITIES.indexOf(terms.severity);
+  const weight = ({ lines: [first], terms }) => 10 * rank(first) + (isSettled(first) ? 1 : -1) * SEVERITIES.indexOf(terms.severity);
   const plain = (stage) => (alert) => ({ rule: alert.rule, district: alert.district, stage, alert });
   const dark = alerts.open.filter((alert) => !alert.terms).map(plain("dark")), notices = alerts.notices.map(plain("notice"));
   groups.sort((a, b) => weight(b) - weight(a));
@@ -48,7 +54,7 @@ export function assess(alerts, { rules, verdicts }) {
     notices,
     lines: all,
     byDistrict: Map.groupBy(all, (line) => line.district),
-    blind: new Set([...alerts.stale, ...alerts.unavailable]),
+    blind,
     clear: alerts.clear,
   };
 }

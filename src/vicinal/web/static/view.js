@@ -21,6 +21,7 @@ export class View {
   #pointers = L.layerGroup().addTo(this.map);
   #scales = new Map(); // by kind
   #tip = L.tooltip({ direction: "top", offset: [0, -6] });
+  #mouse = null; // where it rests on the map
   #city;
   #whole = null; // the city's bounds
   #fitting = false; // whether the page, and not the reader, is moving the map
@@ -36,8 +37,8 @@ export class View {
       if (!this.#fitting) state.at = [lat.toFixed(5), lng.toFixed(5), this.map.getZoom().toFixed(2)].map(Number);
       moved();
     });
-    this.map.on("mousemove", (event) => this.#hover(event));
-    this.map.on("mouseout", () => this.#tip.close());
+    this.map.on("mousemove", ({ containerPoint }) => this.#hover(containerPoint));
+    this.map.on("mouseout", () => this.#hover(null));
     this.map.on("click", ({ containerPoint, originalEvent }) => {
       const dot = this.#dots.nearest(containerPoint);
       const district = [...this.#outlines].find(([, { ground }]) => ground.getElement() === originalEvent.target);
@@ -69,11 +70,13 @@ export class View {
   draw() {
     const city = this.#city, { kind, mode } = state;
     if (!this.#scales.has(kind)) this.#scales.set(kind, new Scale());
-    if (!this.#whole) {
-      if (!city.cells.length || !city.cells.every((cell) => cell.bounds)) return;
-      this.#whole = city.cells.flatMap(({ bounds }) => [bounds.getSouthWest(), bounds.getNorthEast()]);
-      if (!state.at) this.showWhole();
+    if (city.cells.length && city.cells.every((cell) => cell.bounds)) {
+      const whole = L.latLngBounds(city.cells.flatMap(({ bounds }) => [bounds.getSouthWest(), bounds.getNorthEast()]));
+      const changed = !this.#whole?.equals(whole);
+      this.#whole = whole;
+      if (changed && !state.at) this.showWhole();
     }
+    if (!this.#whole) return;
     city.lookAt(this.map.getBounds());
     const rows = city.rows(kind), scale = this.#scales.get(kind);
     scale.fit(
@@ -85,6 +88,7 @@ export class View {
     this.#drawDistricts(rows, scale);
     this.#drawLabels(rows);
     this.#drawPointers();
+    this.#hover(this.#mouse);
     byId("legend").replaceChildren(...legend(city, kind, mode, scale, tally).filter(Boolean));
   }
 
@@ -170,8 +174,9 @@ export class View {
     ring(at, { color: INK, radius: radius + 5, weight: 3.5, className: "chosen" });
   }
 
-  #hover({ containerPoint }) {
-    const dot = this.#dots.nearest(containerPoint);
+  #hover(point) {
+    this.#mouse = point;
+    const dot = point && this.#dots.nearest(point);
     if (!dot || (dot.cell && !dot.cell.values)) return this.#tip.close();
     let text = `Gateway ${dot.id} is silent`;
     if (dot.cell) {
