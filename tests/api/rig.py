@@ -218,17 +218,21 @@ class Rig:
     def run(self, coroutine):
         return asyncio.run_coroutine_threadsafe(coroutine, self.loop).result(120)
 
+    def open_stores(self):
+        for name in self.names:
+            for cell in self.site.cells_of(name):
+                if (name, cell.id) not in self.stores:
+                    self.stores[name, cell.id] = self.run(SqliteStore.open(self.site.data_dir(name), cell.id))
+
     def start(self, *names):
         async def start(name):
             folder = self.site.data_dir(name)
-            for cell in self.site.cells_of(name):
-                if (name, cell.id) not in self.stores:
-                    self.stores[name, cell.id] = await SqliteStore.open(folder, cell.id)
             self.protocols[name] = protocol = Protocol(self, name)
             self.services[name] = asyncio.create_task(
                 serve(Site.open(self.site.path), name, folder, protocol, page.ROUTES)
             )
 
+        self.open_stores()
         for name in names:
             self.run(start(name))
         until(lambda: all(self.protocols[name].handler for name in names))

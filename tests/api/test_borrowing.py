@@ -27,7 +27,9 @@ class Cell:
     def __init__(self, loop):
         self.loop, self.asked = loop, []
         self.takes_s = dict.fromkeys(["n1", "n2", "n3"], 0.005)
-        site = SimpleNamespace(cell=lambda _: SimpleNamespace(replicas=list(self.takes_s)))
+        site = SimpleNamespace(
+            span=lambda _: (0, 1 << 48), cell=lambda _: SimpleNamespace(replicas=list(self.takes_s))
+        )
         site.newest = SimpleNamespace(cells=[])
         catalog = SimpleNamespace(site=site, cells_over=None)
         self.reads = coordinator.Coordinator(STRANGER, catalog, None, self, Gate("loads", 1))

@@ -134,7 +134,31 @@ def test_a_fresh_feed_streams_new_windows_and_goes_on_after_the_recovery(rig):
     with Stream(rig, "form=notice", "n3", cursor) as stream:
         assert stream.results()["window_start"] == at(FRESH + 3)
         rig.publish(W + 360)
-        assert stream.results()["window_start"] == at(W + 360)
+        while (start := stream.results()["window_start"]) != at(W + 360):
+            assert start >= at(FRESH)
+
+
+@pytest.mark.parametrize("caught_up", [True, False])
+def test_a_fresh_feed_is_owed_what_is_revised_before_it_resumes(rig, caught_up):
+    degrade(rig)
+    rig.trusted["n1"] = 0 if caught_up else FRESH
+    with Stream(rig, "form=notice", "n2") as stream:
+        assert stream.results()["window_start"] == at(FRESH + 1)
+        rig.trusted["n1"] = 0
+        recover(rig)
+        cursor = ends(stream)
+    for windows in (W + 5, W + 360, W + 363):
+        rig.publish(windows)
+    owed = {at(W + 5), at(W + 360), at(W + 363)}
+    with Stream(rig, "form=notice", "n3", cursor) as stream:
+        while owed:
+            owed.discard(stream.results()["window_start"])
+
+
+@pytest.mark.xfail(strict=True, reason="the node that is down may hold a later version")
+def test_an_old_estimate_is_served_after_a_restart_with_one_node_down(rig):
+    degrade(rig)
+    rig.get(f"/v1/sensors/s9?at={at(W + 360)}")
 
 
 def test_a_resumed_feed_streams_new_windows_and_is_owed_the_rest(rig):

@@ -168,7 +168,7 @@ def test_an_export_of_a_few_sensors_fetches_no_list_of_all(tmp_path):
         rig.publish(W)
         client, bodies = rig.client(), []
         get = client.transport.get
-        client.transport.get = lambda path: bodies.append(get(path)) or bodies[-1]
+        client.transport.get = lambda path, *check: bodies.append(get(path, *check)) or bodies[-1]
         export = Export(client, None, None, Choice(SCOPES, Selection(), ["a/b", "s40"], coordinates=True))
         rows = [row for table in export.tables() for row in table.to_pylist()]
         assert {(row["id"], row["lat"]) for row in rows} == {("a/b", 50.0), ("s40", 50.04)}

@@ -210,8 +210,10 @@ def test_old_plans_are_searched_and_read_without_staying_in_memory(tmp_path):
     for plan in site.plans * 2:
         city = site.layout(plan.cells[0].id, None).city
         assert plan.cells[0].sensors == len(city)
-        assert list(map(plan.district_of, city.sensor_ids)) == [city.district_ids[d] for d in city.district]
-        assert plan.district_of("nobody") is None
+        assert list(map(plan.districts_of, city.sensor_ids)) == [
+            {city.district_ids[d]} for d in city.district
+        ]
+        assert plan.districts_of("nobody") == set()
     assert [plan.number for plan in site.plans if "value" in vars(plan.parts["city"])] == [7, 8, 9, 10, 11]
     assert [plan.number for plan in site.plans if site.has_loaded(plan.cells[0].id, None)] == [
         7,

@@ -16,7 +16,6 @@ from vicinal.api.http.certificate import CityCertificate
 from vicinal.api.http.request_metrics import Traffic
 from vicinal.api.query import remote
 from vicinal.api.query.catalog import Catalog
-from vicinal.api.query.coalescer import Coalescer
 from vicinal.api.query.coordinator import Coordinator
 from vicinal.api.query.local_replica import LocalReplica, floor_of, series_cache
 from vicinal.api.workers import Workers
@@ -59,7 +58,6 @@ class ReadNode:
         """The same for single sensors and districts. It is emptied when full, as an LRU costs each read."""
         self.values: LRUCache[Hashable, Values | int] = LRUCache(VALUE_ROWS_MAX, _rows_of)
         """Every row of a busy block at one confidence, or until then how often it has been asked."""
-        self._statuses: Coalescer[None, NodeStatus] = Coalescer(self._ask_status)
         self._rendering: dict[Hashable, asyncio.Future[bytes]] = {}
         self._replicas: dict[str, LocalReplica] = {}
         self._series = series_cache()
@@ -86,11 +84,7 @@ class ReadNode:
         return remote.encode(await self.replica(cell).answer(remote.decode_request(request)))
 
     def replica_status(self) -> Awaitable[NodeStatus]:
-        """Readers that ask together share one call."""
-        return self._statuses.join(None)
-
-    async def _ask_status(self, _: list[None]) -> list[NodeStatus]:
-        return [await self.upstream.status()]
+        return self.reads.replica_status()
 
     async def status(self) -> NodeStatus:
         """The replica's, with what this process knows added."""
@@ -166,7 +160,6 @@ class ReadNode:
         return await asyncio.shield(self._rendering[key])
 
     async def close(self) -> None:
-        self._statuses.close()
         self.watchers.close()
         self.reads.close()
         for replica in self._replicas.values():

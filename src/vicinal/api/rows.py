@@ -98,13 +98,14 @@ def fragment(
     results = results_of(index.ids[scope], index.layout.kinds, periods, values, stats)
     if form == "json":
         return items(results)
-    names = (index.ids[scope][owner] for owner in values.owner.tolist())
+    owners = zip(values.owner.tolist(), values.channel.tolist(), strict=True)
+    names = ((index.ids[scope][owner], index.layout.kinds[channel].name) for owner, channel in owners)
     places = dict(zip(names, index.positions[scope][values.owner].tolist(), strict=True))
     known = districts or {} if scope == "district" else {}
 
     def feature(row: Result) -> dict[str, Any]:
         district = known.get(row.id)
-        geometry = {"type": "Point", "coordinates": places[row.id]}
+        geometry = {"type": "Point", "coordinates": places[row.id, row.kind]}
         if district and district.polygons:
             geometry = {"type": "MultiPolygon", "coordinates": district.polygons}
         properties = msgspec.structs.asdict(row) | {"name": district.name} if district else row

@@ -17,12 +17,12 @@ import numpy as np
 import pyarrow as pa
 from cachetools import LRUCache
 
-from vicinal.client.transport import Transport
+from vicinal.client.transport import Refusals, Transport
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.schema.arrow import SCHEMA, table_of
-from vicinal.schema.errors import NotPublished, Superseded
+from vicinal.schema.errors import NotFound, NotPublished, Superseded
 from vicinal.schema.limits import WAIT_S_MAX
-from vicinal.schema.pointer import Pointer
+from vicinal.schema.pointer import Newest, Pointer
 from vicinal.site import paths
 from vicinal.site.auth.tls import client_context
 from vicinal.site.auth.tokens import node_token, reader_token
@@ -125,13 +125,17 @@ class Client:
     def latest(self, scope: Names = "district", **filters: Unpack[Filters]) -> pa.Table:
         """Each cell's newest window, by URLs that caches may keep. It fetches only what has changed.
 
-        Behind a cache it may be a second old, but it is never older than what it last returned.
+        Behind a cache it may be a second old, but it is never older than what it last returned, unless the
+        nodes have retracted that.
         """
         until_s = time.monotonic() + self.transport.timeout_s
         while True:
             pointer = msgspec.json.decode(self.transport.get("/v1/latest").body, type=Pointer)
+            held = self._pointer
+            retracted = held is not None and not all(map(self._stands, held.ahead_of(pointer)[:1]))
             with self._lock:
-                self._pointer = pointer = pointer.or_later(self._pointer or pointer)
+                kept = None if retracted and self._pointer is held else self._pointer
+                self._pointer = pointer = pointer.or_later(kept or pointer)
             try:
                 paths = [
                     path_with(cell.url, scope=scope, format="arrow", **filters) for cell in pointer.cells
@@ -266,7 +270,7 @@ class Client:
     ) -> Iterator[Change]:
         """Every new and revised window, at least once, for ever. It resumes on another node by itself."""
         failures: dict[str, str] = {}
-        turns = self.transport.turns(failures)
+        turns, refusals = self.transport.turns(failures), Refusals(self.transport.urls)
         while True:
             url, patience_s = next(turns)
             path = path_with(
@@ -278,11 +282,21 @@ class Client:
                         if event["event"] == b"unavailable":
                             raise Unavailable(msgspec.json.decode(event["data"])["detail"])
                         cursor, turns = event["id"].decode(), self.transport.turns(failures)
+                        refusals = Refusals(self.transport.urls)
                         if event["event"] == b"results":
                             yield _change(cursor, event["data"])
-            except Unavailable as error:
+            except (Unavailable, InputError) as error:
                 failures[url] = str(error)
+                refusals.note(url, error)
                 self.transport.leave(url)
+
+    def _stands(self, newest: Newest) -> bool:
+        """Whether the window is still published. No cache keeps this answer."""
+        try:
+            self.window(newest.window_start, scope="district", cell=newest.cell, stat="avg")
+        except (NotPublished, NotFound):
+            return False
+        return True
 
     def _block(self, path: str) -> pa.Table:
         with self._lock:

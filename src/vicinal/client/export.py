@@ -7,7 +7,7 @@ and hours and days, come as history.
 import itertools
 import os
 import threading
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -22,12 +22,14 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from vicinal.client.client import Client, Step, named, path_with
+from vicinal.client.transport import Answer
+from vicinal.core.arrays import Ints
 from vicinal.core.city import City
 from vicinal.core.configuration import CellConfiguration, Correction
 from vicinal.core.errors import InputError, Unavailable
-from vicinal.core.kinds import Kinds
+from vicinal.core.kinds import CODES, LEQ, Kinds
 from vicinal.core.layout import Layout
-from vicinal.core.timing import FOREVER, SPAN, Timing
+from vicinal.core.timing import DAY_S, FOREVER, SPAN, Timing
 from vicinal.results.codec import PackedDistricts, decode_configuration, decode_sensors
 from vicinal.results.index import Index
 from vicinal.results.selection import Selection
@@ -40,6 +42,8 @@ from vicinal.schema.text import some_of
 GROUP_ROWS = 500_000
 FEW_IDS = 20
 THREADS = 2
+PERIOD_S_MAX = {"window": 0, "hour": 3600, "day": DAY_S + 3600}
+"""How far past the range's end a period that starts within it can reach."""
 
 T = TypeVar("T")
 Job = Callable[[], Iterator[pa.Table]]
@@ -77,21 +81,23 @@ class Export:
         self._client, self._choice = client, choice
         self._index = cache(self._fetch_index)
         self._corrections = cache(self._fetch_corrections)
-        site = self._get("/v1/cells", Cells)
+        site = msgspec.json.decode(client.transport.get("/v1/cells", _check_confirmed).body, type=Cells)
         self.timing = Timing(site.window_s, site.period_s)
         for kind in choice.selection.kinds:
             some_of("--kind", kind, [spec.name for spec in site.kinds])
         first = 0 if start_s is None else -self.timing.window_at(-start_s)
         end = FOREVER if end_s is None else -self.timing.window_at(-end_s)
-        parts = [part for cell in site.cells for part in self._parts_of(cell, first, end)]
+        self._asked = None if start_s is None else first, None if end_s is None else end
+        reach = min(end - self.timing.window_at(-PERIOD_S_MAX[choice.step]), FOREVER)
+        parts = self._parts = [part for cell in site.cells for part in self._parts_of(cell, first, reach)]
         if unmatched := set(choice.ids).difference(*(part.ids for part in parts)):
             raise InputError(f"there is no {' or '.join(choice.scopes)} {min(unmatched)!r} in that period")
         self._jobs = list(
-            self._window_jobs(parts) if choice.step == "window" else self._period_jobs(parts, first, end)
+            self._window_jobs(parts)
+            if choice.step == "window"
+            else self._period_jobs(parts, start_s or 0, end_s)
         )
         self.steps = len(self._jobs)
-        self._found: dict[str, dict[int, int]] = {}
-        """For each cell and span, a bit for each window that has been read."""
         self._times: list[int] = []
         self._noting = threading.Lock()
 
@@ -113,15 +119,43 @@ class Export:
             pool.shutdown(wait=False, cancel_futures=True)
 
     def extent(self) -> tuple[int, int, int]:
-        """Afterwards: the start and end in seconds of what was read, and how many blocks that lacked."""
-        missing = 0
-        for spans in filter(None, self._found.values()):
-            low, high = min(spans), max(spans)
-            first = low * SPAN + (spans[low] & -spans[low]).bit_length() - 1
-            missing += (
-                high * SPAN + spans[high].bit_length() - first - sum(map(int.bit_count, spans.values()))
-            )
-        return min(self._times), max(self._times), missing
+        """Afterwards: the start and end in seconds of what was read, and how many windows were not published.
+
+        Those are counted over the range asked for, or at an open end as far as the last that was published.
+        """
+        missing: dict[int, int] = {}
+        parts = list({part.cell.id: part for part in self._parts}.values())
+        held = [part.cell.first_window for part in parts if part.spans]
+        for part in parts:
+            (first, end), plan = self._asked, part.cell.first_window
+            if (first is None and plan < min(held)) or (end is None and plan > max(held)):
+                continue
+            first, end = part.first, part.end if end is None else min(part.end, end)
+            if self._asked[0] is None and plan == min(held):
+                first = self._edge(part, min(part.spans), last=False) if part.spans else end
+            if self._asked[1] is None and plan == max(held):
+                end = self._edge(part, max(part.spans), last=True) if part.spans else first
+            lacking = end - first - sum(self._counts(part.cell, first, end).values()) if first < end else 0
+            missing[plan] = max(missing.get(plan, 0), lacking)
+        return min(self._times), max(self._times), sum(missing.values())
+
+    def _edge(self, part: _Part, span: int, last: bool) -> int:
+        """The first published window of a span, or the one after its last."""
+        low, high = max(span * SPAN, part.first), min((span + 1) * SPAN, part.end)
+
+        def passed(window: int) -> bool:
+            if last:
+                return not self._counts(part.cell, window, high)
+            return bool(self._counts(part.cell, low, window + 1))
+
+        return low + bisect_left(range(low, high), True, key=passed)
+
+    def _counts(self, cell: CellInfo, first: int, end: int) -> dict[int, int]:
+        bounds = {
+            "from": self.timing.start_s(first),
+            "to": self.timing.start_s(end) if end < FOREVER else None,
+        }
+        return self._get(path_with(f"/v1/cells/{cell.id}/spans", **bounds), dict[int, int])
 
     def _get(self, path: str, answer: type[T]) -> T:
         return msgspec.json.decode(self._client.transport.get(path).body, type=answer)
@@ -151,8 +185,7 @@ class Export:
         first, end, choice = max(first, cell.first_window), min(end, cell.end_window or FOREVER), self._choice
         if first >= end:
             return
-        held = self._get(f"/v1/cells/{cell.id}/spans", dict[int, int])
-        spans = {span for span in held if first // SPAN <= span < -(-end // SPAN)}
+        spans = set(self._counts(cell, first, end))
         for scope in sorted(choice.scopes):
             indexes = self._indexes(cell, scope)
             wanted = choice.ids or (name for index in indexes for name in index.ids[scope])
@@ -170,7 +203,7 @@ class Export:
                 first, end = max(part.first, span * SPAN), min(part.end, (span + 1) * SPAN)
                 moved = self._choice.coordinates and len(part.cell.sensor_lists) > 1
                 if part.scope == "sensor" and len(part.ids) <= FEW_IDS and not moved:
-                    yield partial(self._history, [part], part.ids, first, end)
+                    yield partial(self._history, [part], part.ids, *map(self.timing.start_s, (first, end)))
                     continue
                 most = BLOCKS_MAX if part.scope == "sensor" else SUMMARIES_MAX
                 step = min(most, GROUP_ROWS // (len(part.ids) * len(self._choice.selection.stats)) + 1)
@@ -178,24 +211,26 @@ class Export:
                     partial(self._blocks, part, at, min(at + step, end)) for at in range(first, end, step)
                 )
 
-    def _period_jobs(self, parts: list[_Part], first: int, end: int) -> Iterator[Job]:
+    def _period_jobs(self, parts: list[_Part], start_s: float, end_s: float | None) -> Iterator[Job]:
         """The requests for hours or days. They go by id, not by cell, as a period may span a recut."""
         for scope in sorted(self._choice.scopes):
             own = [part for part in parts if part.scope == scope and part.spans]
             ids = list(dict.fromkeys(name for part in own for name in part.ids))
-            last = min(end, (max((max(part.spans) for part in own), default=0) + 1) * SPAN)
+            last_s = self.timing.start_s((max((max(part.spans) for part in own), default=0) + 1) * SPAN)
             yield from (
-                partial(self._history, own, ids[at : at + IDS_MAX], first, last)
+                partial(self._history, own, ids[at : at + IDS_MAX], start_s, min(end_s or last_s, last_s))
                 for at in range(0, len(ids), IDS_MAX)
             )
 
-    def _history(self, parts: list[_Part], ids: list[str], first: int, end: int) -> Iterator[pa.Table]:
+    def _history(
+        self, parts: list[_Part], ids: list[str], start_s: float, end_s: float
+    ) -> Iterator[pa.Table]:
         """The windows of one span fit one page."""
-        choice, scope, start_s = self._choice, parts[0].scope, self.timing.start_s(first)
+        choice, scope = self._choice, parts[0].scope
         kinds, stats = choice.selection.kinds or None, choice.selection.stats
         query: dict[str, object] = {
             "from": start_s,
-            "to": self.timing.start_s(end),
+            "to": end_s,
             "step": choice.step,
             "tz": choice.tz,
         }
@@ -208,9 +243,9 @@ class Export:
                     f"until more replicas have caught up, results before {final_before} may be missing"
                 )
             starts_s = table["window_start"].cast(pa.int64()).to_numpy() // 1000
-            if choice.step == "window":
-                self._note(parts[0].cell.id, np.unique(starts_s // self.timing.window_s).tolist())
-            yield self._finished(table.filter(starts_s >= start_s), scope, indexes)
+            # An id may have a sensor of another kind in another cell, which has a job of its own.
+            wanted = (starts_s >= start_s) & (scope == "district" or _places(table, scope, indexes) >= 0)
+            yield self._finished(table.filter(wanted), scope, indexes)
 
     def _blocks(self, part: _Part, first: int, end: int) -> Iterator[pa.Table]:
         bounds = {"from": self.timing.start_s(first), "to": self.timing.start_s(end)}
@@ -244,18 +279,11 @@ class Export:
                 tables.append(
                     self._finished(index.table.arrow(window, values, selection.stats), part.scope, [index])
                 )
-        self._note(part.cell.id, [block[0] for block in blocks])
         if tables:
             yield pa.concat_tables(tables)
 
-    def _note(self, cell: str, windows: list[int]) -> None:
-        with self._noting:
-            spans = self._found.setdefault(cell, {})
-            for window in windows:
-                spans[window // SPAN] = spans.get(window // SPAN, 0) | 1 << window % SPAN
-
     def _finished(self, table: pa.Table, scope: str, indexes: list[Index]) -> pa.Table:
-        """Notes its times, and adds the coordinates that the first of the indexes to have each id gives."""
+        """Notes its times, and adds the coordinates that the first of the indexes to have each gives."""
         if table:
             ends = pc.min(table["window_start"]), pc.max(table["window_end"])
             with self._noting:
@@ -263,13 +291,30 @@ class Export:
                 self._times = [min(times), max(times)]
         if not self._choice.coordinates:
             return table
-        ids, lon_lat = (
-            table["id"].combine_chunks(),
-            np.concatenate([index.positions[scope] for index in indexes]),
-        )
-        known = pa.concat_arrays([index.id_arrays[scope] for index in indexes])
-        lon, lat = lon_lat[pc.index_in(ids.dictionary, known).take(ids.indices).to_numpy()].T
+        lon, lat = np.concatenate([index.positions[scope] for index in indexes])[
+            _places(table, scope, indexes)
+        ].T
         return table.append_column("lat", [lat]).append_column("lon", [lon])
+
+
+def _check_confirmed(answer: Answer) -> None:
+    if not msgspec.json.decode(answer.body, type=Cells).confirmed:
+        raise Unavailable("it has no majority, so its list of sensors may be out of date")
+
+
+def _places(table: pa.Table, scope: str, indexes: list[Index]) -> Ints:
+    """Each row's first owner among those of the indexes, end to end, or -1. A sensor is an id and a kind."""
+    known = pa.concat_arrays([index.id_arrays[scope] for index in indexes])
+    ids, kinds = (table[name].combine_chunks() for name in ("id", "kind"))
+    keys = pc.index_in(ids.dictionary, known).take(ids.indices).fill_null(-1).to_numpy().astype(np.int64)
+    if scope == "district":
+        return np.asarray(keys)
+    codes = {spec.name: spec.code for index in indexes for spec in index.layout.kinds}
+    code = np.array([codes.get(name, LEQ) for name in kinds.dictionary.to_pylist()], np.int64)
+    owners = pc.index_in(known, known).to_numpy().astype(np.int64) * CODES
+    owners += np.concatenate([index.layout.city.kind for index in indexes])
+    places = pc.index_in(pa.array(keys * CODES + code[kinds.indices.to_numpy()]), pa.array(owners))
+    return np.asarray(places.fill_null(-1).to_numpy())
 
 
 def write_csv(tables: Iterable[pa.Table], path: Path) -> int:

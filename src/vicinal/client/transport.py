@@ -15,7 +15,7 @@ from urllib.parse import urlsplit
 import msgspec
 
 from vicinal.core.errors import InputError, Unavailable
-from vicinal.schema.errors import error_of
+from vicinal.schema.errors import NotFound, error_of
 from vicinal.schema.limits import FINAL_BEFORE
 
 PATIENCE_S = 0.4
@@ -36,6 +36,22 @@ class Answer:
     next: str | None
     """The path of the next page."""
     final_before: str | None
+
+
+class Refusals:
+    """A node that is cut off may not know a new token or kind, so its refusal stands only if none answers."""
+
+    def __init__(self, urls: Sequence[str]) -> None:
+        self._untried, self._first = set(urls), list[InputError]()
+
+    def note(self, url: str, error: Exception) -> None:
+        """Raises the refusal once it stands. That an id does not exist has been confirmed already."""
+        if isinstance(error, NotFound):
+            raise error
+        self._untried.discard(url)
+        self._first += [error] if isinstance(error, InputError) else []
+        if self._first and not self._untried:
+            raise self._first[0]
 
 
 class _SecureConnection(HTTPConnection):
@@ -83,13 +99,17 @@ class Transport:
         self._idle: dict[str, list[HTTPConnection]] = defaultdict(list)
         self._lock = threading.Lock()
 
-    def get(self, path: str | Callable[[], str]) -> Answer:
+    def get(self, path: str | Callable[[], str], check: Callable[[Answer], None] = lambda _: None) -> Answer:
+        """`check` raises `Unavailable` to have another node asked."""
         failures: dict[str, str] = {}
+        refusals = Refusals(self.urls)
         for url, patience_s in self.turns(failures):
             try:
-                return self.get_from(url, path if isinstance(path, str) else path(), patience_s)
-            except Unavailable as error:
+                check(answer := self.get_from(url, path if isinstance(path, str) else path(), patience_s))
+                return answer
+            except (Unavailable, InputError) as error:
                 failures[url] = str(error)
+                refusals.note(url, error)
         raise AssertionError
 
     def turns(self, failures: dict[str, str]) -> Iterator[tuple[str, float]]:

@@ -27,6 +27,8 @@ class Cells(msgspec.Struct):
     nodes: list[str]
     cells: list[CellInfo]
     kinds: list[KindSpec]
+    confirmed: bool = True
+    """False if the node has no majority, and so may have missed a change."""
 
 
 class Sensors(msgspec.Struct):

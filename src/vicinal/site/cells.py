@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from itertools import cycle
 
 import msgspec
@@ -73,7 +73,10 @@ def edited_cells(as_cut: Sequence[Cell], old: Configuration, city: City, sensors
     home = {district: at for at, cell in enumerate(old.cells) for district in cell.districts}
     if len(old.cells) > 1:
         was_in = districts_ever(old)
-        for sensor, district in zip(city.sensor_ids, _names(city.district_ids, city.district), strict=True):
+        for sensor, district in _placed(old.city):
+            if home[district] != home[was_in[sensor]]:  # An edit remembers only one of them.
+                raise NeedsRecut(f"the id {sensor!r} has sensors in two cells")
+        for sensor, district in _placed(city):
             if sensor in was_in and home.setdefault(district, home[was_in[sensor]]) != home[was_in[sensor]]:
                 raise NeedsRecut(f"sensor {sensor!r} goes to a district of another cell")
     centres = group_means(city.xy_m, city.district)
@@ -95,10 +98,11 @@ def edited_cells(as_cut: Sequence[Cell], old: Configuration, city: City, sensors
 
 def districts_ever(configuration: Configuration) -> dict[str, str]:
     """The last district of every sensor that has been listed since the recut."""
-    city = configuration.city
-    return configuration.retired | dict(
-        zip(city.sensor_ids, _names(city.district_ids, city.district), strict=True)
-    )
+    return configuration.retired | dict(_placed(configuration.city))
+
+
+def _placed(city: City) -> Iterator[tuple[str, str]]:
+    return zip(city.sensor_ids, _names(city.district_ids, city.district), strict=True)
 
 
 def _with_gateways(city: City, cells: Sequence[Cell]) -> list[Cell]:

@@ -201,11 +201,16 @@ class Configuration:
         """Names and boundaries, by id, of the districts for which the operator gave any."""
         return self.parts["districts"].value if "districts" in self.parts else {}
 
-    def district_of(self, sensor: str) -> str | None:
-        """A sensor's district. It uses an index of 12 bytes a sensor, so old lists need not stay loaded."""
+    def districts_of(self, sensor: str) -> set[str]:
+        """The districts of the sensors with this id, which may be one for each kind, or else its last one.
+
+        It uses an index of 12 bytes a sensor, so old lists need not stay loaded.
+        """
         hashes, districts, names = self._district_index
-        at = hashes.searchsorted(wanted := hash(sensor))
-        return names[districts.item(at)] if at < len(hashes) and hashes.item(at) == wanted else None
+        found = districts[hashes.searchsorted(wanted := hash(sensor)) : hashes.searchsorted(wanted, "right")]
+        if not len(found) and sensor in self.retired:
+            return {self.retired[sensor]}
+        return {names[district] for district in found.tolist()}
 
     @cached_property
     def _district_index(self) -> tuple[Ints, Ints, list[str]]:

@@ -253,12 +253,12 @@ class Site:
         return self.configurations[name[0] - 1]
 
     def homes(self, scope: str, name: str) -> list[str]:
-        """The cell of a sensor or district under each plan that had it at any time. Newest first."""
+        """The cells of a sensor or district under each plan that had it at any time. Newest first."""
         homes = []
         for plan in reversed(self.plans):
             last = self.last_of(plan)
-            district = (last.district_of(name) or last.retired.get(name)) if scope == "sensor" else name
-            homes += [cell.id for cell in last.cells if district in cell.districts]
+            districts = last.districts_of(name) if scope == "sensor" else {name}
+            homes += [cell.id for cell in last.cells if not districts.isdisjoint(cell.districts)]
         return homes
 
     def outdates(self, plans: int, now_s: float) -> bool:
@@ -342,7 +342,7 @@ class Site:
         site._layouts, site._of_cells = self._layouts, self._of_cells
         for cell in site.newest.cells:
             site.layout(cell.id, site.newest.name)
-        site.newest.district_of("")
+        site.newest.districts_of("")
         return site
 
     def node(self, name: str) -> Node:

@@ -36,7 +36,7 @@ class Snapshot(msgspec.Struct, array_like=True, frozen=True):
 
     edge: Window
     states: list[State] | None
-    """None claims nothing about the windows before `edge`, as they could not be confirmed."""
+    """None if nothing could be learned of the windows before `edge`."""
     newest_edge: Window
     """The cell's own edge at that moment, which says how old the snapshot is."""
     tail: State = EMPTY

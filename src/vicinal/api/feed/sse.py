@@ -1,6 +1,7 @@
 """`/v1/changes`: new and revised windows, as server-sent events."""
 
 import asyncio
+import itertools
 from contextlib import ExitStack
 from dataclasses import dataclass
 from functools import partial
@@ -15,6 +16,7 @@ from vicinal.api.http.params import SELECTION, scopes_of, selection_of
 from vicinal.api.http.routing import Param, Route, choice
 from vicinal.api.http.streaming import write
 from vicinal.api.node import ReadNode
+from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.coordinator import gather
 from vicinal.api.query.entry import Entry
 from vicinal.api.routes.excerpts import Excerpt, excerpt_fragment
@@ -34,6 +36,10 @@ HEADERS = {"Content-Type": EVENTS, "Cache-Control": "no-store", "X-Accel-Bufferi
 FORMS = ("rows", "compact", "notice")
 HEARTBEAT = b"event: heartbeat\ndata: {}"
 HEARTBEAT_S = 0.5
+ASIDE_S = 5.0
+"""How often a stream looks whether an ended cell that it has set aside can be confirmed again."""
+
+Scope = tuple[int, int, set[str]]
 
 
 @dataclass(frozen=True)
@@ -41,8 +47,16 @@ class Interest:
     selection: Selection
     form: str
     scopes: tuple[str, ...]
-    owners: dict[str, list[tuple[str, str]]] | None
-    """For each cell, the scope and id of those asked for by name. None asks for all."""
+    names: tuple[str, ...]
+    """The ids that were asked for. None of them asks for all."""
+
+    def owners(self, catalog: Catalog) -> dict[str, list[tuple[str, str]]]:
+        """For each cell that has had any of them, the scope and id of those."""
+        owners: dict[str, list[tuple[str, str]]] = {}
+        for name, scope in itertools.product(self.names, self.scopes):
+            for cell in catalog.homes(scope, name):
+                owners.setdefault(cell, []).append((scope, name))
+        return owners
 
     @property
     def detail(self) -> bool:
@@ -51,27 +65,30 @@ class Interest:
 
 async def changes(node: ReadNode, request: web.Request) -> web.StreamResponse:
     interest, site = await _interest_of(node, request), node.site
-    timing, scope = site.settings.timing, _scope(node)
+    timing, scope, owners = site.settings.timing, _scope(node, interest), interest.owners(node.catalog)
     resumed = request.headers.get("Last-Event-ID") or request.query.get("cursor")
     place = cursor.decode(site.id, resumed) if resumed else cursor.Place()
     had = place.positions
     first = timing.window_at(time_s(request.query["from"], "from")) if "from" in request.query else None
+    spans = [span for span in node.catalog.cells_over(0, FOREVER) if not owners or span[0] in owners]
+    reached, reach_spans = await _time_reached(node, spans), node.watchers.reach_spans
+    recent = reached - reach_spans * SPAN
     if had:
-        # For the cells of a plan that has come since.
-        first = min((each.had.edge for each in had.values() if each.had.edge), default=0)
-    spans = [
-        span
-        for span in node.catalog.cells_over(0, FOREVER)
-        if not interest.owners or span[0] in interest.owners
-    ]
-    recent = await _time_reached(node, spans) - node.watchers.reach_spans * SPAN
+        # For the cells that have come since, by a plan or as a new home of an id.
+        first = max(min((each.had.edge for each in had.values() if each.had.edge), default=0), recent)
     oldest = recent if had or first is None else min(recent, first)
-    cells = [cell for cell, _, end in spans if end > oldest or cell in had]
+    ends = {cell: end for cell, _, end in spans if end > oldest or cell in had}
     subscription = Subscription(node.reads, place)
     with node.limits.subscribers, node.limits.requests.stepped_out(), ExitStack() as stack:
+        aside = await _unconfirmed(node, [cell for cell, end in ends.items() if end <= reached])
+        cells = [cell for cell in ends if cell not in aside]
         floors = zip(cells, await gather(map(node.reads.floor, cells)), strict=True)
         watchers = [stack.enter_context(node.watchers.listen(*each, subscription)) for each in floors]
         await gather(subscription.begin(watcher, first) for watcher in watchers)
+        edges = {cell: ends[cell] if first is None else min(first, ends[cell]) for cell in aside}
+        await gather(subscription.set_aside(cell, edges[cell], ends[cell], reach_spans) for cell in aside)
+        if aside:
+            stack.callback(asyncio.create_task(_await_any(node, aside, subscription)).cancel)
         subscription.advance()
         response = web.StreamResponse(headers=HEADERS)
         await response.prepare(request)
@@ -85,9 +102,32 @@ async def changes(node: ReadNode, request: web.Request) -> web.StreamResponse:
         return response
 
 
-def _scope(node: ReadNode) -> tuple[int, int]:
-    """What decides which windows a stream watches: the plans, and how far back late data reaches."""
-    return len(node.site.plans), node.watchers.reach_spans
+async def _unconfirmed(node: ReadNode, ended: list[str]) -> list[str]:
+    """Those of these cells that cannot be followed now. They must not hold up the present ones."""
+
+    async def fails(cell: str) -> bool:
+        try:
+            if await node.reads.floor(cell) >= node.site.span(cell)[1]:
+                return True
+            await node.reads.newest(cell)
+        except Unavailable:
+            return True
+        return False
+
+    return list(itertools.compress(ended, await gather(map(fails, ended))))
+
+
+async def _await_any(node: ReadNode, aside: list[str], subscription: Subscription) -> None:
+    while True:
+        await asyncio.sleep(ASIDE_S)
+        if await _unconfirmed(node, aside) != aside:
+            break
+    subscription.note_failure(Unavailable("other windows can now be confirmed; resume with your cursor"))
+
+
+def _scope(node: ReadNode, interest: Interest) -> Scope:
+    """What decides which windows a stream watches: the plans, the reach of late data, and its ids' cells."""
+    return len(node.site.plans), node.watchers.reach_spans, set(interest.owners(node.catalog))
 
 
 async def _time_reached(node: ReadNode, spans: list[tuple[str, int, int]]) -> int:
@@ -104,9 +144,17 @@ async def _stream(
     response: web.StreamResponse,
     subscription: Subscription,
     interest: Interest,
-    scope: tuple[int, int],
+    scope: Scope,
 ) -> None:
     """`scope` is as it was when the cells were chosen."""
+
+    known = 0
+
+    def unchanged() -> bool:
+        nonlocal known
+        if known == (known := len(node.site.configurations)):
+            return scope[:2] == (len(node.site.plans), node.watchers.reach_spans)
+        return _scope(node, interest) == scope
 
     async def emit(parts: list[bytes]) -> None:
         mark = cursor.encode(node.site.id, subscription.place)
@@ -122,7 +170,7 @@ async def _stream(
     await emit([b"retry: 500\n", HEARTBEAT])
     coming = asyncio.create_task(next_event())
     try:
-        while _scope(node) == scope and node.admits(request.headers.get("Authorization")):
+        while unchanged() and node.admits(request.headers.get("Authorization")):
             if (await asyncio.wait([coming], timeout=HEARTBEAT_S))[0]:
                 serial, parts = coming.result()
                 subscription.advance(serial)
@@ -143,16 +191,12 @@ async def _interest_of(node: ReadNode, request: web.Request) -> Interest:
         raise InputError(f"a subscriber may name {IDS_MAX} ids, not {len(names)}")
     if names and form == "compact":
         raise InputError("the compact form holds every sensor, so it takes no id")
-    owners: dict[str, list[tuple[str, str]]] = {}
     for name in dict.fromkeys(names):
         if not any(node.site.homes(scope, name) for scope in scopes):
             await node.reads.take_up_edits()
-        homes = [(cell, scope) for scope in scopes for cell in node.site.homes(scope, name)]
-        if not homes:
+        if not any(node.site.homes(scope, name) for scope in scopes):
             raise NotFound(f"there is no {' or '.join(scopes)} {name!r}; is scope right?")
-        for cell, scope in homes:
-            owners.setdefault(cell, []).append((scope, name))
-    return Interest(selection_of(request, node.catalog.kinds), form, scopes, owners or None)
+    return Interest(selection_of(request, node.catalog.kinds), form, scopes, tuple(dict.fromkeys(names)))
 
 
 async def _event(node: ReadNode, entry: Entry, interest: Interest) -> list[bytes]:
@@ -165,8 +209,9 @@ async def _event(node: ReadNode, entry: Entry, interest: Interest) -> list[bytes
         key = (entry.key, "compact", interest.selection.confidence, interest.selection.view)
         compact = partial(_compact, node.site, entry, interest.selection)
         parts += [b",", await node.render(key, lambda: asyncio.to_thread(compact))]
-    if interest.owners is not None:
-        named = interest.owners[entry.cell]
+    if interest.names:
+        node.site.named(entry.cell, entry.summary.configuration)  # An edit may have given an id this cell.
+        named = interest.owners(node.catalog).get(entry.cell, [])
         rows = [joined(owner_fragment(node, entry, scope, name, interest.selection) for scope, name in named)]
     else:
         scopes = ("district",) if interest.form == "compact" else interest.scopes

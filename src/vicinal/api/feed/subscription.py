@@ -31,7 +31,8 @@ from vicinal.api.feed.cursor import (
 )
 from vicinal.api.feed.watcher import Watcher, unseen
 from vicinal.api.query.coordinator import Coordinator
-from vicinal.core.errors import InputError
+from vicinal.api.query.requests import Serials, Spans
+from vicinal.core.errors import InputError, Unavailable
 from vicinal.replication.store import FOREVER, SPAN
 from vicinal.schema.errors import Overloaded
 
@@ -75,7 +76,9 @@ class Subscription:
         self._watchers[cell] = watcher
         had = position.had
         if watcher.floor:
-            self._begin_degraded(watcher, resumed or Position(edge, replace(had, states=None)))
+            if not resumed:
+                position = Position(edge, await self._as_hinted(cell, had, watcher.reach_spans))
+            self._begin_degraded(watcher, position)
             return
         revisable = (had.newest_edge - 1) // SPAN - watcher.reach_spans if resumed else FOREVER
         oldest_span = max(min(had.edge // SPAN, revisable), 0)
@@ -87,10 +90,9 @@ class Subscription:
                 "the feed does not reach that far back; export the past, and subscribe from its end"
             )
         self._owe_range(cell, NEW, position.reached, watcher.edge, True)
-        if not resumed or had.states is None:
-            had = replace(had, states=await self._states_now(watcher, had.edge))
-            self._positions[cell] = position = replace(position, had=had)
         if not resumed:
+            had = replace(had, states=await self._states_now(watcher, had.edge))
+            self._positions[cell] = replace(position, had=had)
             return
         ahead, stop = self._ahead(cell)
         for start, end, filled in await self._differences(watcher, had, position.reached):
@@ -99,6 +101,27 @@ class Subscription:
             for start, end, filled in await self._differences(watcher, position.aim, position.reached):
                 self._owe_range(cell, NEXT_SWEEP, start, min(end, ahead, stop), filled)
                 self._owe_range(cell, NEXT_SWEEP, max(start, stop), end, filled)
+
+    async def set_aside(self, cell: str, edge: int, end: int, reach_spans: int) -> None:
+        """Keeps the reader's place in a cell that ended at `end`, and cannot be confirmed now.
+
+        If it has none, it will be owed the windows from `edge` on, and the revisions from now on.
+        """
+        if resumed := self.place.positions.get(cell):
+            self._positions[cell] = Position(resumed.reached, resumed.had)
+        else:
+            had = await self._as_hinted(cell, Snapshot(edge, [], end), reach_spans)
+            self._positions[cell] = Position(edge, had)
+
+    async def _as_hinted(self, cell: str, had: Snapshot, reach_spans: int) -> Snapshot:
+        """Gives it what a replica has committed. That may be behind, which only costs the reader repeats."""
+        top = max(had.edge - 1, 0) // SPAN
+        try:
+            serials = await self._reads.ask(cell, Serials(top * SPAN, had.edge, final=True))
+            spans = await self._reads.ask(cell, Spans(max(top - reach_spans, 0), final=True))
+        except Unavailable:
+            return replace(had, states=None)
+        return replace(had, states=states_at(had.edge, reach_spans, serials, spans))
 
     def _begin_degraded(self, watcher: Watcher, position: Position) -> None:
         reached = max(position.reached, watcher.floor)
@@ -191,10 +214,14 @@ class Subscription:
         self, watcher: Watcher, old: Snapshot, reached: int
     ) -> list[tuple[int, int, bool]]:
         """The ranges that have changed since a snapshot, each with whether a gap was filled."""
+        if old.states is None:
+            # Any revision may be news. So may any window of the outage that came just before.
+            recent, oldest = max(old.edge - SPAN, 0), old.edge - watcher.reach_spans * SPAN
+            return [(max(oldest, 0), recent, False), (recent, reached, True)]
         bounds = [(old.edge, reached), *ranges(old.edge, watcher.reach_spans)]
         now = [await self._state_now(watcher, old.edge, reached), *await self._states_now(watcher, old.edge)]
         before, after = (
-            itertools.chain(each, itertools.repeat(EMPTY)) for each in ([old.tail, *(old.states or ())], now)
+            itertools.chain(each, itertools.repeat(EMPTY)) for each in ([old.tail, *old.states], now)
         )
         return [
             (start, end, was[0] != has[0])

@@ -4,7 +4,8 @@ import itertools
 from collections.abc import Awaitable, Iterable, Iterator
 from dataclasses import dataclass
 from functools import partial
-from typing import TypeVar
+from operator import itemgetter
+from typing import Any, TypeVar
 from zoneinfo import ZoneInfo
 
 from vicinal.api.node import ReadNode
@@ -15,7 +16,7 @@ from vicinal.api.rollups.periods import HOUR_S, Period, Subject
 from vicinal.api.rows import joined
 from vicinal.core.errors import Unavailable
 from vicinal.core.timing import DAY_S
-from vicinal.replication.store import SPAN
+from vicinal.replication.store import FOREVER, SPAN
 from vicinal.results.selection import Selection
 from vicinal.schema.errors import Overloaded
 
@@ -52,9 +53,16 @@ async def subject_of(node: ReadNode, scope: str, names: Iterable[str], selection
 
 async def published_until(node: ReadNode, subject: Subject) -> int:
     """The close of the newest window, or 0. It stands in for the clock, which may be wrong."""
-    for _, cells in itertools.groupby(subject.homes, node.site.span):
-        if windows := [entry.window for entry in await node.reads.newest_of(list(cells)) if entry]:
-            return node.site.settings.timing.close_s(max(windows))
+    timing = node.site.settings.timing
+    for (_, end), group in itertools.groupby(subject.homes, node.site.span):
+        cells = list(group)
+        try:
+            if windows := [entry.window for entry in await node.reads.newest_of(cells) if entry]:
+                return timing.close_s(max(windows))
+        except Unavailable:
+            if end == FOREVER or max(await gather(map(node.reads.floor, cells))) < end:
+                raise
+            return timing.start_s(end)  # They ended before the windows that can be confirmed.
     return 0
 
 
@@ -101,10 +109,14 @@ async def _unless_refused(reading: Awaitable[T], nothing: T, final: bool) -> T:
 async def _skip_empty(node: ReadNode, subject: Subject, start_s: float, final: bool) -> float:
     """Moves the start up to the first span that has anything, so that pages are not empty."""
     timing = node.site.settings.timing
-    request = Spans(timing.window_at(start_s) // SPAN, final)
+    first = timing.window_at(start_s)
+
+    def spans_of(cell: str) -> Awaitable[dict[int, Any]]:
+        return node.reads.ask(cell, Spans(first // SPAN, final)) if final else node.reads.counts(cell, first)
+
     for (_, end), cells in itertools.groupby(reversed(subject.homes), node.site.span):
-        if end > timing.window_at(start_s):
-            held = await gather(node.reads.ask(cell, request) for cell in cells)
+        if end > first:
+            held = await gather(map(spans_of, cells))
             if firsts := [min(spans) for spans in held if spans]:
                 return max(start_s, timing.start_s(min(firsts) * SPAN))
     return start_s
@@ -113,13 +125,13 @@ async def _skip_empty(node: ReadNode, subject: Subject, start_s: float, final: b
 async def _windows(
     query: Query, node: ReadNode, subject: Subject, chosen: list[Period], final: bool
 ) -> bytes:
-    fragments, whole = [], periods.windows_of(node.site.settings.timing, (chosen[0][0], chosen[-1][1]))
+    whole = periods.windows_of(node.site.settings.timing, (chosen[0][0], chosen[-1][1]))
+    fragments: list[tuple[int, bytes]] = []
     for cell, first, end in node.catalog.cells_over(*whole):
         if ids := tuple(subject.homes.get(cell, {}).values()):
-            fragments += await node.reads.ask(
-                cell, Series(first, end, subject.scope, ids, subject.selection, final, query.raw, query.arrow)
-            )
-    return (b"".join if query.arrow else joined)(fragments)
+            request = Series(first, end, subject.scope, ids, subject.selection, final, query.raw, query.arrow)
+            fragments += (await node.reads.ask(cell, request)).items()
+    return (b"".join if query.arrow else joined)([rows for _, rows in sorted(fragments, key=itemgetter(0))])
 
 
 async def period_rows(node: ReadNode, subject: Subject, chosen: list[Period], final: bool) -> bytes:

@@ -35,16 +35,19 @@ async def last_window(
     async def having(first: int, end: int) -> list[int]:
         return [each.window for each in await reads.windows(cell, first, end) if each.index.has(scope, name)]
 
-    if not (edit := earliest(edit, has=False)).edit:
-        return None
-    found, start = list[int](), min(edit.first_window, newest.window)
-    while later := await having(start + STEP * len(found), start + STEP * (len(found) + 1)):
-        found.append(later[-1])
-    if found:
-        return found[-1]
-    added = earliest(chain[edit.number - 2], has=True)
-    for span in sorted(await reads.spans(cell, added.first_window // SPAN), reverse=True):
-        for end in range(min(start, (span + 1) * SPAN), span * SPAN, -STEP):
-            if windows := await having(max(end - STEP, span * SPAN), end):
-                return windows[-1]
+    # A run of configurations may have no window, as when a return was called off.
+    while (edit := earliest(edit, has=False)).edit:
+        found, start = list[int](), min(edit.first_window, newest.window)
+        while later := await having(start + STEP * len(found), start + STEP * (len(found) + 1)):
+            found.append(later[-1])
+        if found:
+            return found[-1]
+        added = earliest(chain[edit.number - 2], has=True)
+        for span in sorted(await reads.spans(cell, added.first_window // SPAN), reverse=True):
+            for end in range(min(start, (span + 1) * SPAN), span * SPAN, -STEP):
+                if windows := await having(max(end - STEP, span * SPAN), end):
+                    return windows[-1]
+        if not added.edit:
+            break
+        edit = chain[added.number - 2]
     return None

@@ -159,7 +159,7 @@ def _load_sensors(node: ReadNode) -> None:
     """Readers who are refused meanwhile go to another node, where those who were let in would wait."""
     newest = node.site.newest
     try:
-        newest.district_of("")
+        newest.districts_of("")
         for cell in newest.cells:
             node.catalog.index(cell.id, newest.name).rows_of("sensor", "")
     except (VicinalError, OSError) as error:

@@ -1,7 +1,10 @@
 """Sends large answers in pieces, so that neither their size nor a slow reader holds up anyone else."""
 
 import asyncio
+import socket
+import struct
 from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
 
 from aiohttp import web
 
@@ -40,6 +43,23 @@ async def write(request: web.Request, response: web.StreamResponse, parts: Seque
                 await asyncio.sleep(0)
             await response.write(piece)
     return None
+
+
+@contextmanager
+def reset_unless_finished(request: web.Request) -> Iterator[None]:
+    """Makes a failure, or the death of this process, reset the connection and not close it.
+
+    Over HTTP/1.0, which nginx speaks by default, a close is how an answer of no known length ends well.
+    """
+
+    def linger(abortive: bool) -> None:
+        if request.transport and (connection := request.transport.get_extra_info("socket")):
+            with suppress(OSError):  # The reader has gone.
+                connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", abortive, 0))
+
+    linger(abortive=True)
+    yield
+    linger(abortive=False)
 
 
 def _pieces(parts: Sequence[bytes]) -> Iterator[bytes | memoryview]:

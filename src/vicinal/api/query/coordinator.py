@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import time
 from collections.abc import Awaitable, Callable, Iterable
 from functools import partial
@@ -31,9 +32,10 @@ from vicinal.api.query.requests import (
     Stored,
 )
 from vicinal.core.errors import Unavailable
-from vicinal.replication.store import Claim
+from vicinal.replication.store import FOREVER, SPAN, Claim
 from vicinal.schema.errors import NotFound
-from vicinal.schema.upstream import Upstream
+from vicinal.schema.upstream import NodeStatus, Upstream
+from vicinal.site.site import NOTICE_S
 
 ENTRY_BYTES_MAX = 48 << 20
 DECODED_RATIO = 8
@@ -44,6 +46,8 @@ QUIET_S = 0.5
 FLOOR_S = 0.25
 """How long an answer that all of a cell can be confirmed stands. A mistake costs only a refusal or a wait."""
 WINDOW_GATHER_S = 0.005
+TIME_S = 0.5
+"""How long the agreed time is taken to run with this process's, while a plan is still to begin."""
 
 Item = TypeVar("Item")
 
@@ -83,6 +87,11 @@ class Coordinator:
         self._changes: dict[str, asyncio.Future[bool]] = {}
         self._followers: dict[str, asyncio.Task[None]] = {}
         self._followed_s: dict[str, float] = {}
+        self._statuses: Coalescer[None, NodeStatus] = Coalescer(self._ask_status)
+        self._begun_before = 1
+        """Every plan whose first window is before this may have published."""
+        self._time = -math.inf, -math.inf
+        """This process's time, and the agreed time then."""
 
     async def homes(self, scope: str, name: str) -> list[str]:
         """The cells that have ever had a sensor or district, newest first. That none has is confirmed too."""
@@ -97,6 +106,47 @@ class Coordinator:
         """Afterwards the site has every configuration that a cell's newest block names."""
         for entry, _ in await self.newest_entries():
             self._catalog.site.named(entry.cell, entry.summary.configuration)
+
+    def replica_status(self) -> Awaitable[NodeStatus]:
+        """Readers that ask together share one call."""
+        return self._statuses.join(None)
+
+    async def _ask_status(self, _: list[None]) -> list[NodeStatus]:
+        return [await self._upstream.status()]
+
+    async def _may_have_begun(self, cell: str) -> bool:
+        """False only if the agreed time is well before the cell's first close. Its nodes need not run."""
+        first = self._catalog.site.span(cell)[0]
+        if first < self._begun_before:
+            return True
+        if (asked_s := time.monotonic()) - self._time[0] > TIME_S:
+            try:
+                status = await self.replica_status()
+            except Unavailable:
+                return True
+            if not status.clock_agreed:
+                return True
+            self._time = asked_s, status.now_s
+        if self._time[1] + TIME_S < self._catalog.site.settings.timing.close_s(first) - NOTICE_S:
+            return False
+        self._begun_before = max(self._begun_before, first + 1)
+        return True
+
+    async def is_current(self) -> bool:
+        """Whether some cell confirms a newest block, under a configuration that the site then has."""
+
+        async def confirm(cell: str) -> bool:
+            if entry := await self.newest(cell):
+                self._catalog.site.named(cell, entry.summary.configuration)
+            return True
+
+        plans = [plan for plan in self._catalog.site.plans if await self._may_have_begun(plan.cells[0].id)]
+        try:
+            async with Background() as background:
+                attempts = [partial(confirm, cell.id) for cell in plans[-1].cells]
+                return await first_good(background, attempts, stagger_s=Fetch.patience_s)
+        except Unavailable:
+            return False
 
     async def newest(self, cell: str, detail: bool = False) -> Entry | None:
         if likely := self.likely.get((cell, detail)):
@@ -184,6 +234,16 @@ class Coordinator:
         spans: dict[int, tuple[int, int]] = await self.ask(cell, Spans(first_span))
         return spans
 
+    async def counts(self, cell: str, first: int, end: int = FOREVER) -> dict[int, int]:
+        """How many of the windows [first, end) each span has. It needs no window before `first` confirmed."""
+        whole, stop = -(-first // SPAN), end // SPAN
+        spans = await self.spans(cell, whole) if whole < stop else {}
+        counts = {span: count for span, (count, _) in spans.items() if span < stop}
+        for low, high in {(first, min(whole * SPAN, end)), (max(stop * SPAN, first), end)}:
+            if low < high < FOREVER and (serials := await self.serials(cell, low, high)):
+                counts[low // SPAN] = len(serials)
+        return dict(sorted(counts.items()))
+
     def changed(self, cell: str) -> "asyncio.Future[bool]":
         """True at the cell's next commit, or false within `QUIET_S`. Call it, look, and then await it."""
         if cell not in self._changes:
@@ -210,6 +270,8 @@ class Coordinator:
 
         With a `turn`, it begins that many replicas further on.
         """
+        if not isinstance(request, Pulse) and not await self._may_have_begun(cell):
+            return request.before_any()
         if isinstance(request, Heavy):
             await self.floor(cell)
         refusals: list[Unavailable] = []
@@ -241,6 +303,7 @@ class Coordinator:
         return answer
 
     def close(self) -> None:
+        self._statuses.close()
         self.quorum.close()
         self._whole_cells.close()
         for follower in self._followers.values():

@@ -265,6 +265,9 @@ class LocalReplica:
         return sorted(window for window in held if first <= window < end)
 
     async def _serials(self, request: Serials) -> dict[int, int]:
+        if request.final:
+            await self._witnessed([])
+            return await self.read(lambda archive: archive.serials(request.first, request.end))
         held = await self._each(request.first, request.end, None)
         return {window: serial for window, (serial, _) in held.items()}
 
@@ -278,7 +281,7 @@ class LocalReplica:
 
         return [stored for _, stored in (await self._each(request.first, request.end, load)).values()]
 
-    async def _series(self, request: Series) -> list[bytes]:
+    async def _series(self, request: Series) -> dict[int, bytes]:
         async def load(windows: list[int]) -> dict[int, tuple[int, bytes]]:
             loaded = {}
             for group in _groups(windows, JOB_WINDOWS if request.scope == "sensor" else SPAN):
@@ -290,11 +293,11 @@ class LocalReplica:
             held: Rows = {}
             windows = await self._refresh(held, first, end, load)
             seen = await self._witnessed([self._claim_of(window, held[window][0]) for window in windows])
-            return [held[window][1] for window in itertools.compress(windows, seen) if held[window][1]]
+            return {w: held[w][1] for w in itertools.compress(windows, seen) if held[w][1]}
         key = (self.cell, replace(request, first=0, end=0))
         known = {w: rows for w, rows in self._series_seen.get(key, {}).items() if first <= w < end}
         self._series_seen[key] = held = await self._each(first, end, load, known)
-        return [rows for _, rows in held.values() if rows]
+        return {window: rows for window, (_, rows) in held.items() if rows}
 
     async def _tallies(self, request: Tallies) -> list[Tallied | None]:
         held: dict[Piece, tuple[int, Tallied | None]] = {}

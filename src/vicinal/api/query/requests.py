@@ -38,6 +38,10 @@ class Request(msgspec.Struct, frozen=True, tag=True):
     """How long a replica may keep the question on purpose."""
     deadline_s: ClassVar[float] = 3.0
 
+    def before_any(self) -> Any:
+        """The answer of a cell that has published nothing."""
+        return self.answer()
+
 
 class Fetch(Request, frozen=True, tag="Fetch"):
     """One window, or the newest. None means that it is not published."""
@@ -47,6 +51,9 @@ class Fetch(Request, frozen=True, tag="Fetch"):
     detail: bool
     have: Mark | None = None
     final: bool = False
+
+    def before_any(self) -> None:
+        return None
 
 
 class Floor(Request, frozen=True, tag="Floor"):
@@ -72,9 +79,12 @@ class Pulse(Request, frozen=True, tag="Pulse"):
 
 
 class Serials(Request, frozen=True, tag="Serials"):
+    """With `final` they are only a hint."""
+
     answer: ClassVar[Any] = dict[int, int]
     first: int
     end: int
+    final: bool = False
 
 
 class Spans(Request, frozen=True, tag="Spans"):
@@ -102,7 +112,7 @@ class Blocks(Heavy, frozen=True, tag="Blocks"):
 class Series(Heavy, frozen=True, tag="Series"):
     """For each window of [first, end), the rows of some sensors or districts as JSON, without brackets."""
 
-    answer: ClassVar[Any] = list[bytes]
+    answer: ClassVar[Any] = dict[int, bytes]
     first: int
     end: int
     scope: str
@@ -135,6 +145,9 @@ class Tallies(Heavy, frozen=True, tag="Tallies"):
     final: bool = False
     cached: bool = False
     """Refuse if many hours are not in the cache, as another replica may have them."""
+
+    def before_any(self) -> list[None]:
+        return [None] * sum(map(len, self.groups))
 
 
 AnyRequest = Fetch | Floor | Witness | Pulse | Serials | Spans | Blocks | Series | Tallies

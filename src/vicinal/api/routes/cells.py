@@ -22,7 +22,7 @@ from vicinal.site.plan import Configuration
 
 
 async def cells(node: ReadNode, request: web.Request) -> web.StreamResponse:
-    site, infos = node.site, []
+    confirmed, site, infos = await node.reads.is_current(), node.site, []
     for name, first, end in node.catalog.cells_over(0, FOREVER):
         cell = site.cell(name)
         ends = None if end == FOREVER else end
@@ -33,7 +33,7 @@ async def cells(node: ReadNode, request: web.Request) -> web.StreamResponse:
             CellInfo(name, first, ends, list(cell.districts), list(cell.replicas), cell.sensors, *numbers)
         )
     timing, kinds = site.settings.timing, list(node.catalog.kinds)
-    return json_response(Cells(timing.window_s, timing.period_s, site.reader_urls(), infos, kinds))
+    return json_response(Cells(timing.window_s, timing.period_s, site.reader_urls(), infos, kinds, confirmed))
 
 
 async def cell_sensors(node: ReadNode, request: web.Request) -> web.StreamResponse:
@@ -97,8 +97,10 @@ async def blocks(node: ReadNode, request: web.Request) -> web.StreamResponse:
 
 
 async def spans(node: ReadNode, request: web.Request) -> web.StreamResponse:
-    held = await node.reads.spans(cell_of(node, request))
-    return json_response({span: count for span, (count, _) in sorted(held.items())})
+    timing, query = node.site.settings.timing, request.query
+    first = timing.window_at(time_s(query["from"], "from")) if "from" in query else 0
+    end = -timing.window_at(-time_s(query["to"], "to")) if "to" in query else FOREVER
+    return json_response(await node.reads.counts(cell_of(node, request), max(first, 0), end))
 
 
 def cell_of(node: ReadNode, request: web.Request) -> str:
@@ -121,6 +123,7 @@ ROUTES = [
         "/v1/cells/{cell}/spans",
         spans,
         "How many windows are published in each span of 360, by window number // 360",
+        (Param("from", "Counts only windows from this time"), Param("to", "And before this")),
         answer=dict[int, int],
     ),
     Route(

@@ -10,7 +10,7 @@ from aiohttp import web
 from vicinal.api.history.pages import Query, page, periods_from, published_until, subject_of
 from vicinal.api.http.params import SELECTION, flag_of, format_of, selection_of
 from vicinal.api.http.routing import ARROW, CSV, JSON, Param, Route, choice
-from vicinal.api.http.streaming import content_type, send, write
+from vicinal.api.http.streaming import content_type, reset_unless_finished, send, write
 from vicinal.api.node import ReadNode
 from vicinal.api.query.catalog import Catalog
 from vicinal.api.rollups.periods import HOUR_S, check_length
@@ -93,14 +93,16 @@ async def _stream_csv(
     node: ReadNode, request: web.Request, query: Query, rows: bytes, rest_s: int | None
 ) -> web.StreamResponse:
     """A spreadsheet follows no link, so every page goes into one answer. A failure breaks it off."""
-    response = web.StreamResponse(headers={"Content-Type": content_type(CSV)})
     lines = [FORMS["csv"].head, await _in_form(node, query, rows, "csv")]
-    while request.method != "HEAD":
-        await write(request, response, lines)
-        if rest_s is None:
-            break
-        rows, rest_s = await page(node, replace(query, start_s=rest_s))
-        lines = [await _in_form(node, query, rows, "csv")]
+    if rest_s is None:
+        return await send(request, CSV, lines)
+    response = web.StreamResponse(headers={"Content-Type": content_type(CSV)})
+    if request.method != "HEAD":
+        with reset_unless_finished(request):
+            await write(request, response, lines)
+            while rest_s is not None:
+                rows, rest_s = await page(node, replace(query, start_s=rest_s))
+                await write(request, response, [await _in_form(node, query, rows, "csv")])
     return response
 
 

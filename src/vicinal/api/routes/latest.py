@@ -1,5 +1,6 @@
 """The newest results of districts and sensors. Most reads come here."""
 
+import itertools
 from functools import partial
 from typing import Any
 
@@ -85,52 +86,62 @@ async def suspects(node: ReadNode, request: web.Request) -> web.StreamResponse:
 async def owner(scope: str, node: ReadNode, request: web.Request) -> web.StreamResponse:
     name, selection = request.match_info["id"], selection_of(request, node.catalog.kinds)
     form = format_of(request, ("json", "csv"))
-    entry = await entry_of(node, scope, name, selection, request.query.get("at"))
+    entries = await entries_of(node, scope, name, selection, request.query.get("at"))
     if form == "csv":
         excerpt = Excerpt(selection, form, ids=(name,))
-        return await send(request, *assemble(form, [await excerpt_fragment(node, entry, scope, excerpt)]))
-    body = b'{"results":[%b]' % owner_fragment(node, entry, scope, name, selection)
+        fragments = [await excerpt_fragment(node, entry, scope, excerpt) for entry in entries]
+        return await send(request, *assemble(form, fragments))
+    body = b'{"results":[%b]' % rows.joined(owner_fragment(node, e, scope, name, selection) for e in entries)
     if flag_of(request, "explain"):
-        why = _neighbours(entry, name), [each for each in suspects_in(entry) if each.id == name]
+        why = _neighbours(entries, name), [s for each in entries for s in suspects_in(each) if s.id == name]
         body += b',"evidence":%b,"suspects":%b' % tuple(map(msgspec.json.encode, why))
     return web.Response(body=body + b"}", content_type=JSON)
 
 
 async def newest_body(node: ReadNode, scope: str, name: str, selection: Selection) -> bytes:
-    entry = await entry_of(node, scope, name, selection)
-    return b'{"results":[%b]}' % owner_fragment(node, entry, scope, name, selection)
+    entries = await entries_of(node, scope, name, selection)
+    return b'{"results":[%b]}' % rows.joined(owner_fragment(node, e, scope, name, selection) for e in entries)
 
 
 def likely_body(node: ReadNode, scope: str, name: str, selection: Selection) -> tuple[Entry, bytes] | None:
     """What `newest_body` would give if the entry is still the newest of its cell."""
     homes = node.catalog.homes(scope, name)
+    if len(homes) > 1 and node.site.span(homes[0]) == node.site.span(homes[1]):
+        return None
     entry = node.reads.likely.get((homes[0], scope == "sensor")) if homes else None
     if entry and (fragment := owner_fragment(node, entry, scope, name, selection)):
         return entry, b'{"results":[%b]}' % fragment
     return None
 
 
-async def entry_of(
+async def entries_of(
     node: ReadNode, scope: str, name: str, selection: Selection, at: str | None = None
-) -> Entry:
-    """The newest entry that has this sensor or district, or the one that holds the time `at`."""
+) -> list[Entry]:
+    """The newest entries that have this sensor or district, or those that hold the time `at`.
+
+    There are several if the id has sensors of different kinds in different cells.
+    """
     reads, detail = node.reads, scope == "sensor"
     window = None if at is None else node.site.settings.timing.window_at(time_s(at, "at"))
-    for cell in await reads.homes(scope, name):
+
+    async def entry_in(cell: str) -> Entry | None:
         if window is None:
             entry = await reads.newest(cell, detail)
             if entry and not entry.index.has(scope, name):
                 last = await retired.last_window(node.catalog, reads, entry, scope, name)
-                entry = None if last is None else await reads.window(cell, last, detail)
-        elif window not in range(*node.site.span(cell)):
-            continue
-        elif window < await reads.floor(cell):
-            entry = await reads.final(cell, window, detail)
-            check_final(entry, scope, Excerpt(selection, ids=(name,)))
-        else:
-            entry = await reads.window(cell, window, detail)
-        if entry and entry.index.has(scope, name):
+                return None if last is None else await reads.window(cell, last, detail)
             return entry
+        if window >= await reads.floor(cell):
+            return await reads.window(cell, window, detail)
+        entry = await reads.final(cell, window, detail)
+        check_final(entry, scope, Excerpt(selection, ids=(name,)))
+        return entry
+
+    for span, cells in itertools.groupby(await reads.homes(scope, name), node.site.span):
+        if window is None or window in range(*span):
+            found = [await entry_in(cell) for cell in cells]
+            if len(entries := [each for each in found if each and each.index.has(scope, name)]) == len(found):
+                return entries
     raise NotPublished(f"{scope} {name!r} has no published result {'yet' if at is None else 'at ' + at}")
 
 
@@ -168,17 +179,17 @@ def _values(node: ReadNode, entry: Entry, scope: str, selection: Selection, plac
     return Values(*columns)
 
 
-def _neighbours(entry: Entry, name: str) -> Neighbours | None:
-    layout, block = entry.index.layout, entry.block
-    city, own = layout.city, entry.index.rows_of("sensor", name)
-    silent = [row for row in own if row < layout.owned and not block.sensors.count[row]]
-    groups = [group for group in block.evidence if np.isin(silent, group.targets).any()]
-    if not groups:
-        return None
-    return Neighbours(
-        sorted({city.sensor_ids[sensor] for group in groups for sensor in group.sensors.tolist()}),
-        sorted({city.gateway_ids[gateway] for group in groups for gateway in group.gateways.tolist()}),
-    )
+def _neighbours(entries: list[Entry], name: str) -> Neighbours | None:
+    sensors, gateways, estimated = set[str](), set[str](), False
+    for entry in entries:
+        layout, block = entry.index.layout, entry.block
+        city, own = layout.city, entry.index.rows_of("sensor", name)
+        silent = [row for row in own if row < layout.owned and not block.sensors.count[row]]
+        for group in (group for group in block.evidence if np.isin(silent, group.targets).any()):
+            sensors.update(city.sensor_ids[sensor] for sensor in group.sensors.tolist())
+            gateways.update(city.gateway_ids[gateway] for gateway in group.gateways.tolist())
+            estimated = True
+    return Neighbours(sorted(sensors), sorted(gateways)) if estimated else None
 
 
 def suspects_in(entry: Entry) -> list[Suspect]:

@@ -42,7 +42,7 @@ async def window(node: ReadNode, request: web.Request) -> web.StreamResponse:
         # An empty box still asks one cell, so that it cannot answer for a window that is yet to come.
         return [cell for cell in cells if node.catalog.reaches_into(cell, box)] or cells[:1]
 
-    async def entry_of(cell: str) -> Entry:
+    async def entry_of(cell: str) -> Entry | None:
         if wanted >= await node.reads.floor(cell):
             return await _published(node, cell, wanted, detail, until_s)
         entry = await node.reads.final(cell, wanted, detail)
@@ -53,11 +53,14 @@ async def window(node: ReadNode, request: web.Request) -> web.StreamResponse:
     wanted, entries = (
         await _latest(node, cells_of, detail) if start == "latest" else (_window_at(node, start), [])
     )
-    if not (cells := cells_of(node.site.plan_at(wanted))):
-        raise NotFound(f"cell {only!r} does not hold this window; /v1/cells lists those that do")
-    _check_size(node, cells, scopes, excerpt)
-    if [(entry.cell, entry.window) for entry in entries] != [(cell, wanted) for cell in cells]:
-        entries = await gather(map(entry_of, cells))
+    while True:  # A recut may give the window to other cells during the wait.
+        if not (cells := cells_of(node.site.plan_at(wanted))):
+            raise NotFound(f"cell {only!r} does not hold this window; /v1/cells lists those that do")
+        _check_size(node, cells, scopes, excerpt)
+        if [(entry.cell, entry.window) for entry in entries] != [(cell, wanted) for cell in cells]:
+            entries = list(filter(None, await gather(map(entry_of, cells))))
+        if len(entries) == len(cells):
+            break
     fragments = [await excerpt_fragment(node, entry, scope, excerpt) for entry in entries for scope in scopes]
     return await send(request, *assemble(excerpt.form, fragments))
 
@@ -110,8 +113,9 @@ def _check_size(node: ReadNode, cells: list[str], scopes: tuple[str, ...], excer
             )
 
 
-async def _published(node: ReadNode, cell: str, window: int, detail: bool, until_s: float) -> Entry:
-    while True:
+async def _published(node: ReadNode, cell: str, window: int, detail: bool, until_s: float) -> Entry | None:
+    """None if the window is no longer the cell's."""
+    while window < node.site.span(cell)[1]:
         changed = node.reads.changed(cell) if time.monotonic() < until_s else None
         if entry := await node.reads.window(cell, window, detail):
             return entry
@@ -120,6 +124,7 @@ async def _published(node: ReadNode, cell: str, window: int, detail: bool, until
             raise NotPublished(f"cell {cell} has not published the window at {start}")
         with node.limits.waiters:
             await asyncio.wait([changed], timeout=until_s - time.monotonic())
+    return None
 
 
 ROUTES = [

@@ -88,6 +88,6 @@ def command(
             if out.suffix.lower() == ".csv"
             else write_results(every, export.timing, out)
         )
-    first_s, last_s, missing = export.extent()
-    gaps = f"; {missing:,} windows in between are not published" if missing else ""
+        first_s, last_s, missing = export.extent()
+    gaps = f"; {missing:,} windows of that period are not published" if missing else ""
     print(f"Wrote {out}: {rows:,} results from {time_text(first_s)} to {time_text(last_s)}{gaps}")

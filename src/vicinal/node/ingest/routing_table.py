@@ -53,7 +53,7 @@ class Route:
 
 def routes_of(plan: Configuration) -> dict[str, Route]:
     """Reads its own copy of the sensor list, so that the list does not stay in memory."""
-    plan.district_of("")  # Builds the index for reports under other rosters, from a copy that then goes.
+    plan.districts_of("")  # Builds the index for reports under other rosters, from a copy that then goes.
     city = plan.read_city()
     routes = {}
     for at, replicas in enumerate(gateway_replicas(city, plan.cells)):
@@ -109,11 +109,12 @@ class Routes:
         due = self._site.due(report.window)
         check_origin(report, RosterFacts(batch.gateway, report.roster, b"", due.site))
         roster, listed = self._made_under(batch, report), self._list_of(due)
-        districts = {listed.district_of(sensor) or listed.retired.get(sensor) for sensor in roster.sensors}
+        each = [listed.districts_of(sensor) for sensor in roster.sensors]
+        districts = set[str]().union(*each)
         owners = [cell.id for cell in listed.cells if not districts.isdisjoint(cell.districts)]
         if not owners:
             raise RuledOut(f"gateway {batch.gateway!r} had no sensors in that window")
-        return Route(RosterFacts.of(roster, due.site), b"", (), owners, None not in districts)
+        return Route(RosterFacts.of(roster, due.site), b"", (), owners, all(each))
 
     def assignment(self, batch: Batch) -> Assignment | None:
         """The newest sensors and kinds, for a gateway that lacks them and can read them."""
