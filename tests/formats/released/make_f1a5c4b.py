@@ -148,7 +148,7 @@ def record(root, now_s):
         for node in NODES:
             site.run("restore", root / "backup", "--node", node)
         site.start(*NODES)
-        paths = [f"/v1/alerts/verdicts?at={start_s(step)}" for step in (346, 349, 353, 358)]
+        paths = [f"/v1/alerts/verdicts?at={start_s(step)}" for step in (346, 349, 353, 356)]
         before, alerts, verdicts = results(site), site.alerts(), {path: site.get(path) for path in paths}
     with Running(root / "after", now_s) as site:
         site.start(*NODES)
