@@ -171,6 +171,23 @@ def test_a_drift_of_the_nodes_moves_no_reading(pole):
     assert pole.core.withheld()
 
 
+@pytest.mark.parametrize("reboots", [False, True])
+def test_a_clock_that_ran_ahead_yesterday_hides_no_reading_that_is_a_little_late_today(pole, reboots):
+    pole.cut_power(error_s=DAY_S)
+    pole.run(600, online=False)
+    pole.error_s = 0
+    if reboots:
+        pole.cut_power()
+    pole.run(5)
+    exchange(pole)
+    pole.true_s = START + DAY_S + 103.3
+    for second in range(100, 110):
+        pole.send("s001", START + DAY_S + second + 0.3, [20])
+        pole.run(1)
+    pole.run(15)
+    assert pole.result("s001", START + DAY_S + 100) == (10, 20)
+
+
 def test_one_wrong_node_ends_no_proof_but_two_do(pole):
     for _ in range(5):
         exchange(pole, 100, node=0, nodes=3)

@@ -2,13 +2,13 @@
 
 import pytest
 
-from verification.simulation import clocks
+from verification.simulation import clock_mutants, clocks
 from verification.simulation.clocks import Episodes
 from vicinal.replication.clock import INSIST_S
 
 
 async def lasting_step_back(faults):
-    await faults.step_back(INSIST_S + 90)
+    await faults.step_back(INSIST_S + 90, gap_s=900)
 
 
 async def short_step_back(faults):
@@ -38,3 +38,9 @@ def test_windows_that_were_wrongly_retracted_are_restored_when_the_clocks_return
 def test_a_retraction_that_reached_no_majority_is_dropped(seed, caplog):
     assert clocks.run(seed, Episodes.late_retraction).violations == ()
     assert "wrong clocks" in caplog.text
+
+
+@pytest.mark.parametrize("name", clock_mutants.MUTANTS)
+def test_the_removal_of_a_rule_is_caught(name):
+    with clock_mutants.MUTANTS[name]():
+        assert any(clocks.run(seed).violations for seed in range(200))

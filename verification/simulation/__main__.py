@@ -6,14 +6,14 @@ import sys
 from collections import Counter
 from functools import partial
 
-from verification.simulation import clocks, mutants, schedule
+from verification.simulation import clock_mutants, clocks, mutants, schedule
 from verification.simulation.changes import mutants as changes_mutants
 from verification.simulation.changes import run as changes
 
 SUITES = {
     "protocol": (schedule.run_mixed, mutants.MUTANTS),
     "changes": (changes.run, changes_mutants.MUTANTS),
-    "clocks": (clocks.run, {}),
+    "clocks": (clocks.run, clock_mutants.MUTANTS),
 }
 
 

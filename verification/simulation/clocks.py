@@ -185,7 +185,7 @@ class Episodes:
         """The length of the last gap in the timeline, which a wrong step may happen to have too."""
 
     async def shutdown(self, seconds=None, error_s=0):
-        self.gap_s = seconds or self.random.choice([70, 100, 400])
+        self.gap_s = seconds or self.random.choice([70, 100, 900])
         for host in self.hosts:
             host.crash()
         await asyncio.sleep(self.gap_s)
@@ -193,9 +193,9 @@ class Episodes:
         for host in self.hosts:
             host.boot()
 
-    async def step_back(self, seconds=None):
+    async def step_back(self, seconds=None, gap_s=None):
         """After a shutdown of about that length."""
-        await self.shutdown()
+        await self.shutdown(gap_s)
         await asyncio.sleep(60)
         await self._wrong(-self.gap_s - 20, seconds or self.random.choice([25, 300, INSIST_S + 90]))
 

@@ -10,7 +10,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from vicinal.gateway.clock import DELAY_S, EARLY_S, Basis, Clock, is_prompt
+from vicinal.gateway.clock import DELAY_S, EARLY_S, PROMPT_S, Basis, Clock, is_prompt
 from vicinal.gateway.datagram import Datagram
 from vicinal.gateway.spool.spool import Spool
 from vicinal.gateway.windowing.open_windows import OpenWindows
@@ -19,6 +19,8 @@ CLOCKS = "clocks.json"
 CLOCKS_MAX = 64
 NO_ORIGIN = -(10**12)
 """Origins from here down are of no clock, so only the operator can release them."""
+LONG_AGO_S = 3600.0
+"""A stamp that is hardly late is not of a clock that ended this long ago, though that one ran ahead to it."""
 SAVE_S = 20.0
 """While a clock is unverified, the file knows to within this what time it last showed."""
 
@@ -156,6 +158,11 @@ class Quarantine:
         prompt = is_prompt(now_s - piece.time_s)
         if trusts(ended.clock.origin):
             return self._was_a_leap(ended) and not prompt
+        ago_s = (
+            self._time_by(basis, now_s) - ended.until_s if basis.boot == present.boot else time.monotonic()
+        )
+        if ago_s > LONG_AGO_S and PROMPT_S[0] <= now_s - piece.time_s <= DELAY_S:
+            return False
         if basis.boot != present.boot:  # Every boot may show the same saved time.
             return not prompt or time.monotonic() < DELAY_S
         return not (prompt and abs(basis.origin_s - present.origin_s) < 1)  # It only drifted.
