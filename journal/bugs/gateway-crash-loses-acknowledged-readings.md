@@ -10,5 +10,5 @@
   slowed by any delay.
 - **Test:** `tests/gateway/test_intake.py::test_a_confirmed_reading_outlasts_any_number_of_crashes`,
   `tests/gateway/test_intake.py::test_a_confirmed_backlog_outlasts_a_crash_in_its_midst_and_then_leaves_the_log`,
-  `tests/gateway/test_inputs.py::test_the_broker_keeps_what_the_disk_would_not_take`.
+  `tests/gateway/test_inputs.py::test_a_failed_disk_stops_no_message_until_memory_is_full_and_then_the_broker_keeps_them`.
 - **Script:** `gateway-crash-loses-acknowledged-readings.py`, `gateway-crash-loses-backlog-taken-earlier.py`

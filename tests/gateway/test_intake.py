@@ -166,10 +166,30 @@ def test_a_full_disk_confirms_nothing_and_still_publishes_live_readings(make_pol
     with pytest.raises(OSError, match="No space"):
         pole.post([("s000", START, 20)])
     pole.run(100)
-    assert pole.result("s000", START)[0] == 1 and "none is confirmed" in pole.core.notices.current()["log"]
+    assert pole.result("s000", START)[0] == 1 and "cannot log" in pole.core.notices.current()["log"]
     pole.send("s000", START + 5, [22.0])
     pole.run(5)
     assert pole.result("s000", START) == (2, 21)
+
+
+def test_on_a_full_disk_spare_files_take_messages_for_as_long_as_the_nodes_take_reports(
+    make_pole, monkeypatch
+):
+    monkeypatch.setattr("vicinal.gateway.spool.message_log.SPARE_BYTES", 4000)
+    pole, readings = make_pole(10, 10), []
+    pole.intake.keep_spares()
+    monkeypatch.setattr("vicinal.gateway.spool.message_log.write_atomic", lambda *_: None)
+    pole.disk_full = True
+    for second in range(0, 600, 10):
+        pole.run(START + second + 1 - pole.true_s)
+        pole.tidy()
+        for sensor in KINDS:
+            readings.append((sensor, START + second, 20))
+            pole.post(readings[-1:])
+    pole.start()
+    pole.prove()
+    pole.run(20)
+    assert counted(pole, readings) == len(readings) and "damage" not in pole.core.notices.current()
 
 
 def test_a_confirmed_reading_whose_report_a_full_disk_dropped_is_filed_again(make_pole, monkeypatch):

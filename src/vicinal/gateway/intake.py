@@ -7,6 +7,7 @@ again, with each message's own time and clock. Filing a reading twice changes no
 
 import asyncio
 import contextlib
+import errno
 import time
 from collections.abc import Awaitable, Callable, Hashable, Sequence
 from dataclasses import dataclass, field
@@ -18,7 +19,7 @@ from vicinal.gateway.clock import Basis
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.inputs.frames import Frames
 from vicinal.gateway.spool.message_log import LogFile, Logged, MessageLog, RawDatagram, Readings
-from vicinal.gateway.spool.spool import sync
+from vicinal.gateway.spool.spool import UNSAVED_BYTES_MAX, sync
 from vicinal.gateway.windowing.fair_queue import BYTES_MAX, MESSAGE_BYTES, Job
 
 TIDY_S = 10.0
@@ -59,7 +60,7 @@ class Intake:
         """Messages of an earlier, proved clock, which wait until the present one is proved too."""
         self._unlogged: list[Taken] = []
         self._unlogged_bytes = 0
-        self._losses = core.spool.losses
+        self._losses, self._spares_wanted = core.spool.losses, False
         self._syncing = asyncio.Lock()
         self._written = self._synced = self._failed = 0
         """Writes are numbered. These are the last, the last that a sync covered, and the last in doubt."""
@@ -80,11 +81,15 @@ class Intake:
         if self.core.take(job, now_s):
             self._nudge()
         taken = Taken(job, message, self.core.clock.basis)
-        reported_soon = job.done and self.core.timing.window_s <= TIDY_S
-        if not (job.kept or job.shed or reported_soon) and self._unlogged_bytes < BYTES_MAX:
-            self._unlogged.append(taken)
-            self._unlogged_bytes += job.size + MESSAGE_BYTES
+        if not job.kept:
+            self._log_later(taken)
         return taken
+
+    def _log_later(self, taken: Taken) -> None:
+        reported_soon = taken.job.done and self.core.timing.window_s <= TIDY_S
+        if not (taken.job.shed or reported_soon) and self._unlogged_bytes < BYTES_MAX:
+            self._unlogged.append(taken)
+            self._unlogged_bytes += taken.job.size + MESSAGE_BYTES
 
     async def confirm(self, messages: Sequence[Taken]) -> None:
         """Returns once they are on disk, or raises `OSError`. Callers that wait together share a sync."""
@@ -92,7 +97,9 @@ class Intake:
             self._write(messages)
             await self._sync()
         except OSError as error:
-            text = f"cannot log messages ({error.strerror}), so none is confirmed to its sender"
+            text = (
+                f"cannot log messages ({error.strerror}): HTTP gets 503, and a crash would lose those of MQTT"
+            )
             self.core.notices.tell("log", text)
             raise
         self.core.notices.withdraw("log")
@@ -101,19 +108,38 @@ class Intake:
         """It could not be confirmed, and will come again. What is not yet filed of it takes no more room."""
         taken.job.pieces = iter(())
 
+    def keep_spares(self) -> None:
+        """From now on some of the disk is set aside for the log, for a sender that cannot wait long."""
+        self._spares_wanted = True
+        with contextlib.suppress(OSError):  # It is tried again with each `tidy`.
+            self._log.keep_spares()
+
+    def hold_in_memory(self, messages: Sequence[Taken]) -> bool:
+        """Whether memory has room for what the disk would not take. If so, the disk gets it when it can."""
+        if self.core.spool.unsaved_bytes() >= UNSAVED_BYTES_MAX // 2:
+            return False
+        for each in messages:
+            self._log_later(each)
+        return True
+
     def _write(self, messages: Sequence[Taken]) -> None:
         for basis in dict.fromkeys(each.basis for each in messages):
             self._append(basis, [each for each in messages if each.basis == basis])
         if self.frames.unsaved:
-            self.core.spool.making_room(self.frames.save)
+            with contextlib.suppress(OSError):  # They are saved later, and the readings matter more.
+                self.core.spool.making_room(self.frames.save)
         self._written += 1
 
     def _append(self, basis: Basis, messages: list[Taken]) -> None:
         spool, logged = self.core.spool, [each.message for each in messages]
         proved, ended = self._is_proved(basis), self.core.ended_clocks()
-        progress = self._files.setdefault(
-            spool.making_room(lambda: self._log.append(basis, proved, ended, logged)), _Progress()
-        )
+        try:
+            file = spool.making_room(lambda: self._log.append(basis, proved, ended, logged))
+        except OSError as error:
+            if error.errno not in (errno.ENOSPC, errno.EDQUOT) or not self._log.open_spare():
+                raise
+            file = self._log.append(basis, proved, ended, logged)
+        progress = self._files.setdefault(file, _Progress())
         progress.jobs += [each.job for each in messages if not each.job.done]
         if not proved:
             progress.unproved.add(basis)
@@ -201,16 +227,22 @@ class Intake:
     async def tidy(self, sync_spool: Callable[[], Awaitable[bool]]) -> None:
         """Logs what is at risk, and deletes the files that the spool has made needless."""
         await self.save()
-        self._log.seal()
-        core = self.core
+        core, still_open = self.core, self._log.roll()
         if core.spool.losses != self._losses:  # Their reports may be among the lost.
+            self._log.seal()
             self._losses, self._unread, self._files = core.spool.losses, [*self._unread, *self._files], {}
         if core.spool.unsaved_bytes():
             return
+        if self._spares_wanted:
+            self.keep_spares()
         self.replay(time.time())
         for progress in self._files.values():
             progress.jobs = [job for job in progress.jobs if not job.done]
-        filed = {file: progress for file, progress in self._files.items() if not progress.jobs}
+        filed = {
+            file: progress
+            for file, progress in self._files.items()
+            if not progress.jobs and file is not still_open
+        }
         if not filed:
             return
         if sum(file.size for file in filed) > OPEN_BYTES_MAX:
@@ -230,7 +262,7 @@ class Intake:
         ):
             for file in needless:
                 try:
-                    file.path.unlink(missing_ok=True)
+                    self._log.delete(file)
                 except OSError as error:
                     core.notices.tell("log", f"cannot delete {file.path}: {error.strerror}")
                 else:

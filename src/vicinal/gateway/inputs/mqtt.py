@@ -59,7 +59,10 @@ class Subscriber:
     """Takes a gateway's readings from an MQTT broker.
 
     The session is persistent, and a message is acknowledged only once it is on disk and there is room for
-    more. So the broker keeps what comes while the gateway is away, busy or out of disk.
+    more. So the broker keeps what comes while the gateway is away or busy.
+
+    A broker drops what exceeds its limit, often within a minute. If the disk takes nothing at all, messages
+    are acknowledged from memory for as long as that has room: waiting would be sure to lose more.
 
     The client runs in a thread of its own, which calls the `_on` methods. They pass what they learn to the
     event loop, in order.
@@ -96,6 +99,7 @@ class Subscriber:
         client.on_message, client.on_disconnect = self._on_message, self._on_disconnect
 
     async def __aenter__(self) -> None:
+        self._receiver.intake.keep_spares()
         loops = [
             self._handle_events(),
             self._acknowledge(),
@@ -155,6 +159,8 @@ class Subscriber:
                     await intake.confirm(unsaved)
                     break
                 except OSError:
+                    if intake.hold_in_memory(unsaved):
+                        break
                     await asyncio.sleep(1.0)
             for each in batch:
                 await self._until_room_for(each.taken)

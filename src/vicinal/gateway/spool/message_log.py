@@ -1,5 +1,6 @@
 """The write-ahead log: messages on disk, from their arrival until spooled reports hold their readings."""
 
+import os
 import time
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
@@ -15,9 +16,11 @@ from vicinal.gateway.clock import Basis
 from vicinal.gateway.datagram import Datagram
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool.records import Framing
-from vicinal.site.files import safe_name
+from vicinal.site.files import safe_name, write_atomic
 
 FOLDER = "messages"
+SPARES, SPARE_BYTES = 4, 256 << 10
+"""Files of zeros that are written over when the disk is full."""
 NAME_BYTES = 60
 """What a sensor's name takes in memory, beside its letters."""
 _FLOAT32_MAX = float(np.finfo(np.float32).max)
@@ -108,6 +111,14 @@ class LogFile:
     size: int = 0
     basis: Basis | None = None
     """That of its last message."""
+    spare: bool = False
+
+
+def _fits(file: LogFile, messages: Sequence[Logged]) -> bool:
+    return (
+        not (file.spare and file.size)
+        or file.size + sum(each.size() + 256 for each in messages) <= SPARE_BYTES
+    )
 
 
 class MessageLog:
@@ -128,17 +139,43 @@ class MessageLog:
         self, basis: Basis, proved: bool, ended: tuple[int, ...] | None, messages: Sequence[Logged]
     ) -> LogFile:
         """Writes them, or raises `OSError`. To make them durable, sync `take_unsynced()`."""
-        if self._open is None or not self._open.path.exists():
-            if not self._folder.is_dir():
-                self._folder.mkdir(parents=True)
-                self._unsynced.add(self._folder.parent)
-            self._number += 1
-            self._open = LogFile(self._folder / f"{self._number}.log")
-            self._unsynced.add(self._folder)
+        if self._open is None or not self._open.path.exists() or not _fits(self._open, messages):
+            self._open = self._new_file()
         heading = Heading(self._site, basis, proved, None if basis == self._open.basis else ended)
         self._write(self._open, [heading, *messages])
         self._open.basis = basis
         return self._open
+
+    def _new_file(self) -> LogFile:
+        if not self._folder.is_dir():
+            self._folder.mkdir(parents=True)
+            self._unsynced.add(self._folder.parent)
+        self._number += 1
+        self._unsynced.add(self._folder)
+        return LogFile(self._folder / f"{self._number}.log")
+
+    def open_spare(self) -> bool:
+        """Makes the next `append` write over a spare file, if one is left."""
+        if spare := next(self._folder.glob("*.spare"), None):
+            self._open = self._new_file()
+            spare.rename(self._open.path)
+            self._open.spare = True
+        return spare is not None
+
+    def keep_spares(self) -> None:
+        """Raises `OSError` if there is no room for them."""
+        self._folder.mkdir(exist_ok=True)
+        for _ in range(SPARES - len(list(self._folder.glob("*.spare")))):
+            write_atomic(self._folder / f"{time.time_ns()}-{os.urandom(2).hex()}.spare", bytes(SPARE_BYTES))
+
+    def delete(self, file: LogFile) -> None:
+        """A spare file keeps its room, which another program might otherwise take."""
+        if file.spare and file.path.exists() and len(list(self._folder.glob("*.spare"))) < SPARES:
+            with file.path.open("r+b") as out:
+                out.write(bytes(file.size))
+            file.path.rename(file.path.with_name(f"{time.time_ns()}-{file.path.stem}.spare"))
+        else:
+            file.path.unlink(missing_ok=True)
 
     def note_proof(self, file: LogFile, basis: Basis) -> None:
         """Records that a clock of this file has since been proved right."""
@@ -146,15 +183,16 @@ class MessageLog:
 
     def _write(self, file: LogFile, records: Sequence[Heading | Logged]) -> None:
         data = b"".join(map(_FRAMING.pack, records))
-        with file.path.open("ab", buffering=0) as out:
+        with file.path.open("r+b" if file.spare else "ab", buffering=0) as out:
             try:
+                out.seek(file.size)
                 written = 0
                 while written < len(data):
                     written += out.write(data[written:])
             except OSError:
-                if file.size:
+                if file.size and not file.spare:
                     out.truncate(file.size)
-                else:
+                elif not file.spare:
                     file.path.unlink()
                 raise
         file.size += len(data)
@@ -167,13 +205,22 @@ class MessageLog:
     def seal(self) -> None:
         self._open = None
 
+    def roll(self) -> LogFile | None:
+        """Seals the open file, unless it is a spare one with much room left. Then it returns that."""
+        if not (self._open and self._open.spare and self._open.size < SPARE_BYTES // 4):
+            self.seal()
+        return self._open
+
     def read(self, file: LogFile) -> tuple[list[tuple[Heading, Logged]], set[Basis]]:
         """Its intact messages, each with its clock's first heading, and the clocks known to be proved.
 
         Another site's file is set aside. Raises `OSError`.
         """
         data = file.path.read_bytes()
-        file.size, records = len(data), list(_FRAMING.unpack(data))
+        records = [
+            each for each in _FRAMING.unpack(data) if each[2] or any(data[each[0] : each[0] + each[1]])
+        ]
+        file.size = sum(size for _, size, _ in records) if file.spare else len(data)
         headings = [record for _, _, record in records if isinstance(record, Heading)]
         if headings and headings[0].site != self._site:
             folder = self._folder.with_name(f"spool-of-{safe_name(headings[0].site)}")
