@@ -5,7 +5,7 @@
   estimated.
 - **Cause:** Only a reading in the last 3% of a window could move to the next, and the rest were dropped once the window
   was exact.
-- **Fix:** A reading in the last half period of an exact window moves to the next, unless its sensor is fast or already
+- **Fix:** A reading in the last 0.3 periods of an exact window moves to the next, unless its sensor is fast or already
   has one there. The spool keeps that one bit for each sensor of a complete window, so that a repeat is not moved.
 - **Test:** `tests/gateway/test_completeness.py::test_a_tick_that_finds_its_window_exact_fills_the_next_once`.
 - **Script:** `jitter-at-window-edge-drops-readings.py`

@@ -78,6 +78,38 @@ def test_a_tick_that_finds_its_window_exact_fills_the_next_once(tmp_path, delay_
     assert street.exact == {k: 20 + k for k in range(6)} and not street.core.counters["readings"]
 
 
+@pytest.mark.parametrize("came_s", [32, 36, 100])
+@pytest.mark.parametrize("phase_s, extra_s", [(5, 17), (5, 25), (0.5, 28)])
+def test_an_extra_reading_that_comes_late_is_not_averaged_into_the_next_window(
+    tmp_path, phase_s, extra_s, came_s
+):
+    street = Street(tmp_path, 30, 30)
+    street.play([(came_s, extra_s, 500), *((s + phase_s, s + phase_s, 20) for s in range(0, 150, 30))], 160)
+    assert street.exact == dict.fromkeys(range(5), 20)
+
+
+@pytest.mark.parametrize(
+    "window_s, extra_s, right_from",
+    [(10, 13, 2), (10, 10.3, 2), (100, 100.3, 2), (10, 0.3, 5), (100, 0.3, 5)],
+)
+def test_one_extra_reading_does_not_shift_a_steady_sensor_for_good(tmp_path, window_s, extra_s, right_from):
+    street, stamps = Street(tmp_path, window_s, 10), np.arange(9.75, 12 * window_s, 10)
+    street.play([(extra_s, extra_s, 0), *((s, s, s // window_s) for s in stamps)], 13 * window_s)
+    assert all(street.exact[window] == window for window in range(right_from, 12))
+
+
+@pytest.mark.parametrize("heard_s", [62, 72])
+def test_a_sensor_is_still_known_to_be_fast_after_a_restart(tmp_path, heard_s):
+    street = Street(tmp_path, 30, 30)
+    readings = [(s, s, {62: 10, 72: 40, 82: 100}.get(s, 20)) for s in range(2, 150, 10)]
+    street.play([each for each in readings if each[0] <= heard_s], heard_s + 3)
+    street.core.flush(START + street.now_s)
+    street.now_s = 100
+    street.start()
+    street.play([(max(s, 104 + s / 50), s, value) for s, _, value in readings if s > heard_s], 160)
+    assert street.exact == {0: 20, 1: 20, 2: 50, 3: 20, 4: 20}
+
+
 def test_a_repeat_of_a_complete_windows_last_reading_does_not_fill_the_next(tmp_path):
     street = Street(tmp_path, 10, 10)
     street.play([(9.8, 9.8, 20)], 60, [0, 1, 2])

@@ -20,8 +20,8 @@ from vicinal.gateway.spool.message_log import NAME_BYTES
 from vicinal.gateway.spool.spool import UNSAVED_BYTES_MAX, Entry, Spool
 from vicinal.gateway.windowing.fair_queue import TURN_GAP_S, FairQueue, Job
 from vicinal.gateway.windowing.open_windows import OpenWindows, filed_by
-from vicinal.gateway.windowing.presence import Presence
 from vicinal.gateway.windowing.quarantine import Quarantine
+from vicinal.gateway.windowing.rhythms import Rhythms
 from vicinal.gateway.windowing.sheet import UNDATED, Sheet
 from vicinal.site.gateway_file import GatewayFile
 
@@ -60,7 +60,7 @@ class GatewayCore:
         self._allowed = range(0)
         """The windows that readings could be stamped in at `_allowed_s`."""
         self._resent: set[tuple[float, float]] = set()
-        self._presence = Presence(spool.data_dir, self.timing, self._next)
+        self._rhythms = Rhythms(spool.data_dir, self.timing, self._next)
         self.follow(file, now_s)
 
     @property
@@ -86,6 +86,7 @@ class GatewayCore:
             windows = kept or OpenWindows(term, file, self.spool, self.clock, self.tally, self._made)
             old = [each for each in old if each is not kept]
             windows.confine(range(first, end), file, now_s)
+            self._rhythms.teach(windows.buffer)
             self.lists.append(windows)
         for each in old:
             each.flush(now_s)
@@ -228,9 +229,9 @@ class GatewayCore:
         if again_s <= now_s:
             again_s += windows.buffer.arrivals.wait_s()
             if again_s <= now_s or not windows.buffer.awaited(self._next):
-                self._presence.before_close(windows.buffer.arrivals, self._next)
+                self._rhythms.before_close(windows.buffer, self._next)
                 windows.close(self._next, now_s)
-                self._presence.after_close(windows.buffer.arrivals, self._next)
+                self._rhythms.after_close(windows.buffer, self._next)
                 self._next += 1
                 again_s = now_s if self._queue or windows.buffer.changed else self.timing.close_s(self._next)
                 return self._take_made(), again_s

@@ -14,7 +14,7 @@ from vicinal.core.timing import Timing
 from vicinal.gateway.datagram import Datagram
 from vicinal.gateway.notices import Tally
 from vicinal.gateway.windowing.arrivals import Arrivals
-from vicinal.gateway.windowing.cadence import JITTER_SHARE, Around, Cadences
+from vicinal.gateway.windowing.cadence import JITTER_SHARE, Around, Cadences, is_next_tick
 from vicinal.gateway.windowing.sheet import COPY_MS, Sheet
 
 READINGS_PER_S_MAX = 100
@@ -125,7 +125,7 @@ class ReadingBuffer:
         self.arrivals.note(heard, *(piece.span_s or (piece.time_s, piece.time_s)), now_s)
         sheet, first, instants = self._sheet(window), stamp // self._period_ms, values.shape[1]
         last, spent = stamp + self._period_ms * (instants - 1), np.count_nonzero(sheet.spent)
-        if spent == len(self.names) and last < self._window_ms - self._period_ms // 2:
+        if spent == len(self.names) and last < self._window_ms - self._jitter_ms:
             self._tally.add("repeats", count=count)
             return
         where = rows, slice(first, first + instants)
@@ -189,6 +189,14 @@ class ReadingBuffer:
                 return
             if not self._has_room(sheet, row):
                 return
+            if (
+                taken
+                and sheet.stamps.item(row, column) < -self._early_ms
+                and 0 <= 2 * stamp < self._period_ms
+            ):
+                # What came over from an exact window was no tick after all, as the period has its own.
+                self._tally.add("surplus", self.names[row])
+                taken = False
         if taken:
             sheet.extra.setdefault(row, {})[stamp] = value
             self._extras += 1
@@ -234,24 +242,35 @@ class ReadingBuffer:
 
     def _is_early_tick(self, sheet: Sheet, row: int, window: int, stamp: int) -> bool:
         """Whether the sensor ticks on the boundary, and this is the next window's first reading."""
-        if sheet.final is not None and sheet.final[row]:
-            return self._follows_complete(sheet, row, window, stamp)
+        final = sheet.final is not None and sheet.final[row]
+        if not (
+            self._follows_complete(sheet, row, window, stamp) if final else self._may_be_early(window, stamp)
+        ):
+            return False
         size, period_ms, before = self._timing.readings, self._period_ms, self.sheets.get(window - 1)
-        if not self._may_be_early(window, stamp) or row in self.cadences.fast:
+        if row in self.cadences.fast or (before is not None and before.count(row) > size):
             return False
-        if before is not None and before.count(row) > size:
+        stamps = [each for each, _ in sheet.readings(row)]
+        shifted = (each + self._jitter_ms for each in stamps)
+        ticks = {each // period_ms for each in shifted if each % period_ms <= 2 * self._jitter_ms}
+        if not (len(stamps) == size or (0 in ticks and len(ticks) == len(stamps) and size not in ticks)):
             return False
-        stamps = [each + self._jitter_ms for each, _ in sheet.readings(row)]
-        ticks = {each // period_ms for each in stamps if each % period_ms <= 2 * self._jitter_ms}
-        return len(stamps) == size or (0 in ticks and len(ticks) == len(stamps) and size not in ticks)
+        earlier, last = (
+            [each for each, _ in past.readings(row)] if past else []
+            for past in (self.sheets.get(window - 2), before)
+        )
+        if last and last[-1] >= self._window_ms - self._jitter_ms:
+            return False  # This window's first tick stayed in the one before, so it has a reading too many.
+        return is_next_tick([*earlier, *last, *stamps], stamp, period_ms)
 
     def _follows_complete(self, sheet: Sheet, row: int, window: int, stamp: int) -> bool:
-        """Whether a reading whose window is already exact is nearest to the next window's first period."""
+        """Whether a reading whose window is already exact is a tick for the next one's free first period."""
         return (
-            stamp >= self._window_ms - self._period_ms // 2
+            stamp >= self._window_ms - self._jitter_ms
             and window + 1 in self.windows
             and row not in self.cadences.fast
             and not sheet.endings(self._period_ms)[row]
+            and not self._sheet(window + 1).begins(row, self._period_ms)
         )
 
     def _has_room(self, sheet: Sheet, row: int) -> bool:

@@ -24,6 +24,9 @@ FAST_GAPS = 3
 CHANCE_MAX = 0.01
 """Stamps are taken to be ticks on the boundaries if random ones would lie as close less often than this."""
 HOLE_GAPS = 1.5
+PHASE_SLACK_SHARE = 0.1
+"""Of the period: the jitter that is allowed to a sensor which has shown none."""
+STEADY_TICKS = 4
 
 
 class Cadence(NamedTuple):
@@ -140,7 +143,7 @@ class Cadences:
 
     def _ticks_lack(self, around: Around, row: int, before: list[int], stamps: list[int]) -> bool:
         period_ms = self._period_ms
-        offsets = [(stamp + period_ms // 2) % period_ms - period_ms // 2 for stamp in before + stamps]
+        offsets = _offsets(before + stamps, period_ms)
         if (2 * max(map(abs, offsets)) / period_ms) ** len(offsets) >= CHANCE_MAX:
             # One stamp that is far off makes a long gap too, but then the gap beside it is short.
             gaps = [period_ms, *(b - a for a, b in pairwise(stamps)), period_ms]
@@ -152,6 +155,24 @@ class Cadences:
         # The tick at its start may have been stamped in either window.
         first_known = min(ticks) <= 0 or (around.before and around.before.endings(period_ms)[row])
         return not first_known and max(offsets) >= 0
+
+
+def is_next_tick(known: list[int], stamp: int, period_ms: int) -> bool:
+    """Whether a stamp just before a boundary fits a sensor whose `known` stamps are ticks on the boundaries.
+
+    Not if it is out of step with them, nor if they all come so steadily early that none could be late.
+    """
+    *offsets, own = _offsets([*known, stamp], period_ms)
+    least, most = min(offsets), max(offsets)
+    slack = max(most - least, PHASE_SLACK_SHARE * period_ms)
+    if len(known) >= STEADY_TICKS - 1 and max(most, own) + 3 * (max(most, own) - min(least, own)) < 0:
+        return False
+    return least - slack <= own <= most + slack
+
+
+def _offsets(stamps: list[int], period_ms: int) -> list[int]:
+    """From the nearest boundary."""
+    return [(stamp + period_ms // 2) % period_ms - period_ms // 2 for stamp in stamps]
 
 
 def _median(ordered: Sequence[int]) -> int:

@@ -98,6 +98,10 @@ class Sheet:
         spent = _bits(np.ones_like(self.spent)), _bits(self.endings(period_ms))
         return msgspec.msgpack.encode(_Stored(b"", b"", {}, set(), self.simulated, b"", b"", *spent))
 
+    def begins(self, row: int, period_ms: int) -> bool:
+        """Whether the row has a reading of its own in the first half of its first period."""
+        return math.isfinite(self.values.item(row, 0)) and 0 <= 2 * self.stamps.item(row, 0) < period_ms
+
     def endings(self, period_ms: int) -> Bools:
         """The rows with a reading about as near to the next window's start as to their last period's."""
         since, stamps = self.values.shape[1] * period_ms - period_ms // 2 - COPY_MS, self.stamps[:, -1]
