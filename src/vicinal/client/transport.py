@@ -1,5 +1,6 @@
 """Gets a path from whichever node will answer."""
 
+import itertools
 import selectors
 import ssl
 import threading
@@ -10,13 +11,13 @@ from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from functools import partial
 from http.client import HTTPConnection, HTTPException, HTTPResponse
-from urllib.parse import urlsplit
+from urllib.parse import parse_qsl, urlencode, urlsplit
 
 import msgspec
 
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.schema.errors import NotFound, error_of
-from vicinal.schema.limits import FINAL_BEFORE
+from vicinal.schema.limits import FINAL_BEFORE, MINIMAL, REST
 
 PATIENCE_S = 0.4
 """After this long without an answer, a node must show that it is alive. It doubles once all have failed."""
@@ -90,7 +91,7 @@ class Transport:
         self.url = self.urls[0]
         """The node that answered last."""
         self.timeout_s = timeout_s
-        self._headers = {"Authorization": f"Bearer {token}"} if token else {}
+        self._headers = {"Prefer": MINIMAL} | ({"Authorization": f"Bearer {token}"} if token else {})
         self.names: dict[str, str] = {}
         """By URL, the node's name. Asked for by name, a node shows the site's certificate, not the city's."""
         secure = any(url.startswith("https") for url in self.urls)
@@ -115,14 +116,14 @@ class Transport:
     def turns(self, failures: dict[str, str]) -> Iterator[tuple[str, float]]:
         """The nodes to try, round after round until the timeout, each with the patience that it is due."""
         until_s, patience_s = time.monotonic() + self.timeout_s, PATIENCE_S
-        while True:
+        for rounds in itertools.count():
             at = self.urls.index(self.url)
             for url in self.urls[at:] + self.urls[:at]:
-                yield url, patience_s
-            if time.monotonic() > until_s:
-                raise Unavailable(
-                    "no node can answer: " + "; ".join(f"{u}: {why}" for u, why in failures.items())
-                )
+                # Each node gets one try, and a node that hangs may take twice its patience.
+                if (left_s := until_s - time.monotonic()) <= 0 and rounds:
+                    whys = "; ".join(f"{u}: {why}" for u, why in failures.items())
+                    raise Unavailable(f"no node can answer: {whys}")
+                yield url, min(patience_s, max(left_s / 2, PATIENCE_S))
             patience_s = min(2 * patience_s, STALL_S)
             time.sleep(REST_S)
 
@@ -132,10 +133,7 @@ class Transport:
 
     def get_from(self, url: str, path: str, patience_s: float = STALL_S) -> Answer:
         with self.open(url, path, patience_s) as response:
-            link = response.getheader("Link")
-            return Answer(
-                response.read(), link and link[1 : link.index(">")], response.getheader(FINAL_BEFORE)
-            )
+            return Answer(response.read(), _next_page(path, response), response.getheader(FINAL_BEFORE))
 
     @contextmanager
     def open(
@@ -206,6 +204,15 @@ class Transport:
                 raise TimeoutError(f"no answer in {ANSWER_S_MAX:g} s")
             with closing(self._connect(url, patience_s)):
                 pass
+
+
+def _next_page(path: str, response: HTTPResponse) -> str | None:
+    if rest := dict(parse_qsl(response.getheader(REST, ""))):
+        route, _, query = path.partition("?")
+        kept = [pair for pair in query.split("&") if pair.partition("=")[0] not in rest]
+        return f"{route}?{'&'.join([*kept, urlencode(rest)])}"
+    link = response.getheader("Link")  # Nodes before 0.3.0 send only this.
+    return link and link[1 : link.index(">")]
 
 
 def _readable(connection: HTTPConnection, timeout_s: float) -> bool:

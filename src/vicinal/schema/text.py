@@ -40,7 +40,7 @@ def time_s(text: str, name: str = "a time", zone: ZoneInfo | None = None) -> flo
         value /= 1000 if value >= YEAR_3000_S else 1
     except ValueError:
         try:
-            moment = datetime.fromisoformat(text)
+            moment = datetime.fromisoformat(text.upper())
         except ValueError:
             moment = None
         if moment is None or (moment.tzinfo or zone) is None:

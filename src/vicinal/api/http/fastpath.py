@@ -15,7 +15,7 @@ from urllib.parse import unquote
 
 from vicinal.api.http import middleware
 from vicinal.api.http.params import parse_selection
-from vicinal.api.http.routing import JSON
+from vicinal.api.http.routing import CSV, JSON
 from vicinal.api.node import ReadNode
 from vicinal.api.query.entry import Entry
 from vicinal.api.routes.latest import likely_body, newest_body
@@ -137,6 +137,6 @@ def _headers(lines: bytes) -> tuple[str, bool] | None:
     headers = {name.lower(): value.strip() for name, value in fields}
     connection = headers.get("connection", "keep-alive").lower()
     plain = len(headers) == len(fields) and "host" in headers and UNUSUAL.isdisjoint(headers)
-    if not plain or connection not in ("keep-alive", "close"):
+    if not plain or CSV in headers.get("accept", "") or connection not in ("keep-alive", "close"):
         return None
     return headers.get("authorization", ""), connection == "close"

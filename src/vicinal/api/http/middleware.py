@@ -97,7 +97,7 @@ def _check_names(request: web.Request, repeatable: dict[str, bool]) -> None:
 
 
 PREFLIGHT = {
-    "Access-Control-Allow-Headers": "Authorization, Last-Event-ID",
+    "Access-Control-Allow-Headers": "Authorization, Last-Event-ID, Prefer",
     "Access-Control-Allow-Methods": "GET",
     "Access-Control-Max-Age": "3600",
 }
@@ -110,4 +110,4 @@ async def add_headers(request: web.Request, response: web.StreamResponse) -> Non
         headers.setdefault(name, value)
     if "Origin" in request.headers:
         headers["Access-Control-Allow-Origin"] = "*"
-        headers["Access-Control-Expose-Headers"] = "Link, Retry-After, Vicinal-Final-Before"
+        headers["Access-Control-Expose-Headers"] = "Link, Retry-After, Vicinal-Final-Before, Vicinal-Rest"

@@ -20,8 +20,9 @@ CONFIDENCE = Param(
     {"type": "number", "minimum": CONFIDENCES[0], "maximum": CONFIDENCES[-1], "default": CONFIDENCE_DEFAULT},
 )
 VIEWS = tuple(view.value for view in View)
+KIND = Param("kind", "Any of the site's kinds, separated by commas. By default all")
 SELECTION = (
-    Param("kind", "Any of the site's kinds, separated by commas. By default all"),
+    KIND,
     Param("stat", f"Any of {', '.join(STATS)}, separated by commas. By default {','.join(PLAIN)}"),
     Param("view", "As read, with suspect sensors estimated, or as first published", choice(*VIEWS)),
 )

@@ -33,11 +33,12 @@ async def send(
 
 async def write(request: web.Request, response: web.StreamResponse, parts: Sequence[bytes]) -> None:
     """Sends the parts. Raises `ConnectionError` if the reader has gone, or was dropped for taking nothing."""
-    await response.prepare(request)
     if sum(map(len, parts)) <= PIECE_BYTES:
+        await response.prepare(request)
         return await response.write(b"".join(parts))
     shared = request.app[LIMITS]
-    with shared.sending(parts):
+    with shared.sending(parts):  # It may refuse, so it comes before the status is sent.
+        await response.prepare(request)
         for piece in _pieces(parts):
             async with shared.pieces:
                 await asyncio.sleep(0)

@@ -3,6 +3,7 @@
 import math
 from dataclasses import replace
 from functools import partial
+from urllib.parse import urlencode
 
 import msgspec
 from aiohttp import web
@@ -21,7 +22,7 @@ from vicinal.core.timing import DAY_S, time_text
 from vicinal.results.block import View
 from vicinal.schema.arrow import arrow_fragment, table_of_fragment, table_of_json
 from vicinal.schema.csv import csv_rows
-from vicinal.schema.limits import FINAL_BEFORE, IDS_MAX
+from vicinal.schema.limits import FINAL_BEFORE, IDS_MAX, MINIMAL, REST
 from vicinal.schema.text import one_of, time_s, zone_of
 
 STEPS = {"window": HOUR_S, "hour": DAY_S, "day": 30 * DAY_S}
@@ -56,7 +57,10 @@ async def history(scope: str | None, node: ReadNode, request: web.Request) -> we
     if form == "json":
         more = msgspec.json.encode({"next": rest} | ({"final_before": final_before} if final_before else {}))
         return await send(request, JSON, [b'{"results":[', rows, b"]," + more[1:]], headers)
-    headers |= {"Link": f'<{rest}>; rel="next"'} if rest else {}
+    if rest and MINIMAL in request.headers.get("Prefer", ""):  # A link repeats every id, and may be too long.
+        headers[REST] = urlencode(bounds)
+    elif rest:
+        headers["Link"] = f'<{rest}>; rel="next"'
     return await send(request, *assemble(form, [await _in_form(node, query, rows, form)]), headers)
 
 

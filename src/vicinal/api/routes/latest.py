@@ -10,7 +10,7 @@ from aiohttp import web
 
 from vicinal.api import rows
 from vicinal.api.history import retired
-from vicinal.api.http.params import SELECTION, flag_of, format_of, selection_of
+from vicinal.api.http.params import KIND, SELECTION, flag_of, format_of, selection_of
 from vicinal.api.http.routing import CSV, JSON, Param, Route, json_response
 from vicinal.api.http.streaming import send
 from vicinal.api.node import ReadNode
@@ -77,10 +77,10 @@ async def districts(node: ReadNode, request: web.Request) -> web.StreamResponse:
 
 
 async def suspects(node: ReadNode, request: web.Request) -> web.StreamResponse:
-    entries = await _newest_entries(node)
-    return json_response(
-        Suspects([s for each, names in entries for s in suspects_in(each) if s.district in names])
-    )
+    format_of(request, ("json",))
+    kinds, entries = selection_of(request, node.catalog.kinds).kinds, await _newest_entries(node)
+    found = (s for each, names in entries for s in suspects_in(each) if s.district in names)
+    return json_response(Suspects([each for each in found if not kinds or each.kind in kinds]))
 
 
 async def owner(scope: str, node: ReadNode, request: web.Request) -> web.StreamResponse:
@@ -236,5 +236,11 @@ ROUTES = [
         answer=SensorResults,
         media=(JSON, CSV),
     ),
-    Route("/v1/suspects", suspects, "The sensors that are suspect or muted now, and why", answer=Suspects),
+    Route(
+        "/v1/suspects",
+        suspects,
+        "The sensors that are suspect or muted now, and why",
+        (KIND, format_param("json")),
+        answer=Suspects,
+    ),
 ]

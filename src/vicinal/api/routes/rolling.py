@@ -31,6 +31,10 @@ from vicinal.schema.text import one_of, time_s
 ROLLING = {"hour": HOUR_S, "day": DAY_S}
 NOWCAST_VIEWS = tuple(sorted(VIEWS, key=lambda view: view != View.SCREENED))
 FORMATS = "json", "arrow", "csv"
+NOWCAST_ONLY = tuple(
+    Param(name, "It has no other", choice(only))
+    for name, only in (("kind", PM25.name), ("stat", "avg"), ("format", "json"))
+)
 AT = Param("at", "Ends the period by this time, in place of the newest window's close")
 
 
@@ -71,6 +75,8 @@ async def rolling(scope: str, node: ReadNode, request: web.Request) -> web.Strea
 
 async def district_nowcast(node: ReadNode, request: web.Request) -> web.StreamResponse:
     name, view = request.match_info["id"], View(one_of("view", request.query.get("view"), NOWCAST_VIEWS))
+    for param in NOWCAST_ONLY:
+        one_of(param.name, request.query.get(param.name), param.schema["enum"])
     subject = await subject_of(
         node, "district", [name], Selection(confidence_of(request), (PM25.name,), ("avg",), view)
     )
@@ -135,7 +141,7 @@ ROUTES = [
         "/v1/districts/{id}/nowcast",
         district_nowcast,
         "A district's PM2.5 NowCast and AQI",
-        (AT, Param("view", "Which values it is made of", choice(*NOWCAST_VIEWS))),
+        (AT, Param("view", "Which values it is made of", choice(*NOWCAST_VIEWS)), *NOWCAST_ONLY),
         answer=Nowcast,
     ),
 ]

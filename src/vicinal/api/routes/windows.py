@@ -2,9 +2,11 @@
 
 import asyncio
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from vicinal.api.http import admission
 from vicinal.api.http.params import SELECTION, box_of, format_of, scopes_of, selection_of
@@ -23,6 +25,25 @@ from vicinal.schema.text import number, time_s
 from vicinal.site.plan import Plan
 
 
+class _Wait:
+    """One request's wait, which takes one place at the gate however many cells it waits for."""
+
+    def __init__(self, gate: admission.Gate, until_s: float) -> None:
+        self.until_s, self._gate, self._cells = until_s, gate, 0
+
+    @contextmanager
+    def for_a_cell(self) -> Iterator[None]:
+        if not self._cells:
+            self._gate.__enter__()
+        self._cells += 1
+        try:
+            yield
+        finally:
+            self._cells -= 1
+            if not self._cells:
+                self._gate.__exit__()
+
+
 async def window(node: ReadNode, request: web.Request) -> web.StreamResponse:
     excerpt = Excerpt(
         selection_of(request, node.catalog.kinds), format_of(request, list(FORMS)), box_of(request)
@@ -33,7 +54,8 @@ async def window(node: ReadNode, request: web.Request) -> web.StreamResponse:
         raise InputError(f"wait must be from 0 to {WAIT_S_MAX:g} seconds, not {wait_s:g}")
     if only is not None and not node.catalog.knows(only):
         raise NotFound(f"there is no cell {only!r}")
-    start, detail, until_s = request.match_info["start"], "sensor" in scopes, time.monotonic() + wait_s
+    start, detail = request.match_info["start"], "sensor" in scopes
+    wait = _Wait(node.limits.waiters, time.monotonic() + wait_s)
 
     def cells_of(plan: Plan) -> list[str]:
         cells = [cell.id for cell in plan.cells if only in (None, cell.id)]
@@ -44,7 +66,7 @@ async def window(node: ReadNode, request: web.Request) -> web.StreamResponse:
 
     async def entry_of(cell: str) -> Entry | None:
         if wanted >= await node.reads.floor(cell):
-            return await _published(node, cell, wanted, detail, until_s)
+            return await _published(node, cell, wanted, detail, wait)
         entry = await node.reads.final(cell, wanted, detail)
         for scope in scopes:
             check_final(entry, scope, excerpt)
@@ -105,25 +127,26 @@ async def _newest_shared(node: ReadNode, cells: list[str]) -> int | None:
 def _check_size(node: ReadNode, cells: list[str], scopes: tuple[str, ...], excerpt: Excerpt) -> None:
     if excerpt.form != "arrow" and "sensor" in scopes and len(cells) > 1:
         indexes = (node.catalog.index(cell, node.catalog.last_name(cell)) for cell in cells)
-        rows = sum(len(excerpt.rows(index, "sensor")) for index in indexes)
-        if rows * len(excerpt.selection.stats) > admission.JSON_ROWS_MAX:
+        each_stat = [replace(excerpt.selection, stats=(stat,)) for stat in excerpt.selection.stats]
+        rows = sum(len(index.rows_in("sensor", each, excerpt.box)) for index in indexes for each in each_stat)
+        if rows > admission.JSON_ROWS_MAX:
             raise InputError(
                 f"an answer in JSON or CSV holds at most {admission.JSON_ROWS_MAX} rows; "
                 "ask for format=arrow, or for one cell, a bbox, a kind or a stat"
             )
 
 
-async def _published(node: ReadNode, cell: str, window: int, detail: bool, until_s: float) -> Entry | None:
+async def _published(node: ReadNode, cell: str, window: int, detail: bool, wait: _Wait) -> Entry | None:
     """None if the window is no longer the cell's."""
     while window < node.site.span(cell)[1]:
-        changed = node.reads.changed(cell) if time.monotonic() < until_s else None
+        changed = node.reads.changed(cell) if time.monotonic() < wait.until_s else None
         if entry := await node.reads.window(cell, window, detail):
             return entry
         if changed is None:
             start = time_text(node.site.settings.timing.start_s(window))
             raise NotPublished(f"cell {cell} has not published the window at {start}")
-        with node.limits.waiters:
-            await asyncio.wait([changed], timeout=until_s - time.monotonic())
+        with wait.for_a_cell():
+            await asyncio.wait([changed], timeout=wait.until_s - time.monotonic())
     return None
 
 
