@@ -73,6 +73,24 @@ class Intake:
         """Begins to file it. One that is `kept` must then be given to `confirm`."""
         return self._take(self._job(message, kept), message, now_s)
 
+    async def keep(self, message: Readings, file_first: bool) -> Taken:
+        """Takes and confirms it. If that raises `OSError`, nothing more of it is filed.
+
+        With `file_first` its live readings count even then, so its repeats must be known as such.
+        """
+        job = self._job(message, kept=True)
+        taken = (
+            self._take(job, message, time.time())
+            if file_first
+            else Taken(job, message, self.core.clock.basis)
+        )
+        try:
+            await self.confirm([taken])
+        except BaseException:
+            job.pieces, job.done = iter(()), job.done or not file_first
+            raise
+        return taken if file_first else self._take(job, message, time.time())
+
     def _job(self, message: Logged, kept: bool, ended: tuple[int, ...] | None = None) -> Job:
         pieces = message.pieces(self.core.timing)
         return Job(message.sender(), pieces, message.size(), message.came_s, kept, ended=ended)
@@ -103,10 +121,6 @@ class Intake:
             self.core.notices.tell("log", text)
             raise
         self.core.notices.withdraw("log")
-
-    def disown(self, taken: Taken) -> None:
-        """It could not be confirmed, and will come again. What is not yet filed of it takes no more room."""
-        taken.job.pieces = iter(())
 
     def keep_spares(self) -> None:
         """From now on some of the disk is set aside for the log, for a sender that cannot wait long."""

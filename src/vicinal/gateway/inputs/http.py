@@ -17,6 +17,7 @@ from vicinal.gateway.inputs.certificates import RenewingContext
 from vicinal.gateway.inputs.readings import MESSAGE_BYTES_MAX, Message
 from vicinal.gateway.inputs.receiver import AGE_S_MAX, Receiver, elapsed_s
 from vicinal.gateway.inputs.settings import HttpSettings
+from vicinal.gateway.spool.message_log import Readings
 from vicinal.site.settings import authority
 
 PROBLEMS_SHOWN = 10
@@ -62,11 +63,11 @@ class _Endpoint:
             if not intake.core.has_room(parsed.readings[0].sensor):
                 intake.core.counters["held_back"] += 1
                 return _refusal(429, "too many readings wait to be filed; send these again later", later)
-            taken = receiver.take(parsed, time.time(), kept=True)
             try:
-                await intake.confirm([taken])
+                taken = await intake.keep(
+                    Readings.of(parsed.received_s, parsed.readings), not parsed.by_arrival
+                )
             except OSError as error:
-                intake.disown(taken)
                 return _refusal(503, f"the gateway's disk fails ({error.strerror}); send this again", later)
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(FILING_WAIT_S):

@@ -27,6 +27,8 @@ class _Paths:
     history_time: str = "timestamp"
     port: str = ""
     """Where it is given, a message without it is the network's own business, and not an uplink."""
+    lower_case: bool = False
+    """Whether the network writes every id so, however the sensor list has it."""
     frame: tuple[str, ...] = ()
     """The bytes, the counter and the session, by which a frame that returns under a new stamp is known."""
 
@@ -45,6 +47,7 @@ _PRESETS = {
         "uplink_message.received_at",
         "uplink_message.decoded_payload",
         port="uplink_message.f_port",
+        lower_case=True,
         frame=(
             "uplink_message.frm_payload",
             "uplink_message.f_cnt",
@@ -92,7 +95,9 @@ class MappedParser:
             raise InputError(f"the message has no {paths.ids[0]!r} to name its device")
         if paths.port and not _at(document, paths.port):
             return
-        if (device := next(filter(None, map(sensors.device, names)), None)) is None:
+        if (
+            device := next(filter(None, (sensors.device(each, paths.lower_case) for each in names)), None)
+        ) is None:
             parsed.unknown.append(names[0])
             return
         if _at(document, "simulated") is True:
@@ -139,6 +144,7 @@ class MappedParser:
                 elif message.replayed and not dated:
                     parsed.undated += 1
                 else:
+                    parsed.by_arrival |= not dated
                     parsed.readings.append(
                         Reading(device, field.kind, time_s, number * field.scale + field.offset)
                     )

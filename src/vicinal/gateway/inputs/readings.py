@@ -51,6 +51,8 @@ class Parsed:
     undated: int = 0
     """Readings that were left out because they are replays of unknown age."""
     received_s: float = 0.0
+    by_arrival: bool = False
+    """Whether any reading is dated by its arrival, and so would count again if it were sent again."""
 
 
 class Sensors:
@@ -64,7 +66,7 @@ class Sensors:
             for sensor, code in zip(term.roster.sensors, term.roster.kinds, strict=True):
                 kinds.setdefault(sensor, {})[term.kinds[code].name] = term.kinds[code]
         self._ids = set[str]().union(*self._kinds)
-        self._folded = {sensor.lower(): sensor for sensor in sorted(self._ids) if _EUI.fullmatch(sensor)}
+        self._folded = {sensor.lower(): sensor for sensor in sorted(self._ids)}
 
     def kinds_at(self, sensor: str, time_s: float) -> dict[str, KindSpec]:
         """By name. Empty if the gateway did not have the sensor then."""
@@ -80,9 +82,11 @@ class Sensors:
         spec = self.kinds_at(sensor, time_s).get(kind)
         return (sensor, spec) if spec else None
 
-    def device(self, name: str) -> str | None:
-        """The id. An EUI matches in either case, as network servers differ in how they write one."""
-        return name if name in self._ids else self._folded.get(name.lower())
+    def device(self, name: str, any_case: bool) -> str | None:
+        """The id. An EUI always matches in either case, as network servers differ in how they write one."""
+        if name in self._ids:
+            return name
+        return self._folded.get(name.lower()) if any_case or _EUI.fullmatch(name) else None
 
 
 def is_number(value: object) -> TypeGuard[float]:

@@ -90,6 +90,7 @@ def _add_record(parsed: Parsed, record: dict[str, Any], message: Message, sensor
         parsed.undated += 1
     else:
         parsed.readings.append(Reading(sensor, kind.name, stamp_s, value))
+        parsed.by_arrival |= time_s < RELATIVE_S
 
 
 def _converted(value: float, unit: str | None, name: str, kind: KindSpec) -> float:

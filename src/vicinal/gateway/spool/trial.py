@@ -5,14 +5,14 @@ import time
 from pathlib import Path
 
 from vicinal.gateway.notices import Notices
-from vicinal.gateway.spool.records import ReportRecord, unpack
+from vicinal.gateway.spool.records import OutcomeRecord, unpack
 from vicinal.site.gateway_file import GatewayFile
 
 _MAGIC = b"\xc1VS1"
 
 
 def set_trial_aside(data_dir: Path, file: GatewayFile, notices: Notices) -> None:
-    """If that release wrote a report before this site had the gateway, none of its files is this site's."""
+    """If a node answered that release before this site had the gateway, none of its files is this site's."""
     if not file.enrolled_s:
         return
     unnamed, earlier = [], False
@@ -24,7 +24,7 @@ def set_trial_aside(data_dir: Path, file: GatewayFile, notices: Notices) -> None
             if opened.read(len(_MAGIC)) == _MAGIC:
                 unnamed.append(path)
                 earlier = earlier or any(
-                    isinstance(record, ReportRecord) and file.timing.close_s(record.window) < file.enrolled_s
+                    isinstance(record, OutcomeRecord) and 0 < record.time_s < file.enrolled_s
                     for _, _, record in unpack(_MAGIC + opened.read())
                 )
     if earlier:
