@@ -77,7 +77,7 @@ class Pole:
 
     def __init__(self, plot, path, monkeypatch, seed=0):
         self.plot, self.path, self.chance, self.at_s = plot, path, random.Random(seed), 0.0
-        self.booted_s = -UPTIME_S
+        self.booted_s, self.unjudged = -UPTIME_S, set()
         monkeypatch.setattr(time, "time", lambda: START + self.at_s + plot.error_s(self.at_s))
         monkeypatch.setattr(time, "monotonic", lambda: self.at_s - self.booted_s)
         monkeypatch.setattr(clock, "_boot_id", lambda: f"{self.booted_s:.3f}")
@@ -123,6 +123,8 @@ class Pole:
     def restart(self, reboot=False):
         self.core.step(time.time())
         self.core.flush(time.time())
+        if reboot and not (self.core.clock_verified or self.core.clock.error_s):
+            self.unjudged.add((self.core.clock.basis.origin_s - self.booted_s - START, self.at_s))
         self.booted_s = self.at_s - 0.5 if reboot else self.booted_s
         self.core = self.start()
 
@@ -174,14 +176,22 @@ class Pole:
         return set(itertools.product(rows, range(self.plot.seconds))) - found
 
     def misplaced(self):
-        """Every stamp must be exactly right, but for an error within the tolerance or a step below a jump."""
+        """Every stamp must be exactly right, but for an error within the tolerance or a step below a jump.
+
+        Nor can a later boot know that a clock was wrong if no node and no jump had shown it.
+        """
         errors_s = {error_s for *_, error_s in self.plot.errors}
         taken_s = [each for each in errors_s if abs(each) <= TOLERANCE_S]
         taken_s += [each for each in errors_s if any(0 < abs(each - t) <= JUMP_S for t in taken_s)]
         unseen_s = {abs(a - b) for a in errors_s for b in errors_s if abs(a - b) <= JUMP_S}
         slack_s = 0.01 + sum(map(abs, set(taken_s))) + max(unseen_s, default=0)
         return [
-            (row, stamp_s, true_s) for row, stamp_s, true_s in self.sent if abs(stamp_s - true_s) > slack_s
+            (row, stamp_s, true_s)
+            for row, stamp_s, true_s in self.sent
+            if abs(stamp_s - true_s) > slack_s
+            and not any(
+                true_s < at_s and abs(stamp_s - true_s - by_s) <= JUMP_S for by_s, at_s in self.unjudged
+            )
         ]
 
 
@@ -229,6 +239,13 @@ def test_the_clock_is_judged_with_allowance_for_the_journey():
     assert Clock().judge(100, 2.5, 102.4) == Clock().judge(100, 0.1, 98.5) == 0
     assert Clock().judge(100, 0.1, 97) == 3 and Clock().judge(100, 1, 106) == -5
     assert Clock().judge(100, 9, 108) is None
+
+
+def test_a_process_that_is_held_up_between_its_two_clocks_reads_them_again(monkeypatch):
+    ticks_s = itertools.chain((100.0, 100.002), itertools.repeat(100.002))
+    monkeypatch.setattr(time, "monotonic", lambda: next(ticks_s))
+    monkeypatch.setattr(time, "time", lambda: 1100.002)
+    assert Clock().basis.origin_s == pytest.approx(1000, abs=1e-6)
 
 
 def test_the_quickest_journeys_out_and_back_may_be_in_different_exchanges():

@@ -58,7 +58,10 @@ def test_the_readings_of_a_leap_that_the_nodes_shared_get_their_true_time(pole, 
     pole.error_s = leap_s
     live(pole, 3, leap_s, shared=shared)
     live(pole, 37, leap_s if online else None, shared=shared)
-    pole.error_s, sent = 0, set(pole.published)
+    pole.error_s, sent, first = 0, set(pole.published), int(pole.true_s) // 10
+    exchange(pole)  # The first notices the jump.
+    exchange(pole)
+    pole.core.settle([], Receipt(time.time(), [], retracted=(first, first + 9 + max(leap_s, 0) // 10)))
     settle(pole)
     if shared or leap_s > 0:
         assert errors_s(pole, 0, 70) == dict.fromkeys(range(0, 70, 10), 0)
@@ -162,18 +165,73 @@ def test_a_drifting_clock_loses_its_proof(pole, drift, ends):
     assert (20 + seconds + 30 in found) == (ends != "never")
 
 
-def test_a_drift_of_the_nodes_moves_no_reading(pole):
+@pytest.mark.parametrize("by_s", [7, 20, -20])
+def test_a_drift_of_the_nodes_moves_and_strands_no_reading_once_they_are_set(pole, by_s):
     live(pole, 20, 0)
     for step in range(40):
-        live(pole, 2, step / 2)
+        live(pole, 2, by_s * step / 40)
     settle(pole)
-    assert set(errors_s(pole, 0, 120).values()) == {0}
-    assert pole.core.withheld()
+    assert errors_s(pole, 0, 110) == dict.fromkeys(range(0, 110, 10), 0) and not pole.core.withheld()
+
+
+def test_a_clock_that_keeps_time_with_the_other_gateways_keeps_or_regains_its_proof(pole):
+    live(pole, 14, 0)
+    live(pole, 3, 3)
+    live(pole, 3, 5)
+    assert not pole.core.clock_verified
+    for _ in range(2):
+        pole.core.judge_clock(pole.core.clock.origin, -5, with_others=True)
+        assert pole.core.clock_verified and "the nodes' clocks" in pole.core.notices.current()["clock"]
+    pole.place_withheld()
+    pole.run(3)
+    assert errors_s(pole, 0, 20) == {0: 0, 10: 0}
+    pole.cut_power(error_s=-100)
+    pole.core.judge_clock(pole.core.clock.origin, -100, with_others=True)
+    assert not pole.core.clock_verified
+
+
+@pytest.mark.parametrize(("leap_s", "retracts"), [(20, False), (-20, False), (90, True)])
+def test_a_reading_that_the_nodes_still_publish_under_a_leaps_date_is_not_sent_again(pole, leap_s, retracts):
+    live(pole, 20, 0)
+    pole.error_s = leap_s
+    live(pole, 150, leap_s)
+    pole.error_s, first = 0, int(pole.true_s) // 10
+    exchange(pole)  # The first notices the jump.
+    exchange(pole)
+    if retracts:
+        pole.core.settle([], Receipt(time.time(), [], retracted=(first, first + 20)))
+        pole.published = {key: each for key, each in pole.published.items() if key[1] < first}
+    settle(pole)
+    means = [mean for (_, window), (count, mean) in pole.published.items() if count == 10]
+    assert len(means) == len(set(means)) >= 12
+
+
+def test_two_small_steps_that_nearly_cancel_are_no_leap(pole):
+    pole.error_s, pole._booted_s = -6, pole._booted_s + 6
+    pole.run(1, online=False)
+    pole.error_s = 0
+    live(pole, 9, 0)
+    live(pole, 40)
+    pole.error_s = -1.7
+    pole.run(5, online=False)
+    settle(pole)
+    assert errors_s(pole, 10, 40) == {10: 0, 20: 0, 30: 0}
+
+
+def test_a_boot_that_reached_no_node_hides_no_backlog_of_its_time(pole):
+    pole.cut_power()
+    pole.run(100, online=False)
+    pole.cut_power()
+    exchange(pole)
+    pole.post([("s001", START + second + 0.3, second) for second in range(50, 60)])
+    pole.run(5)
+    assert errors_s(pole, 50, 60) == {50: 0}
 
 
 @pytest.mark.parametrize("reboots", [False, True])
 def test_a_clock_that_ran_ahead_yesterday_hides_no_reading_that_is_a_little_late_today(pole, reboots):
     pole.cut_power(error_s=DAY_S)
+    exchange(pole)
     pole.run(600, online=False)
     pole.error_s = 0
     if reboots:

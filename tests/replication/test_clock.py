@@ -218,6 +218,15 @@ def test_nodes_that_start_a_little_ahead_of_all_their_gateways_publish_nothing()
     assert Node((-DAY_S, -5)).hear(300, 300, 300, gateways=[0.3, 0, -900], seconds=60) is None
 
 
+@pytest.mark.parametrize(
+    ("gateways", "agreed"), [([-5, -5], False), ([-5, -5, -5.5, 9], True), ([-5, -5, -5, 0, 3, 9], False)]
+)
+def test_gateways_are_told_each_others_time_only_if_several_and_most_agree(gateways, agreed):
+    node = Node((-DAY_S, 0))
+    node.hear(0, 0, 0, gateways=gateways)
+    assert node.clock.gateways_agreed_s(node.at_s) == (TRUE_S + node.at_s - 5 if agreed else None)
+
+
 def test_nodes_that_boot_with_a_stale_time_vouch_for_none():
     node = Node((-DAY_S, -20))
     node.hear(-1800, -1800, -1800, gateways=[-1800], seconds=25)

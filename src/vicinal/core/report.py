@@ -205,6 +205,8 @@ class Receipt(msgspec.Struct, frozen=True):
     """For a gateway that knows others."""
     disk: str = ""
     """Names the data folder of a site's only node. If that is lost, the node may have lost a plan too."""
+    gateways_s: float = 0.0
+    """The time of most gateways, if the node hears several and they agree."""
 
 
 def content_type(answer: bytes) -> str:

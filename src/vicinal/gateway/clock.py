@@ -17,6 +17,8 @@ TOLERANCE_S = SKEW_S_MAX + DOUBT_S
 UNOPPOSED_S = 5.0
 SLEW_MAX = 0.1
 """No time service corrects a clock faster than this share without a jump."""
+LEAP_S_MIN = 15.0
+"""Two smaller jumps that cancel out may both be right corrections of a drift."""
 TRIAL_S = 6 * 3600
 PROMPT_S = (-0.25, 1.25)
 """The lags of a reading that was stamped by the same clock that timed its arrival."""
@@ -68,9 +70,8 @@ class Basis(NamedTuple):
 
         Its readings are then kept, in case it jumps back.
         """
-        return (
-            self.left_s is not None and not self.is_back_at(self.left_s) and time_s < self.since_s + TRIAL_S
-        )
+        leapt = self.left_s is not None and abs(self.origin_s - self.left_s) >= LEAP_S_MIN
+        return leapt and time_s < self.since_s + TRIAL_S
 
 
 class Slip(NamedTuple):
@@ -164,10 +165,13 @@ class Clock:
 
 
 def _origin_s() -> float:
+    """Tries again if the process was held up between the readings, since readings are moved by this."""
+    allowed_s = 1e-4
     while True:
         before_s, wall_s = time.monotonic(), time.time()
-        if time.monotonic() - before_s < 0.05:  # or else the process was suspended between the readings
+        if time.monotonic() - before_s < allowed_s:
             return wall_s - before_s
+        allowed_s *= 1.5
 
 
 @cache

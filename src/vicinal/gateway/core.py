@@ -6,15 +6,16 @@ It touches the spool's files but no socket or timer, so a test can drive it by h
 import math
 import sys
 import time
-from collections.abc import Callable, Hashable
+from collections.abc import Hashable
 from itertools import groupby
 
 from vicinal.core.errors import InputError
 from vicinal.core.report import Assignment, Outcome, Receipt
 from vicinal.core.schedule import Schedule
 from vicinal.gateway import datagram
-from vicinal.gateway.clock import JUMP_S, TOLERANCE_S, Clock
+from vicinal.gateway.clock import JUMP_S, Clock
 from vicinal.gateway.datagram import Datagram
+from vicinal.gateway.leaps import Leaps
 from vicinal.gateway.notices import Notices, Tally, listed
 from vicinal.gateway.spool.message_log import NAME_BYTES
 from vicinal.gateway.spool.spool import UNSAVED_BYTES_MAX, Entry, Spool
@@ -49,8 +50,9 @@ class GatewayCore:
         self.clock = self._quarantine.present
         self.clock_changes = 0
         """Rises whenever withheld reports may have become placeable."""
-        self._swept_under: Clock | None = None
-        self._told: object = None
+        self.rightly_dated: set[int] = set()
+        """The origins of clocks that were ended for a drift which turned out to be the nodes'."""
+        self._leaps = Leaps(spool, notices, self.timing)
         self.lists: list[OpenWindows] = []
         """One for each run of terms with the same sensors and ranges, oldest first."""
         self._queue = FairQueue(self._file_piece)
@@ -313,7 +315,8 @@ class GatewayCore:
         if receipt.resend and self.is_new_order(receipt):
             self._resent.add(receipt.resend)
             self.spool.resend(*receipt.resend)
-        self._follow_retractions(receipt)
+        if self.clock_verified and not self.clock.doubted:
+            self.clock_changes += self._leaps.follow_receipt(self.clock, self._quarantine.leaps(), receipt)
         if receipt.release:
             self.release()
         self.spool.settle(pairs, receipt.now_s)
@@ -340,37 +343,53 @@ class GatewayCore:
         if self.spool.backlog() > 2 or (not self.clock_verified and self.counters["failed_requests"] > 20):
             self.notices.tell("uplink", f"reports are waiting in the spool: {error}")
 
-    def judge_clock(self, origin: int, ahead_s: float | None, node: int = 0, nodes: int = 1) -> bool:
-        """Takes the verdict of one of so many replicas. Returns whether the clock has newly been verified."""
+    def judge_clock(
+        self, origin: int, ahead_s: float | None, node: int = 0, nodes: int = 1, with_others: bool = False
+    ) -> bool:
+        """Takes the verdict of one of so many replicas. Returns whether the clock has newly been verified.
+
+        A clock that has kept time `with_others`, the gateways that the replica hears, has not drifted.
+        """
         now_s, clock = time.time(), self.clock
         if ahead_s is None and not self.clock_verified:
             self.notices.tell("clock", "reports wait, as the nodes answer too slowly to confirm the clock")
         if self._follow_clock(now_s) or ahead_s is None or origin != clock.origin:
             return False
-        if self.clock_verified:
-            if clock.is_refuted(node, nodes, ahead_s):
-                self._follow_drift(now_s, None)
-        elif (slip := clock.slip) and (ahead_s or not (slip.sudden or slip.from_near)):
-            self._follow_drift(now_s, slip.by_s)
         if ahead_s:
             way = "ahead of" if ahead_s > 0 else "behind"
-            self.notices.tell("clock", f"the clock is {abs(ahead_s):,.0f} s {way} a central node's: set it")
-            self.clock.error_s = 0.0 if self.clock_verified else ahead_s
-            return False
-        self.notices.withdraw("clock")
-        newly = not self.clock_verified
-        if newly:
-            self._prove(now_s)
-        if newly and (slip := self.clock.slip) and slip.sudden and self.clock.basis.drift_s:
-            self._follow_drift(now_s, None)  # The nodes were set, so the drift may have been theirs.
-            self._prove(now_s)
-        if self._swept_under is not self.clock:
-            self._swept_under = self.clock
-            if leaps := self._quarantine.leaps():
-                self._mark_misdated(
-                    range(sys.maxsize), lambda each: any(abs(each - one) <= 1 for one in leaps)
-                )
+            whose = "the nodes' clocks, since other gateways agree with it" if with_others else "it"
+            self.notices.tell(
+                "clock", f"the clock is {abs(ahead_s):,.0f} s {way} a central node's: set {whose}"
+            )
+        else:
+            self.notices.withdraw("clock")
+        if self.clock_verified:
+            if clock.is_refuted(node, nodes, 0.0 if with_others else ahead_s):
+                self._follow_drift(now_s, None)
+            newly = False
+        else:
+            newly = self._judge_unverified(ahead_s, with_others, now_s)
+        self.clock.error_s = 0.0 if self.clock_verified else ahead_s
+        if not ahead_s:
+            self.clock_changes += self._leaps.follow_return(self.clock, self._quarantine.leaps())
         return newly
+
+    def _judge_unverified(self, ahead_s: float, with_others: bool, now_s: float) -> bool:
+        """An error that ends suddenly with no jump was the nodes', however slowly it came."""
+        slip, basis = self.clock.slip, self.clock.basis
+        unmoved = basis.left_s is not None and abs(basis.origin_s - basis.left_s) <= JUMP_S
+        if ahead_s:
+            nodes_erred = with_others and unmoved and not self._quarantine.leaps()
+        else:
+            nodes_erred = bool(slip and slip.sudden)
+        if nodes_erred:
+            self.rightly_dated |= self._quarantine.drifted()
+            self.clock_changes += 1
+        elif slip and (ahead_s or not slip.from_near):
+            self._follow_drift(now_s, slip.by_s)
+        if proved := nodes_erred or not ahead_s:
+            self._prove(now_s)
+        return proved
 
     def _prove(self, now_s: float) -> None:
         """Trusts the clock, and merges its windows with those that other trusted clocks had begun."""
@@ -385,8 +404,8 @@ class GatewayCore:
                 if abs(earlier - self.clock.basis.origin_s) <= 1:
                     spool.trust(earlier)
         spool.trust(origin)
-        self._quarantine.save(self.clock, now_s)
         self.clock.error_s = 0.0
+        self._quarantine.save(self.clock, now_s)
         for window, entries in sorted(shared.items()):
             windows = self.windows_at(window)
             if (ours := windows.rejoin(window)) is not None:
@@ -398,24 +417,6 @@ class GatewayCore:
                     spool.drop_refiled(entries)
                     self._made[:] = [one for one in self._made if one.key not in {e.key for e in entries}]
                 windows.buffer.forget(self._next - 2, now_s)
-
-    def _follow_retractions(self, receipt: Receipt) -> None:
-        """What another clock filed for windows still to come is of the leap that the nodes took back."""
-        told, origin = (self.clock, receipt.retracted, receipt.restored), self.clock.origin
-        if told == self._told or not self.clock_verified or self.clock.doubted:
-            return
-        self._told = told
-        if receipt.restored:
-            self.spool.mark_rightly_dated(range(*receipt.restored))
-        if receipt.retracted:
-            first = max(receipt.retracted[0], self.timing.window_at(self.clock.began_s + 2 * TOLERANCE_S) + 1)
-            self._mark_misdated(range(first, receipt.retracted[1]), lambda each: abs(each - origin) > 1)
-
-    def _mark_misdated(self, windows: range, of_clock: Callable[[int], bool]) -> None:
-        if count := self.spool.mark_misdated(windows, of_clock):
-            text = "they are kept, and their readings are sent under the right time where that is known"
-            self.notices.tell("misdated", f"{count:,} reports were dated by clocks that had leapt: {text}")
-            self.clock_changes += 1
 
     def withheld(self) -> int:
         return sum(self.spool.releasable().values())

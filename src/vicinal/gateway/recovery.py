@@ -9,6 +9,7 @@ from typing import Literal, NamedTuple
 import numpy as np
 
 from vicinal.core.report import decode_report
+from vicinal.core.timing import DAY_S
 from vicinal.gateway.clock import DELAY_S, EARLY_S, PROMPT_S, TOLERANCE_S, is_prompt
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.spool.spool import Entry
@@ -50,7 +51,9 @@ def place_withheld(core: GatewayCore) -> Iterator[Entry | None]:
             run, evidence = found.runs[row], sensors[entry.origin, windows.digest, row]
             place = present.full_rows.get(windows.buffer.full_names[row])
             prompt_now = place is not None and is_prompt(present.arrivals.latest_lag_s[place])
-            if stamper := run.proven() or (prompt_now and evidence.steady(entry.window, run)):
+            if entry.origin in core.rightly_dated:
+                shifts_s[row] = 0.0
+            elif stamper := run.proven() or (prompt_now and evidence.steady(entry.window, run)):
                 shifts_s[row] = 0.0 if stamper == "own" else -run.ahead_s
         for window in sorted(core.refile(windows, entry.window, found.sheet, shifts_s, now_s)):
             if window in (each := core.windows_at(window)).buffer.changed:
@@ -60,10 +63,14 @@ def place_withheld(core: GatewayCore) -> Iterator[Entry | None]:
 
 def _is_ruled_out(core: GatewayCore, found: "_Found") -> bool:
     """Whether a right clock set these readings aside before its proof, and would now drop them."""
-    runs = found.runs.values()
+    runs, timing = found.runs.values(), core.timing
+    days = core.file.term_at(timing.window_at(time.time())).lateness_days
+    early = all(run.most_s < -timing.window_s for run in runs)
     if not (found.aside and all(abs(run.ahead_s) <= TOLERANCE_S for run in runs)):
         return False
-    cause = "too_early" if any(run.most_s < 0 for run in runs) else "too_old"
+    if not (early or all(run.least_s > days * DAY_S for run in runs)):
+        return False
+    cause = "too_early" if early else "too_old"
     for row in found.runs:
         core.tally.add(cause, found.windows.buffer.names[row], found.sheet.count(row))
     return True
@@ -147,7 +154,8 @@ def _withheld(core: GatewayCore) -> Iterator[tuple[Entry, _Found | None]]:
             return
         digest, found, basis = decode_report(record.report).roster, None, record.basis
         windows = next((each for each in core.lists if each.digest == digest), None)
-        if windows and record.sheet and basis and (ahead_s := basis.ahead_of(clock.basis)) is not None:
+        ahead_s = 0.0 if entry.origin in core.rightly_dated else basis and basis.ahead_of(clock.basis)
+        if windows and record.sheet and basis and ahead_s is not None:
             sheet, start_s = Sheet.from_bytes(record.sheet, windows.shape), core.timing.start_s(entry.window)
             if (lags_s := sheet.lags_s) is not None:
                 found = _Found(windows, sheet, {}, basis.epoch < 0)

@@ -29,6 +29,7 @@ SILENCE_S = 12.0
 INSIST_S = 600.0
 """Nodes and gateways must agree for this long to set the time back, unless that undoes a leap."""
 NOTE_S = 10.0
+GATEWAYS_AGREED_MIN = 3
 
 GatewayTime = tuple[float, int]
 """The median time of the gateways that a node hears, and how many agree with it."""
@@ -196,6 +197,13 @@ class AgreedClock:
     def gateways_offset_s(self, monotonic_s: float) -> float | None:
         """The median over the gateways heard lately."""
         return self._gateways.recent(monotonic_s).median_s
+
+    def gateways_agreed_s(self, monotonic_s: float) -> float | None:
+        """Their time, if enough agree on it to show that none has drifted: each would in its own way."""
+        recent = self._gateways.recent(monotonic_s)
+        at_s = recent.median_s
+        agreed = at_s is not None and recent.have_a_time() and recent.agreeing(at_s) >= GATEWAYS_AGREED_MIN
+        return monotonic_s + at_s if at_s is not None and agreed else None
 
     def gateway_time(self, monotonic_s: float) -> GatewayTime | None:
         """For a peer that hears few gateways itself."""

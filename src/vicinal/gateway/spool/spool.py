@@ -280,25 +280,28 @@ class Spool:
         for entry in entries:
             self._segment(entry.window // SEGMENT_WINDOWS).mark([RefiledRecord(entry.offset)])
 
-    def mark_misdated(self, windows: range, of_clock: Callable[[int], bool]) -> int:
+    def mark_misdated(self, windows: range, of_clock: Callable[[int], bool], delivered: bool) -> int:
         """Keeps the trusted reports of these windows and origins from being sent. Returns how many."""
-        return self._redate(windows, lambda origin: self.trusts(origin) and of_clock(origin), True)
+        return self._redate(windows, lambda origin: self.trusts(origin) and of_clock(origin), True, delivered)
 
     def mark_rightly_dated(self, windows: range) -> None:
-        self._redate(windows, is_misdated, False)
+        self._redate(windows, is_misdated, False, False)
 
-    def _redate(self, windows: range, of_clock: Callable[[int], bool], misdated: bool) -> int:
+    def _redate(
+        self, windows: range, of_clock: Callable[[int], bool], misdated: bool, delivered: bool
+    ) -> int:
         count = 0
         for number in {*self._segments, *self._shelf.sizes}:
             if windows.start // SEGMENT_WINDOWS <= number <= windows.stop // SEGMENT_WINDOWS:
                 segment = self._segment(number)
                 items = [i for i in segment.items.values() if i.window in windows and of_clock(i.origin)]
-                if items:
+                if items := [item for item in items if delivered or item.outcome is not Outcome.STORED]:
                     segment.mark([MisdatedRecord(item.offset, misdated) for item in items])
                     self._unsynced.add(segment.path)
                     count += len(items)
         for offset, record in list(self._unsaved.items()):
-            if misdated and record.window in windows and of_clock(record.origin) and record.basis:
+            chosen = record.window in windows and of_clock(record.origin)
+            if misdated and chosen and record.basis and (delivered or offset not in self._answered):
                 self._unsaved[offset] = replace(record, origin=record.basis.aside.name, trusted=False)
                 self._answered.pop(offset, None)
         return count

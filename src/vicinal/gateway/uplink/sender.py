@@ -8,7 +8,7 @@ from functools import partial
 
 from vicinal.aio import Background, Signal, first_good
 from vicinal.core.errors import Unavailable
-from vicinal.core.report import BATCH_REPORTS_MAX, FORMAT, Batch, Outcome
+from vicinal.core.report import BATCH_REPORTS_MAX, FORMAT, SKEW_S_MAX, Batch, Outcome
 from vicinal.gateway.clock import Clock
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.spool.spool import Entry
@@ -209,7 +209,7 @@ class Uplink:
         now_s, router.patience_s = time.monotonic(), receipt.patience_s
         core.notices.heard(notices)
         ahead_s = clock.judge(batch.sent_s, now_s - started_s, receipt.now_s)
-        self._judge(clock, replica, ahead_s)
+        self._judge(clock, replica, ahead_s, abs(batch.sent_s - receipt.gateways_s) <= SKEW_S_MAX)
         ordered = receipt.release or core.is_new_order(receipt) or core.is_new_plan(receipt)
         for entry in core.settle(entries, receipt):
             if self._on_stored:
@@ -229,10 +229,10 @@ class Uplink:
             router.failed(replica, now_s)
         return settled
 
-    def _judge(self, clock: Clock, replica: int, ahead_s: float | None) -> None:
+    def _judge(self, clock: Clock, replica: int, ahead_s: float | None, with_others: bool) -> None:
         """When one replica finds fault with a proved clock, the others are asked at once."""
         core, doubted, replicas = self._core, clock.doubted, self.link.replicas
-        if core.judge_clock(clock.origin, ahead_s, replica, replicas) or core.clock is not clock:
+        if core.judge_clock(clock.origin, ahead_s, replica, replicas, with_others) or core.clock is not clock:
             self.wake()
         elif clock.doubted and not doubted:
             for other in set(range(replicas)) - {replica}:

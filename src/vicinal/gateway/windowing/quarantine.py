@@ -22,7 +22,7 @@ NO_ORIGIN = -(10**12)
 LONG_AGO_S = 3600.0
 """A stamp that is hardly late is not of a clock that ended this long ago, though that one ran ahead to it."""
 SAVE_S = 20.0
-"""While a clock is unverified, the file knows to within this what time it last showed."""
+"""While a clock is known to be wrong, the file knows to within this what time it last showed."""
 
 
 class _Span(NamedTuple):
@@ -30,7 +30,8 @@ class _Span(NamedTuple):
     until_s: float | None
     """None for the clock that was in use."""
     seen_s: float = 0.0
-    proved: bool = False
+    believed: bool = False
+    """Whether it was proved, or else was in use and nothing spoke against it. A later boot forgets it."""
 
 
 @dataclass(slots=True)
@@ -64,7 +65,7 @@ class Quarantine:
                 stopped_s = (
                     now_s + span.basis.origin_s - basis.origin_s if same_boot else span.seen_s + SAVE_S
                 )
-                if same_boot or not span.proved:
+                if same_boot or not span.believed:
                     self._end(Clock(span.basis), span.until_s or stopped_s)
         if same_boot:
             basis = self._after(self._ended[-1], basis.origin_s)
@@ -93,9 +94,22 @@ class Quarantine:
         self.present = self._begin(basis._replace(drift_s=basis.drift_s + (by_s or 0.0)), now_s, now_s)
         return self.present
 
-    def leaps(self) -> list[int]:
-        """The origins of the proved clocks that were on trial, and from which the clock has come back."""
-        return [each.clock.origin for each in self._ended if self._was_a_leap(each)]
+    def leaps(self) -> list[Basis]:
+        """The proved clocks that were on trial, and from which the clock has come back."""
+        return [each.clock.basis for each in self._ended if self._was_a_leap(each)]
+
+    def drifted(self) -> set[int]:
+        """The origins of the clocks that only a drift parts from the present one, since the last proof."""
+        origins, later = set(), self.present.basis
+        for each in reversed(self._ended):
+            basis = each.clock.basis
+            if (basis.boot, basis.epoch + 1) != (later.boot, later.epoch) or abs(
+                basis.origin_s - later.origin_s
+            ) >= 1:
+                break
+            origins.add(each.clock.origin)
+            later = basis
+        return origins
 
     def _was_a_leap(self, ended: _Ended) -> bool:
         basis = ended.clock.basis
@@ -144,8 +158,8 @@ class Quarantine:
         """The spool remembers a proof only for as long as it has reports of that clock."""
         trusts = self._spool.trusts
         spans = [_Span(each.clock.basis, each.until_s, 0, trusts(each.clock.origin)) for each in self._ended]
-        spans.append(_Span(present.basis, None, now_s, trusts(present.origin)))
-        self._saved_s = time.monotonic()
+        spans.append(_Span(present.basis, None, now_s, not present.error_s))
+        self._saved_s = time.monotonic() if present.error_s else -math.inf
         with contextlib.suppress(OSError):  # a full disk is reported by the spool
             draft = self._path.with_suffix(".new")
             draft.write_bytes(msgspec.json.encode(spans))
@@ -216,7 +230,7 @@ class Quarantine:
         buffer.hear(piece, then_s, range(max(window, 0), window + 1))
 
     def flush(self, now_s: float) -> None:
-        if time.monotonic() - self._saved_s >= SAVE_S / 2 and not self._spool.trusts(self.present.origin):
+        if self.present.error_s and time.monotonic() - self._saved_s >= SAVE_S / 2:
             self.save(self.present, now_s)
         while self._open:
             basis, lists = self._open.popitem()

@@ -310,6 +310,7 @@ class Ingest:
         )
         held = (cell for cell in self._site.newest.cells if self._forwarder.node in cell.replicas)
         patience_s = PATIENCE_S_A_GATEWAY * sum(len(cell.gateways) for cell in held)
+        gateways_s = self._clock.gateways_agreed_s(monotonic_s()) or 0.0
         retracted, restored = map(self._clock.timeline.latest_windows, (False, True))
         answers, crowded_s, disk = [], CROWDED_RETRY_S * self._crowded(), self._config_state.vouched_disk()
         for submission in submissions:
@@ -334,6 +335,7 @@ class Ingest:
                 restored,
                 revocations=self._access.revocations(batch.revoked) if batch.format > 2 else (),
                 disk=disk,
+                gateways_s=gateways_s,
             )
             answers.append((status, _encode(receipt)))
         self._outcomes.update(chain.from_iterable(submission.outcomes for submission in submissions))

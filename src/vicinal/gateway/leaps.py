@@ -1,0 +1,62 @@
+"""Keeps back the reports of a clock that was proved, but had leapt together with the nodes'.
+
+A report that the nodes still publish under the leap's date is left alone, or its readings would count twice.
+"""
+
+import sys
+from collections.abc import Callable
+
+from vicinal.core.report import Receipt
+from vicinal.core.timing import Timing
+from vicinal.gateway.clock import TOLERANCE_S, Basis, Clock
+from vicinal.gateway.notices import Notices
+from vicinal.gateway.spool.spool import Spool
+
+
+class Leaps:
+    """Its methods take the present clock once it is verified, and say if any report was marked."""
+
+    def __init__(self, spool: Spool, notices: Notices, timing: Timing) -> None:
+        self._spool, self._notices, self._timing = spool, notices, timing
+        self._swept_under: Clock | None = None
+        self._told: object = None
+
+    def follow_return(self, clock: Clock, leaps: list[Basis]) -> bool:
+        """Marks what those clocks have not delivered, and what they filed for windows that were past."""
+        if self._swept_under is clock:
+            return False
+        self._swept_under, marked = clock, False
+        for leap in leaps:
+            marked |= self._mark(range(self._first_window(leap)), _named(leap))
+            marked |= self._mark(range(sys.maxsize), _named(leap), delivered=False)
+        return marked
+
+    def follow_receipt(self, clock: Clock, leaps: list[Basis], receipt: Receipt) -> bool:
+        """What any other clock filed for retracted windows that are still to come is of the leap too."""
+        if self._told == (told := (clock, receipt.retracted, receipt.restored)):
+            return False
+        self._told, marked = told, False
+        if receipt.restored:
+            self._spool.mark_rightly_dated(range(*receipt.restored))
+        if receipt.retracted:
+            first, end = receipt.retracted
+            for leap in leaps:
+                marked |= first >= self._first_window(leap) and self._mark(range(first, end), _named(leap))
+            first = max(first, self._timing.window_at(clock.began_s + 2 * TOLERANCE_S) + 1)
+            marked |= self._mark(range(first, end), lambda origin: abs(origin - clock.origin) > 1)
+        return marked
+
+    def _first_window(self, leap: Basis) -> int:
+        """That in which it really began."""
+        return self._timing.window_at(leap.since_s - leap.origin_s + (leap.left_s or 0.0))
+
+    def _mark(self, windows: range, of_clock: Callable[[int], bool], delivered: bool = True) -> bool:
+        if count := self._spool.mark_misdated(windows, of_clock, delivered):
+            text = "they are kept, and their readings are sent under the right time where that is known"
+            self._notices.tell("misdated", f"reports were dated by clocks that had leapt: {text}")
+        return bool(count)
+
+
+def _named(basis: Basis) -> Callable[[int], bool]:
+    name = basis.name
+    return lambda origin: abs(origin - name) <= 1
