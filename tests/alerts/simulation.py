@@ -89,12 +89,22 @@ class Node(Host):
     def newest(self):
         return {self.world.cell: max(self.platter.values, default=-1)}
 
+    @property
+    def waiting(self):
+        return {
+            window: [each.body for each in held.values()] for window, held in self.platter.reports.items()
+        }
+
+    def draft(self, window, reports, before=None):
+        return self.world.summary(window, {report.decode().split()[0] for report in reports}, before)
+
     async def build(self, window, previous, reports):
         world = self.world
         await asyncio.sleep(self.thaw_s() + world.random.expovariate(20))
         before = previous and world.summaries[previous.summary]
-        summary = world.summary(window, {report.decode().split()[0] for report in reports}, before)
-        summary = replace(summary, alerts=before.alerts if before else self.evaluator.decide(summary))
+        summary = self.draft(window, reports, before)
+        alerts = before.alerts if before else self.evaluator.decide(summary, draft=self.draft)
+        summary = replace(summary, alerts=alerts)
         world.summaries[name := b"%d" % len(world.summaries)] = summary
         state = decode(summary.alerts)
         sort = (

@@ -149,6 +149,17 @@ def test_made_up_readings_are_an_all_clear_only_on_a_simulated_site(tmp_path, tr
     ask((site, cells, None), story)
 
 
+def test_a_rule_that_is_named_suspect_has_its_all_clear_in_the_feed(tmp_path):
+    site, cells = make_site(tmp_path, rules=(edit(HEAT, name="suspect"),), windows_ago=6)
+    for mean in (36, 20):
+        next(iter(cells.values())).run(3, mean=mean)
+
+    async def story(get):
+        assert b"AllClear" in await get("/v1/alerts/cap")
+
+    ask((site, cells, None), story)
+
+
 def test_a_real_alert_shows_no_made_up_value(tmp_path):
     site, cells = make_site(tmp_path, windows_ago=9)
     [cell] = cells.values()

@@ -41,7 +41,7 @@ def test_an_alerts_messages_refer_to_those_before_and_end_in_an_all_clear(tmp_pa
     site, cells = make_site(tmp_path)
     [cell] = cells.values()
     opened = parse(site, cap.link_of(open_alerts(cell.run(3, mean=36))["heat", "north"]))
-    lost = parse(site, cap.link_of(open_alerts(cell.run(1, **UNKNOWN))["heat", "north"]))
+    lost = parse(site, cap.link_of(open_alerts(cell.run(3, **UNKNOWN))["heat", "north"]))
     cleared = parse(site, cell.run(3).records[0])
     assert [
         (each["msgType"], each["responseType"], each["certainty"]) for each in (opened, lost, cleared)
@@ -89,7 +89,7 @@ def test_a_warning_is_possible_or_likely_and_the_all_clear_names_every_message(t
     [cell], sent = cells.values(), {}
     for windows, values in [
         (1, {"mean": 34.9, "sd": 1, "observed": 0.5}),
-        *[(7, {"mean": 36}), (1, UNKNOWN)] * 4,
+        *[(7, {"mean": 36}), (3, UNKNOWN)] * 4,
     ]:
         for _ in range(windows):
             state = cell.run(1, **values)

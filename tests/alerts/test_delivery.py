@@ -72,12 +72,14 @@ class Nodes:
         self.site, self.cells = make_site(path, districts, rules=(rule,), windows_ago=windows_ago)
         [(self.name, self.cell)] = self.cells.items()
         self.names, self.running, self.late_s = self.site.cell(self.name).replicas, {}, 0
+        self.claimed = set()
+        """The keys that a peer which is not run here says that it has delivered."""
         self.cell.on_commit = lambda: [each.wake() for each, _ in self.running.values()]
 
     def start(self, *ranks):
         async def ask(peer, receiver, keys):
             found = self.running.get(self.names.index(peer))
-            return found[0].progress(receiver, keys) if found else ([], {})
+            return found[0].progress(receiver, keys) if found else (list(self.claimed.intersection(keys)), {})
 
         for rank in ranks:
             (data_dir := self.path / str(rank)).mkdir(exist_ok=True)
@@ -132,7 +134,7 @@ async def test_each_step_reaches_the_webhook_once_through_failovers(hook, nodes)
     nodes.cell.run(3, mean=36)
     await nodes.all_know(hook, 2)
     await nodes.stop(0)
-    nodes.cell.run(2, **UNKNOWN)
+    nodes.cell.run(3, **UNKNOWN)
     await nodes.all_know(hook, 3)
     await nodes.stop(1)
     shutil.rmtree(nodes.path / "0")
@@ -186,7 +188,7 @@ async def test_every_step_that_was_refused_comes_later_and_in_order(hook, nodes)
     nodes.start(0)
     for _ in range(3):
         nodes.cell.run(8, mean=36)
-        nodes.cell.run(2, **UNKNOWN)
+        nodes.cell.run(3, **UNKNOWN)
     nodes.cell.run(8, mean=36)
     nodes.cell.run(6)
     await until(lambda: hook.tries)
@@ -213,6 +215,18 @@ async def test_a_webhook_that_is_slow_to_answer_holds_up_no_other_district(hook,
     finally:
         hook.answering.set()
         await city.stop()
+
+
+@with_webhook
+async def test_a_replica_that_leaves_a_warning_to_a_busy_peer_does_not_send_its_opening_first(hook, nodes):
+    state = nodes.cell.run(1, mean=36, only=None)
+    [south] = [track.alert for track in state.tracks if track.district == "south"]
+    nodes.claimed = {f"{south.id}.warned.{state.window}"}
+    nodes.start(1)
+    await asyncio.sleep(INTERVALS.rank_s / 2)
+    nodes.cell.run(2, mean=36)
+    await until(lambda: len(hook.accepted) == 2)
+    assert hook.events() == ["warned", "opened"]
 
 
 def test_deliveries_are_read_in_order_of_time_even_if_the_clock_stepped_back(tmp_path):
@@ -254,8 +268,8 @@ async def test_an_alert_from_a_node_that_missed_a_whole_earlier_one_is_no_repeat
     cell.evaluator = behind
     nodes.start(0)
     cell.run(3, mean=36)
-    await nodes.all_know(hook, 4)
-    assert hook.events()[3:] == ["opened"] and len({each["key"] for each in hook.accepted}) == 4
+    await nodes.all_know(hook, 5)
+    assert hook.events()[3:] == ["warned", "opened"] and len({each["key"] for each in hook.accepted}) == 5
 
 
 @with_webhook
@@ -420,6 +434,25 @@ def test_an_alert_whose_threshold_is_eased_ends_in_alertmanager_though_its_distr
 def test_no_post_to_alertmanager_ends_before_it_starts():
     post = post_of({}, {}, starts_s=1_800_000_020, ends_s=1_800_000_010, link="")
     assert post.starts_at <= post.ends_at
+
+
+def test_a_node_that_lacks_the_next_window_does_not_fire_again_what_its_peers_have_resolved(tmp_path):
+    async def story():
+        async with alertmanagers(tmp_path, 1) as (urls, _):
+            nodes = Nodes(tmp_path, alertmanagers=tuple(urls))
+            nodes.cell.run(5, mean=36)
+            nodes.start(0)
+            await all_firing(urls, "heat")
+            nodes.late_s = 10
+            await asyncio.sleep(3 * INTERVALS.resend_s)
+            [receiver] = nodes.running[0][0].receivers
+            posted = (await all_firing(urls, "heat"))["heat"]["updatedAt"]
+            nodes.late_s = 15
+            await asyncio.sleep(3 * INTERVALS.resend_s)
+            assert (await all_firing(urls, "heat"))["heat"]["updatedAt"] == posted and not receiver.error
+            await nodes.stop()
+
+    asyncio.run(story())
 
 
 def test_a_node_that_returns_does_not_fire_again_what_its_peers_have_resolved(tmp_path):

@@ -100,6 +100,13 @@ def test_a_district_that_goes_dark_keeps_its_alert_and_raises_a_notice(dark):
     assert [link.record.rule for link in cell.records()] == ["dark"]
 
 
+def test_data_is_lost_only_after_half_a_minute_of_silence():
+    cell = Cell()
+    cell.run(3, mean=36)
+    assert events(open_alerts(cell.run(2, **UNKNOWN))[NORTH]) == ["opened"]
+    assert events(open_alerts(cell.run(1, **UNKNOWN))[NORTH]) == ["opened", "data_lost"]
+
+
 def test_a_warning_comes_at_once_and_becomes_the_alert():
     cell = Cell([WARY])
     assert not cell.run(5, mean=34, sd=1, observed=0.5).tracks
@@ -135,11 +142,11 @@ def test_an_alert_clears_only_at_99_percent():
     assert not open_alerts(cell.run(3, mean=32.3, sd=1, observed=0.5))
 
 
-def test_doubt_on_the_safe_side_counts_toward_the_clear_time_but_not_its_last_minute():
+def test_doubt_on_the_safe_side_does_not_count_toward_the_clear_time():
     cell = Cell([edit(HEAT, clear_s=300)])
     cell.run(3, mean=36)
     assert open_alerts(cell.run(40, mean=34.5, sd=1, observed=0.5))
-    assert open_alerts(cell.run(5, mean=30))
+    assert open_alerts(cell.run(29, mean=30))
     assert not open_alerts(cell.run(1, mean=30))
 
 
@@ -199,7 +206,7 @@ def test_an_alert_opens_on_time_after_any_gap(gap):
     cell.window += gap
     cell.evaluator = cell.replica()
     assert cell.run(1, mean=400).tracks[0].alert
-    assert open_alerts(cell.run(10 if gap < 30 else 1, mean=400))
+    assert open_alerts(cell.run(10 if gap < 30 else 5, mean=400))
 
 
 def test_a_span_that_was_mostly_unseen_is_never_under_and_a_long_one_is_unknown():

@@ -122,6 +122,14 @@ def test_one_crackling_microphone_is_suspect_and_opens_nothing():
     assert fleet.summary.suspects.row.tolist() == [0, 100] and not fleet.story()
 
 
+def test_a_loud_sound_at_one_microphone_counts_until_that_is_found_out():
+    fleet = Fleet(Rule("loud", "noise", 58), each=8)
+    fleet.run(35, 55)
+    states = fleet.run(35, np.where(fleet.sensor == 0, 80, 55))
+    assert verdicts(states)[4] == "over" and "over" not in verdicts(states[5:])
+    assert "opened" not in fleet.story()
+
+
 def test_a_suspect_that_dies_still_holds_its_alert_open():
     fleet = Fleet(edit(HAZE, average_s=10), gateways=6)
     fleet.run(12, 80)

@@ -84,11 +84,27 @@ def test_verdicts_that_were_undecided_for_want_of_missed_windows_count_once_thos
     assert open_alerts(cell.run(8, mean=36))[NORTH].opening.window == first + 10
 
 
-def test_a_hold_does_not_wait_for_a_window_that_was_missed():
+@pytest.mark.parametrize(("reported", "due"), [({"mean": 36}, 1), ({"mean": 20}, 3), ({}, 3), (UNKNOWN, 3)])
+def test_a_missed_window_counts_toward_a_hold_at_once_but_only_if_its_reports_were_over(reported, due):
     cell = Cell([WARY])
     cell.run(4)
-    cell.window += 1
+    cell.miss(5, **reported)
+    assert [bool(open_alerts(cell.run(1, mean=36))) for _ in range(due)] == [False] * (due - 1) + [True]
+
+
+def test_a_clean_gap_ends_a_hold_that_began_before_it():
+    cell = Cell([WARY])
+    cell.run(2, mean=36)
+    cell.miss(5, mean=20)
+    assert not open_alerts(cell.run(2, mean=36))
+
+
+def test_reports_that_come_after_the_first_live_window_count_in_the_next_and_in_its_average():
+    cell = Cell([edit(HEAT, average_s=40, duration_s=50)])
+    cell.run(4, mean=34)
+    cell.miss(6, mean=np.nan, heard=36, observed=0.25)
     assert not open_alerts(cell.run(1, mean=36))
+    cell.waiting = {window: [*reports, {"mean": 36}] for window, reports in cell.waiting.items()}
     assert open_alerts(cell.run(1, mean=36))
 
 
@@ -102,6 +118,26 @@ def test_a_block_that_lost_its_vote_gives_no_warning_and_opens_nothing_that_the_
     cell.commit(cell.build(lost.window, cell.cut_off()))
     steps = [step for track in cell.commit(later).tracks if track.alert for step in track.alert.steps]
     assert [step.window for step in steps] == [later.window] * int(later.districts.mean[0] > 35)
+
+
+@pytest.mark.xfail(strict=True, reason="the next block repeats the opening of one that may yet win")
+def test_an_opening_that_lost_its_vote_is_never_told():
+    cell = Cell([AT_ONCE])
+    cell.run(4)
+    lost, later = (cell.build(cell.window + step, mean=36 + step) for step in range(2))
+    cell.commit(cell.build(lost.window, cell.cut_off()))
+    known = open_alerts(cell.commit(later))[NORTH].opening.known
+    assert (known.window, known.mean) == (later.window, 37)
+
+
+@pytest.mark.xfail(strict=True, reason="an id counts the endings that its builder knows of")
+def test_a_builder_that_missed_a_whole_alert_does_not_use_its_id_again():
+    cell = Cell([AT_ONCE])
+    cell.run(4)
+    behind = cell.cut_off()
+    first = open_alerts(cell.run(2, mean=36))[NORTH]
+    cell.run(10)
+    assert open_alerts(decode(cell.build(cell.window, behind, mean=36).alerts))[NORTH].id != first.id
 
 
 def test_windows_built_in_a_stall_give_an_opening_one_time_whichever_is_decided_first():

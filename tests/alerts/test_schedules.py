@@ -143,3 +143,12 @@ def test_every_node_tells_one_story_or_refuses(tmp_path, seed):
     listed = [each.id for each in (*still_open, *(link.record for link in past))]
     assert set(closings.values()) == {1}
     assert len(set(listed)) == len(listed) and opened <= set(listed)
+
+
+@pytest.mark.xfail(strict=True, reason="a block can be read before the one that leaves it behind is decided")
+def test_it_is_one_story_even_if_a_block_is_read_before_the_one_that_overtakes_it(tmp_path):
+    schedule, findings = Schedule(tmp_path, 17), Findings()
+    schedule.is_overtaken = lambda name, window: False
+    asyncio.run(schedule.run())
+    alerts_tell_one_story(schedule.answers, findings, in_turn=False)
+    assert not findings.examples

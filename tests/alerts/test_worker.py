@@ -21,7 +21,7 @@ from vicinal.node.rpc.peers import Inheritance
 from vicinal.node.workers.handover import InheritingBuilder
 from vicinal.node.workers.main import CellState
 from vicinal.publisher.publisher import Publisher
-from vicinal.replication.store import SPAN, Value
+from vicinal.replication.store import SPAN, StoredReport, Value
 from vicinal.results.codec import decode_summary
 from vicinal.site.provisioning.create import create_site
 from vicinal.site.rosters import Rosters
@@ -58,6 +58,31 @@ def test_a_worker_that_started_on_an_empty_disk_keeps_the_alerts_of_before_a_lon
     assert {key: (a.id, a.opening) for key, a in after.items()} == {
         key: (a.id, a.opening) for key, a in before.items()
     }
+
+
+def test_a_worker_completes_a_hold_with_the_reports_of_windows_that_have_no_block(tmp_path):
+    site = create_site(tmp_path / "site", grid_city(4, 9))
+    [cell] = site.plans[0].cells
+    layout, data = site.layout(cell.id, None), tmp_path / "data"
+    publisher, smoke = make_publisher(layout), make_readings(layout)
+    smoke[layout.city.kind == 1] += 400
+
+    async def build_after_a_gap():
+        store = await SqliteStore.open(data, cell.id)
+        await store.commit([Value(WINDOW, 1, b"", *publisher.build(WINDOW, None, [], []))])
+        worker = CellState(site, cell.id, data, Rosters(site))
+        worker.handle(jobs.Open())
+        job = jobs.Build(WINDOW + 40, None, reports(layout, smoke, window=WINDOW + 40), [])
+        assert not alerts_in(worker.handle(job).summary)
+        for window in range(WINDOW + 30, WINDOW + 40):
+            await store.add_reports(
+                [StoredReport.of(window, b) for b in reports(layout, smoke, window=window)]
+            )
+        built = worker.handle(job)
+        await store.close()
+        return built.summary
+
+    assert {rule for rule, _ in alerts_in(asyncio.run(build_after_a_gap()))} == {"smoke", "dense-smoke"}
 
 
 def test_a_node_fetches_the_past_alerts_of_a_cell_that_it_never_held(tmp_path):

@@ -96,6 +96,9 @@ class Disk:
         self.cells, self.hidden, self.first_window = [*forebears, cell], copy(hidden), first_window
         self.since = since or dict.fromkeys(cell.layout.city.district_ids, 0)
 
+    def reports(self, window):
+        return self.cells[-1].waiting.get(window, [])
+
     def reviewed(self):
         return getattr(self.cells[-1], "reviewed", None)
 
@@ -126,11 +129,21 @@ class Cell:
     def __init__(self, rules=(HEAT,), layout=None, window=START):
         self.layout, self.rules, self.window = layout or town(), rules, window
         self.summaries, self.serials, self.on_commit = {}, {}, lambda: None
+        self.waiting = {}
+        """For missed windows, a list with the values that their reports give."""
         self.evaluator = self.replica()
 
     def build(self, window, evaluator=None, **values):
-        summary = summary_of(self.layout, window, **{"only": "north"} | values)
-        return replace(summary, alerts=(evaluator or self.evaluator).decide(summary))
+        summary = self.draft(window, [values])
+        return replace(summary, alerts=(evaluator or self.evaluator).decide(summary, draft=self.draft))
+
+    def draft(self, window, reports):
+        return summary_of(self.layout, window, **{"only": "north"} | reports[-1])
+
+    def miss(self, windows, **values):
+        """The nodes miss these. Reports wait for them, if any values are given."""
+        self.waiting |= dict.fromkeys(range(self.window, self.window + windows), [values] if values else [])
+        self.window += windows
 
     def commit(self, summary):
         self.summaries[summary.window] = summary

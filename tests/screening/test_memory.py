@@ -1,5 +1,7 @@
 """What suspicion does over time: to estimates, across replicas, and in late data."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
@@ -144,3 +146,13 @@ def test_a_correction_applies_from_its_time_and_before_screening():
     after = town.publish(np.where(town.x == town.x[7], 900, town.air()))
     assert (after.sensors.mean[7], causes(after)) == (12, {})
     assert town.revise(before, np.where(town.x == town.x[7], 900, np.nan)).sensors.mean[7] == 900
+
+
+@pytest.mark.parametrize(("moved_m", "kept"), [(0.5, True), (9, True), (12, False)])
+def test_a_suspect_stays_one_unless_it_is_moved_over_ten_metres(moved_m, kept):
+    town = Town()
+    town.run(2, lambda: town.air() + 900 * (np.arange(len(town.x)) == 5))
+    city = replace(town.layout.city, lat=town.layout.city.lat + moved_m / 111_200)
+    successor = Publisher(replace(town.layout, city=city), [])
+    successor.restore(town.publisher.snapshot())
+    assert (successor.screen.memory.cause[5] > 0) == kept

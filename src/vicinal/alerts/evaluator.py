@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from vicinal.alerts import lifecycle, merge
 from vicinal.alerts.history import History
 from vicinal.alerts.judging.assessment import Assessment
+from vicinal.alerts.judging.drafts import Draft, Drafts
 from vicinal.alerts.judging.recent import Recent, may_differ
 from vicinal.alerts.judging.reviews import Reviews
 from vicinal.alerts.judging.verdicts import Judge, index_of, terms_of, windows_in
@@ -74,6 +75,7 @@ class Evaluator:
         self._noted: dict[int, set[tuple[int, int]]] = {}
         """For each window, hashes of the versions and the state of each summary."""
         self._reviews = Reviews(self._recent, history, self._tracks) if history else None
+        self._drafts = Drafts(judge, history) if history else None
         self._reviewed = -1
         self._is_warm = False
 
@@ -115,7 +117,7 @@ class Evaluator:
             self._pull(self._newest + 1)
             self._reviews.work(self._newest, self._loader.followed_from(self._newest + 1))
 
-    def decide(self, summary: Summary, trial: bool = False) -> bytes:
+    def decide(self, summary: Summary, trial: bool = False, draft: Draft | None = None) -> bytes:
         """The state for a block's first version, which may yet lose the vote.
 
         In a `trial` the whole site is simulated, so no real alert goes on.
@@ -129,6 +131,10 @@ class Evaluator:
         }
         proposed = {at: each.verdicts for at, each in self._proposed.items()}
         now = Assessment(judge, self._recent, self._tracks, proposed, summary, trial)
+        near = now.unopened(judge.excess(now.judgement.judged["mean"]) >= 0).any()
+        gaps = self._recent.missed(window, judge.hold + judge.reach) if near else []
+        if gaps and draft and self._drafts and self._drafts.fill(gaps, draft):
+            now = Assessment(judge, self._recent, self._tracks, proposed, summary, trial)
         as_read = now.judgement.as_read
         # A window that is built just after its successor may still be due, and so may raise an alert.
         live = window > max(self._merger.checkpoint, self._newest + 1 - self._settle)

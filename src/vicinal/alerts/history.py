@@ -37,6 +37,9 @@ class History(Protocol):
     def digests(self) -> Mapping[int, int]:
         """For each `window // SPAN` that has blocks, a number that changes with them."""
 
+    def reports(self, window: int) -> list[bytes]:
+        """Those that wait on this disk for a window that has no block."""
+
     def reviewed(self) -> Mapping[int, int] | None:
         """What `keep_reviewed` was last given, if that is known."""
 

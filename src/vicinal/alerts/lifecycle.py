@@ -3,8 +3,8 @@
     quiet --likely--> warning --surely over for `duration_s`--> alert --back for `clear_s`--> quiet
                          +--unlikely for a minute--> quiet
 
-An undecided window keeps the count of an alert that is to open, and a missing one adds to it. An all-clear
-needs the last minute of `clear_s` to be surely under, and missing windows do not count toward it.
+An undecided window keeps the count of an alert that is to open, and restarts that of an all-clear. A missed
+window counts toward an opening as far as its reports bear that out, and never toward an all-clear.
 """
 
 import hashlib

@@ -48,8 +48,6 @@ class Mark(IntFlag):
     """Over as read, but not as screened."""
     LACKING = 8
     """The district has lately given the rule too little to go on."""
-    BACK = 16
-    """Probably under, and with readings."""
     SIMULATED = 32
     """Judged on made-up readings."""
     GAPPED = 64

@@ -33,7 +33,7 @@ class Rule(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_default
     average_s: int = 300
     duration_s: int = 60
     clear_s: int = 300
-    """How long the average must be back before the alert ends. Its last minute must be surely so."""
+    """How long the average must be surely back before the alert ends."""
     severity: Severity = "moderate"
     confidence: float = CONFIDENCE_DEFAULT
     """A verdict is sure when the bound at this confidence lies wholly on one side of the threshold."""

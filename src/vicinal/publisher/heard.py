@@ -7,7 +7,7 @@ from vicinal.core.estimates import Evidence
 from vicinal.publisher.district_errors import energy, level_db
 from vicinal.publisher.indices import Indices
 from vicinal.publisher.observations import Received, sums
-from vicinal.results.block import CADENCE_S_MAX, Block, Heard
+from vicinal.results.block import CADENCE_S_MAX, Block, Cause, Heard
 from vicinal.screening.memory import Memory
 
 
@@ -38,6 +38,10 @@ def heard_in(block: Block, received: Received, memory: Memory, trial: bool) -> H
         fuller = (before.current > current) & (before.simulated == simulated)
         current = np.where(fuller, before.current, current)
         current_mean = np.where(fuller, before.current_mean, current_mean)
+    turned = (cause > Cause.MUTED) & (memory.cause == 0) & (memory.strikes > 0) & (age > 0)
+    found_out = sums(layout.row_total, turned[sensor], indices.totals) > 0
+    if before and before.found_out is not None:
+        found_out |= before.found_out
     waits = (current > sensors).any()
     mixed = made_up.any() and not simulated.all()
     return Heard(
@@ -48,6 +52,7 @@ def heard_in(block: Block, received: Received, memory: Memory, trial: bool) -> H
         current_mean if waits else None,
         slow,
         odd,
+        found_out if found_out.any() else None,
         gateways if gateways.any() else None,
         ~simulated & _tainted(indices, made_up, used, block.evidence) if mixed else None,
     )

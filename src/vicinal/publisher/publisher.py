@@ -107,6 +107,16 @@ class Publisher:
     def first(
         self, window: int, reports: list[bytes], halo: list[bytes], *, overloaded: bool = False
     ) -> Block:
+        block = self._unjudged(window, reports, halo, overloaded)
+        with self._guard("alerts", window):
+            trial, draft = self.configuration.settings.simulated, None if overloaded else self._draft
+            return _with_alerts(block, self.alerts.decide(block.summary, trial, draft))
+        return block
+
+    def _draft(self, window: int, reports: list[bytes]) -> Summary:
+        return self._unjudged(window, reports, [], overloaded=True).summary
+
+    def _unjudged(self, window: int, reports: list[bytes], halo: list[bytes], overloaded: bool) -> Block:
         received, correction = Received.nothing(self._indices), self.configuration.correction(window)
         self.skipped_reports += received.add(window, reports, correction)
         outside = received.outside()
@@ -116,10 +126,7 @@ class Publisher:
         block = first_block(window, received, standing, estimated, holes, evidence, outside)
         block = replace(block, summary=replace(block.summary, configuration=self.configuration.name))
         with self._guard("alerts", window):
-            block = self._with_heard(block, received)
-            return _with_alerts(
-                block, self.alerts.decide(block.summary, self.configuration.settings.simulated)
-            )
+            return self._with_heard(block, received)
         return block
 
     def revise(self, block: Block, reports: list[bytes]) -> Block:

@@ -153,6 +153,8 @@ class Heard:
     odd: Floats | None = None
     """(rows, 2): how far one sensor that may yet prove suspect raises the row, and how far one lowers it.
     An Leq's are in energy."""
+    found_out: Bools | None = None
+    """Whether a sensor that had been odd turns suspect in this window."""
     made_up: Bools | None = None
     """For each gateway of the layout: whether it gave made-up readings."""
     tainted: Bools | None = None

@@ -3,12 +3,15 @@
 import zlib
 from dataclasses import dataclass
 from functools import lru_cache
+from hashlib import blake2b
 
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.core.city import EARTH_RADIUS_M
 from vicinal.core.kinds import CODES, Kinds
 from vicinal.core.layout import Layout
+from vicinal.estimator.snapshot import MOVED_M
 from vicinal.results.block import Cause, Standing
 from vicinal.results.columns import Column, pack, unpack
 from vicinal.screening.persistence import HABIT_AT_FIRST, next_habit
@@ -90,13 +93,23 @@ class Memory:
         return np.asarray((standing.cause > 0) & (self.cause[at] == 0) & (self.window[at] < window))
 
     def dump(self, layout: Layout) -> dict[str, Column]:
-        return {name: pack(column) for name, column in (vars(self) | {"key": _keys(layout)}).items()}
+        return {
+            name: pack(column)
+            for name, column in (vars(self) | {"id": _ids(layout), "place": _places(layout)}).items()
+        }
 
     @classmethod
     def load(cls, layout: Layout, saved: dict[str, Column]) -> "Memory":
         """`saved` may be of another layout. A sensor that is new or has moved starts afresh."""
         memory = cls.blank(layout)
-        _, to, source = np.intersect1d(_keys(layout), unpack(saved["key"]), return_indices=True)
+        if "key" in saved:
+            _, to, source = np.intersect1d(_keys(layout), unpack(saved["key"]), return_indices=True)
+        else:
+            _, to, source = np.intersect1d(_ids(layout), unpack(saved["id"]), return_indices=True)
+            now = np.radians(_places(layout)[:, to])
+            north, east = (now - np.radians(unpack(saved["place"])[:, source])) * EARTH_RADIUS_M
+            stayed = np.hypot(north, east * np.cos(now[0])) <= MOVED_M
+            to, source = to[stayed], source[stayed]
         for name, column in vars(memory).items():
             if name in saved:  # Earlier releases kept less.
                 column[to] = unpack(saved[name])[source]
@@ -112,8 +125,18 @@ def first_steps(kinds: Kinds) -> Floats:
     return steps
 
 
+def _places(layout: Layout) -> Floats:
+    return np.array([layout.city.lat, layout.city.lon])
+
+
+def _ids(layout: Layout) -> Ints:
+    """A hash of each sensor's id and kind."""
+    digests = (blake2b(name.encode(), digest_size=8).digest() for name in layout.city.sensor_ids)
+    return np.asarray(np.frombuffer(b"".join(digests), "<u8") + layout.city.kind.astype(np.uint64))
+
+
 def _keys(layout: Layout) -> Ints:
-    """A hash of each sensor's id, kind and position."""
+    """A hash of each sensor's id, kind and position, by which 0.2.0 saved them."""
     city = layout.city
     keys = np.fromiter(map(zlib.crc32, map(str.encode, city.sensor_ids)), np.uint64, len(city))
     for part in (city.kind, city.lat, city.lon):

@@ -1,13 +1,13 @@
 """Reads a cell's committed blocks from another process, while its replica writes them."""
 
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import TypeVar
 
 from vicinal.core.errors import Damaged, Unavailable
 from vicinal.replication.store import SPAN, Value
-from vicinal.storage import history
+from vicinal.storage import history, hot
 from vicinal.storage.database import Database, explained
 from vicinal.storage.files import CellFiles
 from vicinal.storage.serials import Span, extent_of, serials_of
@@ -57,6 +57,11 @@ class Archive:
     def spans(self) -> dict[int, tuple[int, int]]:
         """For each `window // SPAN` that has values: how many, and their digest."""
         return self._patiently(self._read_totals)
+
+    def reports(self, window: int) -> list[bytes]:
+        """Those that the replica has stored for a window, and that no block has absorbed."""
+        with closing(Database(self._files.hot)) as database:
+            return [report.body for report in hot.reports(database, window)]
 
     def extent(self) -> tuple[int, int] | None:
         def read() -> tuple[int, int] | None:

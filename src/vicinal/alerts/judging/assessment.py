@@ -16,10 +16,10 @@ from vicinal.core.rules import DARK
 from vicinal.results.block import Summary
 
 RECEDE_S = 60
-"""How long a warning or a notice must be unfounded, an alert surely so, and data be back, to say so."""
+"""How long a warning or a notice must be unfounded, and data be back, to say so."""
 HEARD_MIN = 0.5
 """Of a district's readings in one window."""
-JUDGED_AGAIN_MAX = 60
+JUDGED_AGAIN_MAX = 200
 """Windows, for each that is decided."""
 RELAPSE_S = 1800
 """A warning that comes this soon after the last one ended must be unfounded for the rule's `clear_s`."""
@@ -107,7 +107,6 @@ class Assessment:
             (Mark.UNLIKELY, unlikely),
             (Mark.SUSPECT, suspect),
             (Mark.LACKING, lacking),
-            (Mark.BACK, (judge.excess(mean) < 0) & ~lacking),
             (Mark.SIMULATED, self._simulated),
             (Mark.GAPPED, judgement.gapped),
         )
@@ -126,18 +125,31 @@ class Assessment:
         self._judge_gaps_again(verdicts, marks)
         return np.vstack([self.judgement.judged["verdict"], verdicts]), np.vstack([self.marks, marks])
 
-    def _judge_gaps_again(self, verdicts: Ints, marks: Ints) -> None:
-        """In a hold, a verdict that lacked only the windows that have since been filled in becomes `over`."""
-        judge, holding = self._judge, self.judgement.judged["verdict"] == Verdict.OVER.value
+    def unopened(self, chosen: Bools) -> Bools:
+        """Those of the `chosen` series that have no alert open."""
+        chosen = chosen.copy()
         for key in (key for key, track in self._tracks.items() if track.level == Level.ALERT):
-            holding[judge.series_of.get(key, slice(0))] = False
-        doubted = (verdicts == Verdict.UNDECIDED.value) & (marks & Mark.GAPPED.value > 0) & holding
+            chosen[self._judge.series_of.get(key, slice(0))] = False
+        return chosen
+
+    def _judge_gaps_again(self, verdicts: Ints, marks: Ints) -> None:
+        """In a hold, a missed window goes by what is now known of it.
+
+        So does a verdict that was undecided while its average lacked windows, once it has them all.
+        """
+        judge, missing = self._judge, verdicts == MISSING
+        doubted = missing | (verdicts == Verdict.UNDECIDED.value) & (marks & Mark.GAPPED.value > 0)
         doubted &= np.logical_and.accumulate(verdicts != Verdict.UNDER.value)
-        for back in np.flatnonzero(doubted.any(1))[:JUDGED_AGAIN_MAX].tolist():
-            if judge.remembers(window := self._window - 1 - back):
-                again = judge.judge(window)
-                over = (again.judged["verdict"] == Verdict.OVER.value) & ~again.gapped
-                verdicts[back, doubted[back] & over] = Verdict.OVER.value
+        holding = self.unopened(self.judgement.judged["verdict"] == Verdict.OVER.value)
+        for back in np.flatnonzero((doubted & holding).any(1))[:JUDGED_AGAIN_MAX].tolist():
+            if not (wanted := doubted[back] & holding).any():
+                continue
+            if not judge.remembers(window := self._window - 1 - back):
+                break
+            again = judge.judge(window)
+            wanted &= (missing[back] | ~again.gapped) & (again.simulated == self._simulated)
+            verdicts[back, wanted] = again.judged["verdict"][wanted]
+            holding &= verdicts[back] != Verdict.UNDER.value
 
     @cached_property
     def _runs(self) -> dict[str, list[int]]:
@@ -149,11 +161,8 @@ class Assessment:
             found: Bools = ((marks & mark.value > 0) == wanted) & (verdicts != ABSENT) & ~missing
             return list((np.logical_and.accumulate(found | missing) & found).sum(0).tolist())
 
-        over = since_under & (verdicts == Verdict.OVER.value)
         return {
-            "over": over.sum(0).tolist(),
-            "held": (over | (since_under & missing)).sum(0).tolist(),
-            "back": run(Mark.BACK | Mark.CLEAR, True),
+            "over": (since_under & (verdicts == Verdict.OVER.value)).sum(0).tolist(),
             "clear": run(Mark.CLEAR, True),
             "unlikely": run(Mark.UNLIKELY, True),
             "heard": run(Mark.LACKING, False),
@@ -163,7 +172,7 @@ class Assessment:
     def _hazard(self, track: Track, series: int) -> Evidence:
         judge, sight, runs = self._judge, self._visible, self._runs
         terms, row, judged = judge.keys[series][0], judge.series_row[series], self.judgement.judged[series]
-        held = runs["held"][series] >= windows_in(judge.layout, terms.duration_s)
+        held = runs["over"][series] >= windows_in(judge.layout, terms.duration_s)
         sure, likely = (
             held and judged["verdict"] == Verdict.OVER.value,
             judged["probability"] >= judge.chance[series],
@@ -180,9 +189,8 @@ class Assessment:
             receded=runs["unlikely"][series] >= (to_clear if relapsed else min(self._recede, to_clear)),
             clearing=runs["clear"][series] > 0,
             # Only windows with readings finish the count.
-            clear=runs["back"][series] >= to_clear + unread
-            and runs["clear"][series] >= min(self._recede, to_clear) + unread,
-            lacking=runs["heard"][series] == 0,
+            clear=runs["clear"][series] >= to_clear + unread,
+            lacking=bool(sight.lacking[row]),
             restored=runs["heard"][series] >= self._recede,
         )
 

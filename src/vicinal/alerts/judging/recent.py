@@ -160,6 +160,11 @@ class Recent:
                 verdicts[back] = ours
         return verdicts, marks
 
+    def missed(self, end: int, count: int) -> list[int]:
+        """Which of so many windows before `end` have not been noted, newest first."""
+        noted = self._back(end, min(count, self.length - 1, max(end - self.oldest, 0)))[1]
+        return list((end - 1 - np.flatnonzero(~noted)).tolist())
+
     def lacks(self, end: int, count: int) -> bool:
         """Whether some district lacks one of so many windows before `end`."""
         return bool(self._lacking(end, count).any())

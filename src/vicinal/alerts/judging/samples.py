@@ -22,7 +22,7 @@ HEARD_SHARE_MIN = 0.75
 """Of a row's sensors. With fewer, their mean can warn, but decides nothing."""
 
 # The columns after those of `rollup`.
-SEEN, GLIMPSED, SIMULATED, READ_KNOWN, READ_TOTAL, HEARD = range(rollup.TERMS, rollup.TERMS + 6)
+SEEN, GLIMPSED, SIMULATED, READ_KNOWN, READ_TOTAL, FOUND_OUT, HEARD = range(rollup.TERMS, rollup.TERMS + 7)
 """A window is *seen* if its value can be relied on, and *glimpsed* if it has one from too few sensors."""
 ODD = slice(HEARD + 1, HEARD + 3)
 POLL = slice(ODD.stop, ODD.stop + 4)
@@ -169,6 +169,7 @@ def _terms(
     as_read = np.where(read.reason[rows] == Reason.KNOWN.value, read.mean[rows], samples.mean)
     terms[:, READ_KNOWN] = np.isfinite(as_read)
     terms[:, READ_TOTAL] = np.nan_to_num(linear(as_read, is_leq(channel)))
+    terms[:, FOUND_OUT] = 0 if heard.found_out is None else heard.found_out[rows]
     terms[:, ODD] = 0 if heard.odd is None else heard.odd[rows]
     terms[:, POLL] = _poll_terms(sensors, np.nan_to_num(heard.mean[rows].astype(np.float64)), 1.0)
     return terms, samples.extremes()

@@ -89,6 +89,7 @@ class Judgement:
     """The end of the bound that is nearest the hazard, at the confidence that an all-clear needs."""
     gapped: Bools
     """Whether the span lacks a window."""
+    simulated: Bools
 
 
 class Judge:
@@ -148,9 +149,10 @@ class Judge:
         count = len(self.keys)
         judged, offsets = np.empty(count, JUDGED), np.empty((count, 2, KNOTS))
         mean, as_read, can_be = np.empty(count), np.empty(count), np.empty((count, 2), bool)
-        gapped = np.empty(count, bool)
+        gapped, simulated = np.empty((2, count), bool)
         for (average, series, places), (sums, extremes) in zip(self._averages, spans, strict=True):
             gapped[series] = sums[places, rollup.WINDOWS] < average.windows
+            simulated[series] = sums[places, samples.SIMULATED] > 0
             rolled = self._roll(average, sums.copy(), extremes)
             for column, values in zip(
                 (mean, offsets, judged["observed"], as_read, can_be), rolled, strict=True
@@ -168,7 +170,7 @@ class Judge:
         judged["verdict"] = Verdict.UNDECIDED.value + over.astype(int) - under
         judged["probability"] = probability_over(excess, offsets)
         worst = mean + self.side * (offsets * self._clear_weights).sum(-1)[:, 1]
-        return Judgement(judged, as_read, worst, gapped)
+        return Judgement(judged, as_read, worst, gapped, simulated)
 
     def excess(self, values: Floats, series: slice | int = slice(None)) -> Floats:
         """How far past their thresholds they are. One that equals it may be stored a hair short of it."""
@@ -199,7 +201,9 @@ class Judge:
         known = np.where(sums[:, rollup.SUSPECT] > 0, sums[:, samples.READ_KNOWN], 0)
         as_read = samples.level(sums[:, samples.READ_TOTAL] / np.where(known, known, np.nan), is_leq(channel))
         mean, offsets = rolled.mean, self._possible(rolled, sums, windows, channel)
-        if (odd := sums[:, samples.ODD]).any():
+        # A loud sound that only one sensor hears is common, so it counts until that sensor is found out.
+        doubted = ~is_leq(channel) | (sums[:, samples.FOUND_OUT] > 0) & (span > 1)
+        if (odd := sums[:, samples.ODD] * doubted[:, None]).any():
             offsets = (
                 offsets + _room(mean, odd / np.maximum(seen + glimpsed, 1)[:, None], channel)[:, :, None]
             )

@@ -100,7 +100,7 @@ class AlertmanagerSender:
         return intervals.resend_s / 3
 
     def _due(self, snapshot: Snapshot) -> Due:
-        """A block that is no longer fresh is posted only once, as it could undo a peer's all-clear."""
+        """A block that may not be the newest is posted only once, as it could undo a peer's all-clear."""
         status, by_head = snapshot.status, defaultdict[Head | None, list[str]](list)
         for name, head in (dict.fromkeys(track.district for track in status.ended) | status.heads).items():
             by_head[head].append(name)
@@ -110,7 +110,7 @@ class AlertmanagerSender:
                 return False  # The next plan's cell speaks for it now.
             number, at_s = self._posted.get(name, (None, 0.0))
             again = not 0 <= snapshot.now_s - at_s < self._context.intervals.resend_s * 2 / 3
-            if name is None or snapshot.is_fresh(name):
+            if name is None or snapshot.is_newest(name):
                 return again or number != _number(head)
             return number != _number(head) and snapshot.is_current(name)
 
@@ -125,7 +125,7 @@ class AlertmanagerSender:
             name: head
             for _, alert in snapshot.status.open
             if (head := due.get(name := alert.district))
-            and not (name in self._posted and snapshot.is_fresh(name) and head.is_checkpoint)
+            and not (name in self._posted and snapshot.is_newest(name) and head.is_checkpoint)
         }
         peers = (peer for name in doubted for peer in self._context.replicas(name))
         answers = await self._context.ask_all(peers, self.receiver.id, [])

@@ -14,6 +14,7 @@ from vicinal.alerts.views import AlertView, Verdicts, Views
 
 RECENT_S = 86_400
 RECENT_MAX = 5_000
+POST_S = 1
 FRESH_S = 10
 """A block is fresh until the next one is this long overdue."""
 
@@ -37,6 +38,12 @@ class Snapshot:
 
     def is_fresh(self, district: str) -> bool:
         return self._overdue_s(district) < FRESH_S
+
+    def is_newest(self, district: str) -> bool:
+        """Whether no other node can have a later block, even by the time that a post has arrived."""
+        return self._overdue_s(district) < -POST_S or (
+            district not in self.status.heads and self.is_fresh(district)
+        )
 
     def has_all_after(self, district: str, close_s: float) -> bool:
         """Whether it has a checkpoint after that close, or no later window has closed."""

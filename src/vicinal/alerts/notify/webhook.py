@@ -99,6 +99,7 @@ class WebhookSender:
         snapshot, context = await self._context.snapshot(), self._context
         owed, now_s = self._owed(snapshot), monotonic_s()
         self._ours_s = {item.key: self._ours_s.get(item.key) or now_s + self._delay_s(item) for item in owed}
+        self._keep_order(owed)
         self._failures = Counter({key: count for key, count in self._failures.items() if key in self._ours_s})
         due = [item for item in owed if self._ours_s[item.key] <= now_s and item.track not in self._sending]
         if due:
@@ -162,7 +163,15 @@ class WebhookSender:
                 self._ours_s[item.key] = monotonic_s() + self._delay_s(item)
             else:
                 left.append(item)
-        return left
+        self._keep_order([item for item in due if item.key not in theirs])
+        return [item for item in left if self._ours_s[item.key] <= monotonic_s()]
+
+    def _keep_order(self, items: list[_Item]) -> None:
+        """No message falls to this node before an earlier one of its track does."""
+        latest_s: dict[Key, float] = {}
+        for item in items:
+            at_s = max(self._ours_s[item.key], latest_s.get(item.track, -math.inf))
+            self._ours_s[item.key] = latest_s[item.track] = at_s
 
     def _begin(self, items: list[_Item]) -> None:
         """Sends each track's messages in order. Hazards go first, and a track that was refused goes last."""

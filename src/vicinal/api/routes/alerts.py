@@ -139,7 +139,7 @@ async def cap_feed(node: ReadNode, request: web.Request) -> web.Response:
         raise Unavailable("a cell cannot be confirmed, and a feed that lacked its alerts would mislead")
     first = views.timing.window_at(now_s - RECENT_S)
     page = await reader.past.page(
-        status, lambda rule, _: public_rule(rule or "") != SUSPECT, first, None, LIMIT_MAX
+        status, lambda rule, _: rule is None or public_rule(rule) == rule, first, None, LIMIT_MAX
     )
     # A confirmed block is the newest there is, whatever this machine's clock says.
     judged_s = 0 if status.as_of is None else views.timing.close_s(status.as_of)

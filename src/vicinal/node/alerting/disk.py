@@ -87,6 +87,11 @@ class LocalHistory:
             lambda archive: {span: d for span, (_, d) in archive.spans().items()},
         )
 
+    def reports(self, window: int) -> list[bytes]:
+        with suppress(VicinalError):
+            return self._archives[self._cell].reports(window)
+        return []
+
     def reviewed(self) -> dict[int, int] | None:
         with suppress(OSError, msgspec.DecodeError):
             return msgspec.json.decode(self._reviewed.read_bytes(), type=dict[int, int])

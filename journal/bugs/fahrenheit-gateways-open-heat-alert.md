@@ -1,0 +1,9 @@
+# Gateways that changed to Fahrenheit opened a heat alert
+
+- **Found by:** A model's exam of faulty sensors, on 0.2.0.
+- **How it showed:** Eight adjacent gateways leapt from 20 to 68.
+- **Cause:** Any wide patch was believed.
+- **Fix:** A patch of thermometers that has leapt to over 27 °C from the rest of the network is not. Other kinds have no
+  such limit, as smoke can leap that far.
+- **Test:** `tests/screening/test_faults.py::test_a_wide_patch_that_leaps_to_fahrenheit_is_not_believed`
+- **Script:** `fahrenheit-gateways-open-heat-alert.py`
