@@ -20,7 +20,7 @@ class Street:
 
     def __init__(self, path, window_s=10, period_s=1, row=1):
         self.path, self.timing, self.row, self.now_s = path, Timing(window_s, period_s), row, 0.0
-        self.exact, self.partial = {}, {}
+        self.exact, self.partial, self.sds = {}, {}, {}
         self.start()
 
     def start(self, verified=True):
@@ -55,6 +55,7 @@ class Street:
             window = report.window - START // self.timing.window_s
             if part_filled([report], counts, self.timing.readings)[self.row]:
                 self.partial[window] = float(means[self.row])
+                self.sds[window] = np.sqrt(np.frombuffer(report.covariance, "<f4")[0])
             elif counts[self.row]:
                 self.exact.setdefault(window, float(means[self.row]))
 
@@ -108,6 +109,39 @@ def test_a_sensor_is_still_known_to_be_fast_after_a_restart(tmp_path, heard_s):
     street.start()
     street.play([(max(s, 104 + s / 50), s, value) for s, _, value in readings if s > heard_s], 160)
     assert street.exact == {0: 20, 1: 20, 2: 50, 3: 20, 4: 20}
+
+
+@pytest.mark.parametrize("rate", [2, 3, 6])
+def test_a_faster_sensor_that_loses_readings_is_bounded_and_never_exact_without_them(tmp_path, rate):
+    rng, street = np.random.default_rng(rate), Street(tmp_path, 10, 10, row=2)
+    stamps, values = 1 + 10 * np.arange(600 * rate) / rate, rng.normal(55, 3, 600 * rate)
+    heard = (stamps < 40) | (rng.random(len(stamps)) > 0.15)
+    street.play(zip(stamps[heard], stamps[heard], values[heard], strict=True), 6020)
+    whole, truth = heard.reshape(-1, rate).all(axis=1), values.reshape(-1, rate).mean(axis=1)
+    assert street.exact.keys() == set(np.flatnonzero(whole).tolist())
+    errors = [abs(street.partial[w] - truth[w]) / street.sds[w] for w in street.partial if not whole[w]]
+    assert np.mean(np.array(errors) <= 2.18) >= 0.93 and np.median(errors) > 0.3
+
+
+def test_a_sensor_that_slows_down_to_the_period_is_exact_again(tmp_path):
+    street, stamps = Street(tmp_path, 10, 10), [*range(1, 300, 5), *range(301, 600, 10)]
+    street.play([(s, s, 20 + s % 7) for s in stamps], 610)
+    assert street.exact.keys() >= {*range(30), *range(40, 60)}
+
+
+@pytest.mark.parametrize("rest_s", [45, 90])
+def test_a_conflict_that_comes_late_is_not_forgotten(tmp_path, rest_s):
+    street = Street(tmp_path)
+    street.play([*((s, s, 20) for s in range(5)), (44, 2, 90), *((rest_s, s, 20) for s in range(5, 10))], 100)
+    assert (street.exact, street.partial) == ({}, {0: 20})
+
+
+@pytest.mark.xfail(strict=True, reason="a reading off the sensor's beat looks like its tick, stamped late")
+def test_an_extra_reading_does_not_stand_in_for_a_delayed_one(tmp_path):
+    street = Street(tmp_path)
+    ticks = [(k + 0.3 + 12 * (k == 5), k + 0.3, 130 if k == 5 else 20) for k in range(20)]
+    street.play([*ticks, (5.7, 5.7, 20)], 40)
+    assert street.exact[0] == 30
 
 
 def test_a_repeat_of_a_complete_windows_last_reading_does_not_fill_the_next(tmp_path):

@@ -22,8 +22,10 @@ from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.inputs.frames import Frames
 from vicinal.gateway.inputs.mapping import MappedParser
 from vicinal.gateway.inputs.readings import Message, Sensors
+from vicinal.gateway.inputs.receiver import Receiver
 from vicinal.gateway.inputs.senml import parse_senml
 from vicinal.gateway.inputs.settings import PayloadSettings
+from vicinal.gateway.intake import Intake
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool.spool import Spool, read_spool
 from vicinal.node.ingest.routing_table import Routes
@@ -238,6 +240,26 @@ def test_fields_may_name_a_kind_that_only_other_gateways_have(pole, tmp_path):
     file = GatewayFile.load(tmp_path / "bundle", "g1")
     MappedParser(PayloadSettings(format="json", fields={"carbon": "co2"}), file.kind_table, Frames(pole.data))
     assert file.format == 1
+
+
+@pytest.mark.parametrize("answered", [False, True])
+def test_an_added_sensors_messages_wait_until_the_nodes_have_been_heard(pole, answered):
+    """Once they have been heard and have told of no such sensor, its messages are let go."""
+    receiver = Receiver(Intake(pole.core, lambda: None), PayloadSettings())
+    pack = [
+        {"n": name, "t": START + 20.4 + second, "v": 20} for name in ("s0", "new") for second in range(10)
+    ]
+    message = Message(json.dumps(pack).encode(), START + 40)
+    receiver.take(receiver.parse(message), START + 40, kept=False)
+    receiver.hold(message)
+    pole.core.counters["stored"] += answered
+    assert not any(receiver.take_held(now_s) for now_s in (START + 41, START + 99))
+    pole.change(1, add=["new"])
+    pole.ask(START + 100)
+    while receiver.take_held(START + 100):
+        pass
+    assert pole.counts(START + 110) == {("s0", 2): 10} | ({} if answered else {("new", 2): 10})
+    assert not pole.core.counters["repeats"]
 
 
 def test_a_bundle_that_is_renewed_within_a_window_does_not_split_it(pole):

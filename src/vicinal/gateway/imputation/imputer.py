@@ -45,6 +45,11 @@ class Imputed:
     leq_sds: Floats
 
 
+def prior_step(kind: KindSpec) -> float:
+    """A generous change in one second."""
+    return PRIOR_LEQ_DB if kind.has_leq else PRIOR_PER_LEAP * least_leap(kind)
+
+
 class Imputer:
     """Fills in the missing readings of one kind. `learn` must come first.
 
@@ -53,7 +58,7 @@ class Imputer:
 
     def __init__(self, kind: KindSpec, distance_m: Floats, readings: int, period_s: int) -> None:
         self._kind, self._distance_m, self._readings = kind, distance_m, readings
-        prior = PRIOR_LEQ_DB if kind.has_leq else PRIOR_PER_LEAP * least_leap(kind)
+        prior = prior_step(kind)
         self._prior, self._scale_min = prior * period_s**0.3, prior * SCALE_MIN_PER_PRIOR
         self.calibration, self.leq_calibration = Calibration(), Calibration()
         self._model: Model

@@ -103,6 +103,7 @@ class Subscriber:
         loops = [
             self._handle_events(),
             self._acknowledge(),
+            self._take_held(),
             *([self._keep_probing()] if self._probes else []),
         ]
         self._loops = [self._tasks.spawn(each) for each in loops]
@@ -138,15 +139,19 @@ class Subscriber:
         # Time that it may have waited within its own period changes nothing.
         fresh = age_s <= self._probe_gap_s + AGE_S_MAX + received_s % period_s
         replayed = bool(message.retain or message.dup) or not fresh
-        parsed = self._receiver.parse(
-            Message(bytes(message.payload), received_s, message.topic, replayed), self._shared
-        )
+        content = Message(bytes(message.payload), received_s, message.topic, replayed)
+        if (parsed := self._receiver.parse(content, self._shared)).unknown:
+            self._receiver.hold(content)
         taken = self._receiver.take(parsed, now_s, kept=message.qos > 0) if parsed.readings else None
         if message.qos:
             connection.freshness.received()
             self._owed.put_nowait(_Owed(connection, message.mid, taken))
         else:
             self._room.release()
+
+    async def _take_held(self) -> None:
+        while True:
+            await asyncio.sleep(HEAVY_S if self._receiver.take_held(time.time()) else 1.0)
 
     async def _acknowledge(self) -> None:
         intake = self._receiver.intake

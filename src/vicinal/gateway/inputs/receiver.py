@@ -7,6 +7,7 @@ from vicinal.gateway.inputs.mapping import MappedParser
 from vicinal.gateway.inputs.readings import Message, Parsed, Sensors
 from vicinal.gateway.inputs.senml import parse_senml
 from vicinal.gateway.inputs.settings import PayloadSettings
+from vicinal.gateway.inputs.strangers import Strangers
 from vicinal.gateway.intake import Intake, Taken
 from vicinal.gateway.notices import DROPS
 from vicinal.gateway.spool.message_log import Readings
@@ -25,6 +26,7 @@ class Receiver:
             else MappedParser(settings, self._file.kind_table, intake.frames)
         )
         self._heard_own = False
+        self._strangers, self._clock = Strangers(), self.core.clock
 
     def parse(self, message: Message, shared: bool = False) -> Parsed:
         """Parses a message, and counts what is wrong with it.
@@ -32,8 +34,7 @@ class Receiver:
         On a `shared` topic, other gateways' sensors are no mistake.
         """
         core = self.core
-        if core.file is not self._file:
-            self._file, self._sensors = core.file, Sensors(core.file)
+        self._follow_file()
         try:
             parsed = self._parse(message, self._sensors)
         except InputError as error:
@@ -54,6 +55,32 @@ class Receiver:
         for name in parsed.unknown:
             core.tally.add("not_ours" if shared and self._heard_own else "unknown_sensor", name)
         return parsed
+
+    def _follow_file(self) -> None:
+        if self.core.file is not self._file:
+            self._file, self._sensors = self.core.file, Sensors(self.core.file)
+
+    def hold(self, message: Message) -> None:
+        """Keeps a message that named unknown sensors, and whose sender will not be told so."""
+        self._strangers.hold(message, self._sensors)
+
+    def take_held(self, now_s: float) -> bool:
+        """Files what a change of sensors has made known of one held message. False if none waits for that."""
+        if self._clock is not self.core.clock:  # Their times of arrival are another clock's.
+            self._clock = self.core.clock
+            self._strangers.clear()
+        self._follow_file()
+        if (held := self._strangers.take(self._sensors)) is None:
+            self._strangers.expire(self.core.counters["stored"], now_s)
+            return False
+        message, known = held
+        parsed = self._parse(message, self._sensors)
+        if parsed.unknown:
+            self.hold(message)
+        if readings := [r for r in parsed.readings if r.kind not in known.kinds_at(r.sensor, r.time_s)]:
+            self.intake.take(Readings.of(message.received_s, readings), now_s, kept=False)
+            self.core.tally.retract("unknown_sensor", self.core.notices)
+        return True
 
     def take(self, parsed: Parsed, now_s: float, kept: bool) -> Taken:
         """Begins to file a message that has readings. One that is `kept` must then be confirmed."""

@@ -16,12 +16,9 @@ from vicinal.gateway.imputation.history import History
 from vicinal.gateway.imputation.imputer import CONTEXT, NEPERS_PER_DB, Imputer
 from vicinal.gateway.imputation.outliers import inspect, least_leap
 from vicinal.gateway.imputation.refit import Trainer
+from vicinal.gateway.imputation.spreads import Spreads
 
 _encode = msgspec.msgpack.Encoder().encode
-LACKING_CAUTION = 2.0
-"""A reading that a sensor lacks is taken to vary by this many times the spread of those that it gave."""
-LEAST_SPREAD_SHARE = 0.01
-"""And by at least this share of a wild leap, as one reading or a few show no spread."""
 
 
 class Tallied(NamedTuple):
@@ -51,6 +48,7 @@ class Aggregator:
         self._level = np.full((len(kinds), 1), np.nan, np.float32)
         self._ones = np.ones(size)
         self._history = History(len(kinds), size)
+        self._spreads = Spreads([kind_table[code] for code in roster.kinds], timing.window_s)
         self._trainers: dict[KindSpec, Trainer] = {}
 
     def close(self, window: int, readings: Floats, simulated: bool = False) -> bytes | None:
@@ -87,11 +85,9 @@ class Aggregator:
             means[row] = values.mean()
             if row in self._with_leq:
                 leqs[self._with_leq == row] = np.log(np.exp(values * NEPERS_PER_DB).mean()) / NEPERS_PER_DB
+            self._spreads.note(row, values)
             if lacking:
-                spread = np.hypot(
-                    LACKING_CAUTION * values.std(), LEAST_SPREAD_SHARE * 2 * self._reach[row, 0]
-                )
-                sds[row] = spread * lacking / (len(values) + lacking)
+                sds[row] = self._spreads.error_sd(row, values, lacking)
         suspect = suspect & (counts > 0)
         suspect[np.frombuffer(report.suspects, "<u2")] = True
         places = suspect.nonzero()[0].astype("<u2").tobytes()

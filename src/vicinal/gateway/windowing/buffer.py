@@ -113,7 +113,7 @@ class ReadingBuffer:
 
     def around(self, window: int) -> Around:
         get = self.sheets.get
-        return Around(get(window - 2), get(window - 1), self.sheets[window], get(window + 1))
+        return Around(window, get(window - 2), get(window - 1), self.sheets[window], get(window + 1))
 
     def _hear_many(self, piece: Datagram, window: int, stamp: int, now_s: float) -> None:
         rows, values, given, distinct = self._screened(piece)
@@ -182,12 +182,12 @@ class ReadingBuffer:
             if held == held:
                 return
         elif taken or row in sheet.extra or self._may_straddle(stamp) or self._may_be_early(window, stamp):
-            if self._is_copy(sheet, row, window, stamp, value):
+            if self._is_copy(sheet, row, window, stamp, value, now_s):
                 return
             if self._is_early_tick(sheet, row, window, stamp):
                 self.file(row, window + 1, stamp - self._window_ms, value, now_s, simulated)
                 return
-            if not self._has_room(sheet, row):
+            if not self._has_room(sheet, row, window, now_s):
                 return
             if (
                 taken
@@ -218,7 +218,7 @@ class ReadingBuffer:
     def _is_fast(self, sheet: Sheet | None, row: int) -> bool:
         return sheet is not None and len(sheet.extra.get(row, ())) > self._timing.readings
 
-    def _is_copy(self, sheet: Sheet, row: int, window: int, stamp: int, value: float) -> bool:
+    def _is_copy(self, sheet: Sheet, row: int, window: int, stamp: int, value: float, now_s: float) -> bool:
         """Two values under one stamp cannot both be right, so then the sensor's window is not exact."""
         fast = self._is_fast(sheet, row) or self._is_fast(self.sheets.get(window - 1), row)
         within_ms = 0 if fast else COPY_MS
@@ -236,7 +236,7 @@ class ReadingBuffer:
             return True
         if any(distance == 0 for distance, _ in near):
             self._tally.add("conflicts", self.names[row])
-            sheet.doubtful.add(row)
+            self._doubt(sheet, row, window, now_s)
             return True
         return False
 
@@ -273,15 +273,22 @@ class ReadingBuffer:
             and not self._sheet(window + 1).begins(row, self._period_ms)
         )
 
-    def _has_room(self, sheet: Sheet, row: int) -> bool:
+    def _has_room(self, sheet: Sheet, row: int, window: int, now_s: float) -> bool:
         if sheet.final is not None and sheet.final[row]:
             self._tally.add("surplus", self.names[row])
             return False
         if len(sheet.extra.get(row, ())) >= READINGS_PER_S_MAX * self._timing.window_s:
             self._tally.add("flood", self.names[row])
-            sheet.doubtful.add(row)
+            self._doubt(sheet, row, window, now_s)
             return False
         return True
+
+    def _doubt(self, sheet: Sheet, row: int, window: int, now_s: float) -> None:
+        """Keeps the row from becoming exact. The window is spooled again, so that this is not forgotten."""
+        if row not in sheet.doubtful and not (sheet.final is not None and sheet.final[row]):
+            sheet.doubtful.add(row)
+            self.sheets[window], sheet.touched_s = sheet, now_s
+            self.changed.setdefault(window, now_s)
 
     def _sheet(self, window: int) -> Sheet:
         return self.sheets.get(window) or self._recall(window)

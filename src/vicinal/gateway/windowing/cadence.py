@@ -7,7 +7,8 @@ the window's start.
 
 import math
 from collections.abc import Sequence
-from itertools import pairwise
+from itertools import dropwhile, pairwise
+from operator import not_
 from typing import NamedTuple
 
 import numpy as np
@@ -27,6 +28,8 @@ HOLE_GAPS = 1.5
 PHASE_SLACK_SHARE = 0.1
 """Of the period: the jitter that is allowed to a sensor which has shown none."""
 STEADY_TICKS = 4
+GAPS_KEPT, GAPS_MIN = 64, 10
+"""A cadence is judged from up to the first. It is changed or given up on no fewer than the second."""
 
 
 class Cadence(NamedTuple):
@@ -52,6 +55,7 @@ class Cadence(NamedTuple):
 class Around(NamedTuple):
     """A window's sheet, and those of its neighbours that are in memory."""
 
+    window: int
     earlier: Sheet | None
     before: Sheet | None
     sheet: Sheet
@@ -63,6 +67,8 @@ class Cadences:
 
     def __init__(self, timing: Timing) -> None:
         self.fast: dict[int, Cadence] = {}
+        self._gaps: dict[int, dict[int, list[int]]] = {}
+        """The latest of each fast sensor, by the window that they end in."""
         self._size, self._period_ms = timing.readings, 1000 * timing.period_s
         self._window_ms = 1000 * timing.window_s
 
@@ -77,8 +83,7 @@ class Cadences:
             if not stamps:
                 continue
             earlier, before = self._stamps(around.earlier, row, -2), self._stamps(around.before, row, -1)
-            if before or row not in self.fast:
-                self._learn(row, [earlier, before, stamps])
+            self._learn(row, around.window, [earlier, before, stamps])
             if cadence := self.fast.get(row):
                 after, known = self._stamps(around.after, row, 1), around.sheet.beyond.get(row, (None, None))
                 beyond = before[-1] if before else known[0], after[0] if after else known[1]
@@ -103,28 +108,44 @@ class Cadences:
         for sheet in filter(None, (around.before, around.sheet)):
             heard, second_half = np.isfinite(sheet.values), 2 * sheet.stamps // self._period_ms % 2 == 1
             early, late = early | (heard & second_half).any(axis=1), late | (heard > second_half).any(axis=1)
-        crowded = (row for sheet in filter(None, around[:3]) for row in sheet.extra)
+        crowded = (
+            row
+            for sheet in filter(None, (around.earlier, around.before, around.sheet))
+            for row in sheet.extra
+        )
         return {*np.flatnonzero(early & late).tolist(), *self.fast, *crowded}
 
     def _stamps(self, sheet: Sheet | None, row: int, windows: int) -> list[int]:
         stamps = [stamp for stamp, _ in sheet.readings(row)] if sheet else []
         return [] if UNDATED in stamps[:1] else [stamp + windows * self._window_ms for stamp in stamps]
 
-    def _learn(self, row: int, windows: list[list[int]]) -> None:
+    def _learn(self, row: int, window: int, windows: list[list[int]]) -> None:
+        """`windows` are the stamps of the last three."""
+        plainly_fast = self._shows_fast(windows)
+        if row not in self.fast:
+            if plainly_fast:
+                self._gaps[row] = {window - 1: _gaps(windows[0] + windows[1])}
+                self.fast[row] = Cadence.of(sorted(_gaps([stamp for each in windows for stamp in each])))
+            else:
+                return
+        kept = self._gaps.setdefault(row, {})
+        if len(own := _gaps(windows[1][-1:] + windows[2])) >= len(kept.get(window, ())):
+            kept[window] = own
+        while len(kept) > GAPS_KEPT or sum(map(len, kept.values())) - len(kept[min(kept)]) >= GAPS_KEPT:
+            del kept[min(kept)]
+        gaps = [gap for _, each in sorted(kept.items()) for gap in each]
+        if len(gaps) >= GAPS_MIN:
+            if not plainly_fast and sum(gaps[-GAPS_MIN:]) >= (GAPS_MIN - 0.5) * self._period_ms:
+                del self.fast[row], self._gaps[row]
+            else:
+                self.fast[row] = Cadence.of(sorted(gaps))
+
+    def _shows_fast(self, windows: list[list[int]]) -> bool:
         """Jitter gives any run of windows at most one reading too many."""
-        gaps = sorted(b - a for a, b in pairwise(stamp for stamps in windows for stamp in stamps))
-        if len(gaps) < 2:
-            return
-        surplus = [len(stamps) - self._size for stamps in windows if stamps]
-        quick = _median(gaps) < FAST_SHARE * self._period_ms
-        if sum(surplus) > 1 or (
-            quick
-            and sum(gap < FAST_SHARE * self._period_ms for gap in gaps) >= FAST_GAPS
-            and (max(surplus) > 0 or row in self.fast)
-        ):
-            self.fast[row] = Cadence.of(gaps)
-        elif not quick:
-            self.fast.pop(row, None)
+        gaps = sorted(_gaps([stamp for stamps in windows for stamp in stamps]))
+        surplus = [len(stamps) - self._size for stamps in dropwhile(not_, windows)]
+        short = sum(gap < FAST_SHARE * self._period_ms for gap in gaps)
+        return sum(surplus) > 1 or (max(surplus) > 0 and short >= FAST_GAPS and 2 * short >= len(gaps))
 
     def _fast_lacks(
         self, cadence: Cadence, stamps: list[int], before: int | None, after: int | None, recent: bool
@@ -139,14 +160,14 @@ class Cadences:
             ended = left_ms <= (least_ms if recent else guess_ms)
         else:
             ended = left_ms <= least_ms or after - stamps[-1] <= most_ms
-        return not (begun and ended) or any(b - a > most_ms for a, b in pairwise(stamps))
+        return not (begun and ended) or any(gap > most_ms for gap in _gaps(stamps))
 
     def _ticks_lack(self, around: Around, row: int, before: list[int], stamps: list[int]) -> bool:
         period_ms = self._period_ms
         offsets = _offsets(before + stamps, period_ms)
         if (2 * max(map(abs, offsets)) / period_ms) ** len(offsets) >= CHANCE_MAX:
             # One stamp that is far off makes a long gap too, but then the gap beside it is short.
-            gaps = [period_ms, *(b - a for a, b in pairwise(stamps)), period_ms]
+            gaps = [period_ms, *_gaps(stamps), period_ms]
             pairs = (gap + min(a, b) for a, gap, b in zip(gaps, gaps[1:], gaps[2:], strict=False))
             return row in around.sheet.extra and max(pairs) > (HOLE_GAPS + 1 + JITTER_SHARE / 2) * period_ms
         ticks = {(stamp + period_ms // 2) // period_ms for stamp in stamps}
@@ -168,6 +189,10 @@ def is_next_tick(known: list[int], stamp: int, period_ms: int) -> bool:
     if len(known) >= STEADY_TICKS - 1 and max(most, own) + 3 * (max(most, own) - min(least, own)) < 0:
         return False
     return least - slack <= own <= most + slack
+
+
+def _gaps(stamps: list[int]) -> list[int]:
+    return [b - a for a, b in pairwise(stamps)]
 
 
 def _offsets(stamps: list[int], period_ms: int) -> list[int]:
