@@ -160,6 +160,20 @@ def test_a_rule_that_is_named_suspect_has_its_all_clear_in_the_feed(tmp_path):
     ask((site, cells, None), story)
 
 
+@pytest.mark.parametrize("trial", [False, True])
+def test_made_up_readings_bear_out_an_unmarked_all_clear_only_on_a_simulated_site(tmp_path, trial):
+    site, cells = make_site(tmp_path, windows_ago=7, simulated=trial)
+    [cell] = cells.values()
+    for mean in (36, 20):
+        cell.run(3, mean=mean)
+    cell.run(1, simulated=True)
+
+    async def story(get):
+        assert (b"AllClear" in await get("/v1/alerts/cap")) == trial
+
+    ask((site, cells, None), story)
+
+
 def test_a_real_alert_shows_no_made_up_value(tmp_path):
     site, cells = make_site(tmp_path, windows_ago=9)
     [cell] = cells.values()

@@ -164,12 +164,12 @@ class Verdicts:
     def series(self, key: Key) -> int | None:
         return self._series.get(key)
 
-    def about(self, alert: Alert) -> int | None:
+    def about(self, alert: Alert, simulated: bool) -> int | None:
         """The series that can speak for an alert: by its terms or stricter ones, and as real as it is."""
         if alert.terms is None or (series := self.series((alert.terms.name, alert.district))) is None:
             return None
         fits = self.keys[series][0].answers_for(alert.terms)
-        return series if fits and (alert.simulated or not self.has(series, Mark.SIMULATED)) else None
+        return series if fits and (simulated or not self.has(series, Mark.SIMULATED)) else None
 
     def known(self, series: int) -> Known:
         as_read = self._as_read[series] if len(self._as_read) else np.nan
@@ -192,6 +192,9 @@ class Views:
         self.timing, self._map_url, self._site = timing, url.rstrip("/"), site
         self.simulated = site is not None and site.shared.simulated
         """Whether the whole site now is."""
+
+    def is_simulated(self, alert: Alert) -> bool:
+        return alert.simulated or self._was_simulated(alert.steps[0].window)
 
     def _was_simulated(self, window: int) -> bool:
         """Earlier releases did not mark the records of a site that was."""
@@ -224,7 +227,7 @@ class Views:
             closed=None if alert.is_open else steps[-1].time,
             clearing=False,
             lacking_data=alert.lacking_data,
-            simulated=alert.simulated or self._was_simulated(alert.steps[0].window),
+            simulated=self.is_simulated(alert),
             summary=wording.summary(alert, alert.terms, last.known, alert.lacking_data),
             detail=wording.detail(alert.terms, last.known, steps[-1].time),
             link=self.link(alert.district, alert.terms),
@@ -238,7 +241,7 @@ class Views:
         view.lacking_data = alert.is_open and (view.lacking_data or stale)
         view.clearing = alert.is_open and track.phase == Phase.CLEARING
         terms, known = alert.terms, alert.steps[-1].known
-        if verdicts and (series := verdicts.about(alert)) is not None:
+        if verdicts and (series := verdicts.about(alert, view.simulated)) is not None:
             view.latest = self.verdict(verdicts, series, track)
             terms, known = verdicts.keys[series][0], verdicts.known(series)
             if not known.suspects and known.as_read is not None:

@@ -25,6 +25,7 @@ class _Past:
     def __init__(self, site: Site, story: Story, cell_id: str) -> None:
         layout = site.layout(cell_id, None)
         self.publisher = Publisher(layout, site.shared.rules)
+        self.publisher.configuration = site.of_cell(cell_id, None)
         self._city, self._own = layout.city, set(site.cell(cell_id).gateways)
         self._scene = Scene(story, layout.city, 0, 0)
         rosters = map(layout.city.roster, range(len(layout.city.gateway_ids)))

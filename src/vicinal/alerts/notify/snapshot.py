@@ -67,7 +67,7 @@ class Snapshot:
         if ended.terms is None:
             return ended.district in self.status.heads
         verdicts = self.verdicts(ended.district)
-        if verdicts is None or (series := verdicts.about(ended)) is None:
+        if verdicts is None or (series := verdicts.about(ended, self.views.is_simulated(ended))) is None:
             return False
         return event != Event.CLEARED or verdicts.is_under(series)
 
