@@ -9,7 +9,7 @@ import asyncio
 import contextlib
 import errno
 import time
-from collections.abc import Awaitable, Callable, Hashable, Sequence
+from collections.abc import Awaitable, Callable, Hashable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -111,16 +111,27 @@ class Intake:
 
     async def confirm(self, messages: Sequence[Taken]) -> None:
         """Returns once they are on disk, or raises `OSError`. Callers that wait together share a sync."""
-        try:
+        self.write(messages)
+        await self.sync()
+
+    def write(self, messages: Sequence[Taken]) -> None:
+        """The first half of `confirm`, after which they outlast a crash but not a power cut."""
+        with self._telling():
             self._write(messages)
+
+    async def sync(self) -> None:
+        with self._telling():
             await self._sync()
-        except OSError as error:
-            text = (
-                f"cannot log messages ({error.strerror}): HTTP gets 503, and a crash would lose those of MQTT"
-            )
-            self.core.notices.tell("log", text)
-            raise
         self.core.notices.withdraw("log")
+
+    @contextlib.contextmanager
+    def _telling(self) -> Iterator[None]:
+        try:
+            yield
+        except OSError as error:
+            text = "HTTP gets 503, and a crash would lose those of MQTT"
+            self.core.notices.tell("log", f"cannot log messages ({error.strerror}): {text}")
+            raise
 
     def keep_spares(self) -> None:
         """From now on some of the disk is set aside for the log, for a sender that cannot wait long."""

@@ -22,6 +22,7 @@ from vicinal.gateway.inputs.certificates import RenewingContext
 from vicinal.gateway.inputs.freshness import Freshness
 from vicinal.gateway.inputs.readings import Message
 from vicinal.gateway.inputs.receiver import AGE_S_MAX, Receiver, elapsed_s
+from vicinal.gateway.inputs.saver import Saver
 from vicinal.gateway.inputs.settings import MqttSettings, broker_of
 from vicinal.gateway.intake import Taken
 from vicinal.site.settings import authority
@@ -58,11 +59,8 @@ class _Owed(NamedTuple):
 class Subscriber:
     """Takes a gateway's readings from an MQTT broker.
 
-    The session is persistent, and a message is acknowledged only once it is on disk and there is room for
+    The session is persistent, and a message is acknowledged only once `Saver` has it and there is room for
     more. So the broker keeps what comes while the gateway is away or busy.
-
-    A broker drops what exceeds its limit, often within a minute. If the disk takes nothing at all, messages
-    are acknowledged from memory for as long as that has room: waiting would be sure to lose more.
 
     The client runs in a thread of its own, which calls the `_on` methods. They pass what they learn to the
     event loop, in order.
@@ -154,19 +152,11 @@ class Subscriber:
             await asyncio.sleep(HEAVY_S if self._receiver.take_held(time.time()) else 1.0)
 
     async def _acknowledge(self) -> None:
-        intake = self._receiver.intake
+        saver = Saver(self._receiver.intake, self._tasks, self._owed.qsize)
         while True:
             batch = [await self._owed.get()]
             batch += [self._owed.get_nowait() for _ in range(self._owed.qsize())]
-            unsaved = [each.taken for each in batch if each.taken]
-            while unsaved:
-                try:
-                    await intake.confirm(unsaved)
-                    break
-                except OSError:
-                    if intake.hold_in_memory(unsaved):
-                        break
-                    await asyncio.sleep(1.0)
+            await saver.save([each.taken for each in batch if each.taken])
             for each in batch:
                 await self._until_room_for(each.taken)
                 self._send_acknowledgement(each)
