@@ -15,9 +15,11 @@ from vicinal.estimator.history import History
 from vicinal.estimator.intervals import abstain, holdout
 from vicinal.estimator.kriging.baselines import last_seen
 from vicinal.estimator.kriging.posterior import Neighbours, PosteriorField, prepare, solve
+from vicinal.estimator.small_network import novelty
 from vicinal.estimator.small_network.kalman import SENSORS_MAX, SPAN_S, WINDOW_MIN_S, KalmanFilter
 from vicinal.estimator.small_network.turns import Turns, takes_turns
 from vicinal.estimator.stepwise import Stepwise, finished
+from vicinal.estimator.variance import shifts
 
 WINDOWS_MIN = 3
 REFIT_S, HOLDOUT_S = 60, 40
@@ -62,7 +64,8 @@ class KernelMethod:
         if field := self._in_turns(window, values, targets):
             return field
         self.estimated = window
-        return solve(self._geometry, self.history, self.kernel, window, values, targets)
+        field = solve(self._geometry, self.history, self.kernel, window, values, targets)
+        return field and field.doubted(shifts.doubt(self._geometry, self.history, window, values, field))
 
     def _in_turns(self, window: int, values: Floats, targets: Ints) -> PosteriorField | None:
         """The posterior of a small network whose sensors report in turn. None for any other."""
@@ -153,7 +156,8 @@ class PairsMethod:
     def estimate(self, window: int, values: Floats, targets: Ints, age: Floats) -> PosteriorField | None:
         if self.tracker is None:
             return None
-        return _field(self._geometry, values, targets, age, *self.tracker.estimate(window, values, targets))
+        field = _field(self._geometry, values, targets, age, *self.tracker.estimate(window, values, targets))
+        return field.doubted(novelty.doubt(self.tracker, values, field))
 
     def overdue(self, window: int) -> bool:
         return self.tracker is not None and self._held_out != window
@@ -189,7 +193,9 @@ class PairsMethod:
         if self.tracker is None:
             return np.full(len(field.targets), Reason.LEARNING)
         dynamics = self.tracker.dynamics
-        reason = abstain.reasons(self._geometry, field, values, dynamics.variance()[field.targets])
+        reason = abstain.reasons(
+            self._geometry, field, values, dynamics.long_run()[1].diagonal()[field.targets]
+        )
         unlearned = np.where(np.isinf(field.age), Reason.NEVER_SEEN, Reason.LEARNING)
         return np.where(dynamics.heard[field.targets] < PAIRS_HEARD_MIN, unlearned, reason)
 

@@ -5,7 +5,7 @@ Such a leap is too small or too brief to make the sensor suspect. It is still pu
 
 import numpy as np
 
-from vicinal.core.arrays import Floats, Ints
+from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.estimator.columnwise import median
 from vicinal.estimator.covariance.geometry import Geometry
 
@@ -14,6 +14,7 @@ ODD, WILD = 7.0, 70.0
 WITNESSES = 8
 ECHO = 0.15
 """A neighbour shares a leap if it shows this much of it."""
+LASTING_QUANTILE, LASTING_WINDOWS, DOUBTED = 0.98, 30, 0.6
 LIVE_MIN = 5
 FOLLOW = 0.3
 
@@ -25,19 +26,31 @@ class Winsorizer:
         """What each sensor has read lately."""
         self._witnesses = np.full((geometry.sensors, min(WITNESSES + 1, geometry.sensors)), -1, np.int32)
         """Each sensor and its nearest, looked up at its first leap."""
+        self._cut = np.zeros((2, geometry.sensors))
+        """What was cut from each sensor's last two readings."""
 
     def evidence(self, values: Floats, remember: bool) -> Floats:
         """The values with lone leaps cut short, and NaN for wild ones. `remember` each new window once."""
         clipped, wild = self._clipped(values)
         if remember:
-            new = np.isnan(self._usual)
+            new, heard = np.isnan(self._usual), ~np.isnan(values)
+            np.copyto(self._cut, [values - clipped, self._cut[0]], where=heard)
             self._usual += FOLLOW * (clipped - self._usual)
             self._usual[new] = clipped[new]
         clipped[wild] = np.nan
         return clipped
 
+    def variance(self, targets: Ints, age: Floats, live: Bools) -> Floats:
+        """What the history lacks, since leaps that last were cut from it: each target's own, and any that it
+        may have made since, if many `live` sensors have."""
+        lasting = np.abs(self._cut).min(axis=0)
+        usual = np.quantile(lasting[live], LASTING_QUANTILE, method="lower") if lasting[live].any() else 0
+        return np.asarray(
+            DOUBTED**2 * (lasting[targets] ** 2 + usual**2 * (age / LASTING_WINDOWS).clip(0, 1))
+        )
+
     def forget(self, sensors: Ints) -> None:
-        self._usual[sensors] = np.nan
+        self._usual[sensors], self._cut[:, sensors] = np.nan, 0
 
     def _clipped(self, values: Floats) -> tuple[Floats, Ints]:
         """Clips lone leaps, except in a small network, whose sensors are too far apart to share theirs."""

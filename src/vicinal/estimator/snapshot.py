@@ -32,6 +32,8 @@ class SavedTracker(msgspec.Struct):
     covariance: SavedArray
     pending: SavedArray
     dynamics: list[SavedArray]
+    anomalies: SavedArray | None = None
+    """Since format 3."""
 
 
 class Saved(Fitted, kw_only=True):
@@ -51,6 +53,7 @@ class Saved(Fitted, kw_only=True):
     # Format 2 lacks these.
     corrections: tuple[int, SavedArray, SavedArray] | None = None
     """Since when they are applied, the gains and offsets, and the doubts."""
+    glimpses: SavedArray | None = None
 
 
 class SavedEstimator(msgspec.Struct):
@@ -77,6 +80,7 @@ def dump(layout: Layout, models: list[KindModel]) -> bytes:
             places=SavedArray.of(_places(layout, model)),
             transform=model.members.spec.transform,
             corrections=_dump_corrections(model.corrections),
+            glimpses=SavedArray.of(model.glimpses.sums, "<f4"),
         )
     return msgspec.msgpack.encode(SavedEstimator(FORMAT, layout.timing.window_s, kinds))
 
@@ -140,6 +144,8 @@ def _load(saved: Saved, layout: Layout, model: KindModel) -> None:
         corrections, (since, applied, doubt) = model.corrections, saved.corrections
         corrections.since = max(corrections.since, since)
         corrections.applied[:, wanted], corrections.doubt[wanted] = carried(applied, "<f8"), carried(doubt)
+    if saved.glimpses:
+        model.glimpses.sums[:, wanted] = carried(saved.glimpses)
     if saved.lifts and isinstance(last := model.channels[-1], LeqQuantity):
         last.lifts[:, wanted] = carried(saved.lifts)
     adopt(saved, model)
@@ -160,7 +166,15 @@ def _dump_tracker(tracker: KalmanFilter) -> SavedTracker:
         SavedArray.of, [belief.mean, belief.covariance, tracker.pending, *dynamics]
     )
     return SavedTracker(
-        belief.window, tracker.steps, tracker.level, belief.mood, mean, covariance, pending, rest
+        belief.window,
+        tracker.steps,
+        tracker.level,
+        belief.mood,
+        mean,
+        covariance,
+        pending,
+        rest,
+        SavedArray.of(tracker.anomalies),
     )
 
 
@@ -169,4 +183,6 @@ def _load_tracker(saved: SavedTracker, window_s: int) -> KalmanFilter:
     tracker.belief = Belief(saved.window, saved.mean.read(), saved.covariance.read(), saved.mood)
     tracker.dynamics = Autoregression(*(array.read() for array in saved.dynamics))
     tracker.steps, tracker.level, tracker.pending = saved.steps, saved.level, saved.pending.read()
+    if saved.anomalies:
+        tracker.anomalies[:] = saved.anomalies.read()
     return tracker

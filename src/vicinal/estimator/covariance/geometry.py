@@ -27,6 +27,7 @@ BESIDE = 8
 ISLAND_GAP = 4.0
 SAME_PLACE = 0.1
 """In cluster spacings."""
+STRAY, STRAY_MIN_M = 10, 20_000
 SAMPLE = 5000
 """So many sensors tell the spacing and the shape of a larger network."""
 
@@ -162,6 +163,17 @@ class Geometry:
         inverse *= width
         terms *= inverse
         return result
+
+
+def without_strays(xy_m: Floats, gateway: Ints) -> Floats:
+    """Puts a sensor at its gateway if it is listed much further off than the city is wide, by a mistake."""
+    distance = np.hypot(*(xy_m - np.median(xy_m, axis=0)).T)
+    far, xy_m = distance > max(STRAY * np.median(distance), STRAY_MIN_M), xy_m.copy()
+    for each in np.unique(gateway[far]):
+        own = gateway == each
+        if 2 * (own & far).sum() < own.sum():
+            xy_m[own & far] = xy_m[own & ~far].mean(axis=0)
+    return xy_m
 
 
 def distinct(*numbers: Ints) -> Ints:

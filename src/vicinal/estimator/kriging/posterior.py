@@ -84,6 +84,10 @@ class PosteriorField:
             mutual=None if self.mutual is None else factor * self.mutual,
         )
 
+    def with_own(self, variance: Floats) -> "PosteriorField":
+        """A copy with a further error in each target, which is its own."""
+        return replace(self, variance=self.variance + variance, own=self.own + variance)
+
     def doubted(self, sd: Floats) -> "PosteriorField":
         """A copy with a further error in each target, which they may all share."""
         return replace(self, variance=self.variance + sd**2, common=np.hypot(self.common, sd))

@@ -18,6 +18,7 @@ TAIL = 20
 """Degrees of freedom: a wild window counts for less in learning."""
 MOOD_RATE = 0.25
 MOOD_POWER = 0.7
+ANOMALY_RATE = 0.6
 
 
 @dataclass(frozen=True)
@@ -56,6 +57,8 @@ class KalmanFilter:
         self.belief = self._afresh(window, values)
         self.pending = values
         self.steps = 0
+        self.anomalies = np.zeros(len(values))
+        """How far each stood from its usual place among the others, when it was last heard."""
         self.hidden: Ints = np.zeros(0, np.int64)
         self._holdout, self._hidden_in = self.belief, range(0)
         self._next: Belief | None = None
@@ -124,6 +127,8 @@ class KalmanFilter:
                 max(MEMORY_MIN, SPAN_S / self.window_s),
             )
             self.steps += 1
+            apart = self.pending - self.level - self.dynamics.long_run()[0]
+            self.anomalies[heard] += ANOMALY_RATE * (apart - np.nanmedian(apart) - self.anomalies)[heard]
             if self.steps % REFIT_EVERY == 0:
                 self.dynamics.refit()
         return posterior

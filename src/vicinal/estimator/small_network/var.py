@@ -112,10 +112,11 @@ class Autoregression:
         alone = 1 / np.linalg.inv(noise).diagonal()
         self.noise = noise + np.diag(0.1 * alone + 0.1 * sensors / self.windows[0] * noise.diagonal())
 
-    def variance(self) -> Floats:
-        """Each sensor's variance over the remembered windows."""
+    def long_run(self) -> tuple[Floats, Floats]:
+        """The sensors' mean and covariance over the remembered windows."""
         values, weight = slice(-len(self.heard), None), max(self.moments[0, 0], 1)
-        return np.asarray(self.moments.diagonal()[values] / weight - (self.moments[0, values] / weight) ** 2)
+        mean = self.moments[0, values] / weight
+        return mean, self.moments[values, values] / weight - np.outer(mean, mean)
 
     def _unexplained(self, products: Floats) -> Floats:
         residual = np.hstack([-self.on_clock, -self.on_state, np.eye(len(self.heard))])
