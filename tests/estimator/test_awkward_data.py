@@ -96,6 +96,7 @@ def test_estimates_do_not_run_away_after_hours_in_which_every_sensor_sat_at_its_
     assert verdict.held.mean() >= 0.93
 
 
+@pytest.mark.usefixtures("_no_room")
 def test_upper_bounds_follow_a_plume_that_only_the_rim_can_see():
     layout = town(12, kind=Kind.PM25)
     east, north = layout.city.xy_m.T
@@ -108,6 +109,7 @@ def test_upper_bounds_follow_a_plume_that_only_the_rim_can_see():
     assert np.mean([each.width for each in smoky]) > 5 * np.mean([each.width for each in without])
 
 
+@pytest.mark.usefixtures("_no_room")
 def test_smoke_at_the_rim_leaves_room_for_heat_that_stays_inside_the_hole():
     layout = town(12, 16, kind=np.where(np.arange(12 * 12 * 16) % 2, Kind.PM25, Kind.TEMPERATURE))
     (east, north), warm = layout.city.xy_m.T, layout.city.kind == Kind.TEMPERATURE
@@ -125,6 +127,7 @@ def test_smoke_at_the_rim_leaves_room_for_heat_that_stays_inside_the_hole():
     assert smoky.held[warm[silent[-1]]].mean() >= 0.93
 
 
+@pytest.mark.usefixtures("_no_room")
 def test_noise_bounds_widen_when_the_whole_town_grows_louder():
     layout = town(kind=Kind.NOISE)
     values, silent = 40 + weather(layout, 60), (np.arange(60)[:, None] >= 45) & hole(layout, 9)

@@ -7,6 +7,7 @@ import pytest
 
 from tests.estimator.test_grounds import GRID_M, last_of, monitors
 from tests.estimator.towns import hole, judge, layout_at, seen, taught, town, weather
+from vicinal.core.kinds import Kind
 from vicinal.estimator.engine import Estimator
 
 
@@ -52,6 +53,14 @@ def test_a_week_old_small_network_widens_under_a_front_that_its_live_sensors_see
     values[252:] += (GRID_M[:, 0] - GRID_M[:, 0].mean()) / 1500
     estimates = last_of(layout, values, dark, 240)
     assert not estimates.reason.any() and judge(layout, estimates, values[-1]).held.all()
+
+
+@pytest.mark.usefixtures("_no_room")
+def test_a_street_that_had_grown_loud_may_have_gone_quiet():
+    layout = town(side=8, each=12, kind=Kind.NOISE)
+    values, dark = 30 + weather(layout, 100), hole(layout, 4)
+    values[60:90] += 40 * (np.arange(30) / 6).clip(0, 1)[:, None] * hole(layout, 1)
+    assert judge(layout, last_of(layout, values, dark, 89), values[-1]).held.mean() >= 0.95
 
 
 def test_bounds_allow_for_the_lone_steps_that_live_sensors_take():

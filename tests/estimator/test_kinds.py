@@ -61,6 +61,7 @@ def test_bounds_hold_at_any_window_length(window_s):
     assert_run_holds(layout, weather(layout, 60), hole(layout, 9), 40)
 
 
+@pytest.mark.usefixtures("_no_room")
 def test_a_source_widens_only_the_upper_side_and_only_where_it_could_hide():
     layout = of_kind("humidity")
     values, dark = weather(layout, 60), hole(layout, 20) | (layout.city.gateway == 11)

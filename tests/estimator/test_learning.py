@@ -105,6 +105,7 @@ def test_parameters_of_another_city_are_not_taken_for_a_kernel(fits):
     assert fits == [20]
 
 
+@pytest.mark.usefixtures("_no_room")
 def test_a_starved_model_widens_and_in_the_end_fits_again(fits):
     layout = town(kind=Kind.NOISE)
     values, dark = weather(layout, 150), hole(layout, 9)

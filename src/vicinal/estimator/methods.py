@@ -64,8 +64,11 @@ class KernelMethod:
         if field := self._in_turns(window, values, targets):
             return field
         self.estimated = window
-        field = solve(self._geometry, self.history, self.kernel, window, values, targets)
-        return field and field.doubted(shifts.doubt(self._geometry, self.history, window, values, field))
+        return solve(self._geometry, self.history, self.kernel, window, values, targets)
+
+    def doubt(self, window: int, values: Floats, field: PosteriorField) -> Floats:
+        """The deviation of a further error in each target, from what the method does not model."""
+        return shifts.doubt(self._geometry, self.history, window, values, field)
 
     def _in_turns(self, window: int, values: Floats, targets: Ints) -> PosteriorField | None:
         """The posterior of a small network whose sensors report in turn. None for any other."""
@@ -156,8 +159,11 @@ class PairsMethod:
     def estimate(self, window: int, values: Floats, targets: Ints, age: Floats) -> PosteriorField | None:
         if self.tracker is None:
             return None
-        field = _field(self._geometry, values, targets, age, *self.tracker.estimate(window, values, targets))
-        return field.doubted(novelty.doubt(self.tracker, values, field))
+        return _field(self._geometry, values, targets, age, *self.tracker.estimate(window, values, targets))
+
+    def doubt(self, window: int, values: Floats, field: PosteriorField) -> Floats:
+        assert self.tracker is not None
+        return novelty.doubt(self.tracker, values, field)
 
     def overdue(self, window: int) -> bool:
         return self.tracker is not None and self._held_out != window

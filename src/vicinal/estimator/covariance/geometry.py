@@ -67,7 +67,7 @@ class Geometry:
 
     def __init__(self, xy_m: Floats, gateway: Ints, by_street: bool = False) -> None:
         """A quantity that goes `by_street` needs its gateways as clusters, however long or few they are."""
-        self.sensors = len(xy_m)
+        self.sensors, self.by_street = len(xy_m), by_street
         self.spacing_m = _spacing(xy_m)
         xy = (xy_m - xy_m.mean(axis=0)) / self.spacing_m
         self.tree = KDTree(xy)

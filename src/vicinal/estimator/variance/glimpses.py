@@ -9,6 +9,7 @@ import numpy as np
 
 from vicinal.core.arrays import Bools, Floats
 from vicinal.estimator.covariance.geometry import Geometry
+from vicinal.estimator.history import History
 from vicinal.estimator.kriging.posterior import PosteriorField
 
 MEMORY = 30
@@ -22,21 +23,26 @@ GLIMPSES_MIN = 1.5
 
 
 class Glimpses:
-    def __init__(self, geometry: Geometry) -> None:
-        self._geometry = geometry
+    def __init__(self, geometry: Geometry, history: History) -> None:
+        self._geometry, self._history = geometry, history
         self.sums = np.zeros((5, geometry.sensors), np.float32)
         """Fading sums of 1 and the squared distance from the cluster, the same of half the squared change
         in that distance, and then the last distance."""
 
-    def observe(self, readings: Floats, clusters: Floats, glimpsed: Bools) -> None:
-        """`readings` is NaN where silent, and `clusters` has the means of those that are evidence."""
+    def observe(self, readings: Floats, evidence: Floats, glimpsed: Bools) -> None:
+        """`readings` is NaN where silent, and `evidence` also where they are none for others."""
         heard, sums = ~np.isnan(readings), self.sums
         if sums[0].any():
             sums[:4] *= np.where(heard & ~glimpsed, STEADY_FADING, 1).astype(np.float32)
             sums[:4] *= sums[0] > 0.1
-        if not len(at := np.flatnonzero(glimpsed)) or np.isnan(clusters).all():
+        if not len(at := np.flatnonzero(glimpsed)):
             return
-        around = clusters[self._geometry.cluster[at]] if self._geometry.clustered else np.nan
+        clusters = self._history.columns(evidence)[len(evidence) :]
+        if not self._geometry.clustered:  # The mean of whichever few were heard is no yardstick.
+            clusters = np.where(glimpsed, np.nan, clusters)
+        if np.count_nonzero(~np.isnan(clusters)) < 2:
+            return
+        around = clusters[self._geometry.cluster[at]]
         apart = readings[at] - np.where(np.isnan(around), np.nanmean(clusters), around)
         again = sums[0, at] > 0
         news = np.array([np.ones(len(at)), apart**2, again, again * (apart - sums[4, at]) ** 2 / 2])

@@ -1,0 +1,115 @@
+"""The least room in a bound for an event that no live sensor sees, whatever the wind and the rim say.
+
+It is sized so that a run keeps its coverage through one such event, at the worst place.
+
+A *source* adds S·exp(−r²/2σ²) at a distance r. With n sensors in 2πσ², it adds over L to n·ln(S/L) of them.
+A share α of the N silent ones may miss, so a sensor needs L = S·exp(−αN/n): less in a larger outage. It also
+needs less near a live sensor, which would see a source beside it. A district has room for the whole source.
+
+A *front* enters from land that has no sensors, and reaches those outside the live ones' hull first. Each is
+off for as long as the front takes from there to the hull, which counts for less as the outage lasts.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from vicinal.core.arrays import Floats, Ints
+from vicinal.core.spread import CONFIDENCES
+from vicinal.estimator.covariance.geometry import Geometry
+from vicinal.estimator.covariance.transforms import NEPERS_PER_DB
+from vicinal.estimator.members import Members
+
+MISSES = 1 - np.array(CONFIDENCES)[:, None]
+"""(KNOTS, 1): α."""
+STRENGTH, LOUD_DB = 2.0, 20.0
+"""S: times the kind's `source`, or for decibels that have none."""
+HIDDEN = {"root": 100.0, "linear": 14.0}
+"""A source can hide if it is at least this many times what it adds to the nearest live sensor."""
+SHOWN, ALARM = 2.5, 0.1
+"""The same for sound, which stays in its street, and once the rim points to this share of a `source`."""
+DISTRICT_SHARE = 0.7
+"""Of the source. `plume.margin` has the rest, except for sound."""
+RISE_S = 120
+FRONT, FRONT_M_S, FRONT_WIDTH_M = 1.5, 2.0, 150
+"""Its step, times the kind's `source`; its speed; and the distance over which it takes that step."""
+DIRECTIONS = np.exp(2j * np.pi * np.arange(128) / 128)
+
+
+@dataclass(frozen=True)
+class Exposure:
+    """What could go unseen at each target."""
+
+    dark_s: Floats
+    """Since any sensor of its cluster was heard."""
+    depth_m: Floats
+    deepest_m: Floats
+    """The greatest depth around it."""
+    outside_m: Floats
+    """How far it lies beyond the live sensors' hull."""
+    per_m2: Floats
+    """Sensors around it."""
+    rim: Floats
+    """The most that the live sensors point to around it, as in `plume.margin`."""
+
+    @classmethod
+    def of(cls, geometry: Geometry, dark_s: Floats, targets: Ints, depth: Floats, rim: Floats) -> "Exposure":
+        """`dark_s` has an entry for each sensor, and is zero for a live one."""
+        count, home = len(geometry.clusters), geometry.cluster[targets]
+        dark, unit_m = geometry.mostly(np.flatnonzero(dark_s)), geometry.cluster_spacing * geometry.spacing_m
+        since_s, (deepest, shown) = np.full(count, np.inf), np.zeros((2, count))
+        np.minimum.at(since_s, geometry.cluster, dark_s)
+        np.maximum.at(deepest, home, depth)
+        np.maximum.at(shown, home, rim)
+        toward = np.array([DIRECTIONS.real, DIRECTIONS.imag], np.float32) * geometry.spacing_m
+        hull = (geometry.clusters.xy[~dark] @ toward).max(axis=0, initial=-1e6) + unit_m / 2
+        return cls(
+            since_s[home],
+            depth * unit_m,
+            deepest[geometry.beside].max(axis=1)[home] * unit_m,
+            (geometry.sites.xy[targets] @ toward - hull).max(axis=1).clip(0),
+            geometry.cluster_size[home] / unit_m**2,
+            shown[geometry.beside].max(axis=1)[home],
+        )
+
+
+def room(members: Members, exposure: Exposure, district: Ints) -> tuple[Floats, Floats]:
+    """(2, KNOTS, targets) and (2, KNOTS, districts), in real units. `district` numbers them from zero."""
+    spec, sizes = members.spec, np.bincount(district)
+    width_m, strength = spec.source_width_m, STRENGTH * spec.source or LOUD_DB * spec.has_leq
+    # The source lies as deep as it must to hide, or else as deep as it can.
+    alarm = 1 if spec.has_leq else (exposure.rim / (ALARM * spec.source)).clip(0, 1)
+    hides_m = width_m * np.sqrt(2 * (alarm * np.log(SHOWN) + (1 - alarm) * np.log(HIDDEN[spec.transform])))
+    at_m = np.minimum(np.maximum(exposure.depth_m, hides_m), exposure.deepest_m)
+    fading = (hides_m**2 - at_m**2).clip(0) + (at_m - exposure.depth_m) ** 2
+    followed = 0 if spec.has_leq else 1 / HIDDEN[spec.transform]  # What the live sensors pass on.
+    most = (
+        strength
+        * (np.exp(-fading / (2 * width_m**2)) - followed).clip(0)
+        * (exposure.dark_s / RISE_S).clip(0, 1)
+    )
+    touched = np.maximum(2 * np.pi * width_m**2 * exposure.per_m2, 1)
+    of_sensors = np.zeros((2, len(MISSES), len(district)))
+    of_sensors[1] = np.minimum(most, strength * np.exp(-MISSES * len(district) / touched))
+
+    gain = np.expm1(NEPERS_PER_DB * most) / (1 + 0.6 * NEPERS_PER_DB * most) if members.is_leq else most
+    whole = np.zeros(len(sizes))
+    np.maximum.at(whole, district, gain * touched)
+    dark = sizes.sum() ** 2 / (sizes @ sizes)
+    added = np.minimum(whole, np.bincount(district, gain)) * np.exp(-MISSES * dark)
+    added *= DISTRICT_SHARE if spec.source else 1
+    of_districts = np.zeros((2, len(MISSES), len(sizes)))
+    of_districts[1] = np.log1p(added / sizes) / NEPERS_PER_DB if members.is_leq else added
+
+    if spec.transform == "linear" and not spec.has_leq and (step := _front(exposure, spec.source)).any():
+        of_sensors = np.maximum(of_sensors, step)
+        of_districts = np.maximum(of_districts, [np.bincount(district, each) for each in step])
+    of_sensors[:, 0] = of_districts[:, 0] = 0
+    return of_sensors, of_districts
+
+
+def _front(exposure: Exposure, source: float) -> Floats:
+    """(KNOTS, targets), on either side."""
+    ahead_s = np.minimum(exposure.outside_m / FRONT_M_S, exposure.dark_s)
+    needed = (2 - 2 * MISSES * exposure.dark_s.sum() / max(ahead_s.sum(), 1)).clip(0, 1)
+    return np.asarray(FRONT * source * needed * (ahead_s * FRONT_M_S / FRONT_WIDTH_M).clip(0, 1))

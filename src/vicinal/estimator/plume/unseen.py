@@ -1,0 +1,50 @@
+"""What could be going on among one kind's silent sensors: the plumes' margin, and the least room."""
+
+from dataclasses import replace
+
+import numpy as np
+
+from vicinal.core.arrays import Bools, Floats
+from vicinal.estimator.covariance.geometry import Geometry
+from vicinal.estimator.history import SPAN_MAX, History
+from vicinal.estimator.kriging.posterior import PosteriorField
+from vicinal.estimator.members import Members
+from vicinal.estimator.plume.margin import RIM, Margin, PlumeRisk, can_hide
+from vicinal.estimator.plume.room import Exposure
+from vicinal.estimator.plume.smoke import Smoke
+
+SLOW, PAUSE_MAX_S = 1.5, 300
+"""A slow sensor is in no outage until it has been silent for this many times its last pause."""
+
+
+class UnseenEvents:
+    def __init__(self, members: Members, geometry: Geometry, history: History, window_s: int) -> None:
+        self._members, self._geometry, self._window_s = members, geometry, window_s
+        spec, hides = members.spec, can_hide(geometry)
+        self.margin = Margin(members, geometry, history, window_s) if spec.source and hides else None
+        dense = geometry.spacing_m <= spec.source_width_m
+        self._has_room = hides and dense and bool(spec.source or spec.has_leq)
+        self._pause_s = np.zeros(geometry.sensors)
+
+    def observe(self, heard: Bools, age: Floats) -> None:
+        """For each new window. `age` is the windows since each sensor was heard before."""
+        if self._has_room:
+            pause_s = ((age - 1) * self._window_s).clip(0, PAUSE_MAX_S)
+            np.copyto(self._pause_s, pause_s, where=heard & (age < SPAN_MAX))
+
+    def risk(
+        self, window: int, values: Floats, age: Floats, field: PosteriorField, wind_m_s: complex, smoke: Smoke
+    ) -> PlumeRisk:
+        """`age` is zero for a sensor that is heard, even if it is suspect."""
+        members, targets, dark_s = self._members, field.targets, age * self._window_s
+        districts, district = np.unique(members.district[targets], return_inverse=True)
+        risk = PlumeRisk.none(len(targets), len(districts))
+        if self.margin:
+            estimate = members.scale.backward(field.mean)
+            risk = self.margin.risk(window, values, dark_s, wind_m_s, targets, estimate, district)
+            risk = smoke.shared(members, targets, risk)
+        if not self._has_room:
+            return risk
+        overdue_s = (dark_s - SLOW * self._pause_s).clip(0)
+        exposure = Exposure.of(self._geometry, overdue_s, targets, field.depth, risk.sensors[:, RIM])
+        return replace(risk, exposure=exposure)
