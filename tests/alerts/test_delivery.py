@@ -8,6 +8,7 @@ import shutil
 import socket
 import subprocess
 import time
+from dataclasses import replace
 from types import SimpleNamespace
 
 import aiohttp
@@ -72,6 +73,7 @@ class Nodes:
         self.site, self.cells = make_site(path, districts, rules=(rule,), windows_ago=windows_ago)
         [(self.name, self.cell)] = self.cells.items()
         self.names, self.running, self.late_s = self.site.cell(self.name).replicas, {}, 0
+        self.intervals = INTERVALS
         self.claimed = set()
         """The keys that a peer which is not run here says that it has delivered."""
         self.cell.on_commit = lambda: [each.wake() for each, _ in self.running.values()]
@@ -86,7 +88,7 @@ class Nodes:
             host = Host(
                 self.site, self.names[rank], data_dir, Reads(self.cells), self.now_s, ask, self.newest
             )
-            each = Dispatcher(host, self.settings, INTERVALS)
+            each = Dispatcher(host, self.settings, self.intervals)
             self.running[rank] = each, asyncio.create_task(each.run())
 
     def now_s(self):
@@ -202,6 +204,7 @@ async def test_a_webhook_that_is_slow_to_answer_holds_up_no_other_district(hook,
     names = tuple(f"d{number}" for number in range(20))
     (path := nodes.path / "city").mkdir()
     city = Nodes(path, WARY, districts=names, webhooks=(hook.url,))
+    city.intervals = replace(INTERVALS, post_s_max=600)
     hook.answering.clear()
     city.start(0)
     try:
