@@ -1,5 +1,7 @@
 """Where something was never measured, a result is unknown or has a bound that allows for that."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
@@ -105,11 +107,40 @@ def test_cells_that_are_joined_bring_the_levels_of_all_their_silent_sensors(born
     assert verdict.held.all() and verdict.district_held.all()
 
 
+@pytest.mark.parametrize(("sensors", "known"), [(1, True), (20, False)])
+def test_a_few_sensors_with_no_past_leave_their_district_known_in_an_outage(sensors, known):
+    layout = town(side=6)
+    values, dark = weather(layout, 41), layout.city.district == 0
+    estimator = taught(layout, values[:40])
+    estimator.forget(np.flatnonzero(dark)[:sensors], SPAN_MAX)
+    (district,) = estimator.estimate(40, seen(values[40], dark)).holes
+    assert (district.reason == Reason.KNOWN) == known
+
+
+@pytest.mark.parametrize("swapped", [False, True])
+@pytest.mark.parametrize("gateways", [1, 36])
+def test_bounds_hold_after_a_calibration_whether_or_not_it_stands_for_a_new_device(swapped, gateways):
+    layout = town(side=6)
+    values, dark, changed = weather(layout, 110), hole(layout, 1), hole(layout, gateways)
+    values[80:] += 3 * changed * (not swapped)
+    correction, estimator = (np.ones(len(dark)), 3.0 * changed), taught(layout, values[:80])
+    early = dark & (gateways > 1)  # These are never heard in the new calibration.
+    for window in range(80, 110):
+        heard = replace(seen(values[window], dark if window >= 83 else early), correction=correction)
+        if window >= 83:
+            estimates = estimator.estimate(window, heard)
+            assert (judge(layout, estimates, values[window]).held | (estimates.reason > 0)).mean() >= 0.85
+            assert estimates.reason.all() or abs(judge(layout, estimates, values[window]).error.mean()) < 0.7
+            assert gateways > 1 or not estimates.reason.any()
+        estimator.observe(window, heard)
+        estimator.learn()
+
+
 def test_a_sensor_whose_past_was_dropped_is_unknown_until_it_is_heard():
     layout = town(side=6)
     values, dark = weather(layout, 44), hole(layout, 1)
     estimator = taught(layout, values[:40])
     estimator.forget(np.flatnonzero(dark), SPAN_MAX)
-    assert all_unknown(estimator.estimate(40, seen(values[40], dark)))
+    assert estimator.estimate(40, seen(values[40], dark)).reason.all()
     estimator.observe(40, seen(values[40]))
     assert not estimator.estimate(41, seen(values[41], dark)).reason.any()

@@ -11,7 +11,7 @@ import pytest
 
 from tests.publisher.test_revision import random_reports
 from tests.publisher.town import WINDOW, make_layout, make_publisher, make_readings, reports
-from vicinal.core.configuration import CellConfiguration, Mute, SharedSettings
+from vicinal.core.configuration import CellConfiguration, Correction, Mute, SharedSettings
 from vicinal.core.estimates import Reason
 from vicinal.results import codec
 from vicinal.results.block import Cause, View
@@ -79,8 +79,27 @@ def test_a_mute_that_ends_in_silence_leaves_room_in_the_district_until_the_senso
         )
         high = district_values(layout, block.summary.districts, 0.95).hi[0]
         assert high > readings[layout.city.kind == 0].mean() - 1e-3
+        assert district_values(layout, block.summary.view(View.SCREENED), 0.95).hi[0] < 21
+        assert block.summary.suspects.cause.tolist() == [Cause.MUTED]
+    late = publisher.revise(block, reports(layout, make_readings(layout), window=window))
+    assert not late.sensors.suspect.any()
     block = publisher.first(WINDOW + 5, reports(layout, make_readings(layout), window=WINDOW + 5), [])
     assert not block.sensors.suspect.any()
+
+
+@pytest.mark.parametrize(("silent", "most"), [(1, 70), (0, 90)])
+def test_a_calibration_moves_the_limits_only_while_its_sensor_has_a_bound(silent, most):
+    layout = make_layout(each=24)
+    publisher, city = make_publisher(layout), layout.city
+    sensor = city.sensor_ids[np.flatnonzero((city.gateway == 0) & (city.kind == 0))[0]]
+    publisher.configuration = CellConfiguration(layout, corrections=(Correction(sensor, 0, 0, 1, 20),))
+    readings = make_readings(layout)
+    readings[city.places(sensor)] -= 20
+    block = codec.decode(*publisher.build(WINDOW, None, reports(layout, readings, without=[silent * 5]), []))
+    assert block.sensors.limits[0].tolist() == [-60, most]
+    assert (block.summary.districts.limits[0, 1] > 70) == (most > 70) and block.summary.districts.limits[
+        0, 1
+    ] < 73
 
 
 def test_bounds_stay_within_what_a_sensor_can_read():

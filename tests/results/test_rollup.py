@@ -6,11 +6,11 @@ import pytest
 from tests.alerts.town import town
 from vicinal.core.channels import limits_of
 from vicinal.core.errors import Damaged
-from vicinal.core.kinds import DEFAULT_KINDS, LEQ
+from vicinal.core.kinds import LEQ
 from vicinal.core.spread import CONFIDENCES, NORMAL_CURVE
 from vicinal.results import exact
 from vicinal.results.block import DistrictRows, SensorRows
-from vicinal.results.rollup import Samples, Tally, has_small_values
+from vicinal.results.rollup import Samples, Tally
 from vicinal.results.rollup_aqi import aqi, nowcast
 
 LAYOUT = town(("north",))
@@ -145,12 +145,11 @@ def test_an_hour_of_low_levels_is_their_energy_average(level):
     assert hour.mean[LEQ] == pytest.approx(level + 10 * np.log10(0.9 + 0.1 * 10**0.5), abs=1e-7)
 
 
-def test_a_kind_with_a_small_range_has_all_its_digits_under_a_higher_version():
-    tally = Tally.of_districts(LAYOUT, [rows(LAYOUT, 0.0021234567)] * 6)
-    usual, small = (tally.roll(6, LAYOUT.total_channel, 10, each) for each in (False, True))
-    assert (usual.mean[0], usual.version[0]) == (round(0.0021234567 * 2**24) / 2**24, 6)
-    assert (small.mean[0], small.version[0]) == (pytest.approx(0.0021234567, rel=1e-12), 7)
-    assert not any(map(has_small_values, DEFAULT_KINDS))
+@pytest.mark.parametrize(("value", "kept"), [(1.5761e-7, False), (0.0021234567, False), (0.21234567, True)])
+def test_an_exact_hour_keeps_its_old_bits_or_else_has_a_higher_version(value, kept):
+    hour = rolled([rows(LAYOUT, value)] * 6)
+    expected = round(value * 2**24) / 2**24 if kept else pytest.approx(value, rel=1e-12, abs=0)
+    assert (hour.mean[0], hour.version[0]) == (expected, 6 if kept else 7)
 
 
 def test_an_hour_has_the_same_bits_whatever_the_processor_makes_of_logarithms(monkeypatch):

@@ -10,7 +10,6 @@ import msgspec
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.channels import leq_channel, limits_of
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
 from vicinal.core.layout import Layout
@@ -105,17 +104,6 @@ class CellConfiguration:
         latest = due & ~np.append(due[1:] & (places[1:] == places[:-1]), False)
         gain[places[latest]], offset[places[latest]] = gains[latest], offsets[latest]
         return gain, offset
-
-    @cached_property
-    def limits(self) -> Floats:
-        """(CHANNELS, 2): the kinds' ranges, widened to take in whatever calibration makes of them."""
-        limits, (places, _, gains, offsets) = limits_of(self.layout.kinds).copy(), self._correction_columns
-        kind = self.layout.city.kind[places]
-        ends = gains[:, None] * limits[kind] + offsets[:, None]
-        for code in np.unique(kind).tolist():
-            reached = np.append(ends[kind == code], limits[code])
-            limits[[code, leq_channel(code)]] = reached.min(), reached.max()
-        return limits
 
     @cached_property
     def _correction_columns(self) -> tuple[Ints, Floats, Floats, Floats]:

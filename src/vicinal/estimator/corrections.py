@@ -2,7 +2,8 @@
 
 The model works on calibrated values, since those are what agree with the neighbours'. When a calibration
 changes, the sensor's past is converted as if it had gone on reading alike. But the change may stand for a new
-device, whose calibrated values go on alike instead. So until it is heard again, its bound allows for both.
+device, whose calibrated values go on alike instead. So until it is heard again, its bound allows for both,
+and then it is learned afresh.
 """
 
 import numpy as np
@@ -17,6 +18,8 @@ from vicinal.estimator.members import Members
 UNCORRECTED = np.array([[1.0], [0.0]])
 DOUBTED = 0.6
 """The deviation of the error that a change may cause, as a share of the change."""
+NEGLIGIBLE = 0.1
+"""A change of this share of the sensor's usual step is not doubted."""
 
 
 class Corrections:
@@ -41,7 +44,8 @@ class Corrections:
             scale, before = self._members.scale, self._history.means(changed)
             after = scale.forward(gain * scale.backward(before) + offset)
             self._history.rewrite(changed, after)
-            self.doubt[changed] += DOUBTED * np.abs(nanmean(after - before))
+            shift, steps = np.abs(nanmean(after - before)), nanmean(np.abs(np.diff(after, axis=0)))
+            self.doubt[changed] += DOUBTED * shift * (shift > NEGLIGIBLE * steps)
             self.applied[:, changed], self.since = wanted[:, changed], window
         return changed
 
@@ -49,9 +53,18 @@ class Corrections:
         """The sensors whose history is in another calibration than this window."""
         return np.asarray((self._of(seen) != self.applied).any(axis=0))
 
-    def heard(self, window: int, values: Floats) -> None:
-        if window >= self.since:
-            self.doubt *= np.isnan(values)
+    def superseded(self, window: int, values: Floats) -> Ints:
+        """The sensors whose converted past is to be dropped, now that they have been heard.
+
+        Those still silent go too once most have lost theirs, since nothing would tie it to the present.
+        """
+        doubted = self.doubt > 0
+        dropped = doubted & ~np.isnan(values) & (window >= self.since)
+        if dropped.any():
+            left = self._history.holds(before=self.since) & ~dropped
+            dropped |= doubted & (left.mean() < 0.5)
+            self.doubt *= ~dropped
+        return np.flatnonzero(dropped)
 
     def _of(self, seen: Observations) -> Floats:
         if seen.correction is None:

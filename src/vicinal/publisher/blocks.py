@@ -165,7 +165,7 @@ def _as_now_judged(
     caught = np.flatnonzero(suspect[layout.row_sensor] & ~screened.suspect & (screened.count > 0))
     if len(caught):
         blank = replace(
-            silent_rows(indices, Reason.NOT_LIVE, screened.limits).take(caught),
+            silent_rows(indices, Reason.NOT_LIVE).take(caught),
             suspect=np.ones(len(caught), bool),
         )
         screened = Overlay(caught, blank).over(screened)

@@ -24,6 +24,7 @@ from vicinal.publisher.blocks import first_block, revised_block
 from vicinal.publisher.district_errors import first_holes
 from vicinal.publisher.heard import heard_in
 from vicinal.publisher.indices import Indices
+from vicinal.publisher.limits import with_calibrated_limits
 from vicinal.publisher.observations import Received
 from vicinal.publisher.sensors import (
     estimated_rows,
@@ -124,6 +125,7 @@ class Publisher:
         standing = self._screened(window, received, received.count > 0, None)
         estimated, holes, evidence = self._estimate(window, received, standing, overloaded)
         block = first_block(window, received, standing, estimated, holes, evidence, outside)
+        block = with_calibrated_limits(self.layout, block, correction)
         block = replace(block, summary=replace(block.summary, configuration=self.configuration.name))
         with self._guard("alerts", window):
             return self._with_heard(block, received)
@@ -279,15 +281,19 @@ class Publisher:
         self, window: int, received: Received, standing: Standing, overloaded: bool
     ) -> tuple[SensorRows, list[DistrictError], list[Evidence]]:
         """The screened view's rows and holes."""
-        indices, trusted, limits = self._indices, received.trusted(), self.configuration.limits
+        indices, trusted = self._indices, received.trusted()
         if not overloaded:
             with self._guard("estimator", window):
                 self._forget(window, standing)
-                estimates = self.estimator.estimate(window, self._observations(window, trusted, standing))
-                rows, _ = with_received(estimated_rows(indices, estimates, limits), trusted, version_step=0)
+                estimates = self.estimator.estimate(
+                    window, seen := self._observations(window, trusted, standing)
+                )
+                rows, _ = with_received(
+                    estimated_rows(indices, estimates, seen.correction), trusted, version_step=0
+                )
                 return rows, first_holes(indices, rows, estimates.holes, Reason.FAILED), estimates.evidence
         reason = Reason.OVERLOADED if overloaded else Reason.FAILED
-        rows, _ = with_received(silent_rows(indices, reason, limits), trusted, version_step=0)
+        rows, _ = with_received(silent_rows(indices, reason), trusted, version_step=0)
         return rows, first_holes(indices, rows, [], reason), []
 
     @contextmanager

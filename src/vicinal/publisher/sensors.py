@@ -5,10 +5,12 @@ from dataclasses import replace
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.core.channels import limits_of
 from vicinal.core.estimates import DistrictError, Estimates, Reason
 from vicinal.core.spread import NORMAL_CURVE
+from vicinal.publisher import limits
 from vicinal.publisher.indices import Indices
-from vicinal.publisher.observations import Received
+from vicinal.publisher.observations import Correction, Received
 from vicinal.results.block import SensorRows
 from vicinal.results.columns import rounded_up
 from vicinal.results.fullness import fullness
@@ -17,7 +19,7 @@ from vicinal.results.imputed_tails import SENSOR_CURVES
 TAILS = SENSOR_CURVES.astype(np.float32)
 
 
-def silent_rows(indices: Indices, reason: Reason, limits: Floats | None) -> SensorRows:
+def silent_rows(indices: Indices, reason: Reason) -> SensorRows:
     """Every row unknown."""
     rows = len(indices.layout.row_sensor)
     return SensorRows(
@@ -29,20 +31,20 @@ def silent_rows(indices: Indices, reason: Reason, limits: Floats | None) -> Sens
         sd=np.zeros(rows, np.float32),
         shape=np.zeros(rows, np.uint16),
         curves=NORMAL_CURVE[None].astype(np.float32),
-        limits=limits,
+        limits=limits_of(indices.layout.kinds),
     )
 
 
-def estimated_rows(indices: Indices, estimates: Estimates, limits: Floats) -> SensorRows:
+def estimated_rows(indices: Indices, estimates: Estimates, correction: Correction | None) -> SensorRows:
     """The estimates in their places. One whose numbers are not usable becomes unknown."""
-    rows, at = silent_rows(indices, Reason.FAILED, limits), estimates.rows
+    rows, at = silent_rows(indices, Reason.FAILED), estimates.rows
     curves = estimates.curves.astype(np.float32) if len(estimates.curves) else rows.curves
     if not (np.isfinite(curves) & (curves >= 0)).all():
         raise ValueError("the estimator's curves must be finite and not negative")
     mean, sd = estimates.mean.astype(np.float32), rounded_up(estimates.sd)
     sound = np.isfinite(mean) & np.isfinite(sd) & (estimates.sd >= 0) & (estimates.shape < len(curves))
     rows.reason[at] = np.where(sound | (estimates.reason != Reason.KNOWN), estimates.reason, Reason.FAILED)
-    low, high = limits[indices.layout.row_channel[at]].T
+    low, high = limits.of_rows(indices.layout, correction, at).T
     rows.mean[at] = np.where(np.isfinite(mean), mean.clip(low, high), np.nan)
     rows.sd[at[sound]], rows.shape[at[sound]] = sd[sound], estimates.shape[sound]
     return replace(rows, curves=curves)

@@ -25,7 +25,7 @@ from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.channels import is_leq
 from vicinal.core.errors import Damaged
 from vicinal.core.estimates import Reason
-from vicinal.core.kinds import CHANNELS, CODES, LEQ, KindSpec
+from vicinal.core.kinds import CHANNELS, CODES, LEQ
 from vicinal.core.layout import Layout
 from vicinal.core.spread import CONFIDENCES, KNOT_Z, KNOTS, offsets_at
 from vicinal.results.block import DistrictRows, Rows, SensorRows
@@ -33,8 +33,9 @@ from vicinal.results.exact import USUAL_LIMBS, alike, decibels, energy, limbs_of
 
 FORMAT = b"VT\x00\x00\x00\x00\x00\x03"
 SMALL, TINY = 2.0**-2, 2.0**-10
-"""Sums keep more digits of windows whose value is under the first. Spans wholly under the second use them."""
-SMALL_RANGE, SMALL_LEVEL_DB = 10, -20
+"""Sums keep more digits of values under the first. Estimated spans under the second use them."""
+SPOILT = 1e-6
+"""An exact span uses them if it would be off by this share of its largest value, or of 10 dB."""
 GAP_SHARE_MAX = 0.25
 """As in air-quality reporting, where a day needs 18 of its 24 hours."""
 GAP_REACH = np.zeros((CHANNELS, 2))
@@ -254,24 +255,30 @@ class Tally:
     def take(self, rows: Ints) -> "Tally":
         return Tally(self.limbs[:, rows], self.extremes[rows])
 
-    def roll(self, windows: int | Ints, channel: Ints, readings: int, small: Bools | bool = False) -> Rolled:
+    def roll(self, windows: int | Ints, channel: Ints, readings: int) -> Rolled:
         """The results for a span of `windows` windows. Those that the tally lacks are gaps.
 
-        Rows are rounded to 2^-24, as in every release, unless they are tiny or their kind is `small`.
-        Those of such a kind were once rounded too, so their versions are one higher.
+        They are rounded to 2^-24, as in every release, unless that would spoil them. An exact one then has
+        a version that is one higher than earlier releases gave it. It is final, so that cannot fall again.
         """
-        seen = self.extremes[:, :2]
-        most = np.where(is_leq(channel), energy(seen[:, 1]), seen.max(1))
-        precise = small | ((most > 0) & (most < TINY))
-        sums = np.where(precise[:, None], self.limbs.sum(0), self.limbs[:USUAL_LIMBS].sum(0))
-        rolled = roll(sums, seen, windows, channel, readings)
-        mean, offsets = (np.rint(each * 2**24) / 2**24 for each in (rolled.mean, rolled.offsets))
+        seen, leq, limits = self.extremes[:, :2], is_leq(channel), self.extremes[:, 2:] * SIDES
+        with np.errstate(divide="ignore", invalid="ignore"):  # A faint energy rounds to zero.
+            usual = roll(self.limbs[:USUAL_LIMBS].sum(0), seen, windows, channel, readings)
+        fine = (
+            roll(self.limbs.sum(0), seen, windows, channel, readings)
+            if len(self.limbs) > USUAL_LIMBS
+            else usual
+        )
+        mean, offsets = (np.rint(each * 2**24) / 2**24 for each in (usual.mean, usual.offsets))
+        most = np.where(leq, energy(seen[:, 1]), seen.max(1))
+        spoilt = fine.exact & (np.abs(mean - fine.mean) > SPOILT * np.where(leq, 10, most))
+        precise = spoilt | ~fine.exact & (most > 0) & (most < TINY)
         return replace(
-            rolled,
-            mean=np.where(precise, rolled.mean, mean),
-            offsets=np.where(precise[:, None, None], rolled.offsets, offsets),
-            version=rolled.version + (small & (rolled.version > 0)),
-            limits=self.extremes[:, 2:] * SIDES,
+            fine,
+            mean=np.where(precise, fine.mean, mean),
+            offsets=np.where(precise[:, None, None], fine.offsets, offsets),
+            version=fine.version + spoilt,
+            limits=limits,
         )
 
     def to_bytes(self) -> bytes:
@@ -332,11 +339,6 @@ def roll(
         suspect=sums[:, SUSPECT] > 0,
         version=sums[:, VERSION].astype(np.int64),
     )
-
-
-def has_small_values(kind: KindSpec) -> bool:
-    """Whether all its spans need more than the usual digits."""
-    return kind.low < SMALL_LEVEL_DB if kind.has_leq else max(-kind.low, kind.high) <= SMALL_RANGE
 
 
 def gap_offsets(level: Floats, extremes: Floats, channel: Ints) -> Floats:

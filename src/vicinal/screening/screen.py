@@ -62,10 +62,11 @@ class Screen:
         if before is None:
             known = (memory.since <= window) & (memory.cause != Cause.MUTED)
             strikes, cause, since = memory.strikes * known, memory.cause * known, memory.since.copy()
-            # A mute that ends in silence leaves the sensor's last reading standing, until it is heard.
-            strikes[(memory.cause == Cause.MUTED) & np.isnan(values)] = self.strikes_max
+            # A mute that runs out in silence lasts until the sensor is heard.
+            muted = muted | (memory.cause == Cause.MUTED) & (memory.since <= window) & np.isnan(values)
         else:
             strikes, cause, since = before.spread(size)
+            cause[judged & (cause == Cause.MUTED)] = Cause.NONE
         scores = self._check(window, np.where(muted, np.nan, values), judged, (cause | memory.cause) > 0, leq)
         at = np.flatnonzero(
             judged & ((scores.score > RELEASE) | flagged | (memory.strikes > 0) | (strikes > 0))
@@ -88,8 +89,7 @@ class Screen:
             last_read[listed] = memory.value[listed]
         else:
             last_read[before.sensor] = before.last_read
-        doubted = (cause[listed] > 0) | (strikes[listed] == self.strikes_max)
-        last_read = np.where(np.isnan(values[listed]) & doubted, last_read[listed], np.nan)
+        last_read = np.where(np.isnan(values[listed]) & (cause[listed] > 0), last_read[listed], np.nan)
         return Standing(listed.astype(np.int32), strikes[listed], cause[listed], since[listed], last_read)
 
     def _check(

@@ -17,15 +17,13 @@ from vicinal.api.query.requests import Piece, Tallied, Tallies
 from vicinal.api.rollups.loader import UNCACHED_MAX, pieces_of
 from vicinal.api.rows import GAPS, items, results_of
 from vicinal.api.workers import WORKERS
-from vicinal.core.arrays import Bools, Ints
-from vicinal.core.channels import kind_of
+from vicinal.core.arrays import Ints
 from vicinal.core.errors import InputError, Unavailable
-from vicinal.core.kinds import CHANNELS, CODES
+from vicinal.core.kinds import CHANNELS
 from vicinal.core.timing import DAY_S, Timing, time_text
-from vicinal.results.rollup import Rolled, Tally, has_small_values
+from vicinal.results.rollup import Rolled, Tally
 from vicinal.results.selection import Selection
 from vicinal.results.table import STATUSES, Values
-from vicinal.site.site import Site
 
 HOUR_S = 3600
 COLLECTS_MAX = 4
@@ -129,31 +127,24 @@ async def _ask(node: ReadNode, cell: str, request: Tallies) -> list[Tallied | No
         return list(itertools.chain(*await gather(asks)))
 
 
-def rolled_of(site: Site, periods: list[Period], tallies: list[list[Tallied]]) -> tuple[Ints, Ints, Rolled]:
+def rolled_of(
+    timing: Timing, periods: list[Period], tallies: list[list[Tallied]]
+) -> tuple[Ints, Ints, Rolled]:
     """A row for each period and key that has a window: the period's place, the key, and the result."""
-    timing, parts = site.settings.timing, [(at, part) for at, each in enumerate(tallies) for part in each]
+    parts = [(at, part) for at, each in enumerate(tallies) for part in each]
     keys: Ints = np.array([at << 32 | key for at, part in parts for key in part.keys], np.int64)
     tally = Tally.concatenate([Tally.empty(0), *(Tally.from_bytes(part.tally) for _, part in parts)])
     keys, tally = tally.merged_by(keys)
     period, key = np.divmod(keys, 1 << 32)
     lengths = np.array([max(end - first, 1) for first, end in (windows_of(timing, p) for p in periods)], int)
-    channel = key % CHANNELS
-    return period, key, tally.roll(lengths[period], channel, timing.readings, _small(site)[kind_of(channel)])
-
-
-def _small(site: Site) -> Bools:
-    """(CODES,). It goes by each kind as it was first defined, so that no version can fall."""
-    small = np.zeros(CODES, bool)
-    for kinds in reversed(dict.fromkeys(site.shared_settings(each).kinds for each in site.configurations)):
-        small[[kind.code for kind in kinds]] = [has_small_values(kind) for kind in kinds]
-    return small
+    return period, key, tally.roll(lengths[period], key % CHANNELS, timing.readings)
 
 
 def render(
     catalog: Catalog, subject: Subject, periods: list[Period], tallies: list[list[Tallied]], final: bool
 ) -> bytes:
     """A JSON fragment. A period with no published window has no rows. Runs in a worker."""
-    period, key, rolled = rolled_of(catalog.site, periods, tallies)
+    period, key, rolled = rolled_of(catalog.site.settings.timing, periods, tallies)
     low, high = rolled.bound(subject.selection.confidence)
     values = Values(
         scope=subject.scope,

@@ -92,7 +92,7 @@ def _nowcast(
 ) -> Nowcast:
     nothing = Tallied([PM25.code], Tally.empty(1).to_bytes())
     hourly = [
-        periods.rolled_of(catalog.site, [hour], [[nothing, *parts]])[2]
+        periods.rolled_of(catalog.site.settings.timing, [hour], [[nothing, *parts]])[2]
         for hour, parts in zip(hours, tallies, strict=True)
     ]
     rolled = nowcast(hourly[::-1])

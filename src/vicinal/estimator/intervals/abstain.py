@@ -19,7 +19,7 @@ CUT_OFF_DEPTH, DEPTH_MAX = 5.0, 20.0
 USELESS = 1.5
 """An estimate says nothing if its variance is this many times that of knowing nothing."""
 LIVE_MIN = 5
-FEW = 0.02
+FEW, BASELESS_MAX = 0.02, 0.1
 
 
 def reasons(geometry: Geometry, field: PosteriorField, values: Floats, ignorance: Floats) -> Ints:
@@ -49,14 +49,17 @@ def _censored(values: Floats) -> bool:
     return any(2 * np.count_nonzero(values == end) > len(values) for end in (values.min(), values.max()))
 
 
-def without_past(members: Members, targets: Ints, unseen: Bools, first_window: bool) -> Ints:
-    """Sensors that were never seen may all differ from the rest in one way, and no hold-out could show it.
+def of_districts(members: Members, targets: Ints, lacking: Ints, unseen: Bools, first_window: bool) -> Ints:
+    """For each target, why its district has no joint error. `lacking` is from `intervals.grounds`.
 
-    So a district is unknown if they are most of it, or more than a few in the very first window.
+    A few that lack grounds count as typical of their place. Sensors that were never seen may all differ from
+    the rest in one way, and no hold-out could show it. So they must not be most of a district, nor more than
+    a few in the very first window.
     """
-    silent = np.bincount(members.district[targets], unseen, len(members.district_size))
-    many = (silent > (FEW if first_window else 0.5) * members.district_size)[members.district[targets]]
-    return np.asarray(many * Reason.UNVOUCHED)
+    district, size = members.district[targets], members.district_size
+    baseless, new = (np.bincount(district, each)[district] / size[district] for each in (lacking > 0, unseen))
+    reason = lacking * (baseless > BASELESS_MAX)
+    return np.where(reason > 0, reason, (new > (FEW if first_window else 0.5)) * Reason.UNVOUCHED)
 
 
 def without_districts(found: RowEstimates, members: Members, targets: Ints, reason: Ints) -> RowEstimates:

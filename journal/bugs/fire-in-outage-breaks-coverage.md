@@ -1,0 +1,16 @@
+# A fire among silent sensors broke the promise about bounds
+
+- **Found by:** A model tester, on 0.2.0.
+- **How it showed:** In a town of one kind, 95% bounds held 56%.
+- **Cause:** The candidate plumes ride the wind, so a quiet rim ruled out a source that stays put.
+- **Fix:** `plume.room` gives every bound in a hole the room that keeps the run's coverage through one source of twice
+  the kind's `source`. A stronger one remains open, and must: a calm hole and one with a fire that no live sensor hears
+  give the estimator the same input, so the same bound. If that bound is short of the kind's range, some such fire
+  exceeds it for as much of the run as it likes. For the same reason no warning can tell the two apart. Unknown would
+  keep the promise only by being said in every outage.
+- **Attempts that failed:** Scaling the plumes' hazard needed a factor of 20. A flat floor cost four to six times the
+  districts' interval score. One figure for how well a source can hide either missed fires in small holes or cost five
+  times, so it now follows the rim's alarm.
+- **Test:** `tests/estimator/test_room.py::test_bounds_hold_through_a_source_among_the_silent_sensors`,
+  `tests/estimator/test_room.py::test_bounds_hold_through_a_source_that_is_ten_times_stronger`.
+- **Script:** `fire-in-outage-breaks-coverage.py`

@@ -1,0 +1,52 @@
+"""The values that a result can take: its kind's range, as each sensor's gain and offset move it.
+
+A block stores one pair of limits for each channel and scope. They are widened only for the rows that have
+a bound, and so a calibrated sensor that is heard in full changes no other sensor's.
+"""
+
+from dataclasses import replace
+
+import numpy as np
+
+from vicinal.core.arrays import Floats, Ints
+from vicinal.core.channels import limits_of
+from vicinal.core.layout import Layout
+from vicinal.publisher.observations import Correction, sums
+from vicinal.results.block import Block, View
+
+
+def of_rows(layout: Layout, correction: Correction | None, rows: Ints) -> Floats:
+    """(rows, 2), for sensor rows."""
+    limits = limits_of(layout.kinds)[layout.row_channel[rows]]
+    if correction is None:
+        return limits
+    gain, offset = (each[layout.row_sensor[rows], None] for each in correction)
+    return np.asarray(gain * limits + offset)
+
+
+def with_calibrated_limits(layout: Layout, block: Block, correction: Correction | None) -> Block:
+    """For a window's first block. Its revisions keep them."""
+    if correction is None:
+        return block
+    sensors, summary, totals = block.view(View.SCREENED), block.summary, len(layout.total_size)
+    own = of_rows(layout, correction, np.arange(len(layout.row_sensor)))
+    means = (
+        np.column_stack([sums(layout.row_total, end, totals) for end in own.T]) / layout.total_size[:, None]
+    )
+    bounded = (sensors.count < layout.timing.readings) | (sensors.sd > 0)
+    touched = sums(layout.row_total, bounded, totals) > 0
+    of_sensors = _widened(layout, layout.row_channel[bounded], own[bounded])
+    of_districts = _widened(layout, layout.total_channel[touched], means[touched])
+    summary = replace(
+        summary,
+        districts=replace(summary.districts, limits=of_districts),
+        screened=summary.screened and replace(summary.screened, limits=of_districts),
+    )
+    return replace(block, summary=summary, sensors=replace(block.sensors, limits=of_sensors))
+
+
+def _widened(layout: Layout, channel: Ints, reached: Floats) -> Floats:
+    limits = limits_of(layout.kinds).copy()
+    np.minimum.at(limits[:, 0], channel, reached[:, 0])
+    np.maximum.at(limits[:, 1], channel, reached[:, 1])
+    return limits
