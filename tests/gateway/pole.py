@@ -61,6 +61,7 @@ class Pole:
         self.intake.replay(time.time())
 
     def stop(self):
+        self.core.spool_open_windows(time.time())
         self.core.flush(time.time())
         self.tidy()
 

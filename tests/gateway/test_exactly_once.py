@@ -125,7 +125,7 @@ class Story:
 
 
 @pytest.mark.parametrize("timing", [Timing(10, 10), Timing(20, 10)], ids=["one period", "two periods"])
-@pytest.mark.parametrize("seed", [*range(40), 62, 77, 103, 259, 335, 406])
+@pytest.mark.parametrize("seed", [*range(40), 62, 77, 103, 259, 335, 406, 1142])
 def test_over_crashes_clock_errors_and_changes_of_sensors(tmp_path, monkeypatch, timing, seed):
     pole = Pole(tmp_path, monkeypatch, timing)
     story = Story(pole, seed)

@@ -264,12 +264,16 @@ class GatewayCore:
         while True:
             while self._queue and not self._is_crowded() and time.monotonic() < until_s:
                 self._queue.work()
-            self.spool_open_windows(now_s)
+            self._spool_open_windows(now_s)
             if not self._may_work() or time.monotonic() >= until_s:
                 return
 
     def spool_open_windows(self, now_s: float) -> None:
         """Spools each as it stands. One that has not ended is sent only once it has."""
+        self._follow_clock(now_s)  # After a jump that nobody has noticed, they would seem to have ended.
+        self._spool_open_windows(now_s)
+
+    def _spool_open_windows(self, now_s: float) -> None:
         for each in self.lists:
             each.flush(now_s)
             each.buffer.forget(self._next - 2, now_s)
