@@ -1,5 +1,6 @@
 from random import Random
 
+import msgspec
 import pytest
 
 from vicinal.core.timing import FOREVER, Timing
@@ -78,7 +79,7 @@ def test_a_leap_that_the_gateways_share_is_followed_and_so_is_its_correction():
     node = running()
     assert node.hear(HOUR_S, HOUR_S, HOUR_S, gateways=[HOUR_S], seconds=100) == HOUR_S
     assert node.hear(0, 0, 0, gateways=[0], seconds=2) == 0
-    assert node.clock.correction == (HOUR_S, True)
+    assert node.clock.correction == (HOUR_S, True, 0)
 
 
 @pytest.mark.parametrize("step_s", [-HOUR_S, -200 * DAY_S, -TRUE_S])
@@ -136,6 +137,11 @@ def test_a_timeline_that_missed_a_retraction_does_not_bring_the_future_back():
     assert [corrected.void_serials(window) for window in (109, 110, 909, 910)] == [0, 1000, 1000, 0]
 
 
+def test_a_timeline_of_format_1_is_read():
+    found = msgspec.msgpack.decode(msgspec.msgpack.encode([[[5, 900]], [[1, 9, 1000]]]), type=Timeline)
+    assert found == Timeline((Stretch(5, 900),), (Retraction(1, 9, 1000),))
+
+
 def test_a_later_term_drops_a_retraction_unless_a_majority_had_it():
     went_on, retracting = Timeline(term=5), Timeline(term=2).retracting(0, Retraction(1, 9, 1000))
     assert went_on.merged(retracting).retractions == retracting.merged(went_on).retractions == ()
@@ -172,7 +178,30 @@ def test_a_step_back_over_what_may_have_been_a_shutdown_must_stand_for_ten_minut
             (-9 * DAY_S, node.at_s - 20 - down_s), (node.at_s - 20, node.at_s)
         ).clock.timeline
     assert node.hear(step_s, step_s, step_s, gateways=[step_s], seconds=int(INSIST_S) + 2) == step_s
-    assert node.clock.correction == (-step_s, False)
+    assert node.clock.correction == (-step_s, False, INSIST_S)
+
+
+@pytest.mark.parametrize(
+    ("before_s", "since_s", "at_once"), [(10, 25, True), (10, 115, False), (900, 600, True)]
+)
+def test_a_restart_undoes_a_leap_at_once_only_if_the_time_before_it_had_stood_for_longer(
+    before_s, since_s, at_once
+):
+    """Otherwise the leap may have corrected a clock that is slow at every boot."""
+    node = running()
+    node.hear(0, 0, 0, gateways=[0], seconds=before_s)
+    node.hear(130, 130, 130, gateways=[130], seconds=since_s)
+    restarted = Node()
+    restarted.at_s, restarted.clock.timeline = node.at_s + 20, node.clock.timeline
+    assert restarted.hear(0, 0, 0, gateways=[0], seconds=20) == (0 if at_once else None)
+    assert (restarted.clock.correction or (0, False))[1] == at_once
+
+
+def test_nodes_that_restart_out_of_a_short_leap_at_boot_still_retract_it():
+    node = Node((-DAY_S, -40), (270, 300))
+    assert node.hear(0, 0, 0, gateways=[0], seconds=int(INSIST_S) - 5) is None
+    assert node.hear(0, 0, 0, gateways=[0], seconds=10) == 0
+    assert node.clock.correction.waited_s >= INSIST_S
 
 
 def test_a_paused_machine_confirms_nothing_by_what_it_heard_before():

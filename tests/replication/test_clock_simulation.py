@@ -1,5 +1,7 @@
 """Clocks that go wrong together lose no acknowledged report."""
 
+import asyncio
+
 import pytest
 
 from verification.simulation import clock_mutants, clocks
@@ -38,6 +40,32 @@ def test_windows_that_were_wrongly_retracted_are_restored_when_the_clocks_return
 def test_a_retraction_that_reached_no_majority_is_dropped(seed, caplog):
     assert clocks.run(seed, Episodes.late_retraction).violations == ()
     assert "wrong clocks" in caplog.text
+
+
+@pytest.mark.parametrize("leap_s", [300, 900])
+def test_a_leap_at_a_boot_is_retracted_though_its_windows_pass_while_the_correction_stands(leap_s):
+    async def boot_ahead(faults):
+        world = faults.world
+        await faults.shutdown(5, leap_s)
+        await asyncio.sleep(100)
+        world.set_clocks(0)
+        await asyncio.sleep(INSIST_S + 400)
+        published = {one for value in faults.hosts[0].platter.values.values() for one in value.used_ids()}
+        assert world.misdated and published.isdisjoint(world.misdated)
+
+    assert clocks.run(0, boot_ahead).violations == ()
+
+
+@pytest.mark.xfail(strict=True, reason="a return while all nodes are down looks just like a shutdown")
+def test_wrongly_retracted_windows_are_restored_when_the_clocks_return_during_a_restart():
+    async def step_back_and_restart(faults):
+        await faults.shutdown(900)
+        await asyncio.sleep(60)
+        faults.world.set_clocks(-920)
+        await asyncio.sleep(INSIST_S + 90)
+        await faults.shutdown(5)
+
+    assert clocks.run(0, step_back_and_restart).violations == ()
 
 
 @pytest.mark.parametrize("name", clock_mutants.MUTANTS)

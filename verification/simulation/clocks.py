@@ -114,7 +114,7 @@ class ClockWorld(World):
         super().__init__(seed, TIMING, KeepingHost)
         self.error_s = 0.0
         """Of every gateway's clock."""
-        self.restorations = 0
+        self.restorations, self.misdated = 0, {}
 
     def on_commit(self, value):
         self.judge.commit(value, true_s())
@@ -142,6 +142,7 @@ class ClockWorld(World):
             with suppress(Unavailable):
                 await self._post(name, [report for _, report in due])
                 waiting = [each for each in waiting if each not in due]
+                self.misdated |= {report.id: report for wrong_s, report in due if wrong_s}
                 in_doubt += [each for each in due if error_s and not each[0]]
                 self.judge.acknowledged |= {report.id: report for wrong_s, report in due if not wrong_s}
 
@@ -209,8 +210,9 @@ class Episodes:
             await asyncio.sleep(60)
 
     async def boot_in_a_leap(self):
-        await self.shutdown(5, error_s=900)
-        await self._wrong(900, 60)
+        error_s = self.random.choice([300, 900])
+        await self.shutdown(5, error_s)
+        await self._wrong(error_s, 60)
 
     async def stale_boot(self):
         await self.shutdown(30, error_s=-1800)

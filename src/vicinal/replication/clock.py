@@ -40,7 +40,9 @@ class Correction(NamedTuple):
 
     step_s: float
     seen: bool
-    """Whether running nodes saw both the leap and this step."""
+    """Whether running nodes saw the leap that it undoes."""
+    waited_s: float = 0.0
+    """How long the nodes went on by the old time, or by none, before they believed it."""
 
 
 class _Peer(NamedTuple):
@@ -82,7 +84,8 @@ class _Witnessed:
 
     offset_s: float
     since_s: float
-    leapt: bool
+    leapt_after_s: float | None
+    """If it began with a leap, for how long the time before it had stood."""
     noted: tuple[float, float] | None = None
     """The monotonic and the agreed time at which it last extended the timeline."""
 
@@ -278,7 +281,8 @@ class AgreedClock:
             return None
         contradicted = possible.at_least(last_s - monotonic_s).have_a_time()
         follows_on = -STEP_S <= monotonic_s + middle - last_s <= FOLLOWS_ON_S
-        return middle if follows_on and not contradicted else None
+        insisting = self._insisted(middle, monotonic_s)
+        return middle if follows_on and not contradicted and not (insisting and insisting.corrects) else None
 
     def _run_on(self, present: float, middle: float, kept: list[float], monotonic_s: float) -> float | None:
         """The offset to go on with, or None for the same."""
@@ -313,10 +317,11 @@ class AgreedClock:
 
     def _may_be(self, offset_s: float, monotonic_s: float) -> bool:
         """Whether the timeline allows this time, on which nodes and gateways agree."""
-        time_s = monotonic_s + offset_s
-        if time_s >= (self.timeline.end_s or 0) - STEP_S or self._undoes_leaps(offset_s, monotonic_s):
+        time_s, insisting = monotonic_s + offset_s, self._insisted(offset_s, monotonic_s)
+        passed = time_s >= (self.timeline.end_s or 0) - STEP_S and not (insisting and insisting.corrects)
+        if passed or self._undoes_leaps(offset_s, monotonic_s):
             return True
-        if not (insisting := self._insisted(offset_s, monotonic_s)):
+        if not insisting:
             corrects = self.timeline.may_undo_a_gap(time_s, self._made_s)
             insisting = self._insisting = _Insisting(offset_s, monotonic_s, monotonic_s, corrects)
         insisting.offset_s, insisting.last_s = offset_s, monotonic_s
@@ -336,8 +341,7 @@ class AgreedClock:
         return self.timeline.undoes_leaps(self._step_back_s(offset_s, monotonic_s), not self.witnessed)
 
     def _adopt(self, offset_s: float, monotonic_s: float) -> None:
-        running = isinstance(state := self._state, _Witnessed)
-        if isinstance(state, _Witnessed) and _near(offset_s, state.offset_s):
+        if isinstance(state := self._state, _Witnessed) and _near(offset_s, state.offset_s):
             state.offset_s = offset_s
             return
         self._note(monotonic_s, every_s=0.0)
@@ -345,12 +349,13 @@ class AgreedClock:
         if not self._shares_timeline():
             self.correction = None
         elif self._undoes_leaps(offset_s, monotonic_s):
-            self.correction = Correction(step_s, seen=running)
+            self.correction = Correction(step_s, seen=True)
         elif insisting and insisting.corrects and monotonic_s - insisting.since_s >= INSIST_S - STEP_S:
-            self.correction = Correction(step_s, seen=False)
+            self.correction = Correction(step_s, False, monotonic_s - insisting.since_s)
         else:
             self.correction = None
-        self._state, self._insisting = _Witnessed(offset_s, monotonic_s, running and step_s < -STEP_S), None
+        leapt_after_s = self.stood_s(monotonic_s) if self.witnessed and step_s < -STEP_S else None
+        self._state, self._insisting = _Witnessed(offset_s, monotonic_s, leapt_after_s), None
 
     def _shares_timeline(self) -> bool:
         """A node that holds no cell hears the time, but nothing of retractions."""
@@ -368,8 +373,10 @@ class AgreedClock:
         now_s = monotonic_s + state.offset_s
         noted_s, since_s = state.noted or (-math.inf, now_s)
         if monotonic_s - noted_s >= every_s:
-            leapt = state.leapt and not state.noted
-            self.timeline = self.timeline.extended(Stretch(int(min(since_s, now_s)), int(now_s), 0, leapt))
+            stretch = Stretch(int(min(since_s, now_s)), int(now_s))
+            if state.leapt_after_s is not None and not state.noted:
+                stretch = stretch._replace(leapt=True, stood_s=int(state.leapt_after_s))
+            self.timeline = self.timeline.extended(stretch)
             state.noted = monotonic_s, now_s
 
 

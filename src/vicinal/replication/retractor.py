@@ -2,7 +2,7 @@
 
 | Finds | Acts |
 |---|---|
-| The clock's `correction` | At once: what lies in the future is retracted |
+| The clock's `correction` | At once: what lay in the future when the clocks were set is retracted |
 | Windows in the future that the timeline knows nothing of | Once the time has stood for ten minutes |
 | A jump ahead by the step that led to the last retraction | Restores what that set aside |
 
@@ -58,26 +58,33 @@ class Retractor:
         if at_s < self._due_s + self._turn * TURN_S or not clock.confirmed_since(self._due_s, at_s):
             return
         undone = self._mistaken_restorations() if correction else clock.timeline.latest
-        first = min([self._timing.window_at(now_s), *(each.first for each in undone)])
+        from_s = now_s - (correction.waited_s if correction else 0.0)
+        first = min([self._timing.window_at(from_s), *(each.first for each in undone)])
         held = await self._highest_serial(first)
         if clock.restart_due or clock.stood_s(monotonic_s()) < monotonic_s() - at_s:
             return
         serial = clock.timeline.next_serial(held)
         if correction:
-            made = [self._future(correction, now_s, serial), *self._undoing(undone, now_s, now_s, serial)]
+            made = [self._future(correction, now_s, serial), *self._undoing(undone, from_s, now_s, serial)]
         else:
             log.error("the clocks are back where they were, so the windows that were retracted are restored")
             made = self._undoing(undone, clock.timeline.stretches[-1].start_s, now_s, serial)
-        clock.timeline = clock.timeline.retracting(now_s, *made)
+        clock.timeline = clock.timeline.retracting(from_s, *made)
 
     def _future(self, correction: Correction, now_s: float, serial: int) -> Retraction:
         timing, timeline = self._timing, self._clock.timeline
-        last_s = max(timing.close_s(self.newest()), timeline.end_s or 0)
+        last_s = max(timing.close_s(self.newest()), timeline.end_s or 0, now_s)
         log.error("windows up to %d s ahead were published by wrong clocks", last_s - now_s)
         end = timing.window_at(last_s + MATCH_S) + 1  # Other nodes' cells may have got a little further.
-        step_s, seen = correction
+        step_s, seen, waited_s = correction
         return Retraction(
-            timing.window_at(now_s), end, serial, int(now_s), int(step_s), seen, spared=self._spared()
+            timing.window_at(now_s - waited_s),
+            end,
+            serial,
+            int(now_s),
+            int(step_s),
+            seen,
+            spared=self._spared(),
         )
 
     def _mistaken_restorations(self) -> list[Retraction]:
@@ -122,7 +129,7 @@ class Retractor:
         beyond_s = present.start_s - before.end_s - last.step_s
         if abs(beyond_s) <= MATCH_S and not last.seen:
             return True
-        fits = beyond_s >= -MATCH_S and (beyond_s <= MATCH_S or not last.seen)
+        fits = beyond_s >= -MATCH_S and (beyond_s <= STEP_S + last.step_s / 10 or not last.seen)
         return fits and self._clock.stood_s(at_s) >= INSIST_S
 
     async def _highest_serial(self, first: int) -> int:

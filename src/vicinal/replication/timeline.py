@@ -7,7 +7,7 @@ its time leap over is sure to be a leap: any other may be a shutdown.
 """
 
 from collections.abc import Collection
-from itertools import accumulate, groupby, pairwise
+from itertools import groupby, pairwise
 from operator import attrgetter
 from typing import NamedTuple
 
@@ -31,6 +31,8 @@ class Stretch(NamedTuple):
     """At least as much as the gaps that were joined into it."""
     leapt: bool = False
     """Whether it began with a jump, which a running node saw against its monotonic clock."""
+    stood_s: int = 0
+    """For how long that node had then kept its time."""
 
     @property
     def run_s(self) -> int:
@@ -42,8 +44,9 @@ class Stretch(NamedTuple):
             idle_s = max(self.idle_s, later.idle_s)
         else:
             idle_s = self.idle_s + later.idle_s + max(later.start_s - self.end_s, 0)
-        leapt = self.leapt or (later.leapt and later.start_s - self.start_s <= MATCH_S)
-        return Stretch(self.start_s, max(self.end_s, later.end_s), idle_s, leapt)
+        alike = (self, later) if later.start_s - self.start_s <= MATCH_S else (self,)
+        leapt, stood_s = any(each.leapt for each in alike), max(each.stood_s for each in alike)
+        return Stretch(self.start_s, max(self.end_s, later.end_s), idle_s, leapt, stood_s)
 
 
 class Retraction(msgspec.Struct, array_like=True, frozen=True, order=True):
@@ -60,7 +63,7 @@ class Retraction(msgspec.Struct, array_like=True, frozen=True, order=True):
     step_s: int = 0
     """How far the time had been set back, if that is known."""
     seen: bool = False
-    """Whether running nodes saw both the leap and this step back."""
+    """Whether running nodes saw the leap that this step undid."""
     restores: int = 0
     """If not zero, it takes back the retractions of this serial: what they set aside is published again."""
     spared: tuple[str, ...] = ()
@@ -170,10 +173,17 @@ class Timeline(msgspec.Struct, array_like=True, frozen=True):
     def undoes_leaps(self, step_s: float, restarted: bool) -> bool:
         """Whether a step back is as long as the last few leaps that were seen, however long ago they were.
 
-        After a restart it seems shorter, by the time that the restart took.
+        After a restart it seems shorter, by the time that the restart took. The leap may then have been the
+        correction of a clock that is slow at every boot, unless the time before it had stood for longer.
         """
-        gaps = [later.start_s - one.end_s for one, later in pairwise(self.stretches) if later.leapt]
-        return any(_undoes(step_s, gap_s, restarted) for gap_s in accumulate(reversed(gaps)))
+        leaps_s = since_s = 0
+        for later, one in pairwise(reversed(self.stretches)):
+            since_s += later.run_s
+            if later.leapt:
+                leaps_s += later.start_s - one.end_s
+                if _undoes(step_s, leaps_s, restarted):
+                    return not restarted or since_s < max(later.stood_s, STEP_S)
+        return False
 
     def may_undo_a_gap(self, time_s: float, made_s: float) -> bool:
         """Whether a step back to this time is a correction, if the gaps were leaps and not shutdowns.
