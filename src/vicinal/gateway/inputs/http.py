@@ -83,9 +83,11 @@ def _refusal(status: int, problem: str, headers: dict[str, str]) -> web.Response
 
 
 def _inflated(body: bytes, encoding: str) -> bytes:
-    if encoding.lower() == "identity":
+    """Some senders give a character set for an encoding, and some leave the header off a deflate stream."""
+    if encoding.lower() not in ("gzip", "x-gzip", "deflate"):
         return body
-    inflater = zlib.decompressobj(zlib.MAX_WBITS | 32)
+    bare = encoding.lower() == "deflate" and int.from_bytes(body[:1]) & 0xF != zlib.DEFLATED
+    inflater = zlib.decompressobj(-zlib.MAX_WBITS if bare else zlib.MAX_WBITS | 32)
     try:
         body = inflater.decompress(body, MESSAGE_BYTES_MAX + 1)
     except zlib.error as error:
