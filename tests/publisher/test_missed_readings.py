@@ -85,6 +85,17 @@ def test_lost_readings_do_not_bias_a_districts_leq(vehicles):
     assert abs(np.mean(districts[1] - districts[3])) < 0.1 and coverage(districts) >= 0.93
 
 
+@pytest.mark.parametrize("shape", ["swell", "step"])
+def test_a_sound_that_all_sensors_share_does_not_bias_their_districts_leq(shape):
+    rng, seconds = np.random.default_rng(5), np.arange(300)
+    shared = 15 * np.sin(seconds / 4) if shape == "swell" else 25.0 * (seconds % 37 < 9)
+    values = 60 + shared + 0.5 * rng.normal(size=(160, 300))
+    _, districts = publish(
+        Kind.NOISE, values, rng.random(values.shape) < 0.2, each=40, districts=4, channel=LEQ
+    )
+    assert abs(districts[1] - districts[3]).max() < 0.2 and coverage(districts) >= 0.93
+
+
 @pytest.mark.parametrize("leaps", [False, True])
 def test_siblings_at_their_floor_neither_inflate_a_guess_nor_narrow_its_bound(leaps):
     rng, place, second = np.random.default_rng(4), np.arange(96)[:, None] % 12, np.arange(600)

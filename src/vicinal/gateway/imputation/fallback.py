@@ -33,7 +33,7 @@ def fill_by_averaging(model: Model, series: Floats, missing: Bools, wanted: Bool
     return Filled(series, covariance * rough * rough[:, None] + doubt * doubt[:, None])
 
 
-def shares_of(heard: Bools, wanted: Bools) -> Floats:
+def shares_of(heard: Bools, wanted: Bools | Floats) -> Floats:
     """(rows, times): how much each reading counts in the sum of the averages that fill the wanted gaps."""
     stretch, member, source = _sources(heard)
     return np.asarray(heard * ((wanted @ member)[:, None, :] @ source)[:, 0, stretch])

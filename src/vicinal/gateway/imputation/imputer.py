@@ -8,7 +8,8 @@ from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.kinds import KindSpec
 from vicinal.gateway.imputation.calibration import Calibration
 from vicinal.gateway.imputation.conditioning import Conditioner
-from vicinal.gateway.imputation.fallback import fill_by_averaging, shares_of
+from vicinal.gateway.imputation.energy import NEPERS_PER_DB, fill_energies
+from vicinal.gateway.imputation.fallback import fill_by_averaging
 from vicinal.gateway.imputation.model import LIVELY_SCALES, Model, learn
 from vicinal.gateway.imputation.outliers import least_leap
 
@@ -26,16 +27,17 @@ REJECTED_STEPS = 1.5
 """The deviation of a rejected reading's bias, in usual changes from one reading to the next."""
 FLAT_PER_MOVING = 3
 """In a hold-out. Sensors at a floor are imputed without error, and would hide the others' errors."""
+ENERGY_SDS_MAX = 1.5
+"""How far a gap's energy may lie from that of its expected level, in deviations of that level."""
 LEAP_SCALES = 3.0
 """A sensor whose range in a window is over this many times what its scale allows has left its usual state."""
-NEPERS_PER_DB = np.log(10) / 10
 
 
 @dataclass(frozen=True, slots=True)
 class Imputed:
     """Estimates for the part-filled sensors `rows`.
 
-    The last two arrays are empty unless the kind has an Leq.
+    `leqs` and `leq_sds` are empty unless the kind has an Leq.
     """
 
     rows: Ints
@@ -43,6 +45,8 @@ class Imputed:
     covariance: Floats
     leqs: Floats
     leq_sds: Floats
+    least_leq_sds: Floats | float = 0.0
+    """What no calibration may take them below."""
 
 
 def prior_step(kind: KindSpec) -> float:
@@ -83,7 +87,7 @@ class Imputer:
         if self._kind.has_leq:
             factor = self.leq_calibration.factor * (1 if self._conditioner else LONG_WINDOW_LEQ_SLACK)
             leq_sds = leq_sds * np.maximum(factor, self._model.least_factor[raw.rows])
-            leq_sds = np.max([leq_sds, np.sqrt(least), _sampling_sds(series, wanted, raw)], axis=0)
+            leq_sds = np.maximum(leq_sds, np.maximum(np.sqrt(least), raw.least_leq_sds))
         if rejected is not None and rejected[raw.rows].any():
             # Those that got through are a biased sample, and all such sensors are biased the same way.
             count = rejected[raw.rows]
@@ -147,28 +151,13 @@ class Imputer:
             return Imputed(rows, means, covariance, means[:0], means[:0])
         gaps = wanted[rows]
         gap_sd = np.minimum(np.sqrt(covariance.diagonal()) * counts / gaps.sum(axis=1) * NEPERS_PER_DB, 10)
-        energy = np.exp(np.minimum(values * NEPERS_PER_DB, 200))
-        # The energy of an expected level is below the expected energy, and a district adds that bias up.
-        guessed = (energy * shares_of(~missing[rows], gaps)).sum(axis=1)
-        total = (energy * ~missing[rows])[:, CONTEXT:].sum(axis=1) + guessed
+        energies = fill_energies(series, gaps, rows, ~(silent | suspect), CONTEXT)
+        # Where the level is known well, as on a smooth swell, the energies around must not overrule it.
+        of_levels = (np.exp(np.minimum(values * NEPERS_PER_DB, 200)) * gaps).sum(axis=1)
+        room = np.exp(ENERGY_SDS_MAX * np.minimum(gap_sd * np.sqrt(gaps.sum(axis=1)), 10))
+        guessed = np.clip(energies.guessed, of_levels / room, of_levels * room)
+        total = energies.heard + guessed
         rise = np.log1p(guessed / total * np.expm1(gap_sd))
         leqs = np.maximum(np.log(total / counts) / NEPERS_PER_DB, means)
-        return Imputed(rows, means, covariance, leqs, rise / NEPERS_PER_DB + 1e-3)
-
-
-def _sampling_sds(series: Floats, wanted: Bools, imputed: Imputed) -> Floats:
-    """The error in Leq if the gaps' energy is as rough as that which was heard.
-
-    One loud reading is then both a doubt about its own gaps, and a district's evidence of others unheard.
-    """
-    series, gaps = series[imputed.rows], wanted[imputed.rows]
-    heard = series == series
-    energy = np.where(heard, np.exp((series - imputed.leqs[:, None]) * NEPERS_PER_DB), 0)
-    shares = shares_of(heard, gaps)
-    latest = np.maximum.accumulate(heard * np.arange(heard.shape[1]), axis=1)
-    paired = heard[:, 1:] & np.take_along_axis(heard, latest, 1)[:, :-1]
-    paired[:, : CONTEXT - 1] = False
-    steps = np.diff(np.take_along_axis(energy, latest, 1))
-    roughness = (steps**2 * paired).sum(axis=1) / (2 * np.maximum(paired.sum(axis=1), 1))
-    variance = roughness * (gaps.sum(axis=1) + (shares**2).sum(axis=1))
-    return np.asarray(np.log1p(np.sqrt(variance) / (series.shape[1] - CONTEXT)) / NEPERS_PER_DB)
+        least_sds = np.log1p(energies.sd / total) / NEPERS_PER_DB
+        return Imputed(rows, means, covariance, leqs, rise / NEPERS_PER_DB + 1e-3, least_sds)

@@ -12,8 +12,9 @@ from vicinal.core.kinds import Kinds, KindSpec
 from vicinal.core.report import FORMAT, PLAIN_FORMAT, Report, decode_report, lower_triangle
 from vicinal.core.roster import Roster
 from vicinal.core.timing import Timing
+from vicinal.gateway.imputation.energy import NEPERS_PER_DB
 from vicinal.gateway.imputation.history import History
-from vicinal.gateway.imputation.imputer import CONTEXT, NEPERS_PER_DB, Imputer
+from vicinal.gateway.imputation.imputer import CONTEXT, Imputer
 from vicinal.gateway.imputation.outliers import inspect, least_leap
 from vicinal.gateway.imputation.refit import Trainer
 from vicinal.gateway.imputation.spreads import Spreads
