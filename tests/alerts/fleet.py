@@ -55,22 +55,27 @@ class Fleet:
         for _ in range(windows):
             sent = (10 * self.window + np.arange(10) - column(phase_s)) % column(every_s) == 0
             readings = np.where(sent, column(level) + self.rng.uniform(-0.3, 0.3, sent.shape), np.nan)
-            reports = self._reports(readings, column(made_up)[:, 0])
-            on_time = self._reports(readings * np.nan, column(False)[:, 0]) if late else reports
+            reports = self._reports(self.window, readings, column(made_up)[:, 0])
+            on_time = self._reports(self.window, readings * np.nan, column(False)[:, 0]) if late else reports
             built = self._commit(self.window, None, on_time)
             self.publisher.learn()
             self._late += [(self.window, built, reports)] if late else []
             while self._late and self._late[0][0] <= self.window - late + 1:
                 self._commit(*self._late.pop(0))
-            self.summary = codec.decode_summary(built[0])
+            self.built, self.summary = built, codec.decode_summary(built[0])
             self.states.append(decode(self.summary.alerts))
             self.window += 1
         return self.states[-windows:]
 
-    def _reports(self, readings, made_up):
+    def revise(self, window, built, level):
+        readings = np.repeat(level[:, None], 10, axis=1)
+        reports = self._reports(window, readings, np.zeros(len(level), bool))
+        return codec.decode_summary(self._commit(window, built, reports)[0])
+
+    def _reports(self, window, readings, made_up):
         return [
-            closer.close(self.window, readings[own].astype(np.float32), bool(made_up[own].any()))
-            or closer.silence(self.window, bool(made_up[own].any()))
+            closer.close(window, readings[own].astype(np.float32), bool(made_up[own].any()))
+            or closer.silence(window, bool(made_up[own].any()))
             for closer, own in zip(self._closers, self.layout.city.members, strict=True)
         ]
 

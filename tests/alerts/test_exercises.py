@@ -76,3 +76,16 @@ def test_the_alerts_of_a_simulated_site_are_stored_as_exercises_and_end_with_the
     fleet.set_simulated(False)
     fleet.run(15, 10)
     assert fleet.story() == ["warned*", "opened*", "withdrawn*"]
+
+
+@pytest.mark.parametrize("silent", [16, 4])
+def test_late_data_for_another_district_does_not_make_real_what_was_estimated_from_an_exercise(silent):
+    fleet = Fleet()
+    fleet.run(30, 200, made_up=True)
+    level = np.where((fleet.sensor < silent) | (fleet.district == 1), np.nan, 10)
+    fleet.run(1, level)
+    built, before = fleet.built, fleet.summary
+    fleet.run(2, 10)
+    after = fleet.revise(before.window, built, np.where(fleet.district == 1, 10, np.nan)).heard
+    assert before.heard.simulated[0] or before.heard.tainted[0]
+    assert not after.simulated[1] and (after.simulated[0] or after.tainted[0])

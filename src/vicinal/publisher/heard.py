@@ -22,6 +22,10 @@ def heard_in(block: Block, received: Received, memory: Memory, trial: bool) -> H
     gateways = received.made_up | trial
     made_up = np.where(read, gateways[layout.city.gateway], memory.made_up & recent)
     simulated = _simulated(indices, read | awaited, recent, made_up) | trial
+    if before:  # The memory may have moved on since, and no longer know what the estimates rested on.
+        simulated = np.where(
+            sums(layout.row_total, read[sensor], indices.totals), simulated, before.simulated
+        )
 
     strikes, cause, _ = block.standing.spread(len(read))
     sound = ~rows.suspect & (cause[sensor] == 0) & (simulated[layout.row_total] | ~made_up[sensor])
@@ -34,7 +38,6 @@ def heard_in(block: Block, received: Received, memory: Memory, trial: bool) -> H
     slow = _slow(indices, used, np.where(oddest, 0, memory.stands_for(window)[sensor]), linear)
     current_mean, mean = _levels(indices, current_mean), _levels(indices, mean)
     if before and before.current is not None and before.current_mean is not None:
-        # The memory may have moved on since, and no longer know what was then awaited.
         fuller = (before.current > current) & (before.simulated == simulated)
         current = np.where(fuller, before.current, current)
         current_mean = np.where(fuller, before.current_mean, current_mean)
@@ -43,7 +46,13 @@ def heard_in(block: Block, received: Received, memory: Memory, trial: bool) -> H
     if before and before.found_out is not None:
         found_out |= before.found_out
     waits = (current > sensors).any()
-    mixed = made_up.any() and not simulated.all()
+    tainted = np.zeros(indices.totals, bool)
+    if made_up.any() and not simulated.all():
+        tainted = _tainted(indices, made_up, used, block.evidence)
+    if before:
+        earlier = before.simulated if before.tainted is None else before.simulated | before.tainted
+        tainted |= earlier & (sensors < layout.total_size)
+    tainted &= ~simulated
     return Heard(
         sensors,
         mean,
@@ -54,7 +63,7 @@ def heard_in(block: Block, received: Received, memory: Memory, trial: bool) -> H
         odd,
         found_out if found_out.any() else None,
         gateways if gateways.any() else None,
-        ~simulated & _tainted(indices, made_up, used, block.evidence) if mixed else None,
+        tainted if tainted.any() else None,
     )
 
 
