@@ -85,11 +85,14 @@ class WebhookSender:
         """When each owed message falls to this node, by the monotonic clock."""
         self._failures: Counter[str] = Counter()
         self._sending: dict[Key, asyncio.Task[bool]] = {}
-        self._accepts, self._unsaved = True, False
+        self._accepts = True
+        self._changes = self._saved_changes = 0
 
     def close(self) -> None:
         for task in self._sending.values():
             task.cancel()
+        if self._changes != self._saved_changes:
+            remember(self._path, msgspec.json.encode(self._receipts))
 
     def delivered(self, keys: list[str]) -> list[str]:
         return [key for key in keys if key in self._receipts.keys]
@@ -105,9 +108,9 @@ class WebhookSender:
         if due:
             self._begin(await self._left_to_us(due, snapshot))
         failed = await self._await_answers()
-        if self._unsaved:
-            self._unsaved = False
+        if (changes := self._changes) != self._saved_changes:
             await asyncio.to_thread(remember, self._path, msgspec.json.encode(self._receipts))
+            self._saved_changes = changes
         waiting = [at_s for key, at_s in self._ours_s.items() if key not in self._receipts.keys]
         self.receiver.pending = len(waiting)
         if not any(key not in self._receipts.keys for key in self._failures):
@@ -152,7 +155,7 @@ class WebhookSender:
         answers = await context.ask_all(peers, self.receiver.id, keys)
         theirs = {key for delivered, _ in answers for key in delivered}
         self._receipts.keys |= dict.fromkeys(theirs, snapshot.now_s)
-        self._unsaved |= bool(theirs)
+        self._changes += len(theirs)
         busy = {self._replicas(item)[0] for item in due if item.key in theirs and self._rank(item)}
         left = []
         for item in (item for item in due if item.key not in theirs):
@@ -217,7 +220,8 @@ class WebhookSender:
             self._failures[item.key] += 1
             self.receiver.fail(error)
         else:
-            self._receipts.keys[item.key], self._unsaved = snapshot.now_s, True
+            self._receipts.keys[item.key] = snapshot.now_s
+            self._changes += 1
         return error is None
 
 
