@@ -45,5 +45,6 @@ def page(browser):
     page.on("console", logged)
     page.on("request", lambda request: "//127.0.0.1:" in request.url or faults.append(request.url))
     yield page
+    page.unroute_all(behavior="ignoreErrors")  # A handler may be in the midst of a request.
     context.close()
     assert not faults

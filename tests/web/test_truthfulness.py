@@ -1,9 +1,10 @@
 """The page never shows an old value as live, or a doubtful district as safe."""
 
+import contextlib
 import re
 
 import pytest
-from playwright.sync_api import expect
+from playwright.sync_api import Error, expect
 
 from tests.api.rig import DARK, Rig, W
 from tests.web.town import Story, find, grid_city, visit
@@ -25,9 +26,10 @@ def rig(tmp_path, clock):
 
 def edit_verdicts(page, change):
     def edited(route):
-        body = route.fetch().json()
-        body["verdicts"] = [each | change(each) for each in body["verdicts"]]
-        route.fulfill(json=body)
+        with contextlib.suppress(Error):  # At the test's end the nodes stop before the page does.
+            body = route.fetch().json()
+            body["verdicts"] = [each | change(each) for each in body["verdicts"]]
+            route.fulfill(json=body)
 
     page.route("**/v1/alerts/verdicts*", edited)
 
