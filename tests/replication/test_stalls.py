@@ -30,6 +30,25 @@ def test_reports_that_waited_through_a_stall_of_all_replicas_are_in_the_first_bl
     play(story)
 
 
+@pytest.mark.parametrize("before_s", [0.1, 0.5, 1, 1.5, 1.9])
+@pytest.mark.parametrize("down_s", [0.1, 3])
+def test_a_first_replica_that_returns_on_an_old_disk_estimates_no_acknowledged_report(before_s, down_s):
+    async def story(world, first, *_):
+        fleet = Fleet(world, 30)
+        await asyncio.sleep(10)
+        old = first.platter.copy()
+        await asyncio.sleep(20)
+        await asyncio.sleep((-true_s() - before_s - down_s) % TIMING.window_s)
+        watching = world.tasks.spawn(fleet.watch(8))
+        first.crash()
+        first.platter, first.lost = old, True
+        await asyncio.sleep(down_s)
+        first.boot()
+        assert (await watching)[1] == 0
+
+    play(story)
+
+
 def test_a_replica_that_is_no_longer_greeted_does_not_stay_slow():
     async def story(world, host, *others):
         Fleet(world, 12)
