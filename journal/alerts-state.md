@@ -85,7 +85,7 @@ on slow disks gained nothing: 2 failures against 1, in 40 seeds.
 Other choices:
 
 - **Holds are counted from the stored verdicts**, not carried as a counter, which is wrong after any fork. A missed
-  window counts toward an opening, since it may turn out to be over, and the alert would then be late. It neither
+  window counts toward an opening if its waiting reports are over (`bugs/outage-of-nodes-skips-the-hold.md`). It neither
   counts toward an ending nor restarts that count.
 - **An id is the site, the day and a count of endings**, so both sides of a fork agree on it. A builder that has missed
   a whole alert uses its id again, so every webhook key also has its step's window.

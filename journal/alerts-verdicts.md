@@ -51,7 +51,8 @@ the 99% bound was under, minutes after the average itself.
 
 None had a false all-clear. I chose the last row with 0.47 for smoke, which keeps clear of the cliff at 0.425. Heat at
 0.45 had 12 more false minutes, so I left it at 0.5. Ending a warning after 30 s saved 2 false minutes of smoke, but lets
-a hovering value flap, and I left it.
+a hovering value flap, and I left it. The last row was later undone for the first, since it broke the promise that all of
+the clear time is surely under: see `bugs/all-clear-counts-undecided-windows.md`.
 
 On fresh seeds (3000-3023) smoke gave 178 / 47 against 367 / 72, a ratio of 0.49 with fewer false minutes. **Heat failed:**
 19 / 16 against 37 / 39, a ratio of 0.51. Two districts had levelled off 0.2 °C over the threshold, with a chance between
