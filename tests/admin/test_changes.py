@@ -7,12 +7,15 @@ from msgspec.structs import replace
 from tests.admin.editing import decide, proposed
 from tests.node.changing import city_of, rows_of
 from tests.site.cities import files_in, grid_city, vicinal
+from vicinal.admin.apply import _work_out
+from vicinal.admin.changes import Request
 from vicinal.core.configuration import Correction, District
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.kinds import Kind
 from vicinal.core.rules import DEFAULT_RULES
 from vicinal.recording.sensors import write_sensors
 from vicinal.site.gateway_file import GatewayFile
+from vicinal.site.plan import Contents
 from vicinal.site.provisioning import enrolment
 from vicinal.site.provisioning.create import create_site
 from vicinal.site.shared import wanted_settings
@@ -166,6 +169,15 @@ def test_a_correction_that_has_not_begun_goes_with_its_date(site):
     decide(site, 2, city, corrections=(early,), now_s=1000)
     assert proposed(site, city, (postponed,), now_s=1500).contents.corrections == (present, postponed)
     assert proposed(site, city, (postponed,), now_s=2500).contents.corrections == (present, early, postponed)
+
+
+def test_a_correction_that_begins_while_a_change_waits_goes_on(site):
+    city = city_of(rows(site) | {"s1": [*rows(site)["s1"][:2], Kind.PM25, *rows(site)["s1"][3:]]})
+    early, later = (Correction("s1", Kind.PM25, at, 2 + at) for at in (2000, 9000))
+    decide(site, 1, city, corrections=(early,), now_s=1000)
+    for lead_s, kept in (100, (later,)), (900, (early, later)):
+        request = Request(lambda _: Contents(city, corrections=(later,)), lead_s=lead_s)
+        assert _work_out(site, request, site.shared, site.shared, 1500).contents.corrections == kept
 
 
 def test_boundaries_must_name_the_lists_districts(site):

@@ -6,6 +6,8 @@ import tempfile
 import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from dataclasses import replace
+from functools import cache
 from pathlib import Path
 
 import msgspec
@@ -151,7 +153,7 @@ def _describe(site: Site, request: Request, news: dict[str, News], say: Say) -> 
         wanted = msgspec.structs.replace(in_force, mutes=request.mute(site, in_force.mutes))
     else:
         wanted = wanted_settings(site.path, site.settings, in_force)
-    change = work_out(site, request, in_force, wanted, now_s or time.time())
+    change = _work_out(site, request, in_force, wanted, now_s or time.time())
     differences = change.lines + [
         f"On {name}, which has settings of its own: {line}"
         for name, theirs in held.items()
@@ -219,15 +221,31 @@ def _check_heirs(site: Site, change: Change, news: dict[str, News]) -> None:
                 )
 
 
+def _asked_window(site: Site, change: Change, lead_s: int | None, now_s: float) -> int:
+    window_s = site.settings.timing.window_s
+    if lead_s is None and change.recut_because:
+        lead_s = RECUT_LEAD_S
+    elif lead_s is None:
+        lead_s = LIST_LEAD_WINDOWS * window_s if change.contents.city else 0
+    return math.ceil((now_s + lead_s) / window_s)
+
+
+def _work_out(site: Site, request: Request, old: SharedSettings, new: SharedSettings, now_s: float) -> Change:
+    """A calibration that begins while the change waits for its first window counts as begun."""
+    request = replace(request, sensors=request.sensors and cache(request.sensors))
+    change = work_out(site, request, old, new, now_s)
+    first = max(_asked_window(site, change, request.lead_s, now_s), site.earliest_change(now_s))
+    last_s = site.settings.timing.start_s(first - 1)
+    if any(now_s < each.from_s <= last_s for each in site.newest.corrections):
+        return work_out(site, request, old, new, last_s)
+    return change
+
+
 def _header(site: Site, change: Change, lead_s: int | None, now_s: float) -> Header:
     timing, plan = site.settings.timing, site.plans[-1]
     if change.recut_because and plan.first_window > timing.window_at(now_s):
         raise InputError(f"plan {plan.number} only begins at {_start(site, plan)}; recut again after that")
-    if lead_s is None and change.recut_because:
-        lead_s = RECUT_LEAD_S
-    elif lead_s is None:
-        lead_s = LIST_LEAD_WINDOWS * timing.window_s if change.contents.city else 0
-    first_window = math.ceil((now_s + lead_s) / timing.window_s)
+    first_window = _asked_window(site, change, lead_s, now_s)
     header = change.header(site, max(first_window, site.earliest_change(now_s)), now_s)
     mutes = _dated_mutes(site, change.settings.mutes, now_s, header.first_window > first_window)
     return msgspec.structs.replace(header, settings=msgspec.structs.replace(change.settings, mutes=mutes))
