@@ -1,4 +1,4 @@
-"""Real nodes open the files of releases 0.1.0 and 0.2.0, and answer as those releases did.
+"""Real nodes open the files of every earlier release, and answer as it did.
 
 Only released interfaces may be used here, so that no redesign has a reason to edit this test.
 The scripts in `released/` say what the fixtures hold.
@@ -22,7 +22,7 @@ LASTING = ("type", "id", "rule", "district", "severity", "state", "opened", "clo
 """Of an open alert. The rest moves on with each new window."""
 
 
-@pytest.fixture(params=["08ca50a", "f1a5c4b"])
+@pytest.fixture(params=["08ca50a", "f1a5c4b", "d22ccaa"])
 def expected(request, tmp_path):
     shutil.unpack_archive(FIXTURE.with_name(f"{request.param}.tar.xz"), tmp_path)
     return json.loads((tmp_path / "expected.json").read_text())

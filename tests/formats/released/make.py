@@ -1,6 +1,6 @@
-"""Wrote `f1a5c4b.tar.xz`, with nothing but that commit's programs.
+"""Wrote `f1a5c4b.tar.xz` and `d22ccaa.tar.xz`, each with nothing but that commit's programs.
 
-From this repository's root: `CHECKOUT/.venv/bin/python -m tests.formats.released.make_f1a5c4b`.
+From this repository's root: `CHECKOUT/.venv/bin/python -m tests.formats.released.make COMMIT`.
 It takes about four minutes. A released fixture is never written again.
 
 The archive has the parts of `08ca50a.tar.xz`. Its site has an hour of history, of which the last 150 s ran
@@ -175,12 +175,12 @@ def record(root, now_s):
     (root / "expected.json").write_text(json.dumps(expected, separators=(",", ":")))
 
 
-def main():
+def main(commit):
     with tempfile.TemporaryDirectory() as folder:
         root = Path(folder)
         record(root, now_s := run_live(root))
-        pack(root, Path(__file__).with_name("f1a5c4b.tar.xz"), now_s)
+        pack(root, Path(__file__).with_name(f"{commit}.tar.xz"), now_s)
 
 
 if __name__ == "__main__":
-    main()
+    main(sys.argv[1])
