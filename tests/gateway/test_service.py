@@ -127,6 +127,28 @@ def test_a_report_that_is_acknowledged_after_its_race_was_given_up_is_not_sent_a
     play(story)
 
 
+def test_while_the_nodes_store_nothing_only_the_newest_live_report_is_tried_again(play, monkeypatch):
+    monkeypatch.setattr(sender, "retry_s", lambda *_: 0.05)
+    monkeypatch.setattr(sender, "LIVE_S", 600.0)
+
+    async def story(centre):
+        def offered():
+            return [decode_report(r).window for _, batch in centre.replicas[0].batches for r in batch.reports]
+
+        for replica in centre.replicas:
+            replica.outcome = Outcome.RETRY
+        monkeypatch.setattr(sender.Uplink, "_backlog_pause_s", lambda _: 600.0)
+        async with gateway_of(centre):
+            await until(lambda: len(set(offered())) >= 3)
+            oldest, seen = min(offered()), len(offered())
+            await until(lambda: len(offered()) >= seen + 30)
+            assert offered()[seen:].count(oldest) <= 1
+            centre.replicas[0].outcome = Outcome.STORED
+            await until(lambda: oldest in centre.windows())
+
+    play(story)
+
+
 def test_a_held_uplink_spools_and_delivers_on_resuming(play):
     async def story(centre):
         control.hold(centre.data)

@@ -125,6 +125,9 @@ class Uplink:
     def _is_live(self, entry: Entry) -> bool:
         return 0 <= time.time() - self._core.timing.close_s(entry.window) < LIVE_S
 
+    def _is_newest(self, entry: Entry) -> bool:
+        return all(entry.window >= window for window, _ in self._live)
+
     async def _deliver_live(self, entry: Entry) -> None:
         failures = 0
         try:
@@ -133,13 +136,17 @@ class Uplink:
             ):
                 if self._held() or not self._core.clock_verified:
                     await asyncio.sleep(HOLD_POLL_S)
+                elif failures and self._live_failed and not self._is_newest(entry):
+                    # The newest finds out when the nodes are back. With short windows, many are live.
+                    await self._recovered.wait(RETRY_S_MAX)
                 elif await self._race([entry]):
                     self._note_recovery()
                     return
                 else:
                     failures, self._live_failed = failures + 1, True
                     self.link.stop_sparing()
-                    await asyncio.sleep(retry_s(failures, self._random.random()))
+                    older = sum(window < entry.window for window, _ in self._live)
+                    await asyncio.sleep(retry_s(failures + older, self._random.random()))
         finally:
             self._live.discard(entry.key)
             self.wake()
