@@ -10,15 +10,23 @@ from vicinal.gateway.inputs.freshness import Freshness
 TICK_S = 0.01
 
 
-def play(window, gap_ticks, link_ticks, queued, stall):
+def play(window, gap_ticks, link_ticks, queued, stall, ack_ticks=1):
     """Returns, for each message, when it was published, when it came, and the bound on the first."""
     freshness, queue, in_flight, heard = Freshness(0.0, resumed=True), deque([-100.0] * queued), 0, []
-    up, down, probed = deque(), deque(), -math.inf
+    up, down, probed, owed = deque(), deque(), -math.inf, 0
 
-    def probe(tick):
-        freshness.probed(number := object(), tick * TICK_S)
-        up.append((tick + link_ticks, number))
-        return tick
+    def probe(tick, due):
+        nonlocal probed
+        if due:
+            freshness.probed(number := object(), tick * TICK_S)
+            up.append((tick + link_ticks, number))
+            probed = tick
+
+    def acknowledge(tick):
+        probe(tick, due := tick - probed >= 50)
+        up.append((tick + link_ticks, None))
+        freshness.acknowledged()
+        probe(tick, due)
 
     def refill(tick):
         nonlocal in_flight
@@ -41,14 +49,11 @@ def play(window, gap_ticks, link_ticks, queued, stall):
                 continue
             freshness.received()
             heard.append((packet, tick * TICK_S, freshness.published_after_s))
-            if probing := tick - probed >= 50:
-                probed = probe(tick)
-            up.append((tick + link_ticks, None))
-            freshness.acknowledged()
-            if probing:
-                probe(tick)
-        if tick - probed >= 100:
-            probed = probe(tick)
+            owed += 1
+        while owed and tick % ack_ticks == 0:
+            acknowledge(tick)
+            owed -= 1
+        probe(tick, tick - probed >= 100)
     return heard
 
 
@@ -63,3 +68,13 @@ def test_no_message_is_older_than_its_bound_and_live_ones_are_known_as_such(
     assert all(published_s >= after_s for published_s, _, after_s in heard)
     ages_s = [came_s - after_s for _, came_s, after_s in heard if came_s > 55]
     assert ages_s and max(ages_s) < 2.5
+
+
+@pytest.mark.parametrize("gap_ticks", [2, 150, 700])
+@pytest.mark.parametrize(("window", "room"), [(1, False), (20, False), (16_384, True)])
+def test_while_acknowledgements_wait_for_the_nodes_the_bound_holds_and_is_short_if_the_broker_has_room(
+    window, room, gap_ticks
+):
+    heard = play(window, gap_ticks, 15, queued=50, stall=range(1000, 1400), ack_ticks=1000)
+    assert all(published_s >= after_s for published_s, _, after_s in heard)
+    assert not room or max(came_s - after_s for _, came_s, after_s in heard if came_s > 20) < 2.5

@@ -1,53 +1,80 @@
-"""A broker's window of 20 messages against a disk of some speed, on a virtual clock."""
+"""No MQTT message is acknowledged before a disk or the nodes have it. The clocks are virtual."""
 
 import asyncio
+import time
 from types import SimpleNamespace
 
 import pytest
 
+from tests.gateway.pole import KINDS, START, Pole
 from verification.simulation.loop import VirtualLoop
-from vicinal.aio import Background, monotonic_s
+from vicinal.aio import monotonic_s
+from vicinal.core.timing import Timing
+from vicinal.gateway.inputs import saver
 from vicinal.gateway.inputs.saver import Saver
-from vicinal.gateway.notices import Notices
+from vicinal.gateway.spool.message_log import Readings
 
 
 class Disk:
     def __init__(self, sync_s):
-        self.sync_s, self.written, self.synced = sync_s, 0, 0
-        self.core = SimpleNamespace(notices=Notices("g"))
+        self.sync_s, self.synced = sync_s, 0
+        self.core = SimpleNamespace(spool=SimpleNamespace(losses=0))
 
-    def write(self, messages):
-        self.written += len(messages)
-
-    async def sync(self):
-        written = self.written
+    async def confirm(self, messages):
         await asyncio.sleep(self.sync_s)
-        self.synced = max(self.synced, written)
+        self.synced += len(messages)
 
 
 @pytest.mark.parametrize(
-    ("rate", "sync_s", "hurried"), [(50, 0.1, False), (1000, 0.005, False), (300, 0.1, True)]
+    ("rate", "sync_s", "widened"),
+    [(50, 0.1, False), (1000, 0.005, False), (300, 0.1, True), (700, 0.3, True)],
 )
-def test_it_waits_for_the_sync_unless_the_brokers_queue_would_overflow(rate, sync_s, hurried):
-    disk = Disk(sync_s)
+def test_it_always_waits_for_the_sync_and_asks_for_room_before_the_brokers_queue_overflows(
+    rate, sync_s, widened
+):
+    disk, limits = Disk(sync_s), [20]
 
     async def story():
-        began_s, queued, unsafe, batch = monotonic_s(), 0, 0, 0
+        began_s, queued, acknowledged, batch = monotonic_s(), 0, 0, 0
 
         def at_broker():
-            return int(rate * (monotonic_s() - began_s)) - disk.written
+            return int(rate * (monotonic_s() - began_s)) - acknowledged
 
-        async with Background() as tasks:
-            saver = Saver(disk, tasks, lambda: min(at_broker(), 20 - batch))
-            while monotonic_s() < began_s + 100:
-                queued, batch = max(queued, at_broker()), min(at_broker(), 20)
-                await saver.save([None] * batch)
-                unsafe, batch = max(unsafe, disk.written - disk.synced), 0
-                await asyncio.sleep(0.003)
-            await asyncio.sleep(1)
-        return queued, unsafe
+        saving = Saver(disk, lambda: min(at_broker(), limits[-1]) - batch, lambda: limits.append(16_384))
+        while monotonic_s() < began_s + 100:
+            queued, batch = max(queued, at_broker() - 20), min(at_broker(), limits[-1])
+            await saving.save([SimpleNamespace(losses=0)] * batch)
+            acknowledged += batch
+            assert acknowledged == disk.synced
+            await asyncio.sleep(0.003)
+        return queued
 
     with asyncio.Runner(loop_factory=VirtualLoop) as runner:
-        queued, unsafe = runner.run(story())
-    assert queued < 1000 and disk.synced == disk.written
-    assert bool(unsafe) == bool(disk.core.notices.current()) == hurried
+        assert runner.run(story()) < 1000
+    assert (len(limits) > 1) == widened
+
+
+@pytest.mark.parametrize("offline_s", [0, 40, 1200])
+@pytest.mark.parametrize("mended", [False, True])
+def test_on_a_failed_disk_it_waits_for_the_nodes(tmp_path, monkeypatch, offline_s, mended):
+    """In the longest outage, its report is dropped from memory."""
+    monkeypatch.setattr("vicinal.gateway.spool.spool.UNSAVED_BYTES_MAX", 10_000)
+    pole = Pole(tmp_path, monkeypatch, Timing(10, 10))
+    pole.prove()
+    pole.disk_full = True
+
+    async def a_second_passes(_):
+        assert pole.true_s < START + offline_s + 30
+        pole.send("s001", time.time(), [20.0])
+        pole.disk_full = not (mended and pole.true_s > START + offline_s / 2)
+        pole.run(1, online=pole.true_s > START + offline_s)
+
+    monkeypatch.setattr(saver, "asyncio", SimpleNamespace(sleep=a_second_passes))
+    taken = pole.intake.take(Readings.of(START, [("s000", KINDS["s000"], START, 21)]), START, kept=True)
+    asyncio.run(Saver(pole.intake, lambda: 0, lambda: None).save([taken]))
+    assert bool(pole.core.spool.losses) == (offline_s == 1200)
+    pole.disk_full = False
+    pole.cut_power()
+    pole.prove()
+    pole.run(20)
+    assert pole.result("s000", START) == (1, 21)

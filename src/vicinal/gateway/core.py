@@ -175,6 +175,10 @@ class GatewayCore:
         self._quarantine.flush(now_s)
         return {change for each in self.lists for change in each.buffer.changed.items()}
 
+    def is_delivered(self) -> bool:
+        """Whether the nodes have answered every report, but for those that are withheld on the disk."""
+        return self.clock_verified and not (self.spool.backlog() or self.spool.unsaved_bytes())
+
     def _is_behind(self, now_s: float) -> bool:
         """Whether a window other than the present one has ended or changed."""
         for each in self.lists:

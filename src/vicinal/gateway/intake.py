@@ -9,7 +9,7 @@ import asyncio
 import contextlib
 import errno
 import time
-from collections.abc import Awaitable, Callable, Hashable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Hashable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -19,7 +19,7 @@ from vicinal.gateway.clock import Basis
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.inputs.frames import Frames
 from vicinal.gateway.spool.message_log import LogFile, Logged, MessageLog, RawDatagram, Readings
-from vicinal.gateway.spool.spool import UNSAVED_BYTES_MAX, sync
+from vicinal.gateway.spool.spool import sync
 from vicinal.gateway.windowing.fair_queue import BYTES_MAX, MESSAGE_BYTES, Job
 
 TIDY_S = 10.0
@@ -33,6 +33,8 @@ class Taken(NamedTuple):
     message: Logged
     basis: Basis
     """Of the clock that timed it."""
+    losses: int
+    """Those of the spool, before any report held it."""
 
 
 @dataclass
@@ -82,7 +84,7 @@ class Intake:
         taken = (
             self._take(job, message, time.time())
             if file_first
-            else Taken(job, message, self.core.clock.basis)
+            else Taken(job, message, self.core.clock.basis, self.core.spool.losses)
         )
         try:
             await self.confirm([taken])
@@ -91,6 +93,13 @@ class Intake:
             raise
         return taken if file_first else self._take(job, message, time.time())
 
+    def take_again(self, taken: Taken) -> Taken:
+        """Begins anew to file a message that is still to be confirmed."""
+        job = self._job(taken.message, kept=True)
+        if not self._resume(job, taken.basis, time.time()):
+            self._parked.append((job, taken.basis))
+        return taken._replace(job=job, losses=self.core.spool.losses)
+
     def _job(self, message: Logged, kept: bool, ended: tuple[int, ...] | None = None) -> Job:
         pieces = message.pieces(self.core.timing)
         return Job(message.sender(), pieces, message.size(), message.came_s, kept, ended=ended)
@@ -98,7 +107,7 @@ class Intake:
     def _take(self, job: Job, message: Logged, now_s: float) -> Taken:
         if self.core.take(job, now_s):
             self._nudge()
-        taken = Taken(job, message, self.core.clock.basis)
+        taken = Taken(job, message, self.core.clock.basis, self.core.spool.losses)
         if not job.kept:
             self._log_later(taken)
         return taken
@@ -111,41 +120,20 @@ class Intake:
 
     async def confirm(self, messages: Sequence[Taken]) -> None:
         """Returns once they are on disk, or raises `OSError`. Callers that wait together share a sync."""
-        self.write(messages)
-        await self.sync()
-
-    def write(self, messages: Sequence[Taken]) -> None:
-        """The first half of `confirm`, after which they outlast a crash but not a power cut."""
-        with self._telling():
-            self._write(messages)
-
-    async def sync(self) -> None:
-        with self._telling():
-            await self._sync()
-        self.core.notices.withdraw("log")
-
-    @contextlib.contextmanager
-    def _telling(self) -> Iterator[None]:
         try:
-            yield
+            self._write(messages)
+            await self._sync()
         except OSError as error:
-            text = "HTTP gets 503, and a crash would lose those of MQTT"
+            text = "HTTP gets 503, and MQTT is acknowledged only once the nodes have its readings"
             self.core.notices.tell("log", f"cannot log messages ({error.strerror}): {text}")
             raise
+        self.core.notices.withdraw("log")
 
     def keep_spares(self) -> None:
         """From now on some of the disk is set aside for the log, for a sender that cannot wait long."""
         self._spares_wanted = True
         with contextlib.suppress(OSError):  # It is tried again with each `tidy`.
             self._log.keep_spares()
-
-    def hold_in_memory(self, messages: Sequence[Taken]) -> bool:
-        """Whether memory has room for what the disk would not take. If so, the disk gets it when it can."""
-        if self.core.spool.unsaved_bytes() >= UNSAVED_BYTES_MAX // 2:
-            return False
-        for each in messages:
-            self._log_later(each)
-        return True
 
     def _write(self, messages: Sequence[Taken]) -> None:
         for basis in dict.fromkeys(each.basis for each in messages):

@@ -5,6 +5,7 @@ sending probes, which the broker answers in order with its messages. What follow
 wire when the probe left. And a broker queues only while its window of unacknowledged messages is full, so if
 the window had room then, what follows was not yet published either. It had room if nothing was in flight,
 or less than at the probe before. Under steady traffic, a probe on each side of an acknowledgement shows that.
+While acknowledgements wait, a message that makes more in flight than at the last probe shows it too.
 """
 
 import math
@@ -21,10 +22,15 @@ class Freshness:
         self._received = self._acknowledged = 0
         self._in_flight = 0
         """At the last probe. The broker's window is at least as large."""
+        self._probed_s = self.published_after_s
+        """When that one left."""
         self._probes: dict[int, tuple[float, int]] = {}
 
     def received(self) -> None:
+        """Call it before judging the message."""
         self._received += 1
+        if self._received - self._acknowledged > self._in_flight:
+            self.published_after_s = self._probed_s
 
     def acknowledged(self) -> None:
         self._acknowledged += 1
@@ -39,8 +45,8 @@ class Freshness:
         """Returns whether the broker's queue is known to have been empty."""
         if probe not in self._probes:
             return False
-        sent_s, acknowledged = self._probes.pop(probe)
+        self._probed_s, acknowledged = self._probes.pop(probe)
         window, self._in_flight = max(self._in_flight, 1), self._received - acknowledged
         if self._in_flight < window:
-            self.published_after_s = sent_s
+            self.published_after_s = self._probed_s
         return self._in_flight < window

@@ -1,4 +1,7 @@
-"""Takes readings from an MQTT broker, by MQTT 3.1.1, which every broker and network server speaks."""
+"""Takes readings from an MQTT broker, by MQTT 3.1.1, which every broker and network server speaks.
+
+Behind a slow or failed disk it changes to MQTT 5, by which it can ask for more messages in flight.
+"""
 
 import asyncio
 import contextlib
@@ -14,7 +17,9 @@ from functools import partial
 from typing import Any, NamedTuple
 
 from paho.mqtt.client import Client, ConnectFlags, MQTTMessage
-from paho.mqtt.enums import CallbackAPIVersion
+from paho.mqtt.enums import CallbackAPIVersion, MQTTProtocolVersion
+from paho.mqtt.packettypes import PacketTypes
+from paho.mqtt.properties import Properties
 from paho.mqtt.reasoncodes import ReasonCode
 
 from vicinal.aio import Background
@@ -30,7 +35,11 @@ from vicinal.site.settings import authority
 KEEP_ALIVE_S = 10
 RETRY_S_MAX = 5
 WAITING_MAX = 64
-"""Messages that have been read and not yet dealt with. Beyond that the broker has to wait."""
+"""Messages that wait to be parsed, and again those that wait to be acknowledged. Then the broker has to."""
+IN_FLIGHT_MAX = 16_384
+"""Asked for by MQTT 5. It is two usual windows of the most sensors, at a message a second from each."""
+WIDEN_GAP_S = 120.0
+FOR_EVER_S = 0xFFFF_FFFF
 DROPS_MAX = 3
 PROBE_GAPS_S = 1.0, 10.0
 """The least and the most. Within those it is a tenth of the period."""
@@ -70,7 +79,7 @@ class Subscriber:
         core = receiver.core
         self._broker = broker = broker_of(settings, core.gateway)
         self._receiver, self._notices, self._loop = receiver, core.notices, asyncio.get_running_loop()
-        self._shared, self._tasks = bool(settings.shared), tasks
+        self._settings, self._tasks = settings, tasks
         self._probes = settings.format == "senml" or (settings.format == "json" and not settings.time)
         """Whether a message may lack a time."""
         self._probe_gap_s = min(max(core.timing.period_s / 10, PROBE_GAPS_S[0]), PROBE_GAPS_S[1])
@@ -80,21 +89,70 @@ class Subscriber:
         self._in_doubt, self._probed_s = True, 0.0
         self._connection = _Connection(Freshness(0.0, resumed=True), 0.0, open=False)
         self._drops, self._closed, self._refused = 0, False, False
+        self._unacknowledged, self._wide = 0, False
+        self._newest: Taken | None = None
+        self._behind, self._attempted = asyncio.Event(), asyncio.Event()
         # A new topic gets a new session, as the old one would keep its subscription.
         name = hashlib.sha256(f"{core.site} {core.gateway} {broker.topic}".encode()).hexdigest()
-        self._client = client = Client(
-            CallbackAPIVersion.VERSION2, f"vicinal{name[:16]}", clean_session=False, manual_ack=True
-        )
-        client.username_pw_set(broker.username, broker.password)
-        client.reconnect_delay_set(1, RETRY_S_MAX)
+        self._name, self._tls = f"vicinal{name[:16]}", None
         if broker.tls:
             files = [settings.ca_file, settings.cert_file, settings.key_file]
             complain = partial(self._notify, "certificate")
-            client.tls_set_context(RenewingContext(files, partial(_tls_context, settings), complain))
+            self._tls = RenewingContext(files, partial(_tls_context, settings), complain)
+
+    def _connect(self) -> None:
+        broker, wide = self._broker, self._wide
+        self._client = client = Client(
+            CallbackAPIVersion.VERSION2,
+            self._name,
+            clean_session=None if wide else False,
+            protocol=MQTTProtocolVersion.MQTTv5 if wide else MQTTProtocolVersion.MQTTv311,
+            manual_ack=True,
+        )
+        client.username_pw_set(broker.username, broker.password)
+        client.reconnect_delay_set(1, RETRY_S_MAX)
+        if self._tls:
+            client.tls_set_context(self._tls)
         client.on_socket_open = _send_at_once
         client.on_connect, client.on_connect_fail = self._on_connect, self._on_connect_fail
         client.on_subscribe, client.on_unsubscribe = self._on_subscribe, self._on_answer
         client.on_message, client.on_disconnect = self._on_message, self._on_disconnect
+        if wide:
+            asked = Properties(PacketTypes.CONNECT)  # type: ignore[no-untyped-call]
+            asked.ReceiveMaximum, asked.SessionExpiryInterval = IN_FLIGHT_MAX, FOR_EVER_S
+            client.connect_async(broker.host, broker.port, KEEP_ALIVE_S, clean_start=False, properties=asked)
+        else:
+            client.connect_async(broker.host, broker.port, KEEP_ALIVE_S)
+        client.loop_start()
+
+    async def _disconnect(self) -> None:
+        self._client.on_disconnect = self._client.on_connect = None
+        self._client.disconnect()
+        with contextlib.suppress(AttributeError):  # Paho's thread may end just before it is joined.
+            await asyncio.to_thread(self._client.loop_stop)
+        self._connection.open = False
+
+    async def _widen(self) -> None:
+        """The session goes on, so the broker sends again what has not been acknowledged."""
+        while not self._wide:
+            await self._behind.wait()
+            text = "the disk is too slow for the broker's usual limit of messages in flight"
+            self._notices.tell("slow_disk", f"{text}: unless it allows more by MQTT 5, it may drop some")
+            await self._reconnect(wide=True)
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._attempted.wait(), 2 * KEEP_ALIVE_S)
+            if not self._connection.open:
+                await self._reconnect(wide=False)
+                await asyncio.sleep(WIDEN_GAP_S)
+                self._behind.clear()
+
+    async def _reconnect(self, wide: bool) -> None:
+        self._wide = True  # It lets the client's thread past a full queue.
+        await self._disconnect()
+        await self._events.join()
+        self._wide = wide
+        self._attempted.clear()
+        self._connect()
 
     async def __aenter__(self) -> None:
         self._receiver.intake.keep_spares()
@@ -102,11 +160,11 @@ class Subscriber:
             self._handle_events(),
             self._acknowledge(),
             self._take_held(),
+            self._widen(),
             *([self._keep_probing()] if self._probes else []),
         ]
         self._loops = [self._tasks.spawn(each) for each in loops]
-        self._client.connect_async(self._broker.host, self._broker.port, KEEP_ALIVE_S)
-        self._client.loop_start()
+        self._connect()
 
     async def __aexit__(self, failure: object, *_: object) -> None:
         self._closed = True
@@ -119,8 +177,7 @@ class Subscriber:
             for task in self._loops:
                 task.cancel()
             self._room.release()
-            self._client.disconnect()
-            await asyncio.to_thread(self._client.loop_stop)
+            await self._disconnect()
 
     async def _handle_events(self) -> None:
         while True:
@@ -129,30 +186,35 @@ class Subscriber:
             self._events.task_done()
             took_s = time.monotonic() - began_s
             await asyncio.sleep(min(took_s, PAUSE_S) if took_s > HEAVY_S else 0)
+            while self._unacknowledged >= WAITING_MAX + IN_FLIGHT_MAX * self._wide:
+                await asyncio.sleep(HEAVY_S)
+            if self._wide:  # The broker no longer waits for acknowledgements, so it must for the socket.
+                await self._until_room_for(self._newest)
 
     def _receive(self, connection: _Connection, message: MQTTMessage, came_s: float) -> None:
         now_s, period_s = time.time(), self._receiver.core.timing.period_s
         received_s = now_s - (elapsed_s() - came_s)
+        if message.qos:
+            connection.freshness.received()
         age_s = came_s - connection.freshness.published_after_s
         # Time that it may have waited within its own period changes nothing.
         fresh = age_s <= self._probe_gap_s + AGE_S_MAX + received_s % period_s
         replayed = bool(message.retain or message.dup) or not fresh
         content = Message(bytes(message.payload), received_s, message.topic, replayed)
-        if (parsed := self._receiver.parse(content, self._shared)).unknown:
+        if (parsed := self._receiver.parse(content, bool(self._settings.shared))).unknown:
             self._receiver.hold(content)
         taken = self._receiver.take(parsed, now_s, kept=message.qos > 0) if parsed.readings else None
         if message.qos:
-            connection.freshness.received()
             self._owed.put_nowait(_Owed(connection, message.mid, taken))
-        else:
-            self._room.release()
+            self._unacknowledged, self._newest = self._unacknowledged + 1, taken
+        self._room.release()
 
     async def _take_held(self) -> None:
         while True:
             await asyncio.sleep(HEAVY_S if self._receiver.take_held(time.time()) else 1.0)
 
     async def _acknowledge(self) -> None:
-        saver = Saver(self._receiver.intake, self._tasks, self._owed.qsize)
+        saver = Saver(self._receiver.intake, self._owed.qsize, self._behind.set)
         while True:
             batch = [await self._owed.get()]
             batch += [self._owed.get_nowait() for _ in range(self._owed.qsize())]
@@ -176,7 +238,7 @@ class Subscriber:
             connection.freshness.acknowledged()
             if probing:
                 self._probe()
-        self._room.release()
+        self._unacknowledged -= 1
         self._owed.task_done()
 
     async def _keep_probing(self) -> None:
@@ -224,6 +286,7 @@ class Subscriber:
             return
         self._connection = _Connection(Freshness(elapsed_s(), flags.session_present), elapsed_s())
         client.subscribe(self._broker.topic, qos=1)
+        self._pass(self._attempted.set)
 
     def _on_subscribe(
         self, _client: Client, _data: Any, _id: int, reasons: list[ReasonCode], _more: Any
@@ -248,6 +311,7 @@ class Subscriber:
             self._tell(
                 "takes the connection and gives no answer: is it down, or does it want TLS or a certificate?"
             )
+        self._pass(self._attempted.set)
 
     def _on_message(self, _client: Client, _data: Any, message: MQTTMessage) -> None:
         came_s = elapsed_s()

@@ -1,65 +1,65 @@
-"""Makes MQTT messages as safe as they can be before they are acknowledged.
-
-A broker sends only so many without an acknowledgement, and drops what then overflows its queue, often within
-a minute. So where waiting for the disk would be sure to lose more than a crash could, this does not wait.
-"""
+"""Makes MQTT messages safe before they are acknowledged: on the disk or, while that fails, at the nodes."""
 
 import asyncio
-import contextlib
 import math
-from collections.abc import Callable, Sequence
+import time
+from collections.abc import Callable, Hashable, Sequence
 
-from vicinal.aio import Background, monotonic_s
+from vicinal.aio import monotonic_s
 from vicinal.gateway.intake import Intake, Taken
 
 SLOW_SYNC_S = 0.02
 CROWD = 16
-"""With so many messages to one slow sync, the usual window of 20 is all but full."""
-BEHIND_S = 3.0
+"""With so many messages to one slow sync, the usual limit of 20 in flight is all but reached."""
+BEHIND_S = 1.0
 """If that lasts this long, the disk is too slow."""
-HURRY_S = 60.0
+RETRY_S = 0.7
 
 
 class Saver:
-    """`waiting` tells how many more messages have come meanwhile."""
+    """`waiting` tells how many more messages have come meanwhile.
 
-    def __init__(self, intake: Intake, tasks: Background, waiting: Callable[[], int]) -> None:
-        self._intake, self._tasks, self._waiting = intake, tasks, waiting
-        self._unsynced = 0
-        self._syncing: asyncio.Task[None] | None = None
-        self._crowded_since_s, self._hurry_until_s = math.inf, -math.inf
+    A broker sends only so many without an acknowledgement, and drops what then overflows its queue, often
+    within a minute. `fall_behind` is called while the disk threatens that.
+    """
+
+    def __init__(self, intake: Intake, waiting: Callable[[], int], fall_behind: Callable[[], None]) -> None:
+        self._intake, self._waiting, self._fall_behind = intake, waiting, fall_behind
+        self._crowded_since_s = math.inf
 
     async def save(self, messages: Sequence[Taken]) -> None:
+        """Returns once no crash or power cut can lose them."""
+        core, unreported = self._intake.core, None
         while messages:
-            try:
-                self._intake.write(messages)
-                self._unsynced += len(messages)
-                if monotonic_s() >= self._hurry_until_s:
-                    await self._sync()
-                elif self._syncing is None or self._syncing.done():
-                    self._syncing = self._tasks.spawn(self._sync_behind())
-                return
-            except OSError:
-                if self._intake.hold_in_memory(messages):
+            if self._any_lost(messages) and not core.spool.unsaved_bytes():
+                messages, unreported = [self._intake.take_again(each) for each in messages], None
+            if not self._any_lost(messages):
+                if await self._log(messages):
                     return
-                await asyncio.sleep(1.0)
+                if all(each.job.done for each in messages):
+                    unreported = self._still_unreported(unreported)
+                    if not (unreported or self._any_lost(messages)) and core.is_delivered():
+                        return
+            await asyncio.sleep(RETRY_S)
 
-    async def _sync_behind(self) -> None:
-        while self._unsynced:
-            with contextlib.suppress(OSError):  # The intake reports it.
-                await self._sync()
+    def _any_lost(self, messages: Sequence[Taken]) -> bool:
+        """Whether a report of theirs may have been dropped from memory."""
+        return any(each.losses != self._intake.core.spool.losses for each in messages)
 
-    async def _sync(self) -> None:
-        began_s, count, self._unsynced = monotonic_s(), self._unsynced, 0
-        await self._intake.sync()
+    def _still_unreported(self, before: set[Hashable] | None) -> set[Hashable]:
+        unreported = self._intake.core.unreported(time.time())
+        return unreported if before is None else before & unreported
+
+    async def _log(self, messages: Sequence[Taken]) -> bool:
+        began_s = monotonic_s()
+        try:
+            await self._intake.confirm(messages)
+        except OSError:  # The intake reports it.
+            self._fall_behind()
+            return False
         now_s = monotonic_s()
-        if now_s - began_s < SLOW_SYNC_S or count + self._unsynced + self._waiting() < CROWD:
-            self._crowded_since_s = math.inf
-            return
-        self._crowded_since_s = min(self._crowded_since_s, began_s)
-        if now_s - self._crowded_since_s >= BEHIND_S or now_s < self._hurry_until_s:
-            self._hurry_until_s = now_s + HURRY_S
-            text = "the disk is too slow for the broker's max_inflight_messages"
-            self._intake.core.notices.tell(
-                "slow_disk", f"{text}: a power cut would lose the last sync's messages"
-            )
+        crowded = now_s - began_s >= SLOW_SYNC_S and len(messages) + self._waiting() >= CROWD
+        self._crowded_since_s = min(self._crowded_since_s, began_s) if crowded else math.inf
+        if now_s - self._crowded_since_s >= BEHIND_S:
+            self._fall_behind()
+        return True
