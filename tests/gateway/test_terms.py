@@ -242,24 +242,54 @@ def test_fields_may_name_a_kind_that_only_other_gateways_have(pole, tmp_path):
     assert file.format == 1
 
 
-@pytest.mark.parametrize("answered", [False, True])
-def test_an_added_sensors_messages_wait_until_the_nodes_have_been_heard(pole, answered):
+@pytest.mark.parametrize("source", ["mqtt", "udp"])
+@pytest.mark.parametrize("meanwhile", ["nothing", "a crash", "a new clock", "an answer"])
+def test_an_added_sensors_messages_wait_until_the_nodes_have_been_heard(pole, monkeypatch, source, meanwhile):
     """Once they have been heard and have told of no such sensor, its messages are let go."""
+    monkeypatch.setattr("vicinal.gateway.inputs.strangers.SETTLED_S", 0.0)
+
+    def take_held(now_s):
+        for _ in range(2):
+            while (receiver if source == "mqtt" else receiver.intake).take_held(now_s):
+                pass
+
     receiver = Receiver(Intake(pole.core, lambda: None), PayloadSettings())
-    pack = [
-        {"n": name, "t": START + 20.4 + second, "v": 20} for name in ("s0", "new") for second in range(10)
-    ]
-    message = Message(json.dumps(pack).encode(), START + 40)
-    receiver.take(receiver.parse(message), START + 40, kept=False)
-    receiver.hold(message)
-    pole.core.counters["stored"] += answered
-    assert not any(receiver.take_held(now_s) for now_s in (START + 41, START + 99))
+    if source == "mqtt":
+        pack = [{"n": name, "t": START + 20.4 + k, "v": 20} for name in ("s0", "new") for k in range(10)]
+        message = Message(json.dumps(pack).encode(), START + 40)
+        receiver.take(receiver.parse(message), START + 40, kept=False)
+        receiver.hold(message)
+        asyncio.run(receiver.strangers.save())
+    else:
+        receiver.intake.hear(datagram.encode(["s0", "new"], START + 20.4, np.full((2, 10), 20.0)), START + 40)
+        asyncio.run(receiver.intake.save())
+    pole.core.flush(START + 41)
+    if meanwhile == "a crash":
+        pole.start(START + 50)
+        receiver = Receiver(Intake(pole.core, lambda: None), PayloadSettings())
+    elif meanwhile == "a new clock":
+        pole.core._follow_drift(START + 50, None)
+        pole.core.spool.trust(pole.core.clock.origin)
+    pole.core.counters["stored"] += meanwhile == "an answer"
+    take_held(START + 99)
     pole.change(1, add=["new"])
     pole.ask(START + 100)
-    while receiver.take_held(START + 100):
-        pass
-    assert pole.counts(START + 110) == {("s0", 2): 10} | ({} if answered else {("new", 2): 10})
-    assert not pole.core.counters["repeats"]
+    take_held(START + 100)
+    assert pole.counts(START + 110) == {("s0", 2): 10} | (
+        {} if meanwhile == "an answer" else {("new", 2): 10}
+    )
+    assert meanwhile == "a crash" or not pole.core.counters["repeats"]
+    pole.core.counters["stored"] += 1
+    take_held(START + 110)
+    assert not list(pole.data.glob("strangers*"))
+
+
+def test_a_gateway_that_hears_the_nodes_writes_no_strangers_message(pole):
+    intake = Intake(pole.core, lambda: None)
+    pole.core.counters["stored"] += 1
+    intake.hear(datagram.encode(["new"], START, [20.0]), START)
+    asyncio.run(intake.save())
+    assert not list(pole.data.glob("strangers*"))
 
 
 def test_a_bundle_that_is_renewed_within_a_window_does_not_split_it(pole):

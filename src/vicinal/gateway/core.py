@@ -123,17 +123,18 @@ class GatewayCore:
 
     def hear(self, data: bytes, now_s: float) -> bool:
         """Takes a datagram, as `take` does."""
-        job = self.job_of(data, now_s)
-        return job is not None and self.take(job, now_s)
+        readings = self.decode(data)
+        return readings is not None and self.take(self.job_of(readings, len(data), now_s), now_s)
 
-    def job_of(self, data: bytes, now_s: float) -> Job | None:
-        """The filing of a datagram, or None if it is malformed."""
+    def decode(self, data: bytes) -> Datagram | None:
         try:
-            readings = datagram.decode(data)
+            return datagram.decode(data)
         except InputError as error:
             self.counters["malformed"] += 1
             self.notices.tell("malformed", f"dropped a datagram: {error}")
             return None
+
+    def job_of(self, readings: Datagram, size: int, now_s: float) -> Job:
         sensors, instants = readings.values.shape
         prompt = (
             instants == 1
@@ -141,7 +142,7 @@ class GatewayCore:
             and readings.time_s >= now_s - self.timing.window_s
         )
         pieces = iter([readings]) if prompt else readings.pieces(self.timing)
-        return Job(readings.sensors[0], pieces, len(data) + NAME_BYTES * sensors, now_s, prompt=prompt)
+        return Job(readings.sensors[0], pieces, size + NAME_BYTES * sensors, now_s, prompt=prompt)
 
     def take(self, job: Job, now_s: float) -> bool:
         """Files a message or queues it. Returns whether `step` is now due sooner than it last said."""
@@ -150,10 +151,19 @@ class GatewayCore:
             self._file_piece(next(job.pieces), job)
             job.done = True
             return jumped or self._is_behind(now_s)
-        job.sender = job.sender if job.sender in self._names else ""
+        job.sender = job.sender if self.knows(job.sender) else ""
         if (greedy := self._queue.add(job, not self._is_crowded())) is not None:
             self.tally.add("flood", greedy)
         return jumped or (idle if self._queue else self._is_behind(now_s))
+
+    def knows(self, name: str) -> bool:
+        """Whether any of its lists has the sensor."""
+        return name in self._names or any(name in each.buffer.rows for each in self.lists)
+
+    def unlisted(self, readings: Datagram) -> bytes | None:
+        """The part of a datagram that the newest list has no place for."""
+        buffer = self.lists[-1].buffer
+        return None if readings.sensors == buffer.names else readings.part(lambda n: n not in buffer.rows)
 
     def ended_clocks(self) -> tuple[int, ...]:
         return self._quarantine.ended()

@@ -1,6 +1,6 @@
 """The UDP datagram that carries readings to a gateway. docs/formats.md describes it for other senders."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 
 import msgspec
@@ -45,6 +45,13 @@ class Datagram:
     @property
     def last_s(self) -> float:
         return self.time_s + (int(self.values.shape[1]) - 1) * self.step_s
+
+    def part(self, wanted: Callable[[str], bool]) -> bytes | None:
+        """A datagram of only these sensors, if it has any."""
+        if not (rows := [row for row, name in enumerate(self.sensors) if wanted(name)]):
+            return None
+        sensors, values = tuple(self.sensors[row] for row in rows), self.values[rows].tobytes()
+        return _encode(_Wire(FORMAT, sensors, self.time_s, self.step_s, values, self.simulated))
 
     def pieces(self, timing: Timing) -> Iterator["Datagram"]:
         """Cuts it into small parts that each lie in one window, with readings that are a period apart."""

@@ -14,13 +14,16 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from vicinal.core.errors import VicinalError
-from vicinal.gateway import draft
+from vicinal.gateway import datagram, draft
 from vicinal.gateway.clock import Basis
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.inputs.frames import Frames
+from vicinal.gateway.inputs.readings import Message
+from vicinal.gateway.inputs.strangers import Strangers
 from vicinal.gateway.spool.message_log import LogFile, Logged, MessageLog, RawDatagram, Readings
 from vicinal.gateway.spool.spool import sync
 from vicinal.gateway.windowing.fair_queue import BYTES_MAX, MESSAGE_BYTES, Job
+from vicinal.site.gateway_file import GatewayFile
 
 TIDY_S = 10.0
 """A crash loses no more than this of what was not confirmed."""
@@ -54,6 +57,7 @@ class Intake:
     def __init__(self, core: GatewayCore, nudge: Callable[[], None]) -> None:
         self.core, self._nudge = core, nudge
         self.frames = Frames(core.spool.data_dir)
+        self._strangers: Strangers[GatewayFile] = Strangers(core, "udp")
         self._log = MessageLog(core.spool.data_dir, core.site, core.notices)
         self._unread = list(self._log.found)
         self._files: dict[LogFile, _Progress] = {}
@@ -68,8 +72,20 @@ class Intake:
         """Writes are numbered. These are the last, the last that a sync covered, and the last in doubt."""
 
     def hear(self, data: bytes, now_s: float) -> None:
-        if job := self.core.job_of(data, now_s):
-            self._take(job, RawDatagram(now_s, data), now_s)
+        if readings := self.core.decode(data):
+            self._take(self.core.job_of(readings, len(data), now_s), RawDatagram(now_s, data), now_s)
+            if unlisted := self.core.unlisted(readings):
+                self._strangers.hold(Message(unlisted, now_s), self.core.file)
+
+    def take_held(self, now_s: float) -> bool:
+        """Files what a change of sensors has made known of a held datagram. False if none waits."""
+        if held := self._strangers.take(self.core.file, now_s):
+            message = held[0]
+            if data := datagram.decode(message.payload).part(self.core.knows):
+                known = RawDatagram(message.received_s, data)
+                self._take(self._job(known, kept=False), known, now_s)
+                self.core.tally.retract("unknown_sensor", self.core.notices)
+        return held is not None
 
     def take(self, message: Readings, now_s: float, kept: bool) -> Taken:
         """Begins to file it. One that is `kept` must then be given to `confirm`."""
@@ -289,3 +305,4 @@ class Intake:
         if unlogged or self.frames.unsaved or self._written > self._synced:
             with contextlib.suppress(OSError):
                 await self.confirm(unlogged)
+        await self._strangers.save()

@@ -29,6 +29,7 @@ from vicinal.gateway.spool.trial import set_trial_aside
 from vicinal.gateway.uplink.http import Link, tls_context
 from vicinal.gateway.uplink.replica_selection import until_quiet_s
 from vicinal.gateway.uplink.sender import Uplink
+from vicinal.gateway.windowing.fair_queue import TURN_GAP_S
 from vicinal.site import paths
 from vicinal.site.gateway_file import GatewayFile
 
@@ -39,6 +40,7 @@ STATUS_S = 30.0
 DRAIN_S = 45.0
 """How long a stopping gateway goes on filing a backlog. The next start takes the rest from the log."""
 PLACED_AT_ONCE = 4
+HELD_AT_ONCE = 20
 RECEIVE_BUFFER_BYTES = 4 << 20
 _LINKED_BY = attrgetter("links", "token", "ca_pem", "revoked")
 
@@ -108,7 +110,7 @@ class Gateway(asyncio.DatagramProtocol):
                     await self._open_inputs(intake, inputs)
                 self.ready.set()
                 loops = self._close_windows(core), self._uplink.run(), self._do_chores(core)
-                await together(*loops, self._tidy_log(intake), tasks.crash())
+                await together(*loops, self._tidy_log(intake), self._take_held(intake), tasks.crash())
             await self._save_all(core, intake)
 
     async def _save_all(self, core: GatewayCore, intake: Intake) -> None:
@@ -186,6 +188,11 @@ class Gateway(asyncio.DatagramProtocol):
         while True:
             await asyncio.sleep(TIDY_S)
             await intake.tidy(lambda: asyncio.shield(self._start_sync(intake.core)))
+
+    async def _take_held(self, intake: Intake) -> None:
+        while True:
+            waiting = all(intake.take_held(time.time()) for _ in range(HELD_AT_ONCE))
+            await asyncio.sleep(TURN_GAP_S if waiting else CHORES_S)
 
     async def _place_withheld(self, core: GatewayCore) -> None:
         steps = recovery.place_withheld(core)

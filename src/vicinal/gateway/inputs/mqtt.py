@@ -212,6 +212,7 @@ class Subscriber:
     async def _take_held(self) -> None:
         while True:
             await asyncio.sleep(HEAVY_S if self._receiver.take_held(time.time()) else 1.0)
+            await self._receiver.strangers.save()
 
     async def _acknowledge(self) -> None:
         saver = Saver(self._receiver.intake, self._owed.qsize, self._behind.set)
@@ -219,6 +220,7 @@ class Subscriber:
             batch = [await self._owed.get()]
             batch += [self._owed.get_nowait() for _ in range(self._owed.qsize())]
             await saver.save([each.taken for each in batch if each.taken])
+            await self._receiver.strangers.save()
             for each in batch:
                 await self._until_room_for(each.taken)
                 self._send_acknowledgement(each)

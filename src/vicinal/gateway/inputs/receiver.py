@@ -1,6 +1,7 @@
 """Parses the messages of one input, hands their readings to the gateway, and accounts for the rest."""
 
 import time
+from functools import cached_property
 
 from vicinal.core.errors import InputError
 from vicinal.gateway.inputs.mapping import MappedParser
@@ -26,7 +27,11 @@ class Receiver:
             else MappedParser(settings, self._file.kind_table, intake.frames)
         )
         self._heard_own = False
-        self._strangers, self._clock = Strangers(), self.core.clock
+
+    @cached_property
+    def strangers(self) -> Strangers[Sensors]:
+        """Only for MQTT, whose senders are not told of an unknown name."""
+        return Strangers(self.core, "mqtt")
 
     def parse(self, message: Message, shared: bool = False) -> Parsed:
         """Parses a message, and counts what is wrong with it.
@@ -61,23 +66,20 @@ class Receiver:
             self._file, self._sensors = self.core.file, Sensors(self.core.file)
 
     def hold(self, message: Message) -> None:
-        """Keeps a message that named unknown sensors, and whose sender will not be told so."""
-        self._strangers.hold(message, self._sensors)
+        """Keeps a message that named unknown sensors."""
+        self.strangers.hold(message, self._sensors)
 
     def take_held(self, now_s: float) -> bool:
         """Files what a change of sensors has made known of one held message. False if none waits for that."""
-        if self._clock is not self.core.clock:  # Their times of arrival are another clock's.
-            self._clock = self.core.clock
-            self._strangers.clear()
         self._follow_file()
-        if (held := self._strangers.take(self._sensors)) is None:
-            self._strangers.expire(self.core.counters["stored"], now_s)
+        if (held := self.strangers.take(self._sensors, now_s)) is None:
             return False
         message, known = held
-        parsed = self._parse(message, self._sensors)
-        if parsed.unknown:
-            self.hold(message)
-        if readings := [r for r in parsed.readings if r.kind not in known.kinds_at(r.sensor, r.time_s)]:
+        try:
+            readings = self._parse(message, self._sensors).readings
+        except InputError:  # A saved message may be in a format that `inputs.toml` no longer names.
+            return True
+        if readings := [r for r in readings if not (known and r.kind in known.kinds_at(r.sensor, r.time_s))]:
             self.intake.take(Readings.of(message.received_s, readings), now_s, kept=False)
             self.core.tally.retract("unknown_sensor", self.core.notices)
         return True
