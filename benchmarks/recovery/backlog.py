@@ -110,7 +110,8 @@ def measure(
             drain_s = time.time() - start_s if _drained(field, client, owed) else None
         end_s = time.time()
         faults = field.records / record.FAULTS
-        record.add_fault(faults, record.Fault("backlog", start_s, end_s, recovered_s=end_s))
+        draining = record.Fault("backlog", start_s, end_s, holds_up=tuple(field.gateways), recovered_s=end_s)
+        record.add_fault(faults, draining)
         field.finish()
         wrong, hours_after = _wrong_windows(field, client, owed), _hours(field, client, owed)
     verdict = checker.judge(folder, [field.records], faults)

@@ -432,7 +432,7 @@ def run(seed, only=None, verbose=False):
     alerts_reach_the_receivers(
         rules, city.levels(min), final, city.received, Deadlines(city, measured), findings
     )
-    broken = [f"{promise}: {examples[0]}" for promise, examples in findings.examples.items()]
+    broken = [f"{promise}: {each}" for promise, examples in findings.examples.items() for each in examples]
     return seed, bugs.found[:1] + broken, Counter(findings.evidence)
 
 

@@ -119,9 +119,9 @@ class Record:
             result = row("district", CITY.district_ids[0], Kind.NOISE, *span, level, 0.6, 2) | {"stat": "leq"}
             self.add(Ask.WINDOW, "n1", FINAL_S + 5, [result], window)
 
-    def tell(self, event, close_s, after_s=1.0, name="a", rule="loud"):
+    def tell(self, event, close_s, after_s=1.0, name="a", rule="loud", key=None):
         alert = {"id": name, "rule": rule, "district": CITY.district_ids[0]}
-        message = {"key": f"{name}.{event}", "event": event, "time": stamp(close_s), "alert": alert}
+        message = {"key": key or f"{name}.{event}", "event": event, "time": stamp(close_s), "alert": alert}
         self.received.append(Received(close_s + after_s, msgspec.json.encode(message).decode()))
 
     def correct(self, now, start_s, end_s, got_s):
@@ -150,7 +150,7 @@ class Record:
                 if answer.ask is Ask.FEED and answer.body["revised"]:
                     self.answers.append(replace(answer, asked_s=to_s))
 
-    def verdict(self, **facts):
+    def verdict(self, late=(), **facts):
         answers = sorted(self.answers, key=lambda answer: answer.asked_s + answer.took_s)
         reads = [
             Read(
@@ -172,7 +172,7 @@ class Record:
         def body(read):
             return msgspec.json.encode(answers[read.body[0]].body)
 
-        story = Story(0, TIMING, WINDOWS, history=0, lead_in=0, start_s=START_S)
+        story = Story(0, TIMING, WINDOWS, history=0, lead_in=0, late=late, start_s=START_S)
         facts = {"rules": self.rules, "watch": Watch(0, 0, FINAL_S + 60), **facts}
         facts["received"] = self.received
         return check(History(CITY, story, NODES, truth, self.sent, reads, body, self.faults, **facts))

@@ -25,6 +25,7 @@ from vicinal.chaos.history import Fault, Rule, Watch, load_faults
 from vicinal.core.errors import InputError
 from vicinal.core.report import Outcome
 from vicinal.live.readers.log import Ask
+from vicinal.recording.periods import Outage
 
 WINDOW = FIRST + 5
 CLOSE_S = START_S + 60
@@ -322,6 +323,48 @@ def uses_an_id_again(record):
     record.tell("warned", CLOSE_S + 10)
 
 
+def opens_an_alert_twice(record):
+    loud_spell(record)
+    record.tell("opened", START_S + 50, key="second")
+
+
+def warns_twice(record):
+    loud_spell(record)
+    record.tell("warned", START_S + 40, key="second")
+
+
+def ends_an_alert_twice(record):
+    loud_spell(record)
+    record.tell("withdrawn", START_S + 80)
+
+
+def repeats_an_opening_under_another_key(record):
+    loud_spell(record)
+    record.tell("opened", START_S + 40, 2, key="second")
+
+
+def moves_a_provisional_opening(record):
+    page = alerts(START_S + 20, open_ids=["a"])
+    page["open"][0] |= {"provisional": True, "opened": stamp(START_S + 10)}
+    record.answers.append(Answer(Ask.ALERTS, "n3", START_S + 20.5, page))
+
+
+def miss_the_third_window(record):
+    record.faults.append(Fault("split", START_S + 29.9, START_S + 30.2, NODES, majority=False))
+
+
+def dates_a_warning_later_after_a_gap(record):
+    record.measure_noise([50, 50, 50, 70, 70])
+    miss_the_third_window(record)
+    record.tell("opened", START_S + 50)
+
+
+def presumes_a_missed_window_to_be_over(record):
+    record.measure_noise([50, 50, 50, 70, 50])
+    miss_the_third_window(record)
+    record.tell("opened", START_S + 40)
+
+
 def claims_to_be_degraded_when_healthy(record):
     record.add(Ask.HISTORY, "n1", CLOSE_S + 7, [], degraded=True)
 
@@ -405,12 +448,19 @@ SPOILERS = {
         leaves_alertmanager_with_a_warning,
         resolves_a_true_alert_in_alertmanager,
         never_warns,
+        dates_a_warning_later_after_a_gap,
         never_alerts,
         alerts_late,
         is_late_with_an_alert_too_near_to_call,
         leaves_a_second_spell_untold,
     ],
-    Promise.TOLD_TRULY: [alerts_in_quiet, opens_before_its_hold, never_clears, sends_an_old_all_clear],
+    Promise.TOLD_TRULY: [
+        alerts_in_quiet,
+        opens_before_its_hold,
+        presumes_a_missed_window_to_be_over,
+        never_clears,
+        sends_an_old_all_clear,
+    ],
     Promise.HEARD: [estimates_a_prompt_gateway],
     Promise.CLOSED: [publishes_the_future],
     Promise.KEPT: [loses_an_acknowledged_report, leaves_a_window_out_of_an_hour],
@@ -431,6 +481,11 @@ SPOILERS = {
     Promise.ALERTS: [
         reopens_an_alert,
         uses_an_id_again,
+        opens_an_alert_twice,
+        warns_twice,
+        ends_an_alert_twice,
+        repeats_an_opening_under_another_key,
+        moves_a_provisional_opening,
         never_settles_an_opening,
         renames_an_alert,
         forgets_an_alert,
@@ -545,8 +600,56 @@ def test_an_alert_may_open_a_window_later_only_if_its_hold_had_a_gap(gap, promis
     record.measure_noise([50, 50, 70, 70, 70])
     record.tell("warned", START_S + 30)
     record.tell("opened", START_S + 50)
-    record.faults += [Fault("split", START_S + 29.9, START_S + 30.2, NODES, majority=False)] * gap
+    if gap:
+        miss_the_third_window(record)
     assert broken(record) == promises
+
+
+@pytest.mark.parametrize(
+    ("facts", "excused"),
+    [
+        ({"nodes": ("n1",)}, False),
+        ({"strands": True, "holds_up": CITY.gateway_ids[1:]}, False),
+        ({"strands": True, "holds_up": CITY.gateway_ids[:1]}, True),
+        ({"strands": True}, True),
+        ({"majority": False, "may_acknowledge": True}, True),
+    ],
+)
+def test_a_reports_wait_is_excused_only_while_its_majority_or_link_is_taken(facts, excused):
+    record = faultless()
+    keeps_a_gateway_waiting(record)
+    record.faults.append(Fault("any", START_S + 12, START_S + 18, **facts))
+    assert broken(record) == (set() if excused else {Promise.DELIVERED})
+
+
+@pytest.mark.parametrize(("cut_s", "verdict"), [(2, "fail"), (3, "pass")])
+def test_a_late_gateway_is_excused_for_its_outage_and_only_once(cut_s, verdict):
+    record, gateway, span = faultless(), CITY.gateway_ids[0], (START_S + 12, START_S + 12 + cut_s)
+    keeps_a_gateway_waiting(record)
+    record.faults.append(Fault("partition", *span, strands=True))
+    outages = [Outage("gateway", gateway, *span, True)]
+    assert record.verdict(outages=outages, late=(gateway,)).verdict == verdict
+
+
+@pytest.mark.parametrize(("waited_s", "promises"), [(59, set()), (61, {Promise.DELIVERED})])
+def test_a_second_report_of_a_window_waits_from_when_it_was_posted(waited_s, promises):
+    record = faultless()
+    record.sent.append(replace(record.sent[0], posted_s=START_S + 40, settled_s=START_S + 40 + waited_s))
+    assert broken(record) == promises
+
+
+@pytest.mark.parametrize(
+    ("after_s", "majority", "promises"),
+    [(1, False, set()), (30.5, False, {Promise.RESUMES}), (1, True, {Promise.RESUMES})],
+)
+def test_the_time_to_resume_begins_again_only_if_the_majority_is_lost_within_it(after_s, majority, promises):
+    record = faultless()
+    resumes_late(record)
+    span = CLOSE_S + 8 + after_s, CLOSE_S + 39
+    record.faults.append(Fault("next", *span, NODES, majority=majority, may_acknowledge=True))
+    verdict = record.verdict()
+    assert {each.promise for each in verdict.broken} == promises
+    assert verdict.evidence["faults before publishing resumed"] == (after_s < 30)
 
 
 def test_a_gateway_that_was_silent_until_the_close_need_not_be_awaited():

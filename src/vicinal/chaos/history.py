@@ -40,6 +40,8 @@ class Fault(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
     """Without a majority: windows that close this long after its end surely have a deadline."""
     strands: bool = False
     """Whether some gateways could not get their reports to a majority."""
+    holds_up: tuple[str, ...] = ()
+    """The gateways whose reports must wait for its end. By default all, if it `strands` or `divides`."""
     divides: bool = False
     """Whether it parts cells that each keep a majority. No node can then serve a window of the whole city."""
     began_s: float | None = None
@@ -51,6 +53,15 @@ class Fault(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
     stuck: str = ""
     """What was still wrong when the wait for recovery was given up."""
     note: str = ""
+
+    def __repr__(self) -> str:
+        details = "; ".join(filter(None, (" ".join(self.nodes), self.note, self.stuck)))
+        return f"{self.kind} from {self.start_s:.1f} to {self.end_s:.1f} ({details})"
+
+    def delays(self, gateway: str) -> bool:
+        """Whether it takes the gateway's majority or its link."""
+        chosen = gateway in self.holds_up if self.holds_up else self.strands or self.divides
+        return chosen or not self.majority
 
 
 class Watch(msgspec.Struct, frozen=True):

@@ -1,6 +1,5 @@
 """One run on this machine: a city under load, one fault after another, and the verdict."""
 
-import asyncio
 import itertools
 import random
 import time
@@ -15,7 +14,7 @@ from vicinal.chaos import city
 from vicinal.chaos.checkers.checker import judge
 from vicinal.chaos.checkers.verdict import Verdict
 from vicinal.chaos.cluster import NODE_COMMAND, Cluster
-from vicinal.chaos.faults import catalog, helpers
+from vicinal.chaos.faults import catalog
 from vicinal.chaos.history import FAULTS, Fault, add_fault
 from vicinal.chaos.nemesis import Nemesis
 from vicinal.core.errors import InputError, Unavailable
@@ -124,7 +123,7 @@ def _kinds(trial: Trial) -> Iterator[str]:
 
 
 def _strike(cluster: Cluster, nemesis: Nemesis, kinds: Iterator[str]) -> Iterator[Fault]:
-    """Injects the faults in turn. Each waits until the nodes have recovered from the last."""
+    """Injects the faults in turn. Each waits for the nodes to catch up, but not for a new window."""
     for kind in kinds:
         left = (cluster.story.end_s - time.time()) / nemesis.window_s - CLOSING_WINDOWS
         if left < 0:
@@ -138,8 +137,6 @@ def _strike(cluster: Cluster, nemesis: Nemesis, kinds: Iterator[str]) -> Iterato
         fault = catalog.STRIKES[kind](nemesis)
         stuck, endings = _recover(cluster)
         recovered_s = time.time()
-        if not fault.majority:
-            asyncio.run(helpers.await_publishing(cluster, cluster.nodes, fault.end_s))
         if fault.kind:
             yield msgspec.structs.replace(
                 fault,

@@ -54,13 +54,8 @@ class _Known:
         return found
 
 
-def alerts_tell_one_story(
-    answers: Iterable[tuple[Read, bytes]], findings: Findings, in_turn: bool = True
-) -> None:
-    """The answers come in the order in which they were asked for.
-
-    Unless live windows are decided `in_turn`, a provisional alert's opening may move.
-    """
+def alerts_tell_one_story(answers: Iterable[tuple[Read, bytes]], findings: Findings) -> None:
+    """The answers come in the order in which they were asked for."""
     known, running = _Known(), list[tuple[float, int, _Answer]]()
     firsts: dict[object, Alert] = {}
     for number, (read, body) in enumerate(answers):
@@ -72,15 +67,15 @@ def alerts_tell_one_story(
         while running and running[0][0] < read.asked_s:
             known.learn(heapq.heappop(running)[2])
         heapq.heappush(running, (read.done_s, number, answer))
-        for objection in known.objections(answer) + _contradictions(answer, firsts, in_turn):
+        for objection in known.objections(answer) + _contradictions(answer, firsts):
             findings.broke(Promise.ALERTS, f"{read}: {objection}")
     findings.evidence["alerts"] = len({alert.id for alert in firsts.values()})
 
 
-def _contradictions(answer: _Answer, firsts: dict[object, Alert], in_turn: bool) -> list[str]:
+def _contradictions(answer: _Answer, firsts: dict[object, Alert]) -> list[str]:
     """An id stands for one opening, and an opening has one id and one end."""
     found = [f"{alert} has ended, yet is provisional" for alert in answer.past if alert.provisional]
-    for alert in (alert for alert in answer.open + answer.past if in_turn or not alert.provisional):
+    for alert in answer.open + answer.past:
         opening = (alert.rule, alert.district, alert.opened)
         for key in (alert.id, opening, *([(alert.id, "closed")] if alert.closed else [])):
             first = firsts.setdefault(key, alert) if alert.type == "alert" else alert

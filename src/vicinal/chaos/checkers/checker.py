@@ -24,7 +24,7 @@ from vicinal.chaos.checkers.results import RowChecks
 from vicinal.chaos.checkers.times import Times
 from vicinal.chaos.checkers.truth import Expected, expect
 from vicinal.chaos.checkers.verdict import Broken, Findings, Promise, Verdict
-from vicinal.chaos.city import spare_sensors
+from vicinal.chaos.city import late_outages, spare_sensors
 from vicinal.chaos.history import Fault, Received, Rule, Sent, Watch
 from vicinal.core.arrays import Bools, Floats
 from vicinal.core.city import City
@@ -33,6 +33,7 @@ from vicinal.core.kinds import Kind
 from vicinal.core.report import Outcome
 from vicinal.live.readers.log import Ask, Read, load_body, load_reads
 from vicinal.live.scenario import Story
+from vicinal.recording.periods import Outage
 from vicinal.site.site import Site
 
 ABSORB_S = 5.0
@@ -70,6 +71,8 @@ class History:
     """The sensors that edits may have retired."""
     additions_s: Sequence[float] = ()
     """The times from which edits brought them back."""
+    outages: Sequence[Outage] = ()
+    """Those that the story has, whatever the faults."""
 
     @property
     def final_s(self) -> float:
@@ -111,6 +114,7 @@ def load(site_path: Path, folders: Sequence[Path], faults: Path, ended: Sequence
             for old, new in pairwise(site.configurations)
             if len(new.city) > len(old.city)
         ],
+        outages=late_outages(story, city),
     )
     if silent := set(city.gateway_ids) - set(story.dark) - {each.gateway for each in history.sent}:
         raise InputError(f"the record lacks what {len(silent)} gateways sent, such as {min(silent)}")
@@ -132,7 +136,7 @@ def check(history: History) -> Verdict:
     times = Times(story, nodes, reads, held, len(set(parts.values())), faults)
     times.check(findings)
     times.check_degraded(reads, findings)
-    times.check_deliveries(history.sent, findings)
+    times.check_deliveries(history.sent, history.outages, findings)
     live_sensors_are_heard(results.missed, times, findings)
     coverage = bounds_hold(findings)
     settled_s = max((each.settled_s for each in history.sent if each.window in story.measured), default=0)

@@ -155,10 +155,12 @@ class _Series:
             before = level
 
     def _check_level(self, receiver: str, told: Told, level: str, window: int) -> None:
-        """A step that was decided over a gap may name a later window, but may not come later."""
+        """An opening may name a later window only if one of its hold was missed. It may not come later."""
         times, events = self.times, [OPENED] if level == "alert" else [WARNED, OPENED]
         close_s = times.close_s(window)
-        has_gap = not all(map(times.was_live, range(window - self._hold + 1, window + 1)))
+        has_gap = level == "alert" and not all(
+            map(times.was_live, range(window - self._hold + 1, window + 1))
+        )
         arrivals_s = [
             step.got_s
             for episode in told.episodes
@@ -192,7 +194,7 @@ class _Series:
             self.findings.evidence[f"calm windows at {receiver}"] += 1
             close_s, due_s = times.close_s(window - leeway), times.alert_due_s(window - leeway)
             for each in told.episodes:
-                if OPENED in each.steps and each.steps[OPENED].time_s < close_s and each.ended_s > due_s:
+                if each.opened_s < close_s and each.ended_s > due_s:
                     what = f"{each.name} in {self.district} stood at {receiver} until {each.ended_s:.1f}"
                     self.findings.broke(Promise.TOLD_TRULY, f"{what}, though it was clear by {close_s}")
 
@@ -238,9 +240,8 @@ class _Series:
         return all(self._side(window - back) > 0 for back in range(self._hold))
 
     def _is_broken(self, window: int) -> bool:
-        """Whether a window of this hold was under. One that was missed may be presumed to be over."""
-        spell = range(window - self._hold + 1, window)
-        return any(self._side(each) < 0 and self.times.was_live(each) for each in spell)
+        """Whether an earlier window of this hold was under, even one that was missed and filled in."""
+        return any(self._side(each) < 0 for each in range(window - self._hold + 1, window))
 
     def _over_since(self, from_s: float, to_s: float) -> bool:
         windows = range(self.times.timing.window_at(from_s) - 1, self.times.timing.window_at(to_s))

@@ -32,8 +32,10 @@ class Episode:
     end_s: float = math.inf
     ended_s: float = math.inf
     """When the receiver took it to have ended."""
-    opened_s: float = math.inf
-    """The earliest opening that a message gave. Windows that are decided out of turn may each give one."""
+
+    @property
+    def opened_s(self) -> float:
+        return self.steps[OPENED].time_s if OPENED in self.steps else math.inf
 
 
 class Correction(NamedTuple):
@@ -85,7 +87,10 @@ class _Post(msgspec.Struct, rename="camel"):
 
 
 def webhook_knowledge(received: Iterable[Received], findings: Findings) -> Knowledge:
-    """Repeats of a key are dropped, as receivers are told to. No id may be used again after its end."""
+    """Repeats of a key are dropped, as receivers are told to.
+
+    An id is warned of, opened and ended at most once each, and is not used again.
+    """
     knowledge, by_id, keys = Knowledge(Told), dict[str, Episode](), set[str]()
     for got_s, message in _decoded((each for each in received if not each.alertmanager), _Message, findings):
         if message.key in keys:
@@ -105,13 +110,13 @@ def webhook_knowledge(received: Iterable[Received], findings: Findings) -> Knowl
         if episode is None:
             episode = by_id[alert.id] = Episode(alert.id, {})
             knowledge[alert.rule, alert.district].episodes.append(episode)
+        for event in ENDINGS if message.event in ENDINGS else {message.event} & {WARNED, OPENED}:
+            if before := episode.steps.get(event):
+                what = f"{alert.id} was {event} at {before.time_s:.0f}"
+                findings.broke(
+                    Promise.ALERTS, f"{what}, and then {message.event} under the key {message.key}"
+                )
         episode.steps.setdefault(message.event, Step(time_s, got_s))
-        if message.event == OPENED:
-            findings.evidence["openings told with a second time"] += episode.opened_s not in (
-                time_s,
-                math.inf,
-            )
-            episode.opened_s = min(episode.opened_s, time_s)
         if message.event in ENDINGS:
             episode.end_s, episode.ended_s = time_s, min(episode.ended_s, got_s)
     return knowledge

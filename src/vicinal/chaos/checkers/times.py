@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 from vicinal.chaos.checkers.parts import Held, first_seen_s, wholly_seen_s
 from vicinal.chaos.checkers.verdict import Findings, KindResult, Promise
@@ -10,10 +10,11 @@ from vicinal.chaos.history import RESUME_S, Fault, Sent
 from vicinal.core.report import Outcome
 from vicinal.live.readers.log import Read
 from vicinal.live.scenario import Story
+from vicinal.recording.periods import Outage
 
 DEADLINE_S = 15.0
 DELIVERY_S = 60.0
-"""Of fault-free time, for a gateway that nothing holds back to have a report acknowledged."""
+"""For a report to be acknowledged, counting only the time for which its gateway can reach a majority."""
 NO_FAULT = "no fault"
 
 
@@ -45,12 +46,12 @@ class Times:
         """
         close_s = self.close_s(window)
         due_s = close_s + DEADLINE_S
-        for fault in self._faults:
-            if not fault.majority and _began_s(fault) < due_s and close_s < fault.end_s + RESUME_S:
-                due_s = max(due_s, fault.end_s + RESUME_S)
         for fault in self._missed_in(window):
             served_s = min(self._served_s[window].values())
             due_s = max(due_s, min(served_s + DEADLINE_S, (fault.undone_s or fault.end_s) + RESUME_S))
+        for fault in self._faults:
+            if not fault.majority and _began_s(fault) < due_s and close_s < fault.end_s + RESUME_S:
+                due_s = max(due_s, fault.end_s + RESUME_S)
         return due_s
 
     def was_live(self, window: int) -> bool:
@@ -100,26 +101,24 @@ class Times:
             if not fault.majority:
                 self._check_resumption(fault, findings)
 
-    def check_deliveries(self, sent: Sequence[Sent], findings: Findings) -> None:
-        """A gateway that is needlessly silent breaks no deadline, since its sensors are estimated."""
-        story, first_s = self._story, dict[tuple[str, int], float]()
-        excused = {*story.dark, *story.late}
-        for each in sent:
-            if (
-                each.outcome is Outcome.STORED
-                and each.window in story.measured
-                and each.gateway not in excused
-            ):
-                key = (each.gateway, each.window)
-                first_s[key] = min(first_s.get(key, math.inf), each.settled_s)
-        for (gateway, window), settled_s in first_s.items():
-            close_s = story.timing.close_s(window)
-            if (took_s := settled_s - close_s) > DELIVERY_S:
-                overlaps_s = (min(settled_s, f.end_s) - max(close_s, _began_s(f)) for f in self._faults)
-                if took_s - sum(max(each_s, 0) for each_s in overlaps_s) > DELIVERY_S:
-                    findings.broke(
-                        Promise.DELIVERED, f"{gateway}'s report due at {close_s} took {took_s:.0f} s"
-                    )
+    def check_deliveries(self, sent: Sequence[Sent], outages: Sequence[Outage], findings: Findings) -> None:
+        """A gateway that is needlessly silent breaks no deadline, since its sensors are estimated.
+
+        A window's first report waits from the close, and any other from when it was first posted.
+        """
+        story, reported = self._story, set[tuple[str, int]]()
+        stored = (each for each in sent if each.outcome is Outcome.STORED and each.window in story.measured)
+        for each in sorted(stored, key=lambda each: each.settled_s):
+            close_s, key = self.close_s(each.window), (each.gateway, each.window)
+            from_s = (each.posted_s or each.settled_s) if key in reported else close_s
+            reported.add(key)
+            if each.settled_s - from_s <= DELIVERY_S or each.gateway in story.dark:
+                continue
+            held = [(_began_s(f), f.end_s) for f in self._faults if f.delays(each.gateway)]
+            held += ((o.start_s, o.end_s) for o in outages if (o.target, o.id) == ("gateway", each.gateway))
+            if (waited_s := _time_outside_s(from_s, each.settled_s, held)) > DELIVERY_S:
+                what = f"{each.gateway}'s report due at {close_s} took {each.settled_s - close_s:.0f} s"
+                findings.broke(Promise.DELIVERED, f"{what}, {waited_s:.0f} of them with a majority in reach")
 
     def check_degraded(self, reads: Sequence[Read], findings: Findings) -> None:
         """A history may have gaps only until the nodes have recovered from a fault."""
@@ -164,7 +163,12 @@ class Times:
         return min(self._first_new(fault)[0], fault.end_s + fault.resume_s)
 
     def _check_resumption(self, fault: Fault, findings: Findings) -> None:
+        """If the majority is lost again while it still has time, the time counts from its next return."""
         took_s = self._first_new(fault)[0] - fault.end_s
+        early = [f for f in self._faults if 0 < _began_s(f) - fault.end_s < min(took_s, RESUME_S)]
+        findings.evidence["faults before publishing resumed"] += len(early)
+        if not all(each.majority for each in early):
+            return
         self.kinds[fault.kind].resume_max_s = _worse(self.kinds[fault.kind].resume_max_s, took_s)
         if took_s > RESUME_S:
             findings.broke(Promise.RESUMES, f"it took {took_s:.1f} s after {fault}")
@@ -181,6 +185,14 @@ def _recovered_s(fault: Fault) -> float:
 
 def _in_force(fault: Fault, from_s: float, to_s: float) -> bool:
     return _began_s(fault) < to_s and from_s < _recovered_s(fault)
+
+
+def _time_outside_s(from_s: float, to_s: float, spans: Iterable[tuple[float, float]]) -> float:
+    outside_s = 0.0
+    for start_s, end_s in sorted(spans):
+        outside_s += max(0.0, min(start_s, to_s) - from_s)
+        from_s = max(from_s, end_s)
+    return outside_s + max(0.0, to_s - from_s)
 
 
 def _worse(worst_s: float | None, time_s: float) -> float | None:

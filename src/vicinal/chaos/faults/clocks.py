@@ -84,7 +84,8 @@ def gateway_clocks(s: Nemesis) -> Fault:
     sleep_until(int(time.time()) + 1 + QUIET_PHASE_S)
     s.cluster.dials[group][fault_shim.CLOCK_S] = error_s
     s.length_s = max(round(s.length_s), s.window_s)
-    fault = s.last([], note=f"{group} by {error_s:+} s", strands=True)
+    wrong = tuple(name for name in s.cluster.gateways if (name in s.cluster.few) == (group == FEW))
+    fault = s.last([], note=f"{group} by {error_s:+} s", strands=True, holds_up=wrong)
     s.cluster.dials[group][fault_shim.CLOCK_S] = 0
     return fault
 

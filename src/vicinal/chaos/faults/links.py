@@ -21,10 +21,15 @@ def _impair(s: Nemesis, ways: list[Way], condition: Condition, nodes: Sequence[s
     return fault
 
 
+def _side(s: Nemesis, side: str) -> tuple[str, ...]:
+    return tuple(gateway for gateway in s.cluster.gateways if s.cluster.side[gateway] == side)
+
+
 def partition(s: Nemesis) -> Fault:
     """One node, with half of the gateways, is cut off from the rest."""
     ways = between([s.node, SIDES[0]], [*s.cluster.others(s.node), SIDES[1]])
-    return _impair(s, ways, Condition(cut=True), [s.node], alone=(s.node,), strands=True)
+    facts = {"alone": (s.node,), "strands": True, "holds_up": _side(s, SIDES[0])}
+    return _impair(s, ways, Condition(cut=True), [s.node], **facts)
 
 
 def isolate(s: Nemesis) -> Fault:
@@ -78,6 +83,6 @@ def duplicates(s: Nemesis) -> Fault:
     count = asyncio.run(
         helpers.resend(s.cluster, [name for name in s.cluster.gateways if name in s.cluster.story.late][:8])
     )
-    fault = s.last([], at_least_s=s.window_s, note=f"{count} reports resent")
+    fault = s.last([], at_least_s=s.window_s, holds_up=_side(s, SIDES[0]), note=f"{count} reports resent")
     s.cluster.network.heal(reset=True)
     return fault
