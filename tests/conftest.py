@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import signal
 from pathlib import Path
 
 import psutil
@@ -10,6 +11,8 @@ import pytest
 CORES = len(os.sched_getaffinity(0)) if psutil.LINUX else psutil.cpu_count()
 WORKERS_MAX = 8
 """It divides LINK_OFFSET, so a link port is in the same worker's share as its reader port."""
+COMPUTING = [Path(__file__).with_name(name) for name in ("estimator", "replay")]
+"""Their tests wait for nothing but a core."""
 
 # As the `vicinal` command does, and before NumPy loads: idle BLAS threads spin on every core.
 for variable in ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS"):
@@ -58,3 +61,14 @@ def pytest_runtest_setup(item):
     """
     if CORES < WORKERS_MAX and not any(map(item.get_closest_marker, ("live", "xdist_group"))):
         os.nice(19)
+
+
+@pytest.hookimpl(optionalhook=True)
+def pytest_timeout_set_timer(item, settings):
+    """A test that only computes is limited in processor time, so that busy cores cannot make it fail."""
+    if item.path.parent not in COMPUTING:
+        return None
+    signal.signal(signal.SIGPROF, lambda *_: pytest.fail(f"over {settings.timeout} s of processor time"))
+    signal.setitimer(signal.ITIMER_PROF, settings.timeout)
+    item.cancel_timeout = lambda: signal.setitimer(signal.ITIMER_PROF, 0)
+    return True

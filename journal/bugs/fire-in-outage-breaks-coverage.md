@@ -11,6 +11,9 @@
 - **Attempts that failed:** Scaling the plumes' hazard needed a factor of 20. A flat floor cost four to six times the
   districts' interval score. One figure for how well a source can hide either missed fires in small holes or cost five
   times, so it now follows the rim's alarm.
-- **Test:** `tests/estimator/test_room.py::test_bounds_hold_through_a_source_among_the_silent_sensors`,
+- **Also open:** Where sensors stand further apart than a source is wide, a fire held 51%. There a source can hide at any
+  silent sensor, so the same room would put most of 300 µg/m³ on every bound, and no district could be surely under.
+- **Test:** `tests/estimator/test_room.py::test_bounds_hold_through_a_source_in_a_sparse_network`,
+  `tests/estimator/test_room.py::test_bounds_hold_through_a_source_among_the_silent_sensors`,
   `tests/estimator/test_room.py::test_bounds_hold_through_a_source_that_is_ten_times_stronger`.
 - **Script:** `fire-in-outage-breaks-coverage.py`

@@ -40,6 +40,13 @@ def test_a_week_old_small_networks_silent_island_is_unknown():
     assert estimates.reason.tolist() == [Reason.KNOWN] + [Reason.NO_NEIGHBOURS] * 5
 
 
+@pytest.mark.parametrize("windows", [100, 205])
+def test_a_district_is_unknown_if_a_quarter_of_it_is_a_silent_island(windows):
+    remote = np.arange(20) >= 15
+    layout = monitors(GRID_M + 20_000.0 * remote[:, None])
+    assert all_unknown(last_of(layout, weather(layout, windows), remote, windows - 5))
+
+
 @pytest.mark.parametrize("live", [[0], [0, 20], [0, 1, 20, 21]])
 def test_a_pole_or_two_do_not_vouch_for_sensors_that_were_never_heard(live):
     layout = monitors(np.r_[GRID_M, GRID_M[:2] + 1])
@@ -115,6 +122,34 @@ def test_a_few_sensors_with_no_past_leave_their_district_known_in_an_outage(sens
     estimator.forget(np.flatnonzero(dark)[:sensors], SPAN_MAX)
     (district,) = estimator.estimate(40, seen(values[40], dark)).holes
     assert (district.reason == Reason.KNOWN) == known
+
+
+@pytest.mark.parametrize(("kind", "apart"), [(Kind.TEMPERATURE, -3), (Kind.PM25, 25)])
+def test_a_district_allows_for_a_few_sensors_whose_levels_were_lost_with_the_model(kind, apart):
+    layout = town(side=8, kind=kind)
+    dark = hole(layout, 1, (450, 450))
+    values, estimator = 20 + 0.1 * weather(layout, 41) + apart * dark, Estimator(layout)
+    estimator.assume_past()
+    for window in range(40):
+        estimator.observe(window, seen(values[window], dark))
+    estimator.learn()
+    estimates = estimator.estimate(40, seen(values[40], dark))
+    assert estimates.reason.all() and not estimates.holes[0].reason
+    assert judge(layout, estimates, values[40]).district_held.all()
+
+
+def test_a_week_old_small_network_does_not_carry_a_muted_sensors_fault_into_its_estimate():
+    layout, muted = monitors(), np.arange(20) == 7
+    values = 20 + 0.3 * weather(layout, 210)
+    estimator = taught(layout, values[:200] + 2.8 * muted)
+    estimator.forget(np.flatnonzero(muted), SPAN_MAX)
+    for window in range(200, 210):
+        heard = replace(seen(values[window], muted), suspect=muted)
+        estimates = estimator.estimate(window, heard)
+        verdict = judge(layout, estimates, values[window])
+        assert not estimates.reason.any() and verdict.held.all() and verdict.district_held.all()
+        estimator.observe(window, heard)
+        estimator.learn()
 
 
 @pytest.mark.parametrize("swapped", [False, True])

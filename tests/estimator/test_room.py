@@ -4,13 +4,14 @@ import numpy as np
 import pytest
 
 from tests.estimator.towns import assert_run_holds, dark_from, hole, judge, seen, taught, town, weather
-from vicinal.core.kinds import Kind
+from vicinal.core.kinds import LEQ, Kind
+from vicinal.core.spread import offsets_at
 
 WINDOWS = np.arange(80)[:, None]
 
 
-def with_source(kind, peak, gateways):
-    layout = town(8, 12, kind=kind)
+def with_source(kind, peak, gateways, each=12):
+    layout = town(8, each, kind=kind)
     dark, xy_m = hole(layout, gateways), layout.city.xy_m
     shape = np.exp(-0.5 * ((xy_m - xy_m[dark].mean(axis=0)) ** 2).sum(axis=1) / 160**2)
     return layout, 20 + weather(layout, 80) + peak * shape * ((WINDOWS - 46) / 12).clip(0, 1), dark
@@ -33,6 +34,7 @@ def pooled(layout, values, dark):
     [
         (Kind.PM25, 300, 12),
         (Kind.PM25, 300, 24),
+        (Kind.NOISE, 20, 2),
         (Kind.NOISE, 20, 6),
         (Kind.NOISE, 20, 12),
         (Kind.TEMPERATURE, 7, 16),
@@ -47,9 +49,22 @@ def test_bounds_hold_through_a_source_that_is_ten_times_stronger():
     assert pooled(*with_source(Kind.PM25, 3000, 24)) >= 0.93
 
 
-@pytest.mark.parametrize("step", [-5, 5])
-def test_bounds_hold_through_a_front_that_enters_a_silent_edge(step):
-    layout = town(8, 12)
+@pytest.mark.xfail(strict=True, reason="such room would be in every bound of a sparse network")
+def test_bounds_hold_through_a_source_in_a_sparse_network():
+    assert pooled(*with_source(Kind.PM25, 300, 12, each=1)) >= 0.93
+
+
+@pytest.mark.xfail(strict=True, reason="the estimate blends both sides of the edge")
+def test_bounds_hold_when_a_sharp_edged_patch_steps_and_is_mostly_silent():
+    layout = town(6, 8, kind=Kind.PM25)
+    patch = layout.city.district == 0
+    values = 38 + 0.1 * weather(layout, 52) - 25 * patch * (WINDOWS[:52] >= 45)
+    assert pooled(layout, values, patch & ~np.isin(layout.city.gateway, (0, 1, 6))) >= 0.93
+
+
+@pytest.mark.parametrize(("step", "each"), [(-5, 12), (5, 12), (-5, 1)])
+def test_bounds_hold_through_a_front_that_enters_a_silent_edge(step, each):
+    layout = town(8, each, block_m=300 if each > 1 else 400)
     east = layout.city.xy_m[:, 0] - layout.city.xy_m[:, 0].min()
     values = weather(layout, 80) + step * ((20 * (WINDOWS - 48) - east) / 200).clip(0, 1)
     assert pooled(layout, values, layout.city.gateway < 16) >= 0.93
@@ -59,8 +74,36 @@ def test_a_district_has_room_for_a_fire_too():
     assert_run_holds(*with_source(Kind.PM25, 280, 16), 40)
 
 
-def test_a_single_dead_gateway_has_little_room():
-    layout = town(8, 12, kind=Kind.PM25)
-    values, dark = weather(layout, 70), hole(layout, 1, (150, 150))
-    estimates = taught(layout, values[:69], dark_from(values, dark, 40)).estimate(69, seen(values[69], dark))
-    assert np.median(judge(layout, estimates, values[69]).width) < 10
+def widths(kind, gateways):
+    """After five silent minutes: the sensors' median 95% width, and the widest district's, as averages."""
+    layout = town(16 if gateways > 12 else 8, 12, kind=kind)
+    values, dark = weather(layout, 61), hole(layout, gateways, (150, 150))
+    estimator = taught(layout, values[:60], dark_from(values, dark, 30), learn_every=10)
+    estimates = estimator.estimate(60, seen(values[60], dark))
+    assert not estimates.reason.any() and not any(each.reason for each in estimates.holes)
+    curves, size = offsets_at(estimates.curves, 0.95).sum(axis=1), layout.total_size
+    of_districts = [
+        np.sqrt(each.covariance.sum()) * curves[each.shape] / size[each.total]
+        for each in estimates.holes
+        if layout.total_channel[each.total] != LEQ
+    ]
+    return np.median(judge(layout, estimates, values[60]).width), max(of_districts)
+
+
+@pytest.mark.parametrize(
+    ("kind", "gateways", "of_sensors", "of_districts"),
+    [
+        (Kind.TEMPERATURE, 1, 3.4, 0.14),
+        (Kind.TEMPERATURE, 12, 5.5, 1.1),
+        (Kind.TEMPERATURE, 60, 4.6, 0.73),
+        (Kind.PM25, 1, 1.8, 0.07),
+        (Kind.PM25, 12, 53, 20),
+        (Kind.PM25, 60, 64, 5.9),
+        (Kind.NOISE, 1, 12, 0.72),
+        (Kind.NOISE, 12, 15, 2.0),
+        (Kind.NOISE, 60, 4.8, 0.79),
+    ],
+)
+def test_widths_with_the_room_do_not_run_away(kind, gateways, of_sensors, of_districts):
+    """The figures are those of 0.3.0. A change that adds over a quarter to one should be a choice."""
+    assert (np.array(widths(kind, gateways)) < 1.25 * np.array([of_sensors, of_districts])).all()

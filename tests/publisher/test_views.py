@@ -102,9 +102,8 @@ def test_a_calibration_moves_the_limits_only_while_its_sensor_has_a_bound(silent
     ] < 73
 
 
-def test_bounds_stay_within_what_a_sensor_can_read():
-    layout = make_layout()
-    publisher = make_publisher(layout)
+def vague_block(publisher):
+    """All sensors are silent, and their bounds would pass any range."""
     estimate = publisher.estimator.estimate
 
     def vague(window, observed):
@@ -112,7 +111,21 @@ def test_bounds_stay_within_what_a_sensor_can_read():
         return replace(estimates, curves=estimates.curves * 1000)
 
     publisher.estimator.estimate = vague
-    block = codec.decode(*publisher.build(WINDOW, None, [], []))
+    return codec.decode(*publisher.build(WINDOW, None, [], []))
+
+
+@pytest.mark.xfail(strict=True, reason="a block stores one range for each kind")
+def test_a_calibrated_sensors_bound_does_not_let_the_others_pass_the_range():
+    layout = make_layout()
+    publisher, thermometers = make_publisher(layout), np.flatnonzero(layout.city.kind == 0)
+    correction = Correction(layout.city.sensor_ids[thermometers[0]], 0, 0, 1, 20)
+    publisher.configuration = CellConfiguration(layout, corrections=(correction,))
+    assert sensor_values(layout, vague_block(publisher).sensors, 0.95, thermometers[1:]).hi.max() == 70
+
+
+def test_bounds_stay_within_what_a_sensor_can_read():
+    layout = make_layout()
+    block = vague_block(make_publisher(layout))
     for values in (
         sensor_values(layout, block.sensors, 0.95),
         district_values(layout, block.summary.districts, 0.95),

@@ -116,14 +116,20 @@ def test_a_few_gaps_widen_a_span_and_many_make_it_unknown(gap):
     assert np.isnan(with_gaps(91).bound(0.95)).all()
 
 
-def test_three_quarters_of_the_windows_must_be_known_also_if_the_district_grew():
+def grown(unknown):
+    """An hour of 12 windows, whose districts grew tenfold after those that are unknown."""
+
     def tally(windows, mean, sensors):
         samples = Samples.stack([Samples.of_districts(rows(LAYOUT, mean), slice(None))] * windows)
         return Tally.of(samples, LAYOUT.total_channel, LAYOUT.total_size * sensors, 10)
 
+    hour = Tally.merge([tally(unknown, np.nan, 1), tally(12 - unknown, 20.0, 10)])
+    return hour.roll(12, LAYOUT.total_channel, 10)
+
+
+def test_three_quarters_of_the_windows_must_be_known_also_if_the_district_grew():
     for unknown, status in (3, "partial"), (4, "unknown"):
-        hour = Tally.merge([tally(unknown, np.nan, 1), tally(12 - unknown, 20.0, 10)])
-        assert hour.roll(12, LAYOUT.total_channel, 10).status == [status] * 4
+        assert grown(unknown).status == [status] * 4
 
 
 @pytest.mark.parametrize("unit", [1e-4, 1e-7, 1e-12, 1e-25])
@@ -150,6 +156,18 @@ def test_an_exact_hour_keeps_its_old_bits_or_else_has_a_higher_version(value, ke
     hour = rolled([rows(LAYOUT, value)] * 6)
     expected = round(value * 2**24) / 2**24 if kept else pytest.approx(value, rel=1e-12, abs=0)
     assert (hour.mean[0], hour.version[0]) == (expected, 6 if kept else 7)
+
+
+@pytest.mark.xfail(strict=True, reason="one late report would take a raised version for another value")
+def test_an_estimated_hour_of_small_numbers_keeps_its_old_bits_or_else_has_a_higher_version():
+    hour = rolled([rows(LAYOUT, 1.5761e-7, sd=1e-8, observed=0.5)] * 6)
+    assert hour.version[0] > 6 or hour.mean[0] == round(1.5761e-7 * 2**24) / 2**24
+
+
+@pytest.mark.xfail(strict=True, reason="one late report would take a raised version for another value")
+def test_an_hour_that_a_grown_district_once_made_known_stays_so_or_else_has_a_higher_version():
+    hour = grown(unknown=4)
+    assert hour.version[0] > 12 or hour.status[0] == "partial"
 
 
 def test_an_hour_has_the_same_bits_whatever_the_processor_makes_of_logarithms(monkeypatch):

@@ -152,6 +152,11 @@ class PairsMethod:
         elif self._suited and not np.isnan(values).all():
             self.tracker = KalmanFilter(window, values, self._window_s)
 
+    def forget(self, sensors: Ints) -> None:
+        """Starts again if it has learned from any of them, since every pair's relation rests on all."""
+        if self.tracker and self.tracker.dynamics.heard[sensors].any():
+            self.tracker = None
+
     def ready(self, window: int) -> bool:
         tracker = self.tracker
         return tracker is not None and tracker.steps >= self._steps_min and window >= tracker.belief.window

@@ -50,11 +50,11 @@ def _censored(values: Floats) -> bool:
 
 
 def of_districts(members: Members, targets: Ints, lacking: Ints, unseen: Bools, first_window: bool) -> Ints:
-    """For each target, why its district has no joint error. `lacking` is from `intervals.grounds`.
+    """For each target, why its district has no joint error. `lacking` is why it has no grounds.
 
-    A few that lack grounds count as typical of their place. Sensors that were never seen may all differ from
-    the rest in one way, and no hold-out could show it. So they must not be most of a district, nor more than
-    a few in the very first window.
+    A few that lack grounds count as typical of their place, within `grounds.unknown_sd`. Sensors that were
+    never seen may all differ from the rest in one way, and no hold-out could show it. So they must not be
+    most of a district, nor more than a few in the very first window.
     """
     district, size = members.district[targets], members.district_size
     baseless, new = (np.bincount(district, each)[district] / size[district] for each in (lacking > 0, unseen))

@@ -12,11 +12,14 @@ from vicinal.estimator.covariance.geometry import Geometry
 from vicinal.estimator.history import SPAN_MAX, History
 from vicinal.estimator.intervals.abstain import FRESH
 from vicinal.estimator.kriging.posterior import PosteriorField
+from vicinal.estimator.members import Members
 
 LONG_AGO = -float(1 << 40)
 """When a sensor was last heard, if it has a past that the model never had."""
 PLACES_MIN, GATEWAYS_MIN = 4, 8
 """So many must have been heard to tell how far another may read from them."""
+UNKNOWN_SD = 1 / 8
+"""Of the kind's `margin`. A bound then reaches past a third of it, where a sensor turns suspect."""
 
 
 def lacking(
@@ -39,6 +42,11 @@ def lacking(
         heard = (last_heard > window - SPAN_MAX) | ~np.isnan(values)
         reason[strangers & ~_sampled(geometry, field, heard, values)] = Reason.NEVER_SEEN
     return reason
+
+
+def unknown_sd(members: Members, field: PosteriorField) -> Floats:
+    """The deviation that each target adds to its district if it lacks grounds, on the model's scale."""
+    return UNKNOWN_SD * members.spec.margin / members.scale.slope(field.mean)
 
 
 def _alone_for_too_long(geometry: Geometry, history: History, window: int, values: Floats) -> bool:

@@ -4,7 +4,7 @@ It is sized so that a run keeps its coverage through one such event, at the wors
 
 A *source* adds S·exp(−r²/2σ²) at a distance r. With n sensors in 2πσ², it adds over L to n·ln(S/L) of them.
 A share α of the N silent ones may miss, so a sensor needs L = S·exp(−αN/n): less in a larger outage. It also
-needs less near a live sensor, which would see a source beside it. A district has room for the whole source.
+needs less near a live sensor, which would see a source beside it. A district has room for most of the source.
 
 A *front* enters from land that has no sensors, and reaches those outside the live ones' hull first. Each is
 off for as long as the front takes from there to the hull, which counts for less as the outage lasts.
@@ -15,6 +15,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from vicinal.core.arrays import Floats, Ints
+from vicinal.core.kinds import KindSpec
 from vicinal.core.spread import CONFIDENCES
 from vicinal.estimator.covariance.geometry import Geometry
 from vicinal.estimator.covariance.transforms import NEPERS_PER_DB
@@ -51,6 +52,7 @@ class Exposure:
     """Sensors around it."""
     rim: Floats
     """The most that the live sensors point to around it, as in `plume.margin`."""
+    spacing_m: float
 
     @classmethod
     def of(cls, geometry: Geometry, dark_s: Floats, targets: Ints, depth: Floats, rim: Floats) -> "Exposure":
@@ -70,13 +72,36 @@ class Exposure:
             (geometry.sites.xy[targets] @ toward - hull).max(axis=1).clip(0),
             geometry.cluster_size[home] / unit_m**2,
             shown[geometry.beside].max(axis=1)[home],
+            geometry.spacing_m,
         )
+
+
+def strength(spec: KindSpec) -> float:
+    """S"""
+    return STRENGTH * spec.source or LOUD_DB * spec.has_leq
+
+
+def has_fronts(spec: KindSpec) -> bool:
+    return spec.source > 0 and spec.transform == "linear" and not spec.has_leq
 
 
 def room(members: Members, exposure: Exposure, district: Ints) -> tuple[Floats, Floats]:
     """(2, KNOTS, targets) and (2, KNOTS, districts), in real units. `district` numbers them from zero."""
+    spec = members.spec
+    of_sensors, of_districts = (np.zeros((2, len(MISSES), n)) for n in (len(district), district.max() + 1))
+    if exposure.spacing_m <= spec.source_width_m:
+        of_sensors[1], of_districts[1] = _source(members, exposure, district)
+    if has_fronts(spec) and (step := _front(exposure, spec.source)).any():
+        of_sensors = np.maximum(of_sensors, step)
+        of_districts = np.maximum(of_districts, [np.bincount(district, each) for each in step])
+    of_sensors[:, 0] = of_districts[:, 0] = 0
+    return of_sensors, of_districts
+
+
+def _source(members: Members, exposure: Exposure, district: Ints) -> tuple[Floats, Floats]:
+    """(KNOTS, targets) and (KNOTS, districts), on the upper side."""
     spec, sizes = members.spec, np.bincount(district)
-    width_m, strength = spec.source_width_m, STRENGTH * spec.source or LOUD_DB * spec.has_leq
+    width_m, peak = spec.source_width_m, strength(spec)
     # The source lies as deep as it must to hide, or else as deep as it can.
     alarm = 1 if spec.has_leq else (exposure.rim / (ALARM * spec.source)).clip(0, 1)
     hides_m = width_m * np.sqrt(2 * (alarm * np.log(SHOWN) + (1 - alarm) * np.log(HIDDEN[spec.transform])))
@@ -84,13 +109,10 @@ def room(members: Members, exposure: Exposure, district: Ints) -> tuple[Floats, 
     fading = (hides_m**2 - at_m**2).clip(0) + (at_m - exposure.depth_m) ** 2
     followed = 0 if spec.has_leq else 1 / HIDDEN[spec.transform]  # What the live sensors pass on.
     most = (
-        strength
-        * (np.exp(-fading / (2 * width_m**2)) - followed).clip(0)
-        * (exposure.dark_s / RISE_S).clip(0, 1)
+        peak * (np.exp(-fading / (2 * width_m**2)) - followed).clip(0) * (exposure.dark_s / RISE_S).clip(0, 1)
     )
     touched = np.maximum(2 * np.pi * width_m**2 * exposure.per_m2, 1)
-    of_sensors = np.zeros((2, len(MISSES), len(district)))
-    of_sensors[1] = np.minimum(most, strength * np.exp(-MISSES * len(district) / touched))
+    of_sensors = np.minimum(most, peak * np.exp(-MISSES * len(district) / touched))
 
     gain = np.expm1(NEPERS_PER_DB * most) / (1 + 0.6 * NEPERS_PER_DB * most) if members.is_leq else most
     whole = np.zeros(len(sizes))
@@ -98,14 +120,7 @@ def room(members: Members, exposure: Exposure, district: Ints) -> tuple[Floats, 
     dark = sizes.sum() ** 2 / (sizes @ sizes)
     added = np.minimum(whole, np.bincount(district, gain)) * np.exp(-MISSES * dark)
     added *= DISTRICT_SHARE if spec.source else 1
-    of_districts = np.zeros((2, len(MISSES), len(sizes)))
-    of_districts[1] = np.log1p(added / sizes) / NEPERS_PER_DB if members.is_leq else added
-
-    if spec.transform == "linear" and not spec.has_leq and (step := _front(exposure, spec.source)).any():
-        of_sensors = np.maximum(of_sensors, step)
-        of_districts = np.maximum(of_districts, [np.bincount(district, each) for each in step])
-    of_sensors[:, 0] = of_districts[:, 0] = 0
-    return of_sensors, of_districts
+    return of_sensors, np.log1p(added / sizes) / NEPERS_PER_DB if members.is_leq else added
 
 
 def _front(exposure: Exposure, source: float) -> Floats:

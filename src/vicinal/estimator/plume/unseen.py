@@ -9,8 +9,8 @@ from vicinal.estimator.covariance.geometry import Geometry
 from vicinal.estimator.history import SPAN_MAX, History
 from vicinal.estimator.kriging.posterior import PosteriorField
 from vicinal.estimator.members import Members
-from vicinal.estimator.plume.margin import RIM, Margin, PlumeRisk, can_hide
-from vicinal.estimator.plume.room import Exposure
+from vicinal.estimator.plume.margin import RIM, Margin, PlumeRisk, can_hide, is_wide
+from vicinal.estimator.plume.room import Exposure, has_fronts, strength
 from vicinal.estimator.plume.smoke import Smoke
 
 SLOW, PAUSE_MAX_S = 1.5, 300
@@ -20,10 +20,11 @@ SLOW, PAUSE_MAX_S = 1.5, 300
 class UnseenEvents:
     def __init__(self, members: Members, geometry: Geometry, history: History, window_s: int) -> None:
         self._members, self._geometry, self._window_s = members, geometry, window_s
-        spec, hides = members.spec, can_hide(geometry)
-        self.margin = Margin(members, geometry, history, window_s) if spec.source and hides else None
+        spec = members.spec
+        hides = spec.source and can_hide(geometry)
+        self.margin = Margin(members, geometry, history, window_s) if hides else None
         dense = geometry.spacing_m <= spec.source_width_m
-        self._has_room = hides and dense and bool(spec.source or spec.has_leq)
+        self._has_room = is_wide(geometry) and (has_fronts(spec) or (dense and strength(spec) > 0))
         self._pause_s = np.zeros(geometry.sensors)
 
     def observe(self, heard: Bools, age: Floats) -> None:
