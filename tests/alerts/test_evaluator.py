@@ -205,7 +205,7 @@ def test_an_alert_opens_on_time_after_any_gap(gap):
     cell.run(2)
     cell.window += gap
     cell.evaluator = cell.replica()
-    assert cell.run(1, mean=400).tracks[0].alert
+    assert warnings(cell.run(1, mean=400))
     assert open_alerts(cell.run(10 if gap < 30 else 5, mean=400))
 
 

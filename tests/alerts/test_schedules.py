@@ -15,7 +15,7 @@ import pytest
 from msgspec.structs import replace as edit
 
 from tests.alerts.site import Reader, add_plan, heir, make_site
-from tests.alerts.town import HEAT, Cell
+from tests.alerts.town import HEAT, Cell, events
 from vicinal.alerts.notify.snapshot import Snapshot
 from vicinal.alerts.state import Alert, decode
 from vicinal.alerts.views import Views
@@ -125,6 +125,12 @@ class Schedule:
         self.last = seen.open, past
 
 
+def ids_in(summaries):
+    states = [decode(summary.alerts) for summary in summaries]
+    alerts = [track.alert for state in states for track in state.tracks if track.alert]
+    return {each.id for each in (*alerts, *(link.record for state in states for link in state.records))}
+
+
 class ButForProvisionalOpenings(Findings):
     """Leaves out the one open bug that most schedules show, which has a test of its own."""
 
@@ -151,6 +157,9 @@ def test_every_node_tells_one_story_or_refuses(tmp_path, seed):
     listed = [each.id for each in (*still_open, *(link.record for link in past))]
     assert set(closings.values()) == {1}
     assert len(set(listed)) == len(listed) and opened <= set(listed)
+    built = ids_in(schedule.decided.values())
+    unbuilt = [each for each in (*still_open, *(link.record for link in past)) if each.id not in built]
+    assert all(events(each)[-1] == "withdrawn" for each in unbuilt)  # Readers end a retired district's.
 
 
 @pytest.mark.xfail(strict=True, reason="windows that are decided out of turn may each open the alert")

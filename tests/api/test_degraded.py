@@ -134,8 +134,9 @@ def test_a_fresh_feed_streams_new_windows_and_goes_on_after_the_recovery(rig):
     with Stream(rig, "form=notice", "n3", cursor) as stream:
         assert stream.results()["window_start"] == at(FRESH + 3)
         rig.publish(W + 360)
-        while (start := stream.results()["window_start"]) != at(W + 360):
-            assert start >= at(FRESH)
+        if (start := stream.results()["window_start"]) == at(FRESH):  # Its revision may be owed again.
+            start = stream.results()["window_start"]
+        assert start == at(W + 360)
 
 
 @pytest.mark.parametrize("caught_up", [True, False])

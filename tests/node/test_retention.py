@@ -10,7 +10,9 @@ from msgspec.structs import replace
 from tests.admin.editing import decide
 from tests.site.cities import grid_city
 from vicinal.core.timing import DAY_S, SPAN
+from vicinal.node.cell import replica_config
 from vicinal.node.retention import Retention
+from vicinal.replication.recovery.voting_floor import VotingFloor
 from vicinal.site.provisioning.create import create_site
 from vicinal.site.settings import write_settings
 from vicinal.site.site import Site
@@ -52,6 +54,17 @@ def ask(retention, deleting=False):
     return asyncio.run(run())
 
 
+def voting_floor(site, data_dir, clock):
+    """The oldest window that a replica on this disk fetches, fills in or votes on."""
+
+    async def run():
+        config = replica_config(site, site.plans[0].cells[0].id, "n1")
+        config.retention = Retention(site, data_dir, clock, sure)
+        return VotingFloor(config, clock, 0.0).floor()
+
+    return asyncio.run(run())
+
+
 def test_whole_spans_go_from_the_date_of_a_shorter_retention(site, clock, tmp_path):
     keep(site, 2, NOW_S + DAY_S)
     retention = Retention(site, tmp_path, clock, sure)
@@ -62,11 +75,22 @@ def test_whole_spans_go_from_the_date_of_a_shorter_retention(site, clock, tmp_pa
     assert site.lateness_days(clock.at_s) == 1
 
 
-def test_the_floor_outlasts_a_longer_retention_a_restart_and_a_lost_disk(site, clock, tmp_path):
+@pytest.mark.parametrize("days", [2, 5])
+def test_a_replaced_replica_fetches_from_the_start_of_the_oldest_span_that_its_peers_keep(
+    site, clock, tmp_path, days
+):
+    keep(site, days, NOW_S - 60)
+    floor = voting_floor(site, tmp_path / "empty", clock)
+    assert floor == ask(Retention(site, tmp_path, clock, sure), deleting=True)
+    assert floor % SPAN == 0 and 0 <= NOW_S - days * DAY_S - 10 * floor < 10 * SPAN
+
+
+@pytest.mark.parametrize("days", [60, None])
+def test_the_floor_outlasts_a_longer_retention_a_restart_and_a_lost_disk(site, clock, tmp_path, days):
     keep(site, 2, NOW_S - 60)
     floor = ask(Retention(site, tmp_path, clock, sure), deleting=True)
-    keep(site, None, NOW_S, lateness_days=35)
-    assert ask(Retention(site, tmp_path, clock, sure)) == floor > 0
+    keep(site, days, NOW_S, lateness_days=35)
+    assert voting_floor(site, tmp_path, clock) == floor > 0
     wiped = Retention(site, tmp_path / "empty", clock, sure)
     wiped.hear("n2", floor, math.inf)
     assert ask(wiped) == floor
