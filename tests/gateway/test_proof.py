@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from tests.gateway.pole import START, Pole
+from tests.gateway.pole import KINDS, START, Pole
 from vicinal.core.report import Receipt
 from vicinal.core.timing import Timing
 from vicinal.gateway.spool.spool import read_spool
@@ -271,3 +271,96 @@ def test_a_verdict_that_finds_the_clock_set_makes_the_next_one_count(pole):
     exchange(pole)
     exchange(pole)
     assert pole.core.clock_verified
+
+
+def booted_yesterday(pole):
+    pole._booted_s, pole._boots = pole.true_s - DAY_S, pole._boots + 1
+    pole.start()
+    exchange(pole, pole.error_s)
+
+
+def retract(pole, leap_s):
+    """The clocks are right again, and the nodes take back what is still to come."""
+    exchange(pole)  # The first notices a jump.
+    exchange(pole)
+    first = int(pole.true_s) // 10
+    pole.core.settle([], Receipt(time.time(), [], retracted=(first, first + 9 + leap_s // 10)))
+    pole.published = {key: each for key, each in pole.published.items() if key[1] < first}
+    settle(pole)
+
+
+@pytest.mark.parametrize("shared", [True, False])
+@pytest.mark.parametrize("leap_s", [3605, DAY_S])
+@pytest.mark.parametrize("reboots", ["into it", "within it", "out of it"])
+def test_the_readings_of_a_shared_leap_get_their_true_time_across_a_reboot(pole, reboots, leap_s, shared):
+    def live_until(second, error_s):
+        exchange(pole, error_s)
+        exchange(pole, error_s)
+        live(pole, round(START + second - pole.true_s), error_s, shared=shared)
+
+    booted_yesterday(pole)
+    live_until(20, 0)
+    if reboots == "into it":
+        pole.cut_power(10, leap_s)
+    pole.error_s = leap_s
+    live_until(70, leap_s)
+    pole.start()
+    if reboots != "into it":
+        pole.cut_power(10, leap_s if reboots == "within it" else 0)
+    live_until(110, pole.error_s)
+    pole.error_s = 0
+    retract(pole, leap_s)
+    errors = errors_s(pole, 0, 200)
+    assert set(errors.values()) == {0} and errors.keys() >= {30, 40, 50, 90, 100}
+
+
+def test_after_two_leaps_and_a_reboot_no_reading_is_moved_by_the_wrong_one(pole):
+    """The first was the correction of clocks that had all been behind."""
+    pole.cut_power(10, -500)
+    booted_yesterday(pole)
+    live(pole, 20, -500)
+    pole.published.clear()
+    for error_s in (0, 3600):
+        pole.error_s = error_s
+        live(pole, 40, error_s)
+    pole.cut_power(10)
+    retract(pole, 3600)
+    assert set(errors_s(pole, -450, 200).values()) == {0}
+
+
+@pytest.mark.xfail(strict=True, reason="no clock of the gateway's has seen how large the leap was")
+def test_the_readings_of_a_boot_that_lay_wholly_within_a_shared_leap_get_their_true_time(pole):
+    pole.cut_power(10, 3600)
+    live(pole, 50, 3600)
+    pole.cut_power(10)
+    retract(pole, 3600)
+    assert errors_s(pole, 20, 50) == {20: 0, 30: 0, 40: 0}
+
+
+def test_only_the_first_hours_after_a_reboot_keep_the_readings_of_complete_windows(pole):
+    def report_bytes():
+        before = pole.core.spool.size()
+        for sensor in KINDS:
+            pole.send(sensor, time.time() // 10 * 10 - 9.5, [20.0] * 10)
+        pole.run(10)
+        return pole.core.spool.size() - before
+
+    usual = report_bytes()
+    pole.cut_power()
+    pole.prove()
+    assert report_bytes() > 2 * usual
+    pole.true_s += 6 * 3600
+    assert report_bytes() < 1.2 * usual
+
+
+def test_a_clock_that_is_slow_at_every_boot_does_not_move_what_it_filed_once_it_was_set(pole):
+    pole.cut_power(10, -3600)
+    live(pole, 10, -3600)
+    pole.error_s = 0
+    live(pole, 50, 0)
+    pole.cut_power(10, -3600)
+    exchange(pole, -3600)
+    pole.core.settle([], Receipt(time.time(), [], retracted=(START // 10 - 350, START // 10 + 10)))
+    pole.place_withheld()
+    pole.run(5)
+    assert not errors_s(pole, -3570, -3540)

@@ -100,11 +100,17 @@ class Clock:
         """How far ahead it seems to be, by a central node or by the verified clock before it."""
         self.began_s = math.inf
         """When this process took it up."""
+        self.rebooted = False
+        """Whether the gateway has run in an earlier boot."""
         self.slip: Slip | None = None
         """What the last exchange showed, against the first."""
         self._bounds_s = self._first_s = self._last_s = -math.inf, math.inf
         self._seen_s = self._judged_s = time.monotonic()
         self._objections: dict[int, float] = {}
+
+    def may_have_leapt(self, time_s: float) -> bool:
+        """Whether to keep its readings even once it is proved, since it has lately jumped or booted."""
+        return self.basis.on_trial(time_s) or (self.rebooted and time.monotonic() < TRIAL_S)
 
     def jump_s(self) -> float:
         """How far the wall clock has been moved under this origin, or zero if it has not."""

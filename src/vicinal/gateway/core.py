@@ -13,11 +13,12 @@ from vicinal.core.errors import InputError
 from vicinal.core.report import Assignment, Outcome, Receipt
 from vicinal.core.schedule import Schedule
 from vicinal.gateway import datagram
-from vicinal.gateway.clock import JUMP_S, Clock
+from vicinal.gateway.clock import JUMP_S, Basis, Clock
 from vicinal.gateway.datagram import Datagram
 from vicinal.gateway.leaps import Leaps
 from vicinal.gateway.notices import Notices, Tally, listed
 from vicinal.gateway.spool.message_log import NAME_BYTES
+from vicinal.gateway.spool.segment import is_misdated
 from vicinal.gateway.spool.spool import UNSAVED_BYTES_MAX, Entry, Spool
 from vicinal.gateway.windowing.fair_queue import TURN_GAP_S, FairQueue, Job
 from vicinal.gateway.windowing.open_windows import OpenWindows, filed_by
@@ -167,6 +168,14 @@ class GatewayCore:
 
     def ended_clocks(self) -> tuple[int, ...]:
         return self._quarantine.ended()
+
+    def ahead_s(self, origin: int, basis: Basis) -> float | None:
+        """How wrong the clock of a withheld report was, if that is known. The present one must be right."""
+        if origin in self.rightly_dated:
+            return 0.0
+        if is_misdated(origin) and basis.boot != self.clock.basis.boot:
+            return self._quarantine.leap_s(basis)
+        return basis.ahead_of(self.clock.basis)
 
     def has_room(self, sender: str) -> bool:
         """Whether to take another of its messages that would have to be kept."""

@@ -143,7 +143,8 @@ class Intake:
             text = "HTTP gets 503, and MQTT is acknowledged only once the nodes have its readings"
             self.core.notices.tell("log", f"cannot log messages ({error.strerror}): {text}")
             raise
-        self.core.notices.withdraw("log")
+        if messages:
+            self.core.notices.withdraw("log")
 
     def keep_spares(self) -> None:
         """From now on some of the disk is set aside for the log, for a sender that cannot wait long."""

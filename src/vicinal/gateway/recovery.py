@@ -28,7 +28,7 @@ Stamper = Literal["own", "shared"]
 
 
 def place_withheld(core: GatewayCore) -> Iterator[Entry | None]:
-    """Files again, under the verified clock, what a wrong one filed since the machine booted.
+    """Files again, under the verified clock, what a wrong one filed with a known error.
 
     It takes one report at each step, and yields it if new reports hold all its readings.
     """
@@ -147,14 +147,14 @@ class _Found(NamedTuple):
 
 
 def _withheld(core: GatewayCore) -> Iterator[tuple[Entry, _Found | None]]:
-    """Each withheld report, with its readings if the monotonic clock can say when they came."""
+    """Each withheld report, with its readings if its clock's error is known."""
     clock = core.clock
     for entry, record in core.spool.withheld():
         if core.clock is not clock:
             return
         digest, found, basis = decode_report(record.report).roster, None, record.basis
         windows = next((each for each in core.lists if each.digest == digest), None)
-        ahead_s = 0.0 if entry.origin in core.rightly_dated else basis and basis.ahead_of(clock.basis)
+        ahead_s = basis and core.ahead_s(entry.origin, basis)
         if windows and record.sheet and basis and ahead_s is not None:
             sheet, start_s = Sheet.from_bytes(record.sheet, windows.shape), core.timing.start_s(entry.window)
             if (lags_s := sheet.lags_s) is not None:

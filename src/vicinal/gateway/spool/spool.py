@@ -121,9 +121,7 @@ class Spool:
 
     def add(self, window: int, origin: int, report: bytes, sheet: bytes, basis: Basis | None = None) -> Entry:
         """Appends a report. To make it durable, call `sync` on `take_unsynced()`."""
-        trusted = self.trusts(origin)
-        needed = not trusted or (basis and basis.on_trial(basis.since_s))
-        record = ReportRecord(window, origin, trusted, report, sheet, basis if needed else None)
+        record = ReportRecord(window, origin, self.trusts(origin), report, sheet, basis)
         try:
             self.save_unsaved()
             return Entry(window, report, origin=origin, offset=self._write(record))

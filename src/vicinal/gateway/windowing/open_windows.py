@@ -145,8 +145,15 @@ class OpenWindows:
             self.report(min(self.buffer.changed), now_s)
 
     def _file(self, window: int, report: bytes, sheet: bytes) -> None:
-        self._made.append(self._spool.add(window, self._clock.origin, report, sheet, self._clock.basis))
+        clock = self._clock
+        basis = clock.basis if self._is_in_doubt(window) else None
+        self._made.append(self._spool.add(window, clock.origin, report, sheet, basis))
         self._tally.counts["reports"] += 1
+
+    def _is_in_doubt(self, window: int) -> bool:
+        """Whether its readings may yet have to be moved to another time."""
+        clock = self._clock
+        return not self._spool.trusts(clock.origin) or clock.may_have_leapt(self._timing.start_s(window))
 
     def rejoin(self, window: int) -> Sheet | None:
         """Reopens a window from another trusted clock's record. Returns this clock's own readings."""
@@ -175,7 +182,7 @@ class OpenWindows:
         Without a record, the report will hold only the new readings, and the centre keeps the fuller one.
         """
         origin, record = self._clock.origin, self._record(window, own)
-        verified = self._spool.trusts(origin) and not self._clock.basis.on_trial(self._timing.start_s(window))
+        verified = not self._is_in_doubt(window)
         report = record and decode_report(record.report)
         rosters = (self.roster, *(term.roster for term in self._gateway_file.terms))
         roster = report and next((each for each in rosters if each.digest() == report.roster), None)

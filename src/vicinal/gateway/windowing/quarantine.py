@@ -32,6 +32,7 @@ class _Span(NamedTuple):
     seen_s: float = 0.0
     believed: bool = False
     """Whether it was proved, or else was in use and nothing spoke against it. A later boot forgets it."""
+    rebooted: bool = False
 
 
 @dataclass(slots=True)
@@ -58,18 +59,33 @@ class Quarantine:
         self._open: dict[Basis, list[OpenWindows]] = {}
         self._ended: list[_Ended] = []
         self._saved_s = -math.inf
-        basis, same_boot = Clock().basis, False
+        basis, same_boot, spans = Clock().basis, False, []
         with contextlib.suppress(OSError, msgspec.DecodeError):
-            for span in msgspec.json.decode(self._path.read_bytes(), type=list[_Span]):
-                same_boot = span.basis.boot == basis.boot
-                stopped_s = (
-                    now_s + span.basis.origin_s - basis.origin_s if same_boot else span.seen_s + SAVE_S
-                )
-                if same_boot or not span.believed:
-                    self._end(Clock(span.basis), span.until_s or stopped_s)
+            spans = msgspec.json.decode(self._path.read_bytes(), type=list[_Span])
+        self._rebooted = any(span.rebooted or span.basis.boot != basis.boot for span in spans)
+        for span in spans:
+            same_boot = span.basis.boot == basis.boot
+            stopped_s = now_s + span.basis.origin_s - basis.origin_s if same_boot else span.seen_s + SAVE_S
+            if same_boot or not span.believed or self._is_lone_leap(span, spans, now_s):
+                self._end(Clock(span.basis), span.until_s or stopped_s)
         if same_boot:
             basis = self._after(self._ended[-1], basis.origin_s)
         self.present = self._begin(basis, now_s - time.monotonic(), now_s)
+
+    def _is_lone_leap(self, span: _Span, spans: list[_Span], now_s: float) -> bool:
+        """Whether it is on trial, and the only proved clock of its boot that is.
+
+        A jump soon after a boot is more likely the setting of a clock that is wrong at every boot.
+        """
+        basis, trusts = span.basis, self._spool.trusts
+        proved = [each for each in spans if each.basis.boot == basis.boot and each.believed]
+        settled = basis.since_s - basis.origin_s >= LONG_AGO_S
+        return proved == [span] and settled and basis.on_trial(now_s) and trusts(basis.name)
+
+    def leap_s(self, basis: Basis) -> float | None:
+        """How far a clock had jumped from the proved one before it, if an earlier boot ended under it."""
+        known = any(each.clock.basis == basis for each in self._ended) and self._spool.trusts(basis.name)
+        return basis.origin_s - basis.left_s if known and basis.left_s is not None else None
 
     def follow_jump(self, lists: list[OpenWindows], now_s: float, jump_s: float) -> Clock:
         """Ends the present clock, whose windows are `lists`, and returns the next."""
@@ -144,7 +160,7 @@ class Quarantine:
         same = [each for each in self._ended if abs(each.clock.origin - basis.name) <= 1]
         since_s = min((each.clock.basis.since_s for each in same), default=since_s)
         clock = Clock(basis._replace(since_s=since_s))
-        clock.began_s = now_s
+        clock.began_s, clock.rebooted = now_s, self._rebooted
         self._ended = [
             each
             for each in self._ended
@@ -158,7 +174,7 @@ class Quarantine:
         """The spool remembers a proof only for as long as it has reports of that clock."""
         trusts = self._spool.trusts
         spans = [_Span(each.clock.basis, each.until_s, 0, trusts(each.clock.origin)) for each in self._ended]
-        spans.append(_Span(present.basis, None, now_s, not present.error_s))
+        spans.append(_Span(present.basis, None, now_s, not present.error_s, self._rebooted))
         self._saved_s = time.monotonic() if present.error_s else -math.inf
         with contextlib.suppress(OSError):  # a full disk is reported by the spool
             draft = self._path.with_suffix(".new")
