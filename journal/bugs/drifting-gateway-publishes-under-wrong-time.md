@@ -9,6 +9,7 @@
   right.
 - **Attempts that failed:** Adding up the least drift that each exchange proved fell short by a round trip each time,
   and misplaced readings by 7 s.
-- **What is left:** Drift while no node can be reached is not seen.
+- **What is left:** For drift while no node can be reached, see
+  [offline-drift-misdates-a-backlog.md](offline-drift-misdates-a-backlog.md).
 - **Test:** `tests/gateway/test_proof.py::test_a_drifting_clock_loses_its_proof`.
 - **Script:** `drifting-gateway-publishes-under-wrong-time.py`

@@ -364,3 +364,55 @@ def test_a_clock_that_is_slow_at_every_boot_does_not_move_what_it_filed_once_it_
     pole.place_withheld()
     pole.run(5)
     assert not errors_s(pole, -3570, -3540)
+
+
+def drift_offline(pole, drift, shared=True):
+    live(pole, 20, 0, shared=shared)
+    live(pole, 400, None, drift, shared)
+
+
+@pytest.mark.parametrize("drift", [0.05, -0.05])
+@pytest.mark.parametrize("found_by", ["a node", "a step", "a step after a restart"])
+def test_what_a_clock_stamped_after_it_had_drifted_offline_is_withheld(pole, drift, found_by):
+    drift_offline(pole, drift)
+    if found_by == "a step after a restart":
+        pole.stop()
+        pole.start()
+        live(pole, 2)
+    if found_by == "a node":
+        live(pole, 10, 0)
+    pole.error_s = 0
+    exchange(pole)
+    settle(pole)
+    assert all(pole.result("s001", START + at_s) for at_s in range(0, 50, 10))
+    assert max(map(abs, errors_s(pole, 0, 400).values())) <= 3 and pole.core.withheld() > 30
+    pole.start()
+    pole.core.release()
+    settle(pole)
+    assert all(pole.result("s001", START + at_s) for at_s in range(0, 390, 10))
+
+
+@pytest.mark.parametrize("drift", [0.05, -0.05])
+def test_a_drift_offline_withholds_nothing_that_sensors_stamped_by_their_own_clocks(pole, drift):
+    drift_offline(pole, drift, shared=False)
+    pole.error_s = 0
+    exchange(pole)
+    settle(pole)
+    assert errors_s(pole, 0, 150) == dict.fromkeys(range(0, 150, 10), 0)
+
+
+@pytest.mark.parametrize("error_s", [20, 3600])
+def test_a_backlog_is_sent_once_the_nodes_that_it_came_back_to_are_set_right(pole, error_s):
+    drift_offline(pole, 0.0)
+    exchange(pole, error_s)
+    exchange(pole, error_s)
+    settle(pole)
+    assert errors_s(pole, 0, 420) == dict.fromkeys(range(0, 420, 10), 0)
+
+
+@pytest.mark.xfail(strict=True, reason="a reboot leaves no trace of the error that the clock had come to")
+def test_a_drift_offline_that_ends_in_a_reboot_misdates_nothing(pole):
+    drift_offline(pole, 0.05)
+    pole.cut_power()
+    settle(pole)
+    assert max(map(abs, errors_s(pole, 0, 400).values())) <= 3

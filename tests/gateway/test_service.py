@@ -463,3 +463,25 @@ def test_after_an_outage_the_backlog_keeps_clear_of_a_node_that_still_hangs(play
             assert late(first) == before
 
     play(story)
+
+
+def test_after_a_long_silence_the_clock_is_judged_before_the_backlog_goes(play, monkeypatch):
+    monkeypatch.setattr(sender, "UNJUDGED_S_MAX", 2.0)
+    monkeypatch.setattr(sender, "LIVE_S", 0.0)
+    monkeypatch.setattr(sender.Uplink, "warm", lambda _: None)
+
+    async def story(centre):
+        first = centre.replicas[0]
+        async with gateway_of(centre):
+            await until(centre.windows)
+            for replica in centre.replicas:
+                await replica.stop()
+            await until(lambda: len(spooled(centre, Outcome.RETRY)) >= 5)
+            waiting, seen = spooled(centre, Outcome.RETRY), len(first.batches)
+            await first.start()
+            await until(lambda: waiting <= centre.windows())
+            assert not first.batches[seen][1].reports
+        for replica in centre.replicas[1:]:
+            await replica.start()
+
+    play(story)

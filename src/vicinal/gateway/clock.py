@@ -102,6 +102,8 @@ class Clock:
         """When this process took it up."""
         self.rebooted = False
         """Whether the gateway has run in an earlier boot."""
+        self.agreed_s: float | None = None
+        """When a node last agreed with it, in this process."""
         self.slip: Slip | None = None
         """What the last exchange showed, against the first."""
         self._bounds_s = self._first_s = self._last_s = -math.inf, math.inf
@@ -123,6 +125,10 @@ class Clock:
     def unseen_s(self) -> float:
         """How long ago it was last seen not to have jumped."""
         return time.monotonic() - self._seen_s
+
+    def unjudged_s(self) -> float:
+        """How long ago a node last answered."""
+        return time.monotonic() - self._judged_s
 
     def judge(self, sent_s: float, round_trip_s: float, central_s: float) -> float | None:
         """How far ahead it is: zero if it agrees, and None while the exchanges are too slow to tell.

@@ -13,8 +13,9 @@ from vicinal.core.errors import InputError
 from vicinal.core.report import Assignment, Outcome, Receipt
 from vicinal.core.schedule import Schedule
 from vicinal.gateway import datagram
-from vicinal.gateway.clock import JUMP_S, Basis, Clock
+from vicinal.gateway.clock import JUMP_S, Basis, Clock, is_prompt
 from vicinal.gateway.datagram import Datagram
+from vicinal.gateway.drift import Drifts
 from vicinal.gateway.leaps import Leaps
 from vicinal.gateway.notices import Notices, Tally, listed
 from vicinal.gateway.spool.message_log import NAME_BYTES
@@ -53,7 +54,7 @@ class GatewayCore:
         """Rises whenever withheld reports may have become placeable."""
         self.rightly_dated: set[int] = set()
         """The origins of clocks that were ended for a drift which turned out to be the nodes'."""
-        self._leaps = Leaps(spool, notices, self.timing)
+        self._leaps, self._drifts = Leaps(spool, notices, self.timing), Drifts(spool, self.timing)
         self.lists: list[OpenWindows] = []
         """One for each run of terms with the same sensors and ranges, oldest first."""
         self._queue = FairQueue(self._file_piece)
@@ -316,7 +317,9 @@ class GatewayCore:
         else:
             self.notices.withdraw("lag")
         if self.clock_verified and (count := self.withheld()):
-            text = "their clock was never confirmed; if it was right, `vicinal release` sends them"
+            text = (
+                "their clock was never confirmed, or drifted; if it was right, `vicinal release` sends them"
+            )
             self.notices.tell("withheld", f"{count:,} reports are withheld: {text}")
         else:
             self.notices.withdraw("withheld")
@@ -390,9 +393,11 @@ class GatewayCore:
             )
         else:
             self.notices.withdraw("clock")
+            clock.agreed_s = now_s
         if self.clock_verified:
             if clock.is_refuted(node, nodes, 0.0 if with_others else ahead_s):
                 self._follow_drift(now_s, None)
+                self._drifts.follow_error(ahead_s)
             newly = False
         else:
             newly = self._judge_unverified(ahead_s, with_others, now_s)
@@ -411,6 +416,7 @@ class GatewayCore:
             nodes_erred = bool(slip and slip.sudden)
         if nodes_erred:
             self.rightly_dated |= self._quarantine.drifted()
+            self._drifts.take_back()
             self.clock_changes += 1
         elif slip and (ahead_s or not slip.from_near):
             self._follow_drift(now_s, slip.by_s)
@@ -431,6 +437,7 @@ class GatewayCore:
                 if abs(earlier - self.clock.basis.origin_s) <= 1:
                     spool.trust(earlier)
         spool.trust(origin)
+        self._drifts.follow_proof(self.clock.basis)
         self.clock.error_s = 0.0
         self._quarantine.save(self.clock, now_s)
         for window, entries in sorted(shared.items()):
@@ -468,6 +475,8 @@ class GatewayCore:
 
     def _leave_clock(self, then_s: float) -> None:
         self.flush(then_s)
+        lags_s = [lag_s for each in self.lists for lag_s in each.buffer.arrivals.latest_lag_s.tolist()]
+        self._drifts.follow_end(self.clock, then_s, stamped=any(map(is_prompt, lags_s)))
         self._queue.leave_under(self.clock.basis)
 
     def _take_clock(self, clock: Clock, now_s: float) -> None:

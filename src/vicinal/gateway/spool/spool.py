@@ -5,6 +5,7 @@ import os
 import time
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterator
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
@@ -272,6 +273,28 @@ class Spool:
                             Entry(item.window, record.report, origin=item.origin, offset=item.offset),
                             record,
                         )
+
+    def oldest_waiting(self, origin: int) -> int | None:
+        """The window of this clock's oldest undelivered report."""
+        return next((item.window for _, item in self._waiting_under(origin)), None)
+
+    def withhold(self, origin: int, first: int, aside: int) -> None:
+        """Moves this clock's undelivered reports, from that window on, to an origin that is not trusted."""
+        for segment, item in self._waiting_under(origin):
+            if item.window >= first and (record := segment.read(item)):
+                with suppress(OSError):  # A failing disk is reported with the next report.
+                    self._write(replace(record, origin=aside, trusted=False, basis=None))
+                    segment.mark([RefiledRecord(item.offset)])
+
+    def _waiting_under(self, origin: int) -> Iterator[tuple[Segment, Item]]:
+        for number in sorted(self._segments):
+            if number in self._segments and any(
+                abs(o - origin) <= 1 for o in +self._segments[number].pending
+            ):
+                segment = self._segment(number)
+                for item in sorted(segment.items.values(), key=lambda item: item.window):
+                    if item.outcome is Outcome.RETRY and abs(item.origin - origin) <= 1:
+                        yield segment, item
 
     def drop_refiled(self, entries: list[Entry]) -> None:
         """Marks reports as replaced. Call it once those that replace them are synced."""

@@ -21,6 +21,8 @@ LIVE_S = 12.0
 LIVE_AT_ONCE_MAX = 4
 RETRY_AFTER_S_MAX = 60.0
 HOLD_POLL_S = 0.25
+UNJUDGED_S_MAX = 60.0
+"""After so long without an answer the clock may have drifted, which is found out before a backlog goes."""
 
 
 class Uplink:
@@ -86,15 +88,17 @@ class Uplink:
                 await asyncio.sleep(HOLD_POLL_S)
             elif core.clock_verified and (pause_s := self._backlog_pause_s()) > 0:
                 await asyncio.sleep(pause_s)
-            elif await (self._drain() if core.clock_verified else self._race([])):
+            elif await (self._drain() if self._is_sure_of_clock() else self._race([])):
                 failures = 0
             else:
                 failures += 1
-                if (
-                    self._backlog.should_pause(len(self.router.order_for_backlog()))
-                    or not core.clock_verified
-                ):
+                replicas = len(self.router.order_for_backlog())
+                if self._backlog.should_pause(replicas) or not self._is_sure_of_clock():
                     await self._recovered.wait(retry_s(failures, self._random.random()))
+
+    def _is_sure_of_clock(self) -> bool:
+        clock = self._core.clock
+        return self._core.clock_verified and not clock.doubted and clock.unjudged_s() <= UNJUDGED_S_MAX
 
     def _backlog_pause_s(self) -> float:
         quiet_s = until_quiet_s(time.time(), self._core.timing, self._random.random())
