@@ -2,14 +2,14 @@
 
 import random
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 import msgspec
 import numpy as np
 import pytest
 
 from tests.gateway.pole import ROSTER, START, Pole
-from vicinal.core.report import decode_report
+from vicinal.core.report import Receipt, decode_report
 from vicinal.core.roster import Roster
 from vicinal.core.schedule import Schedule, Term
 from vicinal.core.timing import Timing
@@ -143,3 +143,42 @@ def test_over_crashes_clock_errors_and_changes_of_sensors(tmp_path, monkeypatch,
     pole.core.tell_troubles(time.time())
     assert not withheld or "withheld" in pole.core.notices.current()
     assert min(window for _, window in pole.published) >= timing.window_at(START)
+
+
+@pytest.mark.parametrize("seed", range(150))
+def test_over_a_leap_that_the_nodes_share_no_reading_counts_twice(tmp_path, monkeypatch, seed):
+    """One sensor stamps by the gateway's clock and one by its own. Each value names its true window."""
+    pole, chance, receipt = Pole(tmp_path, monkeypatch, Timing(10, 10)), random.Random(seed), None
+    leap_s, length = chance.choice([20, 40, 90, 100, 3600, -20, -40, -100]), chance.choice([3, 8, 15, 25])
+
+    def window(online=True, quiet=False):
+        pole.run((5 - pole.true_s) % 10, online)
+        for sensor, time_s in () if quiet else (("s001", time.time()), ("s004", pole.true_s)):
+            pole.send(sensor, time_s, [(pole.true_s - START) // 10])
+        if online:
+            pole.core.judge_clock(pole.core.clock.origin, 0.0)
+            pole.core.judge_clock(pole.core.clock.origin, 0.0)  # The first may only have noticed a jump.
+            pole.core.settle([], receipt or Receipt(time.time(), []))
+            pole.place_withheld()
+        pole.run(6, online)
+
+    quiet = chance.random() < 0.3
+    for number in range(15):
+        window(quiet=quiet and number > 3)
+    pole.error_s, cut_off_from = leap_s, chance.choice([length, length, 2, length - 2])
+    for number in range(length):
+        window(online=number < cut_off_from)
+        if chance.random() < 0.05:
+            pole.stop()
+            pole.start()
+        if chance.random() < 0.03:
+            pole.cut_power(4, leap_s)
+    pole.error_s, first = 0, int(pole.true_s) // 10
+    if leap_s > 60:
+        receipt = Receipt(time.time(), [], retracted=(first, first + leap_s // 10 + 4))
+        pole.published = {key: each for key, each in pole.published.items() if key[1] < first}
+    for _ in range(20):
+        window()
+    counted = Counter((sensor, mean) for (sensor, _), (_, mean) in pole.published.items())
+    assert set(counted.values()) == {1}
+    assert pole.result("s001", pole.true_s - 20)

@@ -54,6 +54,8 @@ def settle(pole):
 @pytest.mark.parametrize("online", [True, False])
 @pytest.mark.parametrize("leap_s", [3600, 3605, DAY_S, -3600])
 def test_the_readings_of_a_leap_that_the_nodes_shared_get_their_true_time(pole, leap_s, online, shared):
+    """The windows that a leap back falls in are exact already, so the nodes take nothing of it for them."""
+    pole.post([("s001", START - 3600 + second + 0.3, 0) for second in range(70)])
     live(pole, 20, 0, shared=shared)
     pole.error_s = leap_s
     live(pole, 3, leap_s, shared=shared)

@@ -6,11 +6,14 @@ A report that the nodes still publish under the leap's date is left alone, or it
 import sys
 from collections.abc import Callable
 
-from vicinal.core.report import Receipt
+import numpy as np
+
+from vicinal.core.report import Outcome, Receipt, decode_report
 from vicinal.core.timing import Timing
 from vicinal.gateway.clock import TOLERANCE_S, Basis, Clock
 from vicinal.gateway.notices import Notices
-from vicinal.gateway.spool.spool import Spool
+from vicinal.gateway.spool.segment import MISDATED, is_misdated
+from vicinal.gateway.spool.spool import Entry, Spool
 
 
 class Leaps:
@@ -55,6 +58,28 @@ class Leaps:
             text = "they are kept, and their readings are sent under the right time where that is known"
             self._notices.tell("misdated", f"reports were dated by clocks that had leapt: {text}")
         return bool(count)
+
+
+def published_rows(spool: Spool, entry: Entry, past: bool) -> set[int]:
+    """The rows of a withheld report that the nodes publish all the same, under a leap's date.
+
+    An earlier report of its window may have got through. If the window was `past` when the leap began, the
+    nodes retracted nothing, and took those rows that were fuller than what they had.
+    """
+    if not is_misdated(entry.origin):
+        return set()
+    report, rows = decode_report(entry.report), set[int]()
+    had = np.zeros(len(report.counts) // 2, "<u2")
+    for each in spool.reports_of(entry.window):
+        if (other := decode_report(each.report)).roster != report.roster:
+            continue
+        counts = np.frombuffer(other.counts, "<u2")
+        taken_back = past and abs(each.origin - entry.origin) <= 1 and each.settled_s > 0
+        if taken_back or (abs(each.origin + MISDATED - entry.origin) <= 1 and each.outcome is Outcome.STORED):
+            rows.update(np.flatnonzero(counts > had).tolist())
+        elif spool.trusts(each.origin):
+            had = np.maximum(had, counts)
+    return rows
 
 
 def _named(basis: Basis) -> Callable[[int], bool]:

@@ -12,6 +12,7 @@ from vicinal.core.report import decode_report
 from vicinal.core.timing import DAY_S
 from vicinal.gateway.clock import DELAY_S, EARLY_S, PROMPT_S, TOLERANCE_S, is_prompt
 from vicinal.gateway.core import GatewayCore
+from vicinal.gateway.leaps import published_rows
 from vicinal.gateway.spool.spool import Entry
 from vicinal.gateway.windowing.open_windows import OpenWindows
 from vicinal.gateway.windowing.sheet import Sheet
@@ -42,23 +43,35 @@ def place_withheld(core: GatewayCore) -> Iterator[Entry | None]:
         if found is None:
             yield None if any(decode_report(entry.report).counts) else entry
             continue
-        windows, shifts_s, now_s = found.windows, {}, time.time()
-        present = core.windows_at(core.timing.window_at(now_s)).buffer
         if _is_ruled_out(core, found):
             yield entry
             continue
-        for row in found.runs.keys() - found.sheet.doubtful:
-            run, evidence = found.runs[row], sensors[entry.origin, windows.digest, row]
-            place = present.full_rows.get(windows.buffer.full_names[row])
-            prompt_now = place is not None and is_prompt(present.arrivals.latest_lag_s[place])
-            if entry.origin in core.rightly_dated:
-                shifts_s[row] = 0.0
-            elif stamper := run.proven() or (prompt_now and evidence.steady(entry.window, run)):
-                shifts_s[row] = 0.0 if stamper == "own" else -run.ahead_s
+        windows, now_s = found.windows, time.time()
+        shifts_s = _shifts_s(core, entry, found, sensors)
         for window in sorted(core.refile(windows, entry.window, found.sheet, shifts_s, now_s)):
             if window in (each := core.windows_at(window)).buffer.changed:
                 each.report(window, now_s)
         yield entry if len(shifts_s) == len(found.runs) else None
+
+
+def _shifts_s(
+    core: GatewayCore, entry: Entry, found: "_Found", sensors: dict[tuple[int, int, int], "_Evidence"]
+) -> dict[int, float]:
+    """By how much to move each row whose right time is known, unless it would then count twice."""
+    windows, timing, shifts_s = found.windows, core.timing, {}
+    present = core.windows_at(timing.window_at(time.time())).buffer
+    past = any(entry.window < timing.window_at(run.since_s - run.ahead_s) for run in found.runs.values())
+    published = published_rows(core.spool, entry, past)
+    for row in found.runs.keys() - found.sheet.doubtful:
+        run, evidence = found.runs[row], sensors[entry.origin, windows.digest, row]
+        place = present.full_rows.get(windows.buffer.full_names[row])
+        prompt_now = place is not None and is_prompt(present.arrivals.latest_lag_s[place])
+        stamper = run.proven() or (prompt_now and evidence.steady(entry.window, run))
+        if entry.origin in core.rightly_dated or stamper == "own":
+            shifts_s[row] = 0.0
+        elif stamper and row not in published:
+            shifts_s[row] = -run.ahead_s
+    return shifts_s
 
 
 def _is_ruled_out(core: GatewayCore, found: "_Found") -> bool:

@@ -4,7 +4,7 @@ import errno
 import os
 import time
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -52,12 +52,14 @@ class Entry:
 
 def read_spool(data_dir: Path) -> list[Entry]:
     """Every intact report, oldest file first. Safe while the gateway runs."""
-    return [
-        Entry(item.window, record.report, item.outcome, item.settled_s, item.origin, item.offset)
-        for _, segment in _segments_in(data_dir / "spool")
-        for item in segment.items.values()
-        if (record := segment.read(item))
-    ]
+    segments = (segment for _, segment in _segments_in(data_dir / "spool"))
+    return [entry for segment in segments for entry in _entries(segment, segment.items.values())]
+
+
+def _entries(segment: Segment, items: Iterable[Item]) -> Iterator[Entry]:
+    for item in items:
+        if record := segment.read(item):
+            yield Entry(item.window, record.report, item.outcome, item.settled_s, item.origin, item.offset)
 
 
 def _segments_in(folder: Path) -> Iterator[tuple[int, Segment]]:
@@ -189,6 +191,11 @@ class Spool:
             if item.window == window and suits(item.origin):
                 return segment.read(item)
         return None
+
+    def reports_of(self, window: int) -> list[Entry]:
+        """Those on the disk, in the order of writing."""
+        segment = self._segment(window // SEGMENT_WINDOWS)
+        return list(_entries(segment, [item for item in segment.items.values() if item.window == window]))
 
     def unsent(self, window: int) -> Entry | None:
         """The window's latest report that waits to be delivered."""
