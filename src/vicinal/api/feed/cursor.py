@@ -117,7 +117,7 @@ def decode(site: str, cursor: str) -> Place:
     try:
         packed = base64.urlsafe_b64decode(cursor + "==")
         format_, issuer, place = msgspec.msgpack.decode(packed, type=tuple[int, str, Place])
-    except ValueError:
+    except (ValueError, RecursionError):
         raise InputError("the cursor must be the id of an event from /v1/changes") from None
     if (format_, issuer) != (FORMAT, site):
         raise InputError("the cursor comes from another site or release; start again without it")

@@ -30,7 +30,7 @@ class Rhythms:
 
     def __init__(self, data_dir: Path, timing: Timing, window: int) -> None:
         self._path, self._timing, self._saved = data_dir / NAME, timing, _Saved()
-        with contextlib.suppress(OSError, msgspec.DecodeError):
+        with contextlib.suppress(OSError, msgspec.DecodeError, RecursionError):
             self._saved = msgspec.msgpack.decode(self._path.read_bytes(), type=_Saved)
         self._buffer: ReadingBuffer | None = None
         self._fast = self._saved.fast
@@ -53,7 +53,9 @@ class Rhythms:
         if (
             abs(self._left - self._saved_left(window + 1)) > max(SLACK * self._left, 1)
             or self._fast.keys() != saved.keys()
-            or any(abs(c.usual_ms / saved[name].usual_ms - 1) > SLACK for name, c in self._fast.items())
+            or any(
+                abs(c.usual_ms - saved[name].usual_ms) > SLACK * c.usual_ms for name, c in self._fast.items()
+            )
         ):
             self._saved = _Saved(self._timing.close_s(window), self._timing.start_s(end), self._fast)
             with contextlib.suppress(OSError):  # a full disk is reported by the spool
