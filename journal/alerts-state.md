@@ -85,10 +85,13 @@ on slow disks gained nothing: 2 failures against 1, in 40 seeds.
 Other choices:
 
 - **Holds are counted from the stored verdicts**, not carried as a counter, which is wrong after any fork. A missed
-  window counts toward an opening if its waiting reports are over (`bugs/outage-of-nodes-skips-the-hold.md`). It neither
-  counts toward an ending nor restarts that count.
-- **An id is the site, the day and a count of endings**, so both sides of a fork agree on it. A builder that has missed
-  a whole alert uses its id again, so every webhook key also has its step's window.
+  window counts toward an opening if its waiting reports are over (`bugs/outage-of-nodes-skips-the-hold.md`). With no
+  reports it restarts that count. It neither counts toward an ending nor restarts that one.
+- **An id is the site, an epoch and a count of endings**, so both sides of a short fork agree on it, and on its keys. A
+  gap that could hide a whole alert begins a new epoch (`bugs/alert-id-recurs.md`). An id that named its first window would
+  never recur either, but every race between two builders would then page twice. One that named the builder's last
+  checkpoint would do so whenever votes overlap. An epoch that began only at the first checkpoint after a gap would leave
+  out the likeliest alert, which is the one that holds when the nodes return.
 - **A builder keeps how far each track has ever got.** Otherwise one checkpoint from an empty disk would lose the past
   for good. It looks as far back for a checkpoint as a reader does: when it looked less far, 22 past alerts vanished
   behind two hours of blocks that had none.

@@ -1,11 +1,17 @@
-# Open: an alert's id can recur
+# An alert's id could recur
 
 - **Found by:** A model tester, on 0.2.0.
-- **How it showed:** If the only two nodes that are up have both missed a whole alert, the next has its id. It is told
-  under new keys. When the third node returns, it is raised again under another id.
-- **Cause:** An id counts its track's endings, so that replicas which open an alert in different windows agree on it.
-- **Fix:** None. An id that names a window would differ between such replicas, and each stall would then page several
-  times.
-- **Test:** `tests/alerts/test_forks.py::test_a_builder_that_missed_a_whole_alert_does_not_use_its_id_again`, which is
-  expected to fail
-- **Script:** `new-alert-reuses-delivered-key.py` shows it, and passes
+- **How it showed:** With one node down and another on an empty disk, the next alert had the id of one that both had
+  missed. When the third node returned, one of the two left the list.
+- **Cause:** An id counted its track's endings, so that replicas which open an alert in different windows agree on it.
+- **Fix:** A builder that goes on after a gap in which a whole alert could have come and gone begins a new epoch, and ids
+  count endings within their epoch. Blocks name each gap until its windows are on the disk. A checkpoint then links the
+  alerts that ended there into the record, and withdraws one that was left open if another has taken its place.
+- **Attempts that failed:** Readers listed the loser of two open alerts as withdrawn whatever blocks they lacked, and in 3
+  of 40 schedules it then came back. They now call its district unconfirmed until they have every block.
+  `journal/alerts-state.md` has the designs that were not built.
+- **Cost:** Alert states have format 3. In 300 simulated faults, three alerts that nobody had been told of were listed as
+  withdrawn.
+- **Test:** `tests/alerts/test_gaps.py`, and
+  `tests/alerts/test_forks.py::test_a_builder_that_missed_a_whole_alert_does_not_use_its_id_again`
+- **Script:** `new-alert-reuses-delivered-key.py`

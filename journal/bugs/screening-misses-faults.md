@@ -7,4 +7,9 @@
   never changes, so its flag cannot.
 - **Fix:** Only where the readings tell them apart: a leap to Fahrenheit, a crackling microphone, and one sensor that is
   not yet suspect.
-- **Test:** `python -m benchmarks.screening` measures the misses.
+- **Why no fix is safe:** In each pair the nodes get the same readings, so any rule gives both the same answer. Doubting
+  wide patches hid real smoke (`hazard-across-small-gateways-is-suspect.md`), and believing one sensor lets a broken one
+  open an alert (`one-broken-sensor-opens-alert.md`).
+- **Test:** `python -m benchmarks.screening` measures the misses. Expected to fail, in `tests/alerts/test_fleets.py`:
+  `test_four_gateways_that_fail_alike_open_nothing` and
+  `test_a_source_that_only_one_sensor_smells_opens_an_alert_if_it_lifts_its_district_over`

@@ -213,7 +213,8 @@ def test_a_recut_is_made_when_asked_for_unless_it_has_just_been_made(site):
 
 
 def test_a_site_on_the_default_rules_of_an_earlier_release_takes_up_the_present_ones(site):
-    earlier = replace(site.shared, rules=tuple(replace(rule, chance=0.5) for rule in DEFAULT_RULES))
+    rules = (replace(rule, chance=0.47 if rule.kind == "pm25" else 0.43) for rule in DEFAULT_RULES)
+    earlier = replace(site.shared, rules=tuple(rules))
     own = replace(earlier, rules=earlier.rules[:1])
     assert wanted_settings(site.path, site.settings, earlier).rules == DEFAULT_RULES
     assert wanted_settings(site.path, site.settings, own).rules == own.rules

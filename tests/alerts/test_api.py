@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import time
 from xml.etree import ElementTree
 
 import pytest
@@ -9,7 +10,7 @@ from aiohttp.test_utils import TestClient as Client
 from aiohttp.test_utils import TestServer as Server
 from msgspec.structs import replace as edit
 
-from tests.alerts.site import Reads, make_site
+from tests.alerts.site import Reads, just_after, make_site
 from tests.alerts.town import HEAT, UNKNOWN, WARY, broken
 from vicinal.api.http.server import application
 from vicinal.api.node import ReadNode
@@ -34,12 +35,13 @@ def city(tmp_path_factory):
     return site, cells, corrected
 
 
-def ask(city, story, down=False):
+def ask(city, story, down=False, now_s=time.time):
     async def run():
         site, cells, _ = city
         name = site.settings.nodes[0].name
         node = ReadNode(site, name, site.data_dir(name), upstream=None)
         real, node.reads = node.reads, Reads(cells)
+        node.access.now_s = now_s
         node.reads.down = set(cells) if down else set()
         async with Client(Server(application(node))) as client:
 
@@ -53,6 +55,23 @@ def ask(city, story, down=False):
         await node.close()
 
     asyncio.run(run())
+
+
+@pytest.mark.parametrize(("windows_ago", "late_s"), [(40, 0), (4, 300), (20_000, 0)])
+def test_what_is_stale_or_recent_goes_by_the_agreed_time_and_not_the_nodes_clock(
+    tmp_path, windows_ago, late_s
+):
+    site, cells = make_site(tmp_path, windows_ago=windows_ago + 6)
+    [cell] = cells.values()
+    cell.run(3, mean=36)
+    cell.run(3)
+
+    async def story(get):
+        answer = await get("/v1/alerts")
+        assert (answer["clear"], answer["stale"]) == ((False, ["north", "south"]) if late_s else (True, []))
+        assert (b"AllClear" in await get("/v1/alerts/cap")) == (not late_s)
+
+    ask((site, cells, None), story, now_s=lambda: just_after(cell) + late_s)
 
 
 def test_open_and_past_alerts_are_listed_and_filtered(city):

@@ -224,7 +224,7 @@ async def test_a_webhook_that_is_slow_to_answer_holds_up_no_other_district(hook,
 async def test_a_replica_that_leaves_a_warning_to_a_busy_peer_does_not_send_its_opening_first(hook, nodes):
     state = nodes.cell.run(1, mean=36, only=None)
     [south] = [track.alert for track in state.tracks if track.district == "south"]
-    nodes.claimed = {f"{south.id}.warned.{state.window}"}
+    nodes.claimed = {f"{south.id}.warned"}
     nodes.start(1)
     await asyncio.sleep(INTERVALS.rank_s / 2)
     nodes.cell.run(2, mean=36)
@@ -273,6 +273,60 @@ async def test_an_alert_from_a_node_that_missed_a_whole_earlier_one_is_no_repeat
     cell.run(3, mean=36)
     await nodes.all_know(hook, 5)
     assert hook.events()[3:] == ["warned", "opened"] and len({each["key"] for each in hook.accepted}) == 5
+
+
+@with_webhook
+async def test_an_alert_that_goes_on_after_a_lost_block_had_cleared_it_is_told_again(hook, nodes):
+    cell = nodes.cell
+    nodes.start(0)
+    cell.run(3, mean=36)
+    cell.run(5)
+    behind = cell.cut_off()
+    cleared = cell.run(1).window
+    await nodes.all_know(hook, 3)
+    await nodes.stop()
+    del cell.summaries[cleared]
+    cell.evaluator = behind
+    cell.run(4, mean=36)
+    nodes.start(0)
+    await nodes.all_know(hook, 4)
+    assert hook.events() == ["warned", "opened", "cleared", "opened"]
+
+
+@with_webhook
+async def test_an_alert_that_another_replaces_is_withdrawn_only_where_it_was_told(hook, nodes):
+    cell = nodes.cell
+    cell.run(4)
+    behind, first = cell.cut_off(), cell.window
+    cell.run(8, mean=36, only=None)
+    hidden = {window: cell.summaries.pop(window) for window in range(first, cell.window)}
+    cell.evaluator, hook.refuse = behind, lambda message: message["alert"]["district"] == "south"
+    cell.run(1, mean=36, only=None)
+    nodes.start(0)
+    await nodes.all_know(hook, 1)
+    await nodes.stop()
+    cell.summaries |= hidden
+    hook.refuse = lambda message: False
+    cell.run(1, mean=36, only=None)
+    nodes.start(0)
+    await nodes.all_know(hook, 6)
+    [withdrawal] = [message for message in hook.accepted if message["event"] == "withdrawn"]
+    assert withdrawal["alert"]["id"] == hook.accepted[0]["alert"]["id"]
+    assert "open under another id" in withdrawal["text"]
+
+
+@with_webhook
+async def test_a_step_that_two_builders_each_take_is_told_once(hook, nodes):
+    cell = nodes.cell
+    cell.run(4)
+    earlier, later = (cell.build(cell.window + step, cell.cut_off(), mean=36) for step in range(2))
+    cell.commit(later)
+    nodes.start(0)
+    await nodes.all_know(hook, 1)
+    cell.commit(earlier)
+    cell.run(2, mean=36)
+    await until(lambda: "opened" in hook.events())
+    assert hook.events() == ["warned", "opened"]
 
 
 @with_webhook

@@ -19,6 +19,7 @@ def test_each_sensor_counts_once_however_often_it_sends():
     states = fleet.run(40, level, np.where(often, 10, 120), fleet.sensor % 16 * 120 // 16)
     assert states[-1].judged["mean"] == pytest.approx([48.4, 60.4], abs=1)
     assert "over" not in verdicts(states, 0) and "under" not in verdicts(states, 1)
+    assert set(verdicts(states[-15:], 1)) == {"over"} and fleet.story("d1") == ["warned", "opened"]
 
 
 def test_two_sensors_of_sixteen_give_no_all_clear():
@@ -128,6 +129,39 @@ def test_a_loud_sound_at_one_microphone_counts_until_that_is_found_out():
     states = fleet.run(35, np.where(fleet.sensor == 0, 80, 55))
     assert verdicts(states)[4] == "over" and "over" not in verdicts(states[5:])
     assert "opened" not in fleet.story()
+
+
+@pytest.mark.xfail(strict=True, reason="until then it reads just as a loud sound beside one microphone does")
+def test_a_microphone_that_breaks_opens_nothing_in_the_minute_before_it_is_found_out():
+    fleet = Fleet(Rule("loud", "noise", 58, average_s=10, duration_s=20), each=8)
+    fleet.run(10, 55)
+    fleet.run(10, np.where(fleet.sensor == 0, 80, 55))
+    assert "opened" not in fleet.story()
+
+
+@pytest.mark.xfail(strict=True, reason="it reads just as sensors that are saturated by a fire do")
+def test_four_gateways_that_fail_alike_open_nothing():
+    fleet = Fleet(gateways=24)
+    fleet.run(15, 10)
+    fleet.run(15, np.where(fleet.gateway < 4, 999.9, 10))
+    assert "opened" not in fleet.story()
+
+
+@pytest.mark.xfail(strict=True, reason="it reads just as a broken sensor does")
+def test_a_source_that_only_one_sensor_smells_opens_an_alert_if_it_lifts_its_district_over():
+    fleet = Fleet()
+    fleet.run(15, 10)
+    fleet.run(20, np.where(fleet.sensor == 0, 900, 10))
+    assert "opened" in fleet.story()
+
+
+@pytest.mark.xfail(strict=True, reason="the nodes get the very reports of an outage with no fire")
+def test_a_fire_that_only_silent_sensors_would_see_is_warned_of():
+    fleet = Fleet(gateways=8)
+    fleet.run(30, 10)
+    air, silent = np.where(fleet.gateway == 0, 400, 10), fleet.gateway == 0
+    fleet.run(20, np.where(silent, np.nan, air))
+    assert air[fleet.district == 0].mean() < HAZE.threshold or "warned" in fleet.story()
 
 
 def test_a_suspect_that_dies_still_holds_its_alert_open():

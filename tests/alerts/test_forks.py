@@ -92,11 +92,39 @@ def test_a_missed_window_counts_toward_a_hold_at_once_but_only_if_its_reports_we
     assert [bool(open_alerts(cell.run(1, mean=36))) for _ in range(due)] == [False] * (due - 1) + [True]
 
 
-def test_a_clean_gap_ends_a_hold_that_began_before_it():
+@pytest.mark.parametrize("reported", [{"mean": 20}, {}])
+def test_a_gap_that_was_or_may_have_been_clean_ends_a_hold_that_began_before_it(reported):
     cell = Cell([WARY])
     cell.run(2, mean=36)
-    cell.miss(5, mean=20)
+    cell.miss(5, **reported)
     assert not open_alerts(cell.run(2, mean=36))
+
+
+def test_a_hold_goes_on_across_a_gap_once_that_is_filled_in_and_undecided():
+    cell = Cell([WARY])
+    cell.run(2, mean=36)
+    cell.miss(5)
+    assert not open_alerts(cell.run(1, mean=36))
+    for window in range(cell.window - 6, cell.window - 1):
+        cell.commit(cell.build(window, **UNKNOWN))
+    assert open_alerts(cell.run(1, mean=36))
+
+
+@pytest.mark.parametrize("reported", [True, False])
+def test_a_spell_whose_first_window_is_decided_after_its_end_is_an_alert_or_else_a_correction(reported):
+    cell = Cell([WARY])
+    late = cell.run(4).window + 1
+    cell.miss(1, **{"mean": 36} if reported else {})
+    assert bool(open_alerts(cell.run(2, mean=36))) == reported
+    cell.run(1)
+    cell.commit(cell.build(late, mean=36))
+    cell.run(20)
+    records = [link.record for link in cell.records()]
+    [alert] = [each for each in records if isinstance(each, Alert)]
+    assert events(alert)[1:] == (["opened", "cleared"] if reported else ["warning_ended"])
+    [correction] = [each for each in records if each is not alert]
+    assert (correction.now, correction.first) == (Verdict.OVER, late)
+    assert reported or correction.last == late + 2
 
 
 def test_reports_that_come_after_the_first_live_window_count_in_the_next_and_in_its_average():
@@ -130,7 +158,6 @@ def test_an_opening_that_lost_its_vote_is_never_told():
     assert (known.window, known.mean) == (later.window, 37)
 
 
-@pytest.mark.xfail(strict=True, reason="an id counts the endings that its builder knows of")
 def test_a_builder_that_missed_a_whole_alert_does_not_use_its_id_again():
     cell = Cell([AT_ONCE])
     cell.run(4)
@@ -182,10 +209,12 @@ def test_a_block_that_an_outage_cut_short_ends_and_dates_back_nothing(tmp_path, 
     reader = Reader(site, cells)
     cell.run(landed, mean=36)
     [alert] = reader.read(just_after(cell)).open
-    cell.commit(orphan)
+    raised = {each.id for each in open_alerts(cell.commit(orphan)).values()} - {alert.id}
     for _ in range(SETTLE + 2):
         seen = reader.read(just_after(cell))
-        assert seen.open == [alert] and not any(isinstance(link.record, Alert) for link in seen.recent)
+        past = [link.record for link in seen.recent if isinstance(link.record, Alert)]
+        # An alert of its own may have been told, so that is listed.
+        assert seen.open == [alert] and all(each.replaced and each.id in raised for each in past)
         cell.run(1, mean=36)
 
 
@@ -271,23 +300,24 @@ def test_a_stale_or_empty_publisher_neither_drops_an_alert_nor_revives_one():
 
 
 @pytest.mark.parametrize("empty", [False, True])
-def test_two_replicas_that_lack_what_only_the_third_holds_alert_and_take_up_its_past(empty):
-    cell = Cell([AT_ONCE])
+def test_two_replicas_that_lack_what_only_the_third_holds_alert_and_take_up_its_past(tmp_path, empty):
+    site, cells = make_site(tmp_path, rules=(AT_ONCE,))
+    [cell] = cells.values()
     cell.run(4)
-    before, stale = set(cell.summaries), cell.cut_off()
+    before = set(cell.summaries)
     cell.run(2, mean=36)
     cell.run(2)
-    alert = open_alerts(cell.run(2, mean=36))[NORTH]
+    cell.run(2, mean=36)
+    earlier = served(Reader(site, cells), cell)
     hidden = set(cell.summaries) - (set() if empty else before)
-    cell.commit(cell.build(cell.window, stale, mean=36))
     cell.evaluator = cell.replica(hidden=hidden)
-    for step in range(SETTLE - 1):
-        state = cell.run(1, mean=20 if step else 36)
+    for step in range(SETTLE):
+        state = cell.run(1, mean=20 if step > 1 else 36)
         assert open_alerts(state) and not state.records
-    cell.run(20, mean=36)
-    for window in hidden:
-        cell.evaluator.note(cell.summaries[window])
-    assert open_alerts(cell.run(1, mean=36)) == {NORTH: alert}
+    alert = open_alerts(cell.run(20, mean=36))[NORTH]
+    cell.evaluator = cell.replica()
+    assert open_alerts(cell.run(3, mean=36)) == {NORTH: alert}
+    assert served(Reader(site, cells), cell).keys() == {*earlier, alert.id} and alert.id not in earlier
 
 
 @pytest.mark.parametrize("seed", range(8))

@@ -4,13 +4,9 @@ import pytest
 
 from tests.alerts.simulation import run
 
-TOLD_TWICE = "under the key"
-
 
 @pytest.mark.parametrize("seed", range(4))
 def test_every_due_alert_is_told_once_and_on_time_whatever_fails(seed):
     _, broken, evidence = run(seed)
-    assert not [each for each in broken if TOLD_TWICE not in each]
+    assert not broken
     assert evidence["alerts due at the webhook"] > 20 and evidence["corrections"] > 3
-    if broken:
-        pytest.xfail(f"windows that are decided out of turn may each tell a step: {broken}")

@@ -161,7 +161,8 @@ def test_a_new_cell_that_has_yet_to_inherit_withdraws_nothing_and_opens_no_secon
     site, new = replan(site, cells, BOTH)
     assert new.run(5, mean=36).missed
     seen = read(site, cells, new)
-    assert (seen.open, seen.recent) == (before, [])
+    # Its own alert may have been told, so that is listed.
+    assert seen.open == before and [link.record.replaced for link in seen.recent] == [True]
 
 
 def test_an_old_cells_block_that_is_decided_late_makes_a_new_edition(tmp_path):

@@ -11,8 +11,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from vicinal.alerts import lifecycle, merge
+from vicinal.alerts.gaps import GAPS_MAX, Gaps
 from vicinal.alerts.history import History
-from vicinal.alerts.judging.assessment import Assessment
+from vicinal.alerts.judging.assessment import RECEDE_S, Assessment
 from vicinal.alerts.judging.drafts import Draft, Drafts
 from vicinal.alerts.judging.recent import Recent, may_differ
 from vicinal.alerts.judging.reviews import Reviews
@@ -23,6 +24,7 @@ from vicinal.alerts.merge import LOOK_BACK_WINDOWS, SETTLE_S
 from vicinal.alerts.state import (
     Alert,
     Event,
+    Gap,
     Key,
     Known,
     Link,
@@ -49,6 +51,8 @@ class _Proposal(NamedTuple):
 
     verdicts: Ints
     openings: dict[Key, Trigger]
+    epoch: int
+    gaps: tuple[Gap, ...]
 
 
 class Evaluator:
@@ -67,6 +71,9 @@ class Evaluator:
         self._recent = Recent(judge, length, history)
         self.reach = max(length, judge.reach)
         """How many windows back it looks."""
+        self._life = 1 + windows_in(layout, min([RECEDE_S, *(rule.clear_s for rule in rules)]))
+        """The fewest windows in which an alert can come and go."""
+        self._gaps = Gaps(history) if history else None
         self._merger = merge.Merger(self._settle)
         self._tracks = self._merger.tracks
         self._proposed: dict[int, _Proposal] = {}
@@ -112,9 +119,11 @@ class Evaluator:
         """Works between windows. The first call reads the history, and later ones look for corrections."""
         if not self._is_warm:
             self._pull(self._newest + 1)
-        elif self._reviews and self._loader and self._newest > self._reviewed:
+        elif self._reviews and self._loader and self._gaps and self._newest > self._reviewed:
             self._reviewed = self._newest
             self._pull(self._newest + 1)
+            for state in self._gaps.search(self._merger.gaps, self._newest):
+                self._merger.add(state, self._inherited(state, self._layout))
             self._reviews.work(self._newest, self._loader.followed_from(self._newest + 1))
 
     def decide(self, summary: Summary, trial: bool = False, draft: Draft | None = None) -> bytes:
@@ -132,8 +141,8 @@ class Evaluator:
         proposed = {at: each.verdicts for at, each in self._proposed.items()}
         now = Assessment(judge, self._recent, self._tracks, proposed, summary, trial)
         near = now.unopened(judge.excess(now.judgement.judged["mean"]) >= 0).any()
-        gaps = self._recent.missed(window, judge.hold + judge.reach) if near else []
-        if gaps and draft and self._drafts and self._drafts.fill(gaps, draft):
+        lacking = self._recent.missed(window, judge.hold + judge.reach) if near else []
+        if lacking and draft and self._drafts and self._drafts.fill(lacking, draft):
             now = Assessment(judge, self._recent, self._tracks, proposed, summary, trial)
         as_read = now.judgement.as_read
         # A window that is built just after its successor may still be due, and so may raise an alert.
@@ -150,7 +159,14 @@ class Evaluator:
         if not state.live:
             return encode(state)
         missed = window <= self._newest or self._missed(window)
-        tracks, records = self._advanced(now, window, missed)
+        epoch, gaps = self._epoch(window)
+        tracks, records = self._advanced(now, window, missed, epoch)
+        for alert in () if missed else self._merger.left_out():
+            key = alert.rule, alert.district
+            tracks[key], record = lifecycle.set_aside(tracks.get(key) or Track(*key), alert, window)
+            records.append(record)
+        if self._gaps and not missed:
+            gaps = tuple(gap for gap in gaps if not self._gaps.join(gap, window, tracks, records))
         if self._reviews:
             records += () if missed else self._corrections(self._reviews, window, tracks)
             announced = {(r.first, r.last) for link in records if not isinstance(r := link.record, Alert)}
@@ -160,10 +176,12 @@ class Evaluator:
         kept = [
             each for _, each in sorted(tracks.items()) if each.phase != Phase.QUIET or merge.is_lasting(each)
         ]
-        state = replace(state, tracks=tuple(kept), records=tuple(records), missed=missed)
+        state = replace(
+            state, tracks=tuple(kept), records=tuple(records), missed=missed, epoch=epoch, gaps=gaps
+        )
         triggers = ((each.key, each.trigger) for each in kept if each.trigger)
         openings = {key: trigger for key, trigger in triggers if trigger.step.event == Event.OPENED}
-        self._proposed[window] = _Proposal(now.firm_verdicts(), openings)
+        self._proposed[window] = _Proposal(now.firm_verdicts(), openings, epoch, gaps)
         if missed:
             return encode(replace(state, void=self._merger.void(window, self._proposed)))
         return encode(replace(state, tracks=tuple(map(_without_trigger, kept))))
@@ -174,7 +192,18 @@ class Evaluator:
             return previous
         return encode(replace(state, index=index_of(self._layout, state.rules), changes=()))
 
-    def _advanced(self, now: Assessment, window: int, missed: bool) -> tuple[dict[Key, Track], list[Link]]:
+    def _epoch(self, window: int) -> tuple[int, tuple[Gap, ...]]:
+        """`State.epoch` and `State.gaps`, for a live block of that window."""
+        epoch = max([self._merger.epoch, *(each.epoch for each in self._proposed.values())])
+        gaps = {*self._merger.gaps, *(gap for each in self._proposed.values() for gap in each.gaps)}
+        if (first := max([self._newest, *self._proposed]) + 1) < window:
+            gaps.add((first, window))
+        longest = sorted(gaps, key=lambda gap: (gap[1] - gap[0], gap))[-GAPS_MAX:] if self._gaps else ()
+        return window if window - first >= self._life else epoch, tuple(longest)
+
+    def _advanced(
+        self, now: Assessment, window: int, missed: bool, epoch: int
+    ) -> tuple[dict[Key, Track], list[Link]]:
         """The tracks one window on, and the alerts that end in it."""
         tracks = {key: _without_trigger(track) for key, track in self._tracks.items()}
         records: list[Link | None] = []
@@ -184,7 +213,7 @@ class Evaluator:
                 track, record = lifecycle.close(track, Event.WITHDRAWN, Known(window))
                 records.append(record)
             if evidence and self._needs_trigger(track, evidence, window, missed):
-                trigger = evidence.trigger(self._salt(window, track.district))
+                trigger = evidence.trigger(self._salt(track.district), epoch)
                 track = lifecycle.raised(track, self._agreed(track, trigger))
             elif evidence and not missed:
                 track, record = lifecycle.reviewed(track, evidence)
@@ -213,10 +242,8 @@ class Evaluator:
         lacks = self._recent.lacks
         return lacks(window, self._settle) or (inheriting and lacks(begins, self._settle))
 
-    def _salt(self, window: int, district: str) -> str:
-        """Text that makes an alert's id unique. It has the day, in case a track's past is lost."""
-        history, day = self._history, self._layout.timing.start_s(window) // 86_400
-        return f"{history.site_id} {history.since.get(district)} {day}" if history else str(day)
+    def _salt(self, district: str) -> str:
+        return f"{history.site_id} {history.since.get(district)}" if (history := self._history) else ""
 
     def _inherited(self, state: State, layout: Layout) -> list[str] | None:
         """The districts that the cell has from that state. None if the state is the cell's own."""

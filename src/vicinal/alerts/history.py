@@ -1,10 +1,16 @@
 """Where the evaluator finds a cell's stored results."""
 
-from collections.abc import Iterable, Mapping
-from typing import Protocol
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from typing import Protocol, TypeVar
 
+from vicinal.alerts.state import Alert, Correction, Key, Link, decode
+from vicinal.core.errors import Unavailable
 from vicinal.core.layout import Layout
 from vicinal.results.block import Summary
+
+R = TypeVar("R", Alert, Correction)
+Records = Callable[[int], list[Link]]
+"""Those of a window."""
 
 
 class History(Protocol):
@@ -45,3 +51,21 @@ class History(Protocol):
 
     def keep_reviewed(self, digests: Mapping[int, int]) -> None:
         """Keeps, through a restart, the digests of the spans that owe no correction."""
+
+
+def records_in(history: History, window: int, patient: bool) -> list[Link]:
+    """The records in a window's blocks. If it is `patient`, it refuses a window that is missing."""
+    states = [decode(summary.alerts) for summary, _ in history.summaries(window, window + 1)]
+    if patient and not states:
+        raise Unavailable("a record has yet to reach this disk")
+    return [link for state in states if state for link in state.records]
+
+
+def linked(key: Key, window: int | None, kind: type[R], first: int, records: Records) -> Iterator[R]:
+    """A track's records of one kind, from that window back to the `first`."""
+    while window is not None and window >= first:
+        links, window = records(window), None
+        for link in links:
+            if isinstance(record := link.record, kind) and (record.rule, record.district) == key:
+                window = window if link.previous is None else link.previous
+                yield record

@@ -4,7 +4,8 @@
                          +--unlikely for a minute--> quiet
 
 An undecided window keeps the count of an alert that is to open, and restarts that of an all-clear. A missed
-window counts toward an opening as far as its reports bear that out, and never toward an all-clear.
+window counts toward an opening if its reports bear that out, and restarts that count while it has none. It
+never counts toward an all-clear.
 """
 
 import hashlib
@@ -38,9 +39,12 @@ class Evidence:
     restored: bool = False
     """Data has been back for long enough to say so."""
 
-    def trigger(self, salt: str) -> Trigger:
+    def trigger(self, salt: str, epoch: int) -> Trigger:
         assert self.calls_for is not None
-        return Trigger(salt, self.terms, Step(0, self.calls_for, self.known(), self.lacking), self.simulated)
+        step = Step(0, self.calls_for, self.known(), self.lacking)
+        # A change of terms or the end of an exercise can withdraw an alert within a gap of any length.
+        salt = identity(salt, repr(self.terms and self.terms.question), self.simulated)
+        return Trigger(salt, self.terms, step, self.simulated, epoch)
 
 
 def identity(prefix: str, *parts: str | int | None) -> str:
@@ -64,14 +68,21 @@ def raised(track: Track, trigger: Trigger) -> Track:
     alert = track.alert
     if is_raised_by(track, trigger.step.event):
         if alert is None:
-            name = identity(track.rule.replace(":", "-"), track.district, trigger.salt, track.closings)
-            alert = Alert(
-                name, *track.key, trigger.terms, (replace(trigger.step, dated=True),), (), trigger.simulated
-            )
+            name = _name(track, trigger)
+            alert = Alert(name, *track.key, trigger.terms, (trigger.step,), (), trigger.simulated)
         elif alert.simulated == trigger.simulated:
             alert = opened(alert, trigger.terms, trigger.step)
     return replace(
         track, alert=alert, trigger=trigger, phase=Phase.OPEN if alert and alert.opening else track.phase
+    )
+
+
+def _name(track: Track, trigger: Trigger) -> str:
+    """An id counts its epoch's endings, so builders that raise an alert in different windows agree on it."""
+    count = track.closings + len(track.forks)
+    place = (trigger.epoch, count if track.last_ending >= trigger.epoch else None)
+    return identity(
+        track.rule.replace(":", "-"), track.district, trigger.salt, *place if trigger.epoch else [count]
     )
 
 
@@ -108,8 +119,20 @@ def close(track: Track, event: Event, known: Known) -> tuple[Track, Link | None]
     return replace(quiet, closings=track.closings + 1, closed_at=known.window), record
 
 
+def replaced(alert: Alert, window: int | None = None) -> Link:
+    """The record of one that others went on without, issued in that window. Its end has one date for all."""
+    ended = _stepped(alert, Event.WITHDRAWN, Known(alert.steps[-1].window + 1), lacking=False)
+    step = replace(ended.steps[-1], issued=window)
+    return Link(step.window, None, replace(ended, steps=(*ended.steps[:-1], step), replaced=True))
+
+
+def set_aside(track: Track, alert: Alert, window: int) -> tuple[Track, Link]:
+    """Links to the track, in that window's block, an alert that it went on without."""
+    return replace(track, forks=tuple(sorted({*track.forks, window}))), replaced(alert, window)
+
+
 def _stepped(alert: Alert, event: Event, known: Known, lacking: bool) -> Alert:
-    steps = (*alert.steps, Step(alert.steps[-1].number + 1, event, known, lacking, dated=True))
+    steps = (*alert.steps, Step(alert.steps[-1].number + 1, event, known, lacking, dated=event not in _KEPT))
     dropped = [step for step in steps if step.event not in _KEPT][:-LATER_STEPS_MAX]
     return replace(
         alert,

@@ -6,13 +6,13 @@ may end an alert. Any other block can only raise one. So the present is the newe
 blocks raised. A block that turns up behind a checkpoint ends and re-dates nothing.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from operator import itemgetter
 
 from msgspec.structs import replace
 
 from vicinal.alerts import lifecycle
-from vicinal.alerts.state import Alert, Correction, Event, Key, Level, Phase, State, Track
+from vicinal.alerts.state import Alert, Correction, Event, Gap, Key, Level, Phase, State, Track
 
 SETTLE_S = 30
 """Long enough for a block that is being voted on to be decided, and to reach every replica."""
@@ -24,7 +24,7 @@ GAP_SPANS_MAX = 3
 
 def is_lasting(track: Track) -> bool:
     """Whether the track says anything that a later state cannot have dropped on purpose."""
-    return bool(track.alert or track.closings or track.corrected_at is not None)
+    return bool(track.alert or track.closings or track.forks or track.corrected_at is not None)
 
 
 def since_checkpoint(states: Iterable[State]) -> list[State]:
@@ -53,33 +53,54 @@ def merged(states: Iterable[State]) -> dict[Key, Track]:
         for track in state.tracks if ended else ():
             if track.alert and track.alert.opening and track.alert.id in ended:
                 earlier.pop(track.key, None)  # The warning became an alert before its end was known.
-        tracks = earlier | {track.key: _followed(earlier.get(track.key), track) for track in state.tracks}
+        epochs = chain[0].epoch, state.epoch
+        tracks = earlier | {t.key: _followed(earlier.get(t.key), t, *epochs) for t in state.tracks}
     for track in (track for state in void for track in state.tracks if track.alert):
         tracks[track.key] = _raised_as(tracks.get(track.key) or Track(*track.key), track)
     return tracks
+
+
+def left_out(states: Iterable[State], tracks: Mapping[Key, Track]) -> list[Alert]:
+    """The alerts that some of these states raised, and that the `tracks` neither have nor have ended.
+
+    Builders of one epoch give an alert one id, so there are none unless one of them lacked a long gap.
+    """
+    chain, found = since_checkpoint(states), dict[str, Alert]()
+    for state in chain if len({state.epoch for state in chain}) > 1 else ():
+        for alert in (track.alert for track in state.tracks if track.alert):
+            ours = tracks.get(key := (alert.rule, alert.district)) or Track(*key)
+            if alert.steps[0].window > ours.last_ending and alert.id != (ours.alert and ours.alert.id):
+                found[alert.id] = alert
+    return list(found.values())
 
 
 def _is_warning(record: Alert | Correction) -> bool:
     return isinstance(record, Alert) and record.steps[-1].event == Event.WARNING_ENDED
 
 
-def _followed(ours: Track | None, later: Track) -> Track:
+def _followed(ours: Track | None, later: Track, our_epoch: int, epoch: int) -> Track:
     """Continues our track with a later one. Of two tellings of one step, the earlier stands."""
     if ours is None:
         return later
-    if (
-        later.closings < ours.closings
-        and later.trigger
-        and later.trigger.step.window > (ours.closed_at or -1)
-    ):
-        ours = lifecycle.raised(ours, later.trigger)
+    if later.closings < ours.closings:
+        ended = ours.closed_at or -1
+        if later.alert and ours.last_ending < epoch <= later.alert.steps[0].window:
+            later = replace(later, closings=ours.closings, closed_at=ours.closed_at)
+        elif later.trigger and later.trigger.step.window > ended:
+            ours = lifecycle.raised(ours, replace(later.trigger, epoch=our_epoch))
     track = max(ours, later, key=lambda each: (each.progress, -each.alert.raised_at if each.alert else 0))
     warning = ours.alert if ours.level == Level.WARNING and later.closings == ours.closings else None
     if warning and later.alert and later.alert.opening and later.alert.simulated == warning.simulated:
         track = replace(later, alert=lifecycle.opened(warning, later.alert.terms, later.alert.opening))
     phase = later.phase if later.progress == track.progress else track.phase
-    corrected_at = _latest(ours.corrected_at, later.corrected_at)
-    return replace(track, phase=phase, corrected_at=corrected_at, trigger=later.trigger or ours.trigger)
+    return _with_past(replace(track, phase=phase, trigger=later.trigger or ours.trigger), ours, later)
+
+
+def _with_past(track: Track, *others: Track) -> Track:
+    """The track, with the others' corrections and forks."""
+    corrected_at = _latest(*(each.corrected_at for each in (track, *others)))
+    forks = {window for each in (track, *others) for window in each.forks}
+    return replace(track, corrected_at=corrected_at, forks=tuple(sorted(forks)))
 
 
 class Merger:
@@ -91,6 +112,7 @@ class Merger:
         self.chain: list[State] = []
         """The cell's own states that still count."""
         self.newest = -1
+        self.epoch = 0
         self._settle = settle
         self._inherited: dict[str, list[State]] = {}
         """The same of each district's earlier cells, until this one has a checkpoint."""
@@ -103,9 +125,20 @@ class Merger:
     def checkpoint(self) -> int:
         return checkpoint_of(self.chain)
 
+    @property
+    def gaps(self) -> tuple[Gap, ...]:
+        return tuple(sorted({gap for state in self.chain for gap in state.gaps}))
+
+    def left_out(self) -> list[Alert]:
+        """As the function of that name."""
+        found = left_out(self.chain, self.tracks)
+        for name, chain in self._inherited.items():
+            found += left_out([*chain, *(each.of_districts([name]) for each in self.chain)], self.tracks)
+        return list({alert.id: alert for alert in found}.values())
+
     def add(self, state: State, inherited: Iterable[str] | None = None) -> None:
         """Takes live states in any order. Of an earlier cell's, only the `inherited` districts count."""
-        self.newest = max(self.newest, state.window)
+        self.newest, self.epoch = max(self.newest, state.window), max(self.epoch, state.epoch)
         if inherited is None:
             self.chain = self._extended(self.chain, state)
         for name in inherited or ():
@@ -124,7 +157,7 @@ class Merger:
         self.tracks.clear()
         self.tracks |= tracks
 
-    def void(self, window: int, proposed: Iterable[int]) -> tuple[int, int] | None:
+    def void(self, window: int, proposed: Iterable[int]) -> Gap | None:
         """`State.void` for a block of that window, from a builder that has also `proposed` these."""
         if self.checkpoint < 0:
             return None
@@ -144,11 +177,10 @@ class Merger:
                 )
                 track = replace(track, alert=None, trigger=None, phase=Phase.QUIET)
             elif track.closed_at == state.window:
-                track = Track(*key, corrected_at=track.corrected_at)
+                track = _with_past(Track(*key), track)
             if ours and ours != track:
-                ahead = ours if ours.progress > track.progress else track
-                self._furthest[key] = replace(
-                    ahead, corrected_at=_latest(ours.corrected_at, track.corrected_at)
+                self._furthest[key] = _with_past(
+                    ours if ours.progress > track.progress else track, ours, track
                 )
             else:
                 self._furthest[key] = track
@@ -157,20 +189,23 @@ class Merger:
 
 def _recovered(ours: Track, furthest: Track) -> Track:
     """Our track, with what its builders missed, such as the past that an empty disk lacked."""
-    track = replace(ours, corrected_at=_latest(ours.corrected_at, furthest.corrected_at))
+    track = _with_past(ours, furthest)
     if furthest.closings > ours.closings:
         closed_at = _latest(ours.closed_at, furthest.closed_at)
-        track = replace(track, phase=Phase.QUIET, alert=None, closings=furthest.closings, closed_at=closed_at)
+        track = replace(track, closings=furthest.closings, closed_at=closed_at)
+        if not (ours.alert and ours.alert.steps[0].window > (furthest.closed_at or -1)):
+            track = replace(track, phase=Phase.QUIET, alert=None)
     return _raised_as(track, furthest)
 
 
 def _raised_as(ours: Track, other: Track) -> Track:
     """Our track with the other's warning or alert, if that only adds to what has been told."""
     ahead = other.closings == ours.closings and other.progress > ours.progress
-    if ahead and other.alert and other.alert.raised_at > (ours.closed_at or -1):
+    ahead &= ours.alert is None or other.alert is None or ours.alert.id == other.alert.id
+    if ahead and other.alert and other.alert.raised_at > ours.last_ending:
         return replace(ours, phase=other.phase, alert=other.alert)
     return ours
 
 
-def _latest(one: int | None, other: int | None) -> int | None:
-    return max(one, other, key=lambda window: window or -1)
+def _latest(*windows: int | None) -> int | None:
+    return max(windows, key=lambda window: window or -1)

@@ -127,7 +127,8 @@ class RecordReader:
         known = {name for cell in whole for name in self._site().cell(cell).districts}
         starts: dict[int, set[Walk]] = {}
         for track in [*tracks, *(track for state in then.values() for track in state.tracks)]:
-            for closed, window in ((True, track.closed_at), (False, track.corrected_at)):
+            endings = ((True, window) for window in (track.closed_at, *track.forks))
+            for closed, window in (*endings, (False, track.corrected_at)):
                 if window is not None and not (end is not None and window >= end and track.district in known):
                     starts.setdefault(window, set()).add((track.key, closed))
         return starts

@@ -17,12 +17,14 @@ from vicinal.core.errors import Damaged
 from vicinal.core.kinds import DEFAULT_KINDS
 from vicinal.core.rules import SUSPECT
 
-FORMAT = 2
+FORMAT = 3
 SUSPECTS_MAX = 20
 """How many a verdict names."""
 
 Key = tuple[str, str]
 """A rule's name and a district's id."""
+Gap = tuple[int, int]
+"""The windows [first, end)."""
 
 
 class Verdict(IntEnum):
@@ -80,7 +82,7 @@ class Event(StrEnum):
     CLEARED = "cleared"
     WARNING_ENDED = "warning_ended"
     WITHDRAWN = "withdrawn"
-    """Its rule no longer asks what it did, or it was an exercise that has ended. This is no all-clear."""
+    """Its rule has changed, its exercise has ended, or another has taken its place. This is no all-clear."""
     NOTICE = "notice"
     NOTICE_ENDED = "notice_ended"
 
@@ -156,9 +158,9 @@ class Step(msgspec.Struct, frozen=True, array_like=True):
     known: Known
     lacking_data: bool
     dated: bool = False
-    """Whether its webhook key names its window. Earlier releases left that out."""
+    """Whether its webhook key names its window. A step that two blocks may each take must have one key."""
     issued: int | None = None
-    """The window whose block took the step, if an earlier release took it late."""
+    """The window whose block took the step, if that was later."""
 
     @property
     def window(self) -> int:
@@ -178,6 +180,8 @@ class Alert(msgspec.Struct, frozen=True, array_like=True, tag=0):
     dropped: tuple[int, ...] = ()
     """The windows of the other steps, so that a CAP message can name every earlier one."""
     simulated: bool = False
+    replaced: bool = False
+    """Whether it was withdrawn because builders that did not know of it had gone on without it."""
 
     @property
     def lacking_data(self) -> bool:
@@ -244,10 +248,11 @@ class Trigger(msgspec.Struct, frozen=True, array_like=True):
     """The warning, opening or notice that a window calls for, whatever has been raised before it."""
 
     salt: str
-    """Keeps apart the ids of tracks that start afresh."""
+    """Keeps apart the ids of sites, and of tracks that start afresh."""
     terms: Terms | None
     step: Step
     simulated: bool
+    epoch: int = 0
 
 
 class Track(msgspec.Struct, frozen=True, array_like=True):
@@ -267,10 +272,17 @@ class Track(msgspec.Struct, frozen=True, array_like=True):
     corrected_at: int | None = None
     trigger: Trigger | None = None
     """Only where the block is no checkpoint, since one that its builder lacked may have ended `alert`."""
+    forks: tuple[int, ...] = ()
+    """Other windows from which ended alerts are linked. Those alerts were told across a gap."""
 
     @property
     def key(self) -> Key:
         return self.rule, self.district
+
+    @property
+    def last_ending(self) -> int:
+        """The window of its newest record of an alert, or -1."""
+        return max([-1 if self.closed_at is None else self.closed_at, *self.forks])
 
     @property
     def progress(self) -> tuple[int, int]:
@@ -337,8 +349,12 @@ class State(msgspec.Struct, frozen=True, array_like=True):
     """No longer used."""
     changes: tuple[Change, ...] = ()
     """Format 1 only. Corrected verdicts now follow from the stored results."""
-    void: tuple[int, int] | None = None
-    """The windows [first, end) that an outage cut short. Their blocks end and re-date nothing."""
+    void: Gap | None = None
+    """The windows that an outage cut short. Their blocks end and re-date nothing."""
+    epoch: int = 0
+    """The end of the last gap in which a whole alert may have come and gone. Format 2 has none."""
+    gaps: tuple[Gap, ...] = ()
+    """The runs of windows that builders have gone on without, and have yet to look at."""
 
     @property
     def is_checkpoint(self) -> bool:

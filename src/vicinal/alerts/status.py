@@ -9,7 +9,14 @@ from functools import cached_property
 from typing import Protocol
 
 from vicinal.alerts import lifecycle
-from vicinal.alerts.merge import GAP_SPANS_MAX, LOOK_BACK_WINDOWS, checkpoint_of, merged, since_checkpoint
+from vicinal.alerts.merge import (
+    GAP_SPANS_MAX,
+    LOOK_BACK_WINDOWS,
+    checkpoint_of,
+    left_out,
+    merged,
+    since_checkpoint,
+)
 from vicinal.alerts.state import Alert, Event, Key, Known, Link, State, Track, decode
 from vicinal.alerts.tenure import Tenure, tenures_by_cell
 from vicinal.core.errors import Unavailable, VicinalError
@@ -87,14 +94,14 @@ class Status:
     unavailable: set[str] = field(default_factory=set)
     """Districts whose newest block could not be read. Their tracks are the last that this node saw."""
     doubtful: set[str] = field(default_factory=set)
-    """Districts whose newest block missed earlier ones that cannot be read."""
+    """Districts whose newest block missed earlier ones that cannot be read, or that tell another story."""
     stale: set[str] = field(default_factory=set)
     """Districts that have had no verdicts lately, or ever."""
     tracks: dict[Key, Track] = field(default_factory=dict)
     ended: list[Track] = field(default_factory=list)
     """Those of retired districts."""
     orphans: list[Link] = field(default_factory=list)
-    """Their open alerts, withdrawn."""
+    """Their open alerts, withdrawn; and those that were replaced since the last checkpoint."""
     unread: list[Tenure] = field(default_factory=list)
     """Long retired districts whose last alerts could not be read."""
     sources: frozenset[int] = frozenset()
@@ -141,6 +148,19 @@ class _Found:
         windows = [state.window for head in reversed(self.heads) for state in head.chain]
         return bool(windows) and not self.doubtful and windows[-1] - windows[0] < len(windows)
 
+    def left_out(self, tenure: Tenure) -> list[Alert]:
+        if len(states := [state for head in self.heads for state in head.chain]) < 2:
+            return []
+        return left_out((state.of_districts(tenure.districts) for state in states), self.tracks(tenure))
+
+    def note_left_out(self, tenure: Tenure, status: Status) -> None:
+        """While a block is missing, the next checkpoint may yet go on with such an alert."""
+        alerts = self.left_out(tenure)
+        if self.is_whole:
+            status.orphans += map(lifecycle.replaced, alerts)
+        else:
+            status.doubtful |= {alert.district for alert in alerts}
+
     def tracks(self, tenure: Tenure) -> dict[Key, Track]:
         if len(self.heads) != 1:
             return merged(state.of_districts(tenure.districts) for head in self.heads for state in head.chain)
@@ -173,6 +193,7 @@ class StatusReader:
                 status.unread.append(tenure)
             elif not each.error and (long_over or (ended and each.is_whole)):
                 _retire(status, list(each.tracks(tenure).values()), tenure.end - 1)
+                status.orphans += map(lifecycle.replaced, each.left_out(tenure))
             else:
                 # A district that returns waits until its earlier tenure has been settled.
                 status.unavailable |= tenure.districts & going if head or each.error else set()
@@ -181,6 +202,7 @@ class StatusReader:
                 judged = max((state.window for state in head.chain), default=0) if head else tenure.first - 1
                 windows += [] if ended else [(ours.districts, judged)]
                 status.tracks |= each.tracks(ours)
+                each.note_left_out(ours, status)
                 status.heads |= dict.fromkeys(ours.districts, head) if head else {}
                 status.unavailable |= ours.districts if each.error else set()
                 status.doubtful |= ours.districts if each.doubtful else set()

@@ -32,9 +32,14 @@ def summary(alert: Alert, terms: Terms | None, known: Known, lacking: bool) -> s
     event, district = alert.steps[-1].event, alert.district
     name = "notice" if alert.is_notice else alert.level.value
     if event == Event.WITHDRAWN:
+        why = (
+            "the nodes lost sight of it in a fault, and any that still holds is open under another id"
+            if alert.replaced
+            else "what it watched has changed or gone"
+        )
         return (
             f"The {name} of the rule {public_rule(alert.rule)} in district {district} is withdrawn, "
-            "as what it watched has changed or gone. This is not an all-clear."
+            f"as {why}. This is not an all-clear."
         )
     if terms is None:
         if event == Event.CLEARED:

@@ -63,12 +63,11 @@ class Rule(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_default
 
 
 DEFAULT_RULES = (
-    Rule("heat", "temperature", 35.0, duration_s=300, chance=0.43),
-    Rule("extreme-heat", "temperature", 40.0, duration_s=300, severity="severe", chance=0.43),
-    Rule("smoke", "pm25", 55.5, chance=0.47),
-    Rule("dense-smoke", "pm25", 125.5, severity="severe", chance=0.47),
+    Rule("heat", "temperature", 35.0, duration_s=300),
+    Rule("extreme-heat", "temperature", 40.0, duration_s=300, severity="severe"),
+    Rule("smoke", "pm25", 55.5),
+    Rule("dense-smoke", "pm25", 125.5, severity="severe"),
 )
-"""Estimates fall short of peaks, so these warn a little sooner than an even chance."""
 
 
 def check_kinds(rules: Iterable[Rule], kinds: Kinds) -> None:

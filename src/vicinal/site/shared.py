@@ -17,8 +17,8 @@ from vicinal.site.settings import Settings
 
 log = logging.getLogger(__name__)
 FORMAT = 1
-EARLIER_CHANCE = 0.5
-"""That of the default rules before 0.3.0."""
+EARLIER_CHANCES = (0.43, 0.43, 0.47, 0.47)
+"""Those of the default rules in 0.3.0."""
 _MAGIC = b"VICISETS"
 
 
@@ -34,7 +34,8 @@ class Started(msgspec.Struct, frozen=True):
 def wanted_settings(site_path: Path, settings: Settings, old: SharedSettings) -> SharedSettings:
     """`old`, as `site.toml` and `alerts.toml` change it. With no `alerts.toml`, a site's own rules stay."""
     kinds = settings.kinds_after(old.kinds)
-    defaults = tuple(msgspec.structs.replace(rule, chance=EARLIER_CHANCE) for rule in DEFAULT_RULES)
+    earlier = zip(DEFAULT_RULES, EARLIER_CHANCES, strict=True)
+    defaults = tuple(msgspec.structs.replace(rule, chance=chance) for rule, chance in earlier)
     reads_rules = (site_path / paths.ALERTS).exists() or old.rules == defaults
     return SharedSettings(
         kinds=kinds,

@@ -3,7 +3,6 @@
 import asyncio
 import dataclasses
 import math
-import time
 from collections.abc import Callable, Hashable
 from functools import partial
 from typing import Any
@@ -39,7 +38,7 @@ ID = Param("id", "A browser cannot put every id in a path: it drops `.` and `..`
 
 async def overview(node: ReadNode, request: web.Request) -> web.StreamResponse:
     plan = await _shown_plan(node)
-    site, now_s = node.site, time.time()
+    site, now_s = node.site, node.access.now_s()
     return json_response(
         {
             "now_s": now_s,

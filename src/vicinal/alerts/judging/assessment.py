@@ -147,15 +147,16 @@ class Assessment:
             if not judge.remembers(window := self._window - 1 - back):
                 break
             again = judge.judge(window)
-            wanted &= (missing[back] | ~again.gapped) & (again.simulated == self._simulated)
+            sure = again.judged["verdict"] != Verdict.UNDECIDED.value
+            wanted &= (missing[back] & sure | ~again.gapped) & (again.simulated == self._simulated)
             verdicts[back, wanted] = again.judged["verdict"][wanted]
-            holding &= verdicts[back] != Verdict.UNDER.value
+            holding &= ~_breaks_hold(verdicts[back])
 
     @cached_property
     def _runs(self) -> dict[str, list[int]]:
         """For each series, how many windows count toward each change."""
         verdicts, marks = self._past
-        since_under, missing = np.logical_and.accumulate(verdicts != Verdict.UNDER.value), verdicts == MISSING
+        since_under, missing = np.logical_and.accumulate(~_breaks_hold(verdicts)), verdicts == MISSING
 
         def run(mark: Mark, wanted: bool) -> list[int]:
             found: Bools = ((marks & mark.value > 0) == wanted) & (verdicts != ABSENT) & ~missing
@@ -236,3 +237,8 @@ class Assessment:
     def _known(self, series: int) -> Known:
         suspects = self._suspects.names(self._row(series))
         return Known.of(self._window, self.judgement.judged[series], self.judgement.as_read[series], suspects)
+
+
+def _breaks_hold(verdicts: Ints) -> Bools:
+    """A missed window that nothing is known of may have been under."""
+    return np.asarray((verdicts == Verdict.UNDER.value) | (verdicts == MISSING))

@@ -7,17 +7,16 @@ reviews, and the next live block announces what its builder found.
 """
 
 from collections import deque
-from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
+from collections.abc import Generator, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from functools import cache, partial
 from itertools import groupby, pairwise
-from typing import TypeVar
 
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from vicinal.alerts.history import History
+from vicinal.alerts.history import History, Records, linked, records_in
 from vicinal.alerts.judging.recent import ABSENT, Recent
 from vicinal.alerts.judging.verdicts import Judge, judge_of, windows_in
 from vicinal.alerts.lifecycle import identity
@@ -30,7 +29,6 @@ from vicinal.alerts.state import (
     Key,
     Known,
     Level,
-    Link,
     State,
     Terms,
     Track,
@@ -52,10 +50,6 @@ STEP_WINDOWS = 180
 """How many are reviewed between two live windows."""
 _ALERT = LEVELS.index(Level.ALERT)
 _LEVEL_AFTER = {Event.WARNED: LEVELS.index(Level.WARNING), Event.OPENED: _ALERT}
-
-R = TypeVar("R", Alert, Correction)
-Records = Callable[[int], list[Link]]
-"""Those of a window."""
 
 
 @dataclass
@@ -225,7 +219,7 @@ class Reviewer:
 
     def _find(self, table: _Table, chosen: list[int], run: _Run, newest: int) -> None:
         judge, first = table.judge, table.first
-        records = cache(partial(self._records_in, patient=newest - run.since < self._wait_max))
+        records = cache(partial(records_in, self._history, patient=newest - run.since < self._wait_max))
         for series in chosen:
             terms, district = judge.keys[series]
             track = self._tracks.get((terms.name, district)) or Track(terms.name, district)
@@ -297,13 +291,6 @@ class Reviewer:
                 )
         return list(np.flatnonzero(chosen | over).tolist())
 
-    def _records_in(self, window: int, patient: bool) -> list[Link]:
-        """The records in a window's blocks. If it is `patient`, a missing window makes the review wait."""
-        states = [decode(summary.alerts) for summary, _ in self._history.summaries(window, window + 1)]
-        if patient and not states:
-            raise Unavailable("a record has yet to reach this disk")
-        return [link for state in states if state for link in state.records]
-
     def _finding(self, table: _Table, series: int, spell: slice, told: _Told, track: Track) -> Finding:
         terms, final = table.judge.keys[series][0], table.final[spell, series]
         now, level = Verdict(final["verdict"][0]), LEVELS[told.level[spell].max()]
@@ -325,7 +312,7 @@ def _told(table: _Table, series: int, terms: Terms, track: Track, records: Recor
     """Works out what has been told, from the first verdicts and the track's alerts and corrections."""
     first, verdict = table.first, table.verdicts[:, series].copy()
     level, (corrected, sent) = np.zeros(len(verdict), int), np.zeros((2, len(verdict)), bool)
-    for alert in (*_linked(track, track.closed_at, Alert, first, records), *filter(None, [track.alert])):
+    for alert in (*linked(track.key, track.closed_at, Alert, first, records), *filter(None, [track.alert])):
         end = None if alert.is_open else max(alert.steps[-1].window - first, 0)
         for step in (step for step in alert.steps if step.event in _LEVEL_AFTER):
             stood = slice(max(step.window - first, 0), end)
@@ -336,22 +323,12 @@ def _told(table: _Table, series: int, terms: Terms, track: Track, records: Recor
         (table.final["verdict"][:, series] == Verdict.UNDER.value) & (level == 0),
     )
     verdict[filled] = np.where(calm, Verdict.UNDER.value, Verdict.UNDECIDED.value)[filled]
-    for earlier in reversed(list(_linked(track, track.corrected_at, Correction, first, records))):
+    for earlier in reversed(list(linked(track.key, track.corrected_at, Correction, first, records))):
         if earlier.terms.question == terms.question:
             windows = slice(max(earlier.first - first, 0), max(earlier.last + 1 - first, 0))
             verdict[windows] = np.where(verdict[windows] == ABSENT, ABSENT, earlier.now)
             corrected[windows], sent[windows] = True, earlier.is_news
     return _Told(verdict, level, corrected, sent)
-
-
-def _linked(track: Track, window: int | None, kind: type[R], first: int, records: Records) -> Iterator[R]:
-    """The track's records of one kind, from that window back to the `first`."""
-    while window is not None and window >= first:
-        links, window = records(window), None
-        for link in links:
-            if isinstance(record := link.record, kind) and (record.rule, record.district) == track.key:
-                window = link.previous
-                yield record
 
 
 def _noted(recent: Recent, stored: Iterable[tuple[Summary, Layout]]) -> Iterator[int]:

@@ -181,13 +181,14 @@ def _poll_terms(sensors: Floats | Ints, mean: Floats, windows: Floats | float) -
 
 
 def polled(
-    sums: Floats, span: int, size: Ints, channel: Ints, rolled: Floats
+    sums: Floats, span: int, size: Ints, channel: Ints, rolled: Floats, rolled_offsets: Floats
 ) -> tuple[Bools, Floats, Floats]:
     """The rows whose span is a poll of slow sensors, and for those the readings' mean and its offsets.
 
     Few such sensors report in any window, so each window's estimate lags by minutes. But over a span in which
     most have reported, the readings themselves are a fair sample of the average, if each sensor counts once.
     The more sensors it lacks, the further its bound reaches toward the `rolled` mean of the windows' results.
+    It need reach no further than their own bound, plus the distance between the two means.
     """
     unheard = 1 - sums[:, POLL.start] / (span * size)
     chosen = (unheard <= 1 - HEARD_SHARE_MIN) & (sums[:, HEARD] <= size * sums[:, rollup.WINDOWS] / 4)
@@ -198,7 +199,8 @@ def polled(
     reach = rollup.gap_offsets(mean, mean[:, None] * rollup.SIDES, channel[chosen])
     apart = np.nan_to_num((rolled[chosen] - mean)[:, None] * rollup.SIDES).clip(0) / (1 - HEARD_SHARE_MIN)
     room = np.maximum(reach, apart[:, :, None]) * unheard[:, None, None]
-    return chosen, mean, np.sqrt((spread + reach**2) / count) + room
+    enough = rolled_offsets[chosen] + np.abs(rolled[chosen] - mean)[:, None, None]
+    return chosen, mean, np.fmin(np.sqrt((spread + reach**2) / count) + room, enough)
 
 
 def linear(values: Floats, leq: Bools | bool) -> Floats:

@@ -208,7 +208,7 @@ class Judge:
                 offsets + _room(mean, odd / np.maximum(seen + glimpsed, 1)[:, None], channel)[:, :, None]
             )
         if (sums[:, samples.POLL.start] > sums[:, samples.HEARD]).any():
-            poll, *polled = samples.polled(sums, span, size, channel, mean)
+            poll, *polled = samples.polled(sums, span, size, channel, mean, offsets)
             mean[poll], offsets[poll] = polled
             void[poll], may_be_under[poll], may_be_over[poll] = False, True, True
         return (

@@ -66,10 +66,16 @@ class AlertmanagerSender:
         self.receiver, self._context = receiver, context
         self._path = context.data_dir / f"alertmanager-{receiver.id}.json"
         self._firing = recall(self._path, dict[str, _Firing]) or {}
+        self._kept = set(self._firing)
+        """Those of them that are on disk."""
         self._posted: dict[str | None, tuple[int, float]] = {}
         """For each district, the number of the head that was last accepted, and when."""
         self._logged: LRUCache[str, str | None] = LRUCache(LOGGED_MAX)
         """The outcome of each recent message."""
+
+    def close(self) -> None:
+        if self._firing.keys() != self._kept:
+            remember(self._path, msgspec.json.encode(self._firing))
 
     async def send(self) -> float | None:
         """One round. Returns how soon it wants the next, if it has not failed."""
@@ -84,6 +90,7 @@ class AlertmanagerSender:
             labels = self._labels(snapshot.views.simulated, alertname=WATCHDOG, severity="none")
             until_s, link = snapshot.publishing_until_s, snapshot.views.link()
             body.append(post_of(labels, {"summary": summary}, snapshot.now_s - 60, until_s, link))
+        self._firing |= firing  # The post may arrive, even if it fails or the node stops.
         error = await self.receiver.post(self._context.session, body) if body else None
         for post, about in posts.values():
             if about[0] not in self._logged or (self._logged[about[0]] and not error):
@@ -92,11 +99,12 @@ class AlertmanagerSender:
         self.receiver.pending = len(body) if error else 0
         if error:
             self.receiver.fail(error)
-            await self._keep(self._firing | firing)  # It may yet have arrived.
+            await self._keep()
             return None
         self.receiver.error = None if body else self.receiver.error
         self._posted |= {district: (_number(head), snapshot.now_s) for district, head in due.items()}
-        await self._keep(firing)
+        self._firing = firing
+        await self._keep()
         return intervals.resend_s / 3
 
     def _due(self, snapshot: Snapshot) -> Due:
@@ -207,10 +215,10 @@ class AlertmanagerSender:
             labels | {"sender": self._context.settings.sender} | ({"simulated": "true"} if simulated else {})
         )
 
-    async def _keep(self, firing: dict[str, _Firing]) -> None:
-        changed, self._firing = firing.keys() != self._firing.keys(), firing
-        if changed:
-            await asyncio.to_thread(remember, self._path, msgspec.json.encode(firing))
+    async def _keep(self) -> None:
+        if (identities := set(self._firing)) != self._kept:
+            await asyncio.to_thread(remember, self._path, msgspec.json.encode(self._firing))
+            self._kept = identities
 
 
 def _number(head: Head | None) -> int:

@@ -90,8 +90,8 @@ class Dispatcher:
             for receiver, waker in zip(self.receivers, self._wakers, strict=True):
                 if receiver.kind == "webhook":
                     self._webhooks[receiver.id] = WebhookSender(receiver, context)
-                    senders.callback(self._webhooks[receiver.id].close)
                 sender = self._webhooks.get(receiver.id) or AlertmanagerSender(receiver, context)
+                senders.callback(sender.close)
                 tasks.create_task(self._repeat(sender.send, receiver, waker))
 
     async def _repeat(
@@ -140,8 +140,8 @@ class Dispatcher:
         tracks = (*status.tracks.values(), *status.ended)
         starts = (
             first,
-            {(track.key, track.closed_at, track.corrected_at) for track in tracks},
-            len(status.orphans),
+            {(track.key, track.closed_at, track.corrected_at, track.forks) for track in tracks},
+            {link.record.id for link in status.orphans},
         )
         if starts != self._recent[0]:
             page = await self._past.page(status, lambda rule, district: True, first, None, RECENT_MAX)

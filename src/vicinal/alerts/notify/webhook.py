@@ -6,8 +6,9 @@ and sends the rest. So a message is normally sent once, and whatever fails, at l
 
 import asyncio
 import math
+import re
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from datetime import UTC, datetime
 from typing import Literal, NamedTuple
 
@@ -18,7 +19,7 @@ from vicinal.aio import monotonic_s
 from vicinal.alerts.notify.context import SenderContext
 from vicinal.alerts.notify.receiver import Receiver, recall, remember
 from vicinal.alerts.notify.snapshot import RECENT_S, Snapshot, is_behind
-from vicinal.alerts.state import Alert, Correction, Event, Key, Link, public_rule
+from vicinal.alerts.state import ENDINGS, Alert, Correction, Event, Key, Link, public_rule
 from vicinal.alerts.views import AlertView, CorrectionView
 from vicinal.core.rules import CORRECTION, WATCHDOG
 
@@ -31,6 +32,7 @@ ROUND_S = 1.0
 PROBES = 3
 """While a webhook refuses everything, a round tries only this many tracks again."""
 _HEARTBEAT: Key = (WATCHDOG, "")
+_ENDING_KEY = re.compile(rf"(.+)\.(?:{'|'.join(ENDINGS)})\.(\d+)")
 
 
 class Message(msgspec.Struct, omit_defaults=True):
@@ -66,6 +68,11 @@ class _Item(NamedTuple):
     """Orders a track's messages. It is after `time_s` if a step was dated before the one before it."""
     record: Alert | Link | None = None
     step: int = 0
+
+    @property
+    def replaced(self) -> str | None:
+        """Its alert's id, if that was replaced. Then only its end is sent, and only if it was told."""
+        return self.record.id if isinstance(self.record, Alert) and self.record.replaced else None
 
     def may_be_sent(self, snapshot: Snapshot) -> bool:
         """Whether it may go now. An ending waits while it would mislead, and holds up no other message."""
@@ -122,13 +129,20 @@ class WebhookSender:
         receipts, now_s = self._receipts, snapshot.now_s
         receipts.since_s = min(receipts.since_s, now_s - BACKLOG_S)
         items = list(_items(snapshot, receipts.since_s, self._context.settings.webhook_watchdog_s))
+        items += _reopenings(snapshot, items, receipts.keys)
         wanted = {item.key for item in items}
         receipts.keys = {
             key: now_s if key in wanted else at_s
             for key, at_s in receipts.keys.items()
             if key in wanted or at_s > now_s - RECENT_S
         }
-        owed = (item for item in items if item.key not in receipts.keys and item.may_be_sent(snapshot))
+        known = {item.replaced for item in items if item.replaced and item.key in receipts.keys}
+        owed = (
+            item
+            for item in items
+            if item.key not in receipts.keys and item.may_be_sent(snapshot)
+            if not item.replaced or (item.event == Event.WITHDRAWN and item.replaced in known)
+        )
         return sorted(owed, key=lambda item: item.turn_s)
 
     def _replicas(self, item: _Item) -> list[str]:
@@ -247,6 +261,18 @@ def _items(snapshot: Snapshot, since_s: float, watchdog_s: int) -> Iterator[_Ite
     if watchdog_s and snapshot.now_s < snapshot.publishing_until_s:
         beat_s = int(snapshot.now_s // watchdog_s * watchdog_s)
         yield _Item(_HEARTBEAT, f"{WATCHDOG}.{beat_s}", WATCHDOG, beat_s, beat_s)
+
+
+def _reopenings(snapshot: Snapshot, items: list[_Item], accepted: Iterable[str]) -> list[_Item]:
+    """An alert is told again if it goes on after a block that was passed over had its end told."""
+    ends = {found[1]: int(found[2]) for key in accepted if (found := _ENDING_KEY.fullmatch(key))}
+    return [
+        item._replace(key=f"{item.key}.{end}")
+        for item in items
+        if isinstance(alert := item.record, Alert) and alert.is_open and (end := ends.get(alert.id))
+        if alert.steps[item.step].window == alert.raised_at
+        if snapshot.status.heads[alert.district].checkpoint > end
+    ]
 
 
 def _message(item: _Item, snapshot: Snapshot, context: SenderContext) -> Message:

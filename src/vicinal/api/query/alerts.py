@@ -33,13 +33,14 @@ class AlertReader:
     def __init__(self, node: ReadNode) -> None:
         catalog = node.catalog
         self._catalog, self._reads, self._data_dir = catalog, node.reads, node.data_dir
+        self._access = node.access
         self._statuses = StatusReader(lambda: catalog.site, node.reads)
         self.past = RecordReader(lambda: catalog.site, node.reads)
         self._verdicts: WeakKeyDictionary[Head, Verdicts] = WeakKeyDictionary()
         self._settings, self._loaded_s = AlertSettings(), float("-inf")
 
     async def status(self) -> Status:
-        return await self._statuses.status(time.time())
+        return await self._statuses.status(self._access.now_s())
 
     async def status_at(self, window: int) -> Status:
         """The alerts' status, as that window's blocks alone tell it."""

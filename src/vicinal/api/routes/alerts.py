@@ -2,7 +2,6 @@
 
 import asyncio
 import itertools
-import time
 from collections.abc import Callable, Hashable, Iterator
 from dataclasses import dataclass
 from datetime import UTC, datetime
@@ -133,7 +132,7 @@ def _verdicts(reader: AlertReader, status: Status, chosen: "_Chosen", corrected:
 
 
 async def cap_feed(node: ReadNode, request: web.Request) -> web.Response:
-    reader, now_s = reader_of(node), time.time()
+    reader, now_s = reader_of(node), node.access.now_s()
     status, views = await reader.status(), reader.views()
     if status.unavailable:
         raise Unavailable("a cell cannot be confirmed, and a feed that lacked its alerts would mislead")
@@ -172,7 +171,7 @@ async def receivers(node: ReadNode, request: web.Request) -> web.Response:
 
 async def deliveries(node: ReadNode, request: web.Request) -> web.Response:
     query, limit = request.query, _limit(request)
-    first_s = time_s(query["from"], "from") if "from" in query else time.time() - RECENT_S
+    first_s = time_s(query["from"], "from") if "from" in query else node.access.now_s() - RECENT_S
     end_s = time_s(query["to"], "to") if "to" in query else float("inf")
 
     def read() -> Deliveries:

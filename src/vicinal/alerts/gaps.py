@@ -1,0 +1,79 @@
+"""What the alerts do about windows that their builders went on without.
+
+Two nodes that go on without the third cannot tell whether such a gap was an outage, or was served by the
+third and a disk that has since been lost. So after one that could hide a whole alert, ids are of a new
+*epoch*. Each block names the gap until its windows are here, and what they told is then added to the record.
+"""
+
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from functools import cache
+
+from msgspec.structs import replace
+
+from vicinal.alerts import lifecycle
+from vicinal.alerts.history import History, linked, records_in
+from vicinal.alerts.merge import LOOK_BACK_WINDOWS, merged
+from vicinal.alerts.state import Alert, Gap, Key, Link, State, Track, decode
+from vicinal.core.errors import Unavailable
+
+GAPS_MAX = 8
+STEP_WINDOWS = 180
+"""How many of a gap's windows are read between two live ones."""
+
+
+@dataclass
+class _Search:
+    """For the last checkpoint in a gap, from its end back."""
+
+    end: int
+    states: list[State] = field(default_factory=list)
+
+
+class Gaps:
+    def __init__(self, history: History) -> None:
+        self._history = history
+        self._searches: dict[Gap, _Search] = {}
+
+    def search(self, gaps: tuple[Gap, ...], newest: int) -> Iterator[State]:
+        """Reads on, as far as their windows have come. Yields the live states that it finds."""
+        history = self._history
+        self._searches = {gap: self._searches.get(gap) or _Search(gap[1]) for gap in gaps}
+        for (first, _), search in self._searches.items():
+            start = max(first, search.end - STEP_WINDOWS, newest - history.lateness_windows)
+            if start >= search.end:
+                search.end = first
+                continue
+            missing = set(range(start, search.end)).difference(history.serials(start, search.end))
+            start = max(missing, default=start - 1) + 1
+            states = (decode(summary.alerts) for summary, _ in history.summaries(start, search.end))
+            found = [state.of_districts(history.since) for state in states if state and state.live]
+            search.states += found
+            search.end = first if any(state.is_checkpoint for state in found) else start
+            yield from found
+
+    def join(self, gap: Gap, window: int, tracks: dict[Key, Track], records: list[Link]) -> bool:
+        """Adds what was told in the gap to a checkpoint's tracks and records, if all that is known yet."""
+        if (search := self._searches.get(gap)) is None or search.end > gap[0]:
+            return False
+
+        @cache
+        def records_at(at: int) -> list[Link]:
+            return records if at == window else records_in(self._history, at, patient=True)
+
+        for key, theirs in merged(search.states).items():
+            ours, head = tracks.get(key) or Track(*key), theirs.closed_at
+            since = min(gap[0], theirs.alert.steps[0].window if theirs.alert else window) - LOOK_BACK_WINDOWS
+            try:
+                ended = {alert.id for alert in linked(key, head, Alert, gap[0], records_at)}
+                heads = (ours.closed_at, *ours.forks) if ended or theirs.alert else ()
+                listed = {alert.id for at in heads for alert in linked(key, at, Alert, since, records_at)}
+            except Unavailable:
+                return False
+            listed |= {ours.alert.id} if ours.alert else set()
+            if head is not None and ended - listed:
+                tracks[key] = ours = replace(ours, forks=(*ours.forks, head))
+            if theirs.alert and theirs.alert.id not in listed:
+                tracks[key], record = lifecycle.set_aside(ours, theirs.alert, window)
+                records.append(record)
+        return True

@@ -1,0 +1,114 @@
+"""One node is down and another has lost its disk, so the two that are up lack what has been told."""
+
+import itertools
+
+import pytest
+from msgspec.structs import replace as edit
+
+from tests.alerts.site import Reader, just_after, make_site
+from tests.alerts.town import HEAT, NORTH, events, open_alerts
+from vicinal.alerts.state import Alert, decode
+
+AT_ONCE = edit(HEAT, duration_s=0, clear_s=10)
+PASTS = {"ended": [36, 20], "open": [36], "ended, open": [36, 20, 36], "two ended": [36, 20, 36, 20]}
+SEQUELS = {"calm": [20], "open": [36], "ended": [36, 20], "ended, open": [36, 20, 36]}
+
+
+class Fork:
+    """The cell publishes spells, and then its blocks of those are out of reach until `heal`."""
+
+    def __init__(self, path, past, before=20, empty=False):
+        self.site, self.cells = make_site(path, rules=(AT_ONCE,), start=180_000_000)
+        [self.cell] = self.cells.values()
+        self.cell.run(5, mean=before)
+        kept = set() if empty else set(self.cell.summaries)
+        self.run(past, 2)
+        self.told = self.listed()
+        self.lost = {w: self.cell.summaries.pop(w) for w in set(self.cell.summaries) - kept}
+        self.outage = range(self.cell.window, self.cell.window + 4)
+        self.cell.window = self.outage.stop
+        self.cell.evaluator = self.cell.replica()
+
+    def run(self, levels, windows):
+        for mean in levels:
+            self.cell.run(windows, mean=mean)
+
+    def heal(self, restarted):
+        cell = self.cell
+        cell.summaries |= self.lost
+        for window in reversed(self.outage):
+            cell.commit(cell.build(window))
+        if restarted:
+            cell.evaluator = cell.replica()
+
+    def listed(self, **page):
+        seen = Reader(self.site, self.cells).read(just_after(self.cell), **page)
+        alerts = [*seen.open, *(link.record for link in seen.recent if isinstance(link.record, Alert))]
+        assert len({each.id for each in alerts}) == len(alerts)
+        return {each.id: each for each in alerts}
+
+
+@pytest.mark.parametrize(("past", "sequel"), itertools.product(PASTS, SEQUELS))
+@pytest.mark.parametrize(("away", "empty"), [(0, False), (8, True)])
+def test_no_id_recurs_and_all_that_either_side_told_is_listed_once(tmp_path, past, sequel, away, empty):
+    fork, levels = Fork(tmp_path, PASTS[past], empty=empty), SEQUELS[sequel]
+    fork.run(levels, 2 if len(levels) == 1 else 5)
+    if away:
+        fork.run(levels[-1:], away)
+    since = fork.listed()
+    assert not since.keys() & fork.told.keys() and len(since) == levels.count(36)
+    fork.heal(restarted=empty)
+    fork.run(levels[-1:], 8)
+    listed = fork.listed()
+    assert listed.keys() == {*fork.told, *since}
+    for name, alert in (fork.told | since).items():
+        assert listed[name].opening == alert.opening and (alert.is_open or listed[name] == alert)
+    assert sum(alert.is_open for alert in listed.values()) == (levels[-1] == 36)
+    assert not decode(fork.cell.summaries[fork.cell.window - 1].alerts).gaps[:-1]
+
+
+def test_an_alert_that_gives_way_to_one_from_the_gap_is_in_doubt_and_then_withdrawn(tmp_path):
+    fork = Fork(tmp_path, PASTS["open"])
+    [first], second = fork.told, open_alerts(fork.cell.run(1, mean=36))[NORTH]
+    fork.cell.summaries |= fork.lost
+    assert Reader(fork.site, fork.cells).read(just_after(fork.cell)).status.doubtful == {"north"}
+    fork.cell.run(3, mean=36)
+    listed = fork.listed()
+    assert listed.keys() == {first, second.id} and listed[first].is_open
+    assert events(listed[second.id]) == ["opened", "withdrawn"]
+
+
+@pytest.mark.parametrize("away", [8, 600])
+def test_an_alert_that_was_cleared_in_the_gap_ends_and_a_spell_that_goes_on_is_told_anew(tmp_path, away):
+    fork = Fork(tmp_path, [20], before=36)
+    [name] = fork.told
+    fork.run([36], away)
+    fork.heal(restarted=False)
+    fork.run([36], 4)
+    listed = fork.listed()
+    assert listed.pop(name) == fork.told[name] and [each.is_open for each in listed.values()] == [True]
+
+
+def test_pages_of_the_past_lack_no_alert_of_either_side(tmp_path):
+    fork = Fork(tmp_path, [36, 20, 36, 20, 36])
+    fork.run([36, 20, 36, 20], 5)
+    fork.heal(restarted=False)
+    fork.run([20], 4)
+    reader, end, paged = Reader(fork.site, fork.cells), None, []
+    while end := (page := reader.read(just_after(fork.cell), end=end, limit=1).page).following:
+        paged += page.links
+    names = [link.record.id for link in (*paged, *page.links) if isinstance(link.record, Alert)]
+    assert sorted(names) == sorted(fork.listed()) and len(names) == 5
+
+
+def test_an_alert_that_only_the_block_before_a_short_gap_told_is_listed_and_its_id_is_spent(tmp_path):
+    site, cells = make_site(tmp_path, rules=(edit(HEAT, duration_s=0, clear_s=60),))
+    [cell] = cells.values()
+    cell.run(5)
+    told = cell.build(cell.window, cell.cut_off(), mean=36)
+    cell.window += 1
+    cell.run(20)
+    name = open_alerts(cell.commit(told))[NORTH].id
+    cell.run(2)
+    assert open_alerts(cell.run(1, mean=36))[NORTH].id != name
+    assert name in {link.record.id for link in Reader(site, cells).read(just_after(cell)).recent}
