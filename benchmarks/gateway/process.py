@@ -1,4 +1,4 @@
-"""One real gateway against a stand-in centre: memory, CPU, the wait, and the cost of a failover.
+"""One real gateway against a stand-in centre: memory, CPU, disk, the wait, and the cost of a failover.
 
 python -m benchmarks.gateway.process [--loss 0.1]
 """
@@ -34,6 +34,10 @@ async def feed(file, loss):
                 await asyncio.sleep(0.012)
 
 
+def spool_bytes(centre):
+    return sum(path.stat().st_size for path in centre.site.gateway_data_dir("g").glob("spool/*.spool"))
+
+
 async def measure(folder, loss):
     centre = Centre(folder, Timing(), sensors=50)
     first, second, _ = centre.replicas
@@ -58,10 +62,11 @@ async def measure(folder, loss):
     try:
         await waits("starting", 2)
         process, began_s = psutil.Process(child.pid), time.time()
-        cpu_s = sum(process.cpu_times()[:2])
+        cpu_s, spooled = sum(process.cpu_times()[:2]), spool_bytes(centre)
         await waits("healthy", 4)
         share = (sum(process.cpu_times()[:2]) - cpu_s) / (time.time() - began_s)
         print(f"{process.memory_info().rss / 1e6:.1f} MB resident, {share:.2%} of a core")
+        print(f"the spool grows by {(spool_bytes(centre) - spooled) / 4 * 8640 / 1e6:.1f} MB a day")
         first.awake.clear()
         await waits("first replica paused", 2)
         await second.stop()

@@ -6,6 +6,9 @@
 - **Cause:** A round trip bounds a clock's error only by its two journeys, and nothing relates one boot's monotonic
   clock to the next. A right clock looks just like a wrong one.
 - **Fix:** None: sending them could publish exact results under the wrong time. They are kept, counted and named in
-  `status`.
-- **Test:** `tests/gateway/test_clock.py::test_a_right_clock_gets_its_reports_through_a_link_that_is_always_slow`, an
-  expected failure.
+  `status`. In 0.3.0 not even `vicinal release` sent those of the slow link, since it vouched only for earlier clocks.
+  It now also vouches for a present one that the nodes have answered too slowly to judge, and none has found wrong.
+- **Test:** `tests/gateway/test_clock.py::test_a_right_clock_gets_its_reports_through_a_link_that_is_always_slow` and
+  `tests/gateway/test_proof.py::test_the_reports_of_a_boot_that_reached_no_node_are_sent_without_the_operator`, expected
+  failures, and
+  `tests/gateway/test_proof.py::test_the_operator_can_vouch_for_a_clock_that_the_nodes_answer_too_slowly_to_judge`.

@@ -418,3 +418,23 @@ def test_a_drift_offline_that_ends_in_a_reboot_misdates_nothing(pole):
     pole.cut_power()
     settle(pole)
     assert max(map(abs, errors_s(pole, 0, 400).values())) <= 3
+
+
+@pytest.mark.parametrize(("verdicts", "sent"), [([None], True), ([], False), ([40.0, None], False)])
+def test_the_operator_can_vouch_for_a_clock_that_the_nodes_answer_too_slowly_to_judge(pole, verdicts, sent):
+    pole.cut_power()
+    live(pole, 20)
+    for ahead_s in verdicts:
+        pole.core.judge_clock(pole.core.clock.origin, ahead_s)
+    pole.core.release()
+    pole.run(5)
+    assert pole.core.clock_verified == bool(pole.published) == sent
+
+
+@pytest.mark.xfail(strict=True, reason="nothing shows whether that boot's clock was right")
+def test_the_reports_of_a_boot_that_reached_no_node_are_sent_without_the_operator(pole):
+    pole.cut_power()
+    live(pole, 40)
+    pole.cut_power()
+    settle(pole)
+    assert errors_s(pole, 30, 50) == {30: 0, 40: 0}

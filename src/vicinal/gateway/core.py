@@ -52,6 +52,8 @@ class GatewayCore:
         self.clock = self._quarantine.present
         self.clock_changes = 0
         """Rises whenever withheld reports may have become placeable."""
+        self._unjudged: Clock | None = None
+        """One that a node has answered too slowly to judge."""
         self.rightly_dated: set[int] = set()
         """The origins of clocks that were ended for a drift which turned out to be the nodes'."""
         self._leaps, self._drifts = Leaps(spool, notices, self.timing), Drifts(spool, self.timing)
@@ -325,7 +327,11 @@ class GatewayCore:
             self.notices.withdraw("withheld")
 
     def release(self) -> None:
-        """Takes the operator's word that every earlier clock was right."""
+        """Takes the operator's word that every earlier clock was right, and this one if no node can say."""
+        if self._unjudged is self.clock and not (self.clock_verified or self.clock.error_s):
+            self._prove(time.time())
+            self.clock_changes += 1
+            self.notices.withdraw("clock")
         for origin in self.spool.releasable():
             if abs(origin - self.clock.origin) > 1:
                 self.spool.trust(origin)
@@ -382,7 +388,9 @@ class GatewayCore:
         """
         now_s, clock = time.time(), self.clock
         if ahead_s is None and not self.clock_verified:
-            self.notices.tell("clock", "reports wait, as the nodes answer too slowly to confirm the clock")
+            self._unjudged = clock
+            text = "the nodes answer too slowly to confirm the clock; if it is right, run `vicinal release`"
+            self.notices.tell("clock", f"reports wait, as {text}")
         if self._follow_clock(now_s) or ahead_s is None or origin != clock.origin:
             return False
         if ahead_s:
