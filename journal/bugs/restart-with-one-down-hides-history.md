@@ -7,8 +7,10 @@
   In another, B and C committed version 2, a reader saw it, and B came back on a copy from before. A and B hold the same
   bytes in both, so they must answer alike. Version 1 would go back in the second, and a new version 2 would give one
   version two values. Exact rows never change, so those are served.
-- **Tried first:** Nothing was built. A mark outside the disk, such as in memory that outlasts the process, would tell a
-  restart from a restore, but not after a power cut or when a whole machine is rolled back.
+- **Attempts that failed:** The best that the pair can do is for B to catch up from A alone. That is rule 91 of the
+  models. Without it Spin finds a version that goes back in `reads.pml`, two values for one serial in `register.pml`,
+  and a lost report in `reports.pml`. A mark outside the disk, such as in memory that outlasts the process, would tell
+  a restart from a restore, but not after a power cut or when a whole machine is rolled back.
 - **Test:** `tests/api/test_degraded.py::test_an_old_estimate_is_served_after_a_restart_with_one_node_down`, an expected
   failure.
 - **Script:** `restart-with-one-down-hides-history.py`

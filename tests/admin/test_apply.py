@@ -30,7 +30,9 @@ class SplitSite(AdminClient):
         self.first, self.second = self.site.newest.cells
         assert not set(self.first.replicas) & set(self.second.replicas)
         self.away, self.nodes, bundle = set(), {}, shutil.copytree(root / "site", root / "bundle")
-        clock = SimpleNamespace(wall_s=time.time, now_s=lambda _: time.time(), witnessed_s=lambda _: None)
+        self.held_up_s = 0.0
+        clock = SimpleNamespace(wall_s=time.time, now_s=lambda _: time.time() + self.held_up_s)
+        clock.witnessed_s = clock.gateway_time = lambda _: None
         for name in (*self.first.replicas, *self.second.replicas):
             site, access = Site.open(bundle, root / name), Access(bundle, root / name)
             mesh = SimpleNamespace(call=self._caller(name), callers={}, strangers=set())
@@ -111,5 +113,29 @@ def test_only_a_node_that_hears_a_majority_of_the_registrars_is_sure_to_lack_not
     async def story(site):
         await site.meet()
         assert {name for name, node in site.nodes.items() if node.is_current()} == set(site.first.replicas)
+
+    run(story)
+
+
+def test_an_edit_whose_registrar_stalls_past_its_date_is_dated_anew(run):
+    async def story(site):
+        site.nodes[site.first.replicas[0]].on_vote = lambda: setattr(site, "held_up_s", 90.0)
+        await site.add_sensor_to(site.first)
+        assert site.site.settings.timing.start_s(site.site.newest.first_window) > time.time() + 90
+
+    run(story)
+
+
+def test_a_change_is_not_called_undone_if_the_nodes_die_just_after_it_is_made(run):
+    async def story(site):
+        fetch = site.fetch_credentials
+
+        async def without_those_that_know(names):
+            site.away = site.holders()
+            return await fetch(names)
+
+        site.fetch_credentials = without_those_that_know
+        with pytest.raises(Unavailable, match="a change was made"):
+            await site.add_sensor_to(site.first)
 
     run(story)

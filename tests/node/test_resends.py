@@ -60,3 +60,13 @@ def test_a_cell_without_a_majority_fails_only_its_own_write():
         return forwarder.store("c", []).exception()
 
     assert isinstance(run(story()), Unavailable)
+
+
+def test_a_gateway_gets_the_orders_of_the_nodes_that_its_reports_are_forwarded_to(tmp_path):
+    async def story():
+        resends = Resends(tmp_path, lambda: [(1.0, 2.0)])
+        resends.hear("n4", [(100.0, 200.0)])
+        resends.hear("n5", [(110.0, 210.0)])
+        return [{resends.next_for("g", holders) for _ in range(4)} for holders in ((), ("n4", "n5", "n6"))]
+
+    assert run(story()) == [{(1, 2)}, {(1, 2), (100, 210)}]

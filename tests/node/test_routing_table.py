@@ -1,4 +1,6 @@
-"""What a node tells the operator about a gateway's release."""
+"""What a node tells a gateway of its sensors and nodes, and the operator of its release."""
+
+import time
 
 from msgspec.structs import replace
 
@@ -8,7 +10,9 @@ from tests.site.cities import grid_city
 from vicinal.aio import Background
 from vicinal.core.report import FORMAT, Batch, Report
 from vicinal.node.ingest.routing_table import Routes, routes_of
+from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.provisioning.create import create_site
+from vicinal.site.provisioning.enrolment import update_gateways
 
 
 def test_only_an_old_gateway_with_a_new_kind_is_told_to_upgrade_and_is_not_sent_it(tmp_path):
@@ -34,3 +38,14 @@ def test_a_route_says_if_the_list_has_no_cell_for_one_of_the_reports_sensors(tmp
     routes._routes[2] = routes_of(site.newest)
     batch = Batch("g0", 0.0, [], plan=1)
     assert not routes.of(batch, report).whole and routes.of(batch, replace(report, window=4)).whole
+
+
+def test_gateways_keep_the_present_nodes_until_a_recut_begins(tmp_path):
+    site = create_site(tmp_path / "site", grid_city(), [f"c{at}.invalid:8400" for at in range(6)])
+    present, first = site.plans[0].cells[0].replicas, int(time.time()) // 10 + 8640
+    decide(site, first, retire_nodes=present)
+    routes, batch = Routes(site, Background()), Batch("g0", 0.0, [], plan=1, format=FORMAT)
+    before, after = (routes.assignment(batch, 10 * window).links for window in (first - 1, first))
+    assert before[:3] == after and tuple(name for name, _, _ in before[3:]) == present
+    update_gateways(site)
+    assert [link.name for link in GatewayFile.read(site.path, "g0").links] == [name for name, _, _ in before]

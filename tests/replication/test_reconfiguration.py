@@ -328,3 +328,27 @@ def test_a_fence_from_two_boots_does_not_count():
         await world.stop()
 
     in_virtual_time(story())
+
+
+@pytest.mark.parametrize("restarted", [False, True])
+def test_an_edit_waits_for_a_new_registrar_only_if_another_has_restarted_since_the_recut(restarted):
+    async def story():
+        world = World(0)
+        world.loss, world.lag_s = 0, 0.02
+        await world.kill("d")
+        for name in "abc":
+            await world.kill(name)
+            world.nodes[name] = Node(world, name, world.disks[name][-1])
+        await asyncio.sleep(2)
+        await world.nodes["a"].reconfiguration.propose((1, 0), 10, b"10 1 0")
+        await asyncio.sleep(2)
+        if restarted:
+            await world.kill("c")
+            world.nodes["c"] = Node(world, "c", world.disks["c"][0])
+            await asyncio.sleep(2)
+        with suppress(Unavailable):
+            await world.nodes["b"].reconfiguration.propose((2, 0), None, b"20 1 1")
+        await world.stop()
+        return world.nodes["b"].newest_configuration()
+
+    assert in_virtual_time(story()) == (2 if restarted else 3)

@@ -38,6 +38,10 @@ RULES = {
     141: "'no such sensor' is confirmed",
     142: "a block is read under the list that it names",
     143: "the newest row is searched for in older blocks",
+    151: "a new registrar goes unheard only if the recut was found undecided",
+    152: "only all the old registrars can show that",
+    161: "a restarted pair keeps its fences",
+    162: "a pair with one accept keeps them, even if a recut needs three",
 }
 MODELS = {
     "register": (1, 2, 3, 7, 9, 91, 92, 93, 11),
@@ -47,6 +51,7 @@ MODELS = {
     "edits": (121, 122, 123, 124, 125, 126, 127, 128),
     "level": (131, 132, 133, 134),
     "newest": (141, 142, 143),
+    "recut": (151, 152, 161, 162),
 }
 """Each model, and the rules that it can do without."""
 

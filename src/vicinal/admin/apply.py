@@ -4,7 +4,7 @@ import asyncio
 import math
 import tempfile
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from functools import cache
@@ -119,19 +119,23 @@ async def _apply(client: AdminClient, request: Request, say: Say) -> None:
     else:
         _check_majorities(concerned, notes)
         _check_heirs(site, change, news)
-    header = _header(site, change, request.lead_s, _now_s(await _news(client, list(notes))))
-    await _propose(client, pack_configuration(header, change.contents, client.authority.sign), notes, say)
-    if request.mute and site.newest.first_window > site.settings.timing.window_at(header.made_s) + 1:
-        say(f"{_title(site.newest)} waits behind a scheduled change, but its mutes apply at once.")
+
+    async def dated() -> bytes:
+        header = _header(site, change, request.lead_s, _now_s(await _news(client, list(notes))))
+        return pack_configuration(header, change.contents, client.authority.sign)
+
+    made, timing = await _propose(client, dated, notes, say), site.settings.timing
+    if request.mute and made.first_window > timing.window_at(made.made_s) + 1:
+        say(f"{_title(made)} waits behind a scheduled change, but its mutes apply at once.")
     else:
-        say(f"{_title(site.newest)} applies from {_start(site, site.newest)}.")
+        say(f"{_title(made)} applies from {_start(site, made)}.")
     if change.handed_over:
         say(
             f"{request.hand_over} can now be switched off, and its credentials revoked. "
             "Keep its disk until `vicinal status` shows that every node has caught up."
         )
     notes = await client.call_all(AskNotes(False), list(notes))
-    holders = {name for name, each in notes.items() if each.attempt[0] >= header.number}
+    holders = {name for name, each in notes.items() if each.attempt[0] >= made.number}
     for cell in concerned[1:]:
         if 2 * len(holders.intersection(cell.replicas)) < len(cell.replicas):
             raise Unavailable(
@@ -330,8 +334,11 @@ def _now_s(news: dict[str, News]) -> float:
     return times[len(times) // 2]
 
 
-async def _propose(client: AdminClient, packed: bytes, notes: dict[str, Notes], say: Say) -> None:
-    site, reasons = client.site, []
+async def _propose(
+    client: AdminClient, dated: Callable[[], Awaitable[bytes]], notes: dict[str, Notes], say: Say
+) -> Configuration:
+    """Dates the change anew for each registrar, since the one before may have taken long to fail."""
+    site, reasons, offered = client.site, [], []
     attempt = max(each.attempt for each in notes.values())
     if attempt[0] < site.newest.number:
         raise Unavailable(
@@ -339,29 +346,37 @@ async def _propose(client: AdminClient, packed: bytes, notes: dict[str, Notes], 
             "or restart one with a fresh bundle"
         )
     for registrar in [name for name in site.newest.cells[0].replicas if name in notes]:
+        offered.append(await dated())
         try:
-            await client.call(registrar, Propose(attempt, packed), DECISION_S)
+            await client.call(registrar, Propose(attempt, offered[-1]), DECISION_S)
         except Unavailable as error:
             reasons.append(str(error))
-        if await _decided(client, attempt, list(notes)):
+        if (following := await _decided(client, attempt, list(notes))) > attempt:
             await _catch_up(client, say, list(notes))
+            if site.newest.number < following[0]:
+                raise Unavailable(
+                    "a change was made, but its nodes no longer answer. Running this again is safe"
+                )
             if site.newest.number == attempt[0]:
                 raise Unavailable(f"the change was not made: {'; '.join(reasons) or 'it was undone'}")
-            if site.configurations[attempt[0]].packed() != packed:
+            if site.configurations[attempt[0]].packed() not in offered:
                 raise _Overtaken("the change was not made: another came first")
-            return
+            return site.configurations[attempt[0]]
     raise Unavailable(f"the change is not confirmed: {'; '.join(reasons)}. Running this again is safe")
 
 
-async def _decided(client: AdminClient, attempt: Attempt, names: list[str]) -> bool:
-    """Whether the attempt was decided. It waits while any node is fenced, as the nodes then finish it."""
+async def _decided(client: AdminClient, attempt: Attempt, names: list[str]) -> Attempt:
+    """The attempt that is open now. It waits while any node is fenced, as the nodes then finish this one."""
     deadline_s = monotonic_s() + DECISION_S
     while True:
         notes: dict[str, Notes] = await client.call_all(AskNotes(False), names)
-        if any(each.attempt > attempt for each in notes.values()):
-            return True
-        if all(each.fence == FOREVER for each in notes.values()) or monotonic_s() > deadline_s:
-            return False
+        newest = max([attempt, *(each.attempt for each in notes.values())])
+        if (
+            newest > attempt
+            or all(each.fence == FOREVER for each in notes.values())
+            or monotonic_s() > deadline_s
+        ):
+            return newest
         await asyncio.sleep(0.5)
 
 

@@ -88,6 +88,7 @@ class Node:
                 *(cell.outage() for cell in self._cells.values()),
             ),
         )
+        config_state.resends = orders.resends
         self._ingest = Ingest(
             site,
             access,

@@ -218,6 +218,12 @@ class Site:
         """The nodes that the newest plan may give cells to."""
         return [self.node(node.name) for node in self.newest.nodes or self.settings.nodes]
 
+    def links_for(self, replicas: tuple[str, ...], now_s: float) -> tuple[str, ...]:
+        """A gateway's nodes. These need not run until their plan begins, so the present ones follow."""
+        present = self.plan_at(self.settings.timing.window_at(now_s))
+        standing_in = () if present.number == self.plans[-1].number else present.cells[0].replicas
+        return tuple(dict.fromkeys(replicas + standing_in))
+
     def plan_at(self, window: int) -> Plan:
         return self.plans[bisect_right(self.plans, window, lo=1, key=lambda plan: plan.first_window) - 1]
 

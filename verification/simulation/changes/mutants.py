@@ -13,8 +13,8 @@ async def _nothing(*_):
 
 
 def _fence_edits_too(original=Reconfiguration.propose):
-    async def propose(self, attempt, fence, packed):
-        await original(self, attempt, fence or self._host._touched + 2, packed)
+    async def propose(self, attempt, fence, packed, check):
+        await original(self, attempt, fence or self._host._touched + 2, packed, check)
 
     return patch.object(Reconfiguration, "propose", propose)
 

@@ -5,6 +5,7 @@ import logging
 import math
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from random import SystemRandom
 from typing import Any, TypeVar
@@ -17,6 +18,7 @@ from vicinal.node.cell import HeldCell
 from vicinal.node.cluster.fence_file import read_notes, write_notes
 from vicinal.node.cluster.file_watch import file_problems, file_warnings
 from vicinal.node.cluster.plan_check import PlanCheck
+from vicinal.node.ingest.resends import Resends
 from vicinal.node.messages.cluster import AskNews, Grants, Learn, News, Propose, SiteRequest, Stranger
 from vicinal.node.retention import Retention
 from vicinal.node.rpc.peers import SITE, Mesh
@@ -36,6 +38,8 @@ log = logging.getLogger(__name__)
 T = TypeVar("T")
 FETCH_S = 2.0
 FILES_S = 5.0
+STALE_S = 20.0
+"""A change may take this long to be offered, however short the windows are."""
 
 
 class ConfigState:
@@ -78,6 +82,8 @@ class ConfigState:
         self.superseded: tuple[float, float] | None = None
         """When it published alone, having lost the plan that ended its cell. Those reports must return."""
         self.on_credentials: Callable[[], None] = lambda: None
+        self.resends: Resends | None = None
+        """Its periods go to the peers, and theirs to it."""
         self.retention = Retention(site, data_dir, clock, self._may_delete)
 
     async def run(self) -> None:
@@ -113,6 +119,8 @@ class ConfigState:
                     clock.witnessed_s(at_s),
                     self.retention.deleted_before,
                     self._site.retention_days(self._now_s()),
+                    self.resends.own() if self.resends else (),
+                    clock.gateway_time(at_s),
                 )
             case Grants(data):
                 await self.adopt(data, confirms=True)
@@ -122,14 +130,19 @@ class ConfigState:
                     self._plan_check.hear_operator()
             case Propose(attempt, packed):
                 header = await self._checked(packed, attempt[0])
-                await self._reconfiguration.propose(
-                    attempt, None if header.edit else header.first_window, packed
-                )
+                fence = None if header.edit else header.first_window
+                await self._reconfiguration.propose(attempt, fence, packed, partial(self._check_date, header))
             case _:
                 if isinstance(request, Poll) and request.choice:
                     await self._checked(request.choice, request.attempt[0])
                 return await self._reconfiguration.handle(request)
         return Done()
+
+    def _check_date(self, header: Header) -> None:
+        """A published window keeps its configuration, so none can begin in the past."""
+        closed_s = self._site.settings.timing.close_s(header.first_window)
+        if header.made_s and self._now_s() > max(closed_s, header.made_s + STALE_S):
+            raise Unavailable(f"{self._name} was held up until the change's date had passed")
 
     def admit(self, window: int) -> None:
         """Raises `Unavailable` unless the node may store a report or vote of this window."""
@@ -367,7 +380,11 @@ class ConfigState:
             if self._site.is_alone(self._name) or all(
                 self._name not in replicas for replicas in self.quorums()
             ):
-                self._clock.hear_peer(peer, news.wall_s, asked_s, monotonic_s(), news.witnessed_s)
+                self._clock.hear_peer(
+                    peer, news.wall_s, asked_s, monotonic_s(), news.witnessed_s, news.gateways
+                )
+            if self.resends:
+                self.resends.hear(peer, news.outages)
             self._foundings[peer] = news.founding
             self.retention.hear(peer, news.deleted_before, news.retention_days)
             await self.adopt(news.grants, confirms=True)

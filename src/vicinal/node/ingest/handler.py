@@ -319,7 +319,10 @@ class Ingest:
                 status, retry_s = HTTPStatus.SERVICE_UNAVAILABLE, submission.retry_s
             elif submission.refusal:
                 status = HTTPStatus.UNPROCESSABLE_ENTITY
-            detail, orders = submission.refusal or submission.detail, (assignment(batch), releases(batch))
+            detail, orders = (
+                submission.refusal or submission.detail,
+                (assignment(batch, now_s), releases(batch)),
+            )
             schedule = self._routes.schedule(batch, now_s)
             receipt = Receipt(
                 now_s,
@@ -328,7 +331,7 @@ class Ingest:
                 retry_s,
                 plan,
                 *orders,
-                resend(batch.gateway),
+                resend(batch.gateway, self._routes.holders_apart(batch.gateway, self._forwarder.node)),
                 patience_s,
                 schedule,
                 retracted,

@@ -6,7 +6,7 @@ They are kept on disk, since a gateway may stay away for any time with its spool
 import asyncio
 import logging
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from pathlib import Path
 
 import msgspec
@@ -32,22 +32,31 @@ class Resends:
 
     def __init__(self, data_dir: Path, outages: Callable[[], Iterable[Period | None]]) -> None:
         self._path, self._outages = data_dir / NAME, outages
+        self._of_peers: dict[str, Collection[Period]] = {}
         self._saved = _read(self._path)
         self._periods = _merged([*self._saved, read_restoration(data_dir)])
         self._told: Counter[str] = Counter()
         self._fresh_until_s = float("-inf")
 
-    def next_for(self, gateway: str) -> Period | None:
+    def own(self) -> tuple[Period, ...]:
+        return tuple(self._periods)
+
+    def hear(self, peer: str, periods: Collection[Period]) -> None:
+        self._of_peers[peer] = periods
+
+    def next_for(self, gateway: str, holders: Collection[str] = ()) -> Period | None:
         """A receipt has room for one, so they take turns, newest first.
 
-        One period over them all would have gateways send their whole spool after every outage.
+        One period over them all would have gateways send their whole spool after every outage. `holders` are
+        the nodes that its reports are forwarded to, which it may never call itself.
         """
         if monotonic_s() >= self._fresh_until_s:
             self._look()
-        if not self._periods:
+        theirs = [period for holder in holders for period in self._of_peers.get(holder, ())]
+        if not (periods := self._periods + _merged(theirs) if theirs else self._periods):
             return None
         self._told[gateway] += 1
-        return self._periods[-self._told[gateway] % len(self._periods)]
+        return periods[-self._told[gateway] % len(periods)]
 
     async def run(self) -> None:
         while True:

@@ -17,6 +17,7 @@ from vicinal.core.report import FORMAT, Assignment, Batch, Report
 from vicinal.core.reportcheck import RosterFacts, check_origin
 from vicinal.core.roster import Roster
 from vicinal.core.schedule import Schedule
+from vicinal.core.timing import FOREVER
 from vicinal.node.ingest.schedules import Changes, schedule_of
 from vicinal.site.cells import gateway_replicas
 from vicinal.site.gateway_file import links_to
@@ -116,7 +117,7 @@ class Routes:
             raise RuledOut(f"gateway {batch.gateway!r} had no sensors in that window")
         return Route(RosterFacts.of(roster, due.site), b"", (), owners, all(each))
 
-    def assignment(self, batch: Batch) -> Assignment | None:
+    def assignment(self, batch: Batch, now_s: float = FOREVER) -> Assignment | None:
         """The newest sensors and kinds, for a gateway that lacks them and can read them."""
         site = self._site
         if not 0 < batch.plan < site.newest.number or batch.plan >= (listing := site.listing).number:
@@ -124,13 +125,18 @@ class Routes:
         with suppress(Unavailable):
             route = self.under(listing, batch.gateway) or self._retired(batch.gateway)
             if route and route.roster().format() <= batch.format:
-                links = tuple(
-                    (link.name, link.host, link.port) for link in links_to(route.replicas, site.settings)
-                )
+                nodes = site.links_for(route.replicas, now_s)
+                links = tuple((link.name, link.host, link.port) for link in links_to(nodes, site.settings))
                 kinds = site.shared.kinds if batch.format > 1 else None
                 proof = site.gateway_proof()
                 return Assignment(listing.number, listing.first_window, route.roster(), links, proof, kinds)
         return None
+
+    def holders_apart(self, gateway: str, node: str) -> set[str]:
+        """The replicas of those of the gateway's cells that are not on this node."""
+        route = self._last[1].get(gateway)
+        cells = (self._site.cell(owner).replicas for owner in (route.owners if route else ()))
+        return set[str]().union(*(replicas for replicas in cells if node not in replicas))
 
     def _retired(self, gateway: str) -> Route | None:
         """A gateway that has lost its sensors may have late data still, so it must learn of new nodes."""

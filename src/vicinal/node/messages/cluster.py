@@ -33,6 +33,10 @@ class News(Message, frozen=True, tag="News"):
     """Retention has deleted the windows before this one."""
     retention_days: float = math.inf
     """By this node's settings, now."""
+    outages: tuple[tuple[float, float], ...] = ()
+    """What it acknowledged in these periods may have been lost."""
+    gateways: tuple[float, int] | None = None
+    """`AgreedClock.gateway_time`"""
 
 
 class Stranger(Message, frozen=True, tag="Stranger"):

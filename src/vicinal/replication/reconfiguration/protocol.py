@@ -9,10 +9,13 @@ to leave alone every window from the new plan's first, until the attempt is deci
 only once every replica of every old cell is fenced. A majority's fences would not do. A replica that missed
 the change and one that has since lost its disk are a majority too, and to them it would look like a power
 cut, after which they must publish.
+
+A registrar that has started may have forgotten votes, so it first hears all the others. If they show that the
+open attempt is undecided, it cannot have voted in a later one, and need not hear that one's new registrars.
 """
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
 from random import Random
@@ -101,6 +104,8 @@ class Reconfiguration:
         self._round = 0
         self._heard = {name}
         """The nodes whose fence and vote it has taken over since the boot."""
+        self._forgot_nothing = False
+        """Whether it has found an attempt undecided since the boot."""
         self._asked_s: dict[str, float] = {}
         """When each peer was asked for what was last learned from it."""
         self._abandoned: tuple[Attempt, float] | None = None
@@ -115,7 +120,9 @@ class Reconfiguration:
 
     def unheard(self) -> list[str]:
         """The registrars that this one must hear before it may vote."""
-        return sorted(set(self.registrars) - self._heard) if self._name in self.registrars else []
+        if self._forgot_nothing or self._name not in self.registrars:
+            return []
+        return sorted(set(self.registrars) - self._heard)
 
     def hurry(self) -> None:
         """Asks every peer for its news now."""
@@ -152,13 +159,18 @@ class Reconfiguration:
                 self._news.get(sender, Signal()).fire()
                 return Done()
 
-    async def propose(self, attempt: Attempt, fence: int | None, packed: bytes) -> None:
+    async def propose(
+        self, attempt: Attempt, fence: int | None, packed: bytes, check: Callable[[], None] = lambda: None
+    ) -> None:
         """Tries to make `packed` the next configuration, and returns once the attempt is decided either way.
 
-        An error leaves the outcome open. `fence` is a recut's first window, and None for an edit.
+        An error leaves the outcome open. `fence` is a recut's first window, and None for an edit. `check`
+        may refuse it at the last moment at which it can still be dropped.
         """
         async with self._proposing:
             ballot, choice = await self._prepare(attempt)
+            if choice is None:
+                check()
             if choice is None and fence is not None:
                 try:
                     await self._fence_cells(Fence(attempt, fence))
@@ -192,6 +204,8 @@ class Reconfiguration:
                 await self._save()
         self._heard.add(peer)
         self._asked_s[peer] = asked_s
+        if peer in self.registrars:  # A lone registrar learns nothing of its own votes from other nodes.
+            self._note_if_undecided()
         self._note_open_attempt(theirs)
 
     async def learn(self, attempt: Attempt, packed: bytes) -> None:
@@ -221,6 +235,9 @@ class Reconfiguration:
                     async with self._proposing:
                         ballot, choice = await self._prepare(attempt)
                         await self._decide(attempt, ballot, choice or b"")
+
+    def _note_if_undecided(self) -> None:
+        self._forgot_nothing |= self._heard.issuperset(self.registrars) and not self.notes.vote.value
 
     def _note_open_attempt(self, notes: Notes) -> None:
         known = self._abandoned is not None and self._abandoned[0] == notes.attempt
@@ -289,6 +306,7 @@ class Reconfiguration:
                 raise Unavailable(f"{self._name} does not decide changes")
             if unheard := self.unheard():
                 raise Unavailable(f"{self._name} has not heard {' or '.join(unheard)} since it started")
+            self._note_if_undecided()
             reply: Promise | Done | Nack
             if poll.choice is None:
                 vote, reply = acceptor.on_prepare(self.notes.vote, poll.ballot)

@@ -1,6 +1,7 @@
 """Brings the nodes' and gateways' files in the operator's folder up to a change."""
 
 import re
+import time
 import tomllib
 from collections.abc import Sequence
 from pathlib import Path
@@ -43,8 +44,8 @@ def update_gateways(site: Site) -> list[str]:
         return []
     city, proof, new, taken = newest.city, site.gateway_proof(), [], set()
     limits = site.shared.kinds, site.shared.lateness_days
-    for gateway, replicas in enumerate(gateway_replicas(city, newest.cells)):
-        roster = city.roster(gateway)
+    for gateway, own in enumerate(gateway_replicas(city, newest.cells)):
+        roster, replicas = city.roster(gateway), site.links_for(own, time.time())
         path = paths.gateway_file(site.path, roster.gateway)
         if not path.exists():
             new.append((roster, replicas))
@@ -81,7 +82,7 @@ def _update_retired(site: Site) -> None:
             continue
         file = GatewayFile.read(site.path, name)
         if not holding.issuperset(link.name for link in file.links):
-            links = links_to(newest.cells[0].replicas, site.settings)
+            links = links_to(site.links_for(newest.cells[0].replicas, time.time()), site.settings)
             file = file.assigned(newest.number, site.gateway_proof(), newest.first_window, file.roster, links)
             write_atomic(path, file.encode(), SECRET)
 

@@ -1,0 +1,9 @@
+# A scheduled recut took the gateways from the present nodes
+
+- **Found by:** A model tester, on 0.3.0.
+- **How it showed:** A move to three new nodes was due the next day. When those were stopped, the whole city was
+  unknown.
+- **Cause:** Gateways were given only the newest plan's nodes, at once.
+- **Fix:** Until that plan begins, the present registrars follow in a gateway's list. Any node forwards reports.
+- **Test:** `tests/node/test_routing_table.py::test_gateways_keep_the_present_nodes_until_a_recut_begins`.
+- **Script:** `scheduled-recut-takes-gateways-from-present-nodes.py`
