@@ -3,9 +3,12 @@
 import pytest
 from msgspec.structs import replace
 
+from tests.admin import editing
 from tests.admin.editing import proposed
+from tests.node.changing import city_of, rows_of
 from tests.site.cities import grid_city
 from vicinal.admin.apply import _dated_mutes
+from vicinal.admin.mutes import added
 from vicinal.core.configuration import Mute
 from vicinal.core.errors import InputError
 from vicinal.core.timing import DAY_S
@@ -73,3 +76,13 @@ def test_a_removed_mute_is_recorded_as_ended_only_if_the_change_waits(site):
 def test_a_mute_that_was_asked_for_in_a_leap_keeps_its_length(site):
     leapt = Mute("sensor", "s0", "broken", NOW_S + DAY_S, NOW_S + DAY_S + 7200)
     assert _dated_mutes(site, (leapt,), NOW_S, False) == (replace(leapt, start_s=NOW_S, end_s=NOW_S + 7200),)
+
+
+def test_a_sensor_can_be_muted_until_its_scheduled_retirement(site):
+    listed = rows_of(site.newest.city)
+    del listed["s0"]
+    editing.decide(site, TOMORROW, city_of(listed))
+    mute = Mute("sensor", "s0", "broken", NOW_S, NOW_S + 7200)
+    assert added(mute, site, ()) == (mute,)
+    with pytest.raises(InputError, match="has no sensor"):
+        added(replace(mute, start_s=NOW_S + DAY_S, end_s=NOW_S + 2 * DAY_S), site, ())

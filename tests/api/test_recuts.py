@@ -134,3 +134,13 @@ def test_a_retired_sensor_keeps_its_last_result_when_its_return_is_called_off(tm
     with rig:
         rig.publish([W, W + 1, W + 2, W + 400])
         assert {row["window_start"] for row in rig.get("/v1/sensors/s9")["results"]} == {at(W + 1)}
+
+
+def test_a_stale_time_does_not_hide_a_plan_that_has_published(tmp_path):
+    """By the nodes' time the plan begins in an hour."""
+    rig, first = Rig(tmp_path / "site", nodes=4), int(time.time()) // 10 + 360
+    decide(rig.site, first, retire_nodes=rig.site.cell(rig.cell).replicas[:1])
+    with rig:
+        rig.publish(first - 1)
+        rig.publish(first)
+        assert rig.get("/v1/sensors/s9")["results"][0]["window_start"] == at(first)

@@ -215,6 +215,15 @@ def test_a_paused_machine_confirms_nothing_by_what_it_heard_before():
     assert node.hear(0, 100, kept=100, gateways=[100.3]) == 100
 
 
+def test_a_node_that_no_gateway_calls_confirms_the_time_by_those_of_its_peers():
+    node = running()
+    node.hear(0, 0, kept=0, seconds=40)
+    assert not node.clock.confirmed_since(node.at_s, node.at_s)
+    now_s = TRUE_S + node.at_s
+    node.clock.hear_peer("n0", now_s, node.at_s, node.at_s, now_s, (now_s, 4))
+    assert node.clock.confirmed_since(node.at_s, node.at_s)
+
+
 @pytest.mark.parametrize("rate", [0.04, -0.1, 0.001])
 @pytest.mark.parametrize("ours", [True, False])
 @pytest.mark.parametrize("gateways", [[0.3], [0.3, -0.2, 40], []])

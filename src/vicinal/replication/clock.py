@@ -222,6 +222,10 @@ class AgreedClock:
         agreed = sum(peer.asked_s >= since_s and _near(peer.witnessed_s, offset_s) for peer in peers)
         majority = 2 * (1 + agreed) > 1 + len(peers) and (agreed > 0 or self._alone())
         gateways = self._gateways.since(max(since_s, monotonic_s - GATEWAY_MEMORY_S))
+        if not self._gateways.recent(monotonic_s):  # No gateway calls a retired node.
+            gateways = Offsets(
+                sorted(at for peer in peers if peer.asked_s >= since_s for at in peer.gateways)
+            )
         return offset_s is not None and majority and gateways.bear_out(offset_s)
 
     def _follows(self, own: float, monotonic_s: float) -> bool:

@@ -115,7 +115,10 @@ class Coordinator:
         return [await self._upstream.status()]
 
     async def _may_have_begun(self, cell: str) -> bool:
-        """False only if the agreed time is well before the cell's first close. Its nodes need not run."""
+        """False only if its first close is well ahead, and the plan before it has yet to end.
+
+        Its own nodes need not run then. The time alone would not do, since a node's may be stale.
+        """
         first = self._catalog.site.span(cell)[0]
         if first < self._begun_before:
             return True
@@ -128,9 +131,19 @@ class Coordinator:
                 return True
             self._time = asked_s, status.now_s
         if self._time[1] + TIME_S < self._catalog.site.settings.timing.close_s(first) - NOTICE_S:
-            return False
+            return await self._may_have_ended(first - 1)
         self._begun_before = max(self._begun_before, first + 1)
         return True
+
+    async def _may_have_ended(self, last: int) -> bool:
+        """False if some cell confirms that this window, the last of its plan, is still to come."""
+        cells = self._catalog.site.plan_at(last).cells
+        try:
+            async with Background() as background:
+                attempts = [partial(self.window, cell.id, last) for cell in cells]
+                return await first_good(background, attempts, stagger_s=Fetch.patience_s) is not None
+        except Unavailable:
+            return True
 
     async def is_current(self) -> bool:
         """Whether some cell confirms a newest block, under a configuration that the site then has."""

@@ -86,7 +86,7 @@ class WorkerBuilder:
 
     @property
     def busy(self) -> bool:
-        return self._worker.queue.has_live_work
+        return self.running and self._worker.queue.has_live_work
 
     async def build(self, window: int, previous: Value | None, reports: list[bytes]) -> tuple[bytes, bytes]:
         if not self.running:
