@@ -82,6 +82,15 @@ def test_the_hedge_is_short_again_two_windows_after_a_bad_spell():
     assert router.hedge_s() <= 0.4
 
 
+@pytest.mark.parametrize("last_s", [[3, 1.4, 0.1], [0.1, 3, 1.4]])
+def test_the_acknowledgements_of_a_stall_do_not_delay_the_next_windows_hedge(last_s):
+    router = Router(3)
+    router.answered(0, 0, 0.002, stored=False)
+    for stored_s in [0.1] * 10 + last_s:
+        router.answered(0, 0, stored_s, stored=True)
+    assert router.hedge_s() <= 0.4
+
+
 def test_retries_are_spread_and_capped():
     assert retry_s(1, 0.99) < 0.25
     assert (retry_s(10_000, 0), retry_s(10_000, 1)) == (1.5, 3)

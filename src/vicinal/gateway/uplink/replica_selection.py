@@ -3,7 +3,6 @@
 import math
 from collections import deque
 from dataclasses import dataclass
-from statistics import median_low
 
 from vicinal.core.timing import Timing
 
@@ -77,10 +76,10 @@ class Router:
         """How long to wait for one replica before also asking the next.
 
         Slow acknowledgements raise it, so that a busy centre is not sent everything twice. Only a slow
-        link, or a centre that is usually slow, raises it far, so that a paused node stays cheap.
+        link, or a centre that is slow every time, raises it far, so that a paused node stays cheap.
         """
         link_s = self._link_s if self._link_s < math.inf else 0.0
-        usual_s = min(self._stored.mean_s, median_low(self._lately_s or [0.0]))
+        usual_s = min(self._stored.mean_s, min(self._lately_s, default=0.0))
         ceiling_s = min(max(HEDGE_S_QUICK_LINK_MAX, 5 * link_s, 3 * usual_s), RETRY_S_MAX)
         own_s = min(max(HEDGE_S_MIN, self._stored.high_s, 1.5 * link_s), ceiling_s)
         return max(own_s, min(self.patience_s, RETRY_S_MAX))
