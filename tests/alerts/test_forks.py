@@ -299,8 +299,11 @@ def test_a_stale_or_empty_publisher_neither_drops_an_alert_nor_revives_one():
     assert len(cell.records()) == 1
 
 
+@pytest.mark.parametrize("restarts", [False, True])
 @pytest.mark.parametrize("empty", [False, True])
-def test_two_replicas_that_lack_what_only_the_third_holds_alert_and_take_up_its_past(tmp_path, empty):
+def test_two_replicas_that_lack_what_only_the_third_holds_alert_and_take_up_its_past(
+    tmp_path, empty, restarts
+):
     site, cells = make_site(tmp_path, rules=(AT_ONCE,))
     [cell] = cells.values()
     cell.run(4)
@@ -315,7 +318,10 @@ def test_two_replicas_that_lack_what_only_the_third_holds_alert_and_take_up_its_
         state = cell.run(1, mean=20 if step > 1 else 36)
         assert open_alerts(state) and not state.records
     alert = open_alerts(cell.run(20, mean=36))[NORTH]
-    cell.evaluator = cell.replica()
+    cell.evaluator._history.hidden = ()
+    for window in hidden:
+        cell.evaluator.note(cell.summaries[window])
+    cell.evaluator = cell.replica() if restarts else cell.evaluator
     assert open_alerts(cell.run(3, mean=36)) == {NORTH: alert}
     assert served(Reader(site, cells), cell).keys() == {*earlier, alert.id} and alert.id not in earlier
 

@@ -20,7 +20,7 @@ from vicinal.alerts.notify.snapshot import Snapshot
 from vicinal.alerts.state import Alert, decode
 from vicinal.alerts.views import Views
 from vicinal.chaos.checkers.alerts import alerts_tell_one_story
-from vicinal.chaos.checkers.verdict import Findings
+from vicinal.chaos.checkers.verdict import Findings, Promise
 from vicinal.core.errors import Unavailable
 
 RULES = (edit(HEAT, duration_s=10, clear_s=20),)
@@ -131,20 +131,12 @@ def ids_in(summaries):
     return {each.id for each in (*alerts, *(link.record for state in states for link in state.records))}
 
 
-class ButForProvisionalOpenings(Findings):
-    """Leaves out the one open bug that most schedules show, which has a test of its own."""
-
-    def broke(self, promise, example, times=1):
-        if not ("contradicts" in example and "provisional=True" in example):
-            super().broke(promise, example, times)
-
-
 @pytest.mark.parametrize("seed", range(SEEDS))
 def test_every_node_tells_one_story_or_refuses(tmp_path, seed):
-    schedule, findings = Schedule(tmp_path, seed), ButForProvisionalOpenings()
+    schedule, findings = Schedule(tmp_path, seed), Findings()
     asyncio.run(schedule.run())
     alerts_tell_one_story(schedule.answers, findings)
-    assert not findings.examples
+    assert findings.examples.keys() <= {Promise.PROVISIONAL}  # That one has a test of its own.
     assert findings.evidence["alerts"] >= 5 and schedule.counts["sure under faults"] >= 4
 
     void = set().union(*schedule.left.values())
@@ -173,8 +165,8 @@ def test_a_provisional_alert_keeps_its_opening(tmp_path, seed):
 
 @pytest.mark.xfail(strict=True, reason="a block can be read before the one that leaves it behind is decided")
 def test_it_is_one_story_even_if_a_block_is_read_before_the_one_that_overtakes_it(tmp_path):
-    schedule, findings = Schedule(tmp_path, 17), ButForProvisionalOpenings()
+    schedule, findings = Schedule(tmp_path, 17), Findings()
     schedule.is_overtaken = lambda name, window: False
     asyncio.run(schedule.run())
     alerts_tell_one_story(schedule.answers, findings)
-    assert not findings.examples
+    assert Promise.ALERTS not in findings.examples

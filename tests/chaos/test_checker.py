@@ -442,6 +442,7 @@ SPOILERS = {
     Promise.SCREENED: [keeps_broken_sensors_from_the_operator, believes_broken_sensors],
     Promise.TOLD_AFTER: [spell_in_an_outage],
     Promise.CORRECTED: [never_corrects_a_spell, corrects_part_of_a_spell, merges_a_calm_into_a_correction],
+    Promise.PROVISIONAL: [moves_a_provisional_opening],
     Promise.BOUNDS: [gives_bounds_that_miss],
     Promise.FIRST: [forgets_a_first_version],
     Promise.TOLD: [
@@ -485,7 +486,6 @@ SPOILERS = {
         warns_twice,
         ends_an_alert_twice,
         repeats_an_opening_under_another_key,
-        moves_a_provisional_opening,
         never_settles_an_opening,
         renames_an_alert,
         forgets_an_alert,

@@ -1,7 +1,7 @@
 """Checks that every node tells one story of the alerts."""
 
 import heapq
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from datetime import datetime
 
 import msgspec
@@ -67,21 +67,23 @@ def alerts_tell_one_story(answers: Iterable[tuple[Read, bytes]], findings: Findi
         while running and running[0][0] < read.asked_s:
             known.learn(heapq.heappop(running)[2])
         heapq.heappush(running, (read.done_s, number, answer))
-        for objection in known.objections(answer) + _contradictions(answer, firsts):
+        for objection in known.objections(answer):
             findings.broke(Promise.ALERTS, f"{read}: {objection}")
+        for promise, contradiction in _contradictions(answer, firsts):
+            findings.broke(promise, f"{read}: {contradiction}")
     findings.evidence["alerts"] = len({alert.id for alert in firsts.values()})
 
 
-def _contradictions(answer: _Answer, firsts: dict[object, Alert]) -> list[str]:
+def _contradictions(answer: _Answer, firsts: dict[object, Alert]) -> Iterator[tuple[Promise, str]]:
     """An id stands for one opening, and an opening has one id and one end."""
-    found = [f"{alert} has ended, yet is provisional" for alert in answer.past if alert.provisional]
+    yield from ((Promise.ALERTS, f"{a} has ended, yet is provisional") for a in answer.past if a.provisional)
     for alert in answer.open + answer.past:
         opening = (alert.rule, alert.district, alert.opened)
         for key in (alert.id, opening, *([(alert.id, "closed")] if alert.closed else [])):
             first = firsts.setdefault(key, alert) if alert.type == "alert" else alert
             ends_differ = first.closed and alert.closed and first.closed != alert.closed
             if (first.id, first.rule, first.district, first.opened) != (alert.id, *opening) or ends_differ:
-                found.append(f"{alert} contradicts {first}")
+                promise = Promise.PROVISIONAL if first.provisional or alert.provisional else Promise.ALERTS
+                yield promise, f"{alert} contradicts {first}"
     if len({(alert.rule, alert.district) for alert in answer.open}) < len(answer.open):
-        found.append("one rule has two open alerts in a district")
-    return found
+        yield Promise.ALERTS, "one rule has two open alerts in a district"
