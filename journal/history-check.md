@@ -40,7 +40,7 @@ repeated it at `d58bbf1` and `baa81d7`. All of them, like the system's authors, 
 | A page lists every alert of its time, and `next` leads to the rest | alerts | Yes. Corrections only apart from the judge, at `baa81d7`: none of 9,909 vanished |
 | Only a plan that the CA signed is taken | changes | No: no fault forges one. Left to `tests/central` |
 | A gateway delivers every intact report after a crash | gateway | After a kill. Not after a torn write |
-| An alert has one id, one opening and one end, even if it is provisional | alerts | Yes, in every read. The webhook may be told an opening twice |
+| An alert has one id, one opening and one end, even if it is provisional | alerts | Yes, in every read. The webhook gets each step under one key |
 | An hour's backlog drains in 5 minutes, and catch-up holds nobody up | | `benchmarks/recovery/` |
 | Publishing goes on through a change of plan. No window is published under two, and open alerts keep their ids | changes | Yes, by what readers get: with `--recuts` |
 | Every node answers for the whole city, whether it was added, retired or holds none of the cell | api, changes | Yes |
@@ -391,3 +391,23 @@ At 2abadfb, 18 runs at 800 gateways injected 514 faults. Seeds 832, 834, 835, 91
 
 For 9185 the guess was that the link was too full for heartbeats, so that the peer no longer counted as slow. A slow link is now
 remembered for 20 s. The first seven minutes of that seed then passed once, on another machine. The campaign was not repeated.
+
+## Release 0.3.1
+
+Another checker, who wrote none of the fixes, read every change to the check since 0.2.0, and undid what was still eased.
+
+| Check | In 0.3.0 | Now |
+|---|---|---|
+| A step of an alert | Could be told twice, under two keys | Once |
+| A provisional opening | Could move in the schedules' test | Never. It is a promise of its own, since it is [still broken](bugs/opening-moves-in-a-race.md) |
+| A missed window in a hold | Could be presumed over | Breaks the hold if it was under |
+| A warning after a gap | Could name a later window | Names its own |
+| The next fault | Waited for publishing to resume | Does not. The 30 s begin again only if it takes the majority again |
+| A report's 60 s | Any fault was excused, and late gateways always | Only the loss of its own gateway's majority or link. A window's later reports count too |
+
+Two allowances stay, as the promises have them. An opening whose hold had a missed window may name a later window,
+though it must come in time: its builder may not have had that window's reports. A spell that lay in missed windows may
+be told by a correction, and waits for a third node that is away.
+
+The gateway's clock property has reboots. It excuses the stamps of a wrong clock that neither a node nor a jump had shown
+before a reboot. Of 300 plots, one needed that, and none misdated or lost anything else.

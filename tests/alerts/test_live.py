@@ -59,7 +59,7 @@ def test_alerts_keep_their_identity_and_their_delivery_when_a_node_dies(tmp_path
             assert hook.events("mild") == ["opened"] * len(districts)
 
             log = await get(urls[0] + "/v1/alerts/deliveries")
-            assert {each["key"].partition(".opened")[0] for each in log["deliveries"]} >= before
+            assert {each["key"] for each in log["deliveries"]} >= {f"{name}.opened" for name in before}
             assert 'vicinal_alert_level{district="' in await get(urls[1] + "/metrics")
 
             live.kill_node(live.nodes[0])
