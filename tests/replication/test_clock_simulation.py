@@ -42,12 +42,12 @@ def test_a_retraction_that_reached_no_majority_is_dropped(seed, caplog):
     assert "wrong clocks" in caplog.text
 
 
-@pytest.mark.parametrize("leap_s", [300, 900])
-def test_a_leap_at_a_boot_is_retracted_though_its_windows_pass_while_the_correction_stands(leap_s):
+@pytest.mark.parametrize(("leap_s", "seconds"), [(300, 100), (900, 100), (300, 700)])
+def test_a_leap_at_a_boot_is_retracted_though_its_windows_pass_while_the_correction_stands(leap_s, seconds):
     async def boot_ahead(faults):
         world = faults.world
         await faults.shutdown(5, leap_s)
-        await asyncio.sleep(100)
+        await asyncio.sleep(seconds)
         world.set_clocks(0)
         await asyncio.sleep(INSIST_S + 400)
         published = {one for value in faults.hosts[0].platter.values.values() for one in value.used_ids()}
@@ -56,16 +56,31 @@ def test_a_leap_at_a_boot_is_retracted_though_its_windows_pass_while_the_correct
     assert clocks.run(0, boot_ahead).violations == ()
 
 
-@pytest.mark.xfail(strict=True, reason="a return while all nodes are down looks just like a shutdown")
-def test_wrongly_retracted_windows_are_restored_when_the_clocks_return_during_a_restart():
-    async def step_back_and_restart(faults):
-        await faults.shutdown(900)
-        await asyncio.sleep(60)
-        faults.world.set_clocks(-920)
-        await asyncio.sleep(INSIST_S + 90)
-        await faults.shutdown(5)
+@pytest.mark.parametrize("seed", range(3))
+def test_the_windows_of_a_leap_are_retracted_though_they_have_passed(seed):
+    assert clocks.run(seed, Episodes.long_leap).violations == ()
 
-    assert clocks.run(0, step_back_and_restart).violations == ()
+
+@pytest.mark.parametrize("seed", range(3))
+def test_wrongly_retracted_windows_are_restored_when_the_clocks_return_during_a_restart(seed):
+    assert clocks.run(seed, Episodes.step_back_until_a_restart).violations == ()
+
+
+@pytest.mark.xfail(strict=True, reason="a return while all machines are off looks just like a shutdown")
+def test_wrongly_retracted_windows_are_restored_when_the_clocks_return_during_a_reboot():
+    assert clocks.run(0, lambda faults: faults.step_back_until_a_restart(reboot=True)).violations == ()
+
+
+@pytest.mark.parametrize("reboot", [False, True])
+def test_the_nodes_know_when_a_reboot_may_have_hidden_the_clocks_return(reboot):
+    async def story(faults):
+        await faults.step_back_until_a_restart(reboot)
+        await asyncio.sleep(60)
+        doubts.extend(host.clock.timeline.may_have_returned() for host in faults.hosts)
+
+    doubts = []
+    clocks.run(0, story)
+    assert doubts == [reboot] * 3
 
 
 @pytest.mark.parametrize("name", clock_mutants.MUTANTS)

@@ -326,3 +326,41 @@ def test_even_a_blackout_within_one_window_asks_gateways_to_resend():
         assert stopped_s == TIMING.close_s(published) and TIMING.window_at(resumed_s) <= published + 2
 
     play(story)
+
+
+@pytest.mark.parametrize("restored", [False, True])
+@pytest.mark.parametrize("count", [1, 2])
+def test_the_loss_of_two_disks_is_found_and_that_of_one_is_not(count, restored):
+    async def story(world, *hosts):
+        backups = [host.platter.copy() if restored else Platter() for host in hosts[:count]]
+        await asyncio.sleep(20)
+        world.on_commit = lambda _: None
+        for host in hosts:
+            host.crash()
+        await asyncio.sleep(10)
+        for host, backup in zip(hosts, backups, strict=False):
+            host.platter, world.settings = backup, {"restored_s": true_s() * restored}
+            host.boot()
+        await asyncio.sleep(10)
+        world.settings = {}
+        for host in hosts[count:]:
+            host.boot()
+        await asyncio.sleep(20)
+        assert all(host.replica.voting.caught_up for host in hosts)
+        assert {tuple(host.replica.losses.take()) for host in hosts} - {()} == (
+            {("a", "b")} if count > 1 else set()
+        )
+
+    play(story)
+
+
+def test_nodes_that_first_start_one_after_another_have_lost_nothing():
+    async def main():
+        world = World(0)
+        for host in world.hosts.values():
+            host.boot()
+            await asyncio.sleep(60)
+        assert all(newest_is_recent(host) and not host.replica.losses.take() for host in world.hosts.values())
+
+    with asyncio.Runner(loop_factory=VirtualLoop) as runner:
+        runner.run(main())

@@ -19,5 +19,11 @@ MUTANTS = {
         Retractor, "_clocks_returned", lambda *_: False
     ),
     "a mistaken restoration stands": lambda: patch.object(Retractor, "_mistaken_restorations", lambda _: []),
+    "a leap keeps the windows that have passed": lambda: patch.object(
+        Timeline, "leap_start_s", lambda *_: None
+    ),
+    "a return while the nodes are stopped goes unseen": lambda: patch.object(
+        AgreedClock, "_returned_while_down", lambda *_: False
+    ),
     "reports are taken just before a retraction": lambda: patch.object(AgreedClock, "retracting", False),
 }

@@ -55,14 +55,16 @@ class KeepingHost(Host):
     def __init__(self, world, name):
         super().__init__(world, name)
         self.saved, self.applied, self.set_aside = Timeline(), (), {}
-        self.paused_s = 0.0
+        self.paused_s, self.left_offset_s = 0.0, None
         self.on_retraction = lambda: None
 
     def make_clock(self):
         for due in self.saved.due(self.applied):
             self._apply(due)
         self.applied = self.saved.retractions
-        return PausedClock(super().make_clock(self.saved), self)
+        clock = super().make_clock(self.saved)
+        clock.left_offset_s = self.left_offset_s
+        return PausedClock(clock, self)
 
     def boot(self):
         if not self.tasks:
@@ -100,6 +102,8 @@ class KeepingHost(Host):
             await asyncio.sleep(1 + self.thaw_s())
             await retractor.look()
             self.saved = self.clock.timeline
+            if now_s := self.clock.witnessed_s(monotonic_s()):
+                self.left_offset_s = now_s - monotonic_s() + self.paused_s
         self.world.tasks.spawn(self._restart())
 
     async def _restart(self):
@@ -185,10 +189,11 @@ class Episodes:
         self.gap_s = 100
         """The length of the last gap in the timeline, which a wrong step may happen to have too."""
 
-    async def shutdown(self, seconds=None, error_s=0):
+    async def shutdown(self, seconds=None, error_s=0, reboot=True):
         self.gap_s = seconds or self.random.choice([70, 100, 900])
         for host in self.hosts:
             host.crash()
+            host.left_offset_s = None if reboot else host.left_offset_s
         await asyncio.sleep(self.gap_s)
         self.world.set_clocks(error_s)
         for host in self.hosts:
@@ -199,6 +204,22 @@ class Episodes:
         await self.shutdown(gap_s)
         await asyncio.sleep(60)
         await self._wrong(-self.gap_s - 20, seconds or self.random.choice([25, 300, INSIST_S + 90]))
+
+    async def step_back_until_a_restart(self, reboot=False):
+        await self.shutdown(900)
+        await asyncio.sleep(60)
+        self.world.set_clocks(-920)
+        await asyncio.sleep(INSIST_S + 90)
+        await self.shutdown(self.random.choice([5, 5, 400]), reboot=reboot)
+
+    async def long_leap(self):
+        """Most of the windows that it dates have passed when it ends."""
+        before = set(self.world.misdated)
+        await self._wrong(self.random.choice([90, 200]), 400)
+        await asyncio.sleep(100)
+        values = [value for host in self.hosts for value in host.platter.values.values()]
+        if any(value.used_ids() & (self.world.misdated.keys() - before) for value in values):
+            self.world.judge.fail("a report that a leap dated is still published")
 
     async def leap(self):
         await self._wrong(self.random.choice([90, 400, 900]), self.random.choice([15, 50]))
@@ -279,6 +300,8 @@ EPISODES = (
     Episodes.stale_boot,
     Episodes.paused_machine,
     Episodes.late_retraction,
+    Episodes.long_leap,
+    Episodes.step_back_until_a_restart,
 )
 
 

@@ -1,10 +1,13 @@
-"""Sets up a long-running process: its logging, and its limits on files and cores."""
+"""Sets up a long-running process: its logging, its limits on files and cores, and its machine's boot."""
 
 import logging
 import math
 import os
 import resource
+import secrets
+import time
 from contextlib import suppress
+from functools import cache
 from pathlib import Path
 
 
@@ -21,6 +24,21 @@ def raise_file_limit() -> int:
     with suppress(ValueError, OSError):
         resource.setrlimit(resource.RLIMIT_NOFILE, (files_max, files_max))
     return resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+
+
+@cache
+def boot_id() -> str:
+    """Names this boot of the machine. Where the system does not, each process has its own."""
+    try:
+        return Path("/proc/sys/kernel/random/boot_id").read_text(encoding="ascii").strip()[:13]
+    except OSError:
+        return secrets.token_hex(6)
+
+
+def suspended_s() -> float:
+    """For how long the monotonic clock has stood still since the boot."""
+    since_boot = getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)
+    return abs(time.clock_gettime(since_boot) - time.clock_gettime(time.CLOCK_MONOTONIC))
 
 
 def core_count() -> int:

@@ -2,12 +2,11 @@
 
 import hashlib
 import math
-import secrets
 import time
-from functools import cache
-from pathlib import Path
 from typing import NamedTuple
 
+from vicinal.core.process import boot_id as _boot_id
+from vicinal.core.process import suspended_s as _suspended_s
 from vicinal.core.report import SKEW_S_MAX
 
 JUMP_S = 1.5
@@ -184,20 +183,6 @@ def _origin_s() -> float:
         if time.monotonic() - before_s < allowed_s:
             return wall_s - before_s
         allowed_s *= 1.5
-
-
-@cache
-def _boot_id() -> str:
-    try:
-        return Path("/proc/sys/kernel/random/boot_id").read_text(encoding="ascii").strip()[:13]
-    except OSError:
-        return secrets.token_hex(6)
-
-
-def _suspended_s() -> float:
-    """The monotonic clock stands still while the machine is suspended, which makes a new basis."""
-    since_boot = getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)
-    return abs(time.clock_gettime(since_boot) - time.clock_gettime(time.CLOCK_MONOTONIC))
 
 
 def is_prompt(lag_s: float) -> bool:

@@ -15,7 +15,7 @@ from typing import cast
 
 import uvloop
 
-from vicinal.aio import Background, monotonic_s, together
+from vicinal.aio import Background, monotonic_s, together, until_tick_s
 from vicinal.core.errors import Unavailable
 from vicinal.core.process import raise_file_limit, start_logging
 from vicinal.node.alerting.notifier import Notifier
@@ -37,13 +37,16 @@ from vicinal.node.timekeeper import Restart, Timekeeper
 from vicinal.node.workers.pool import Pool
 from vicinal.replication.interfaces import ReplicaConfig
 from vicinal.replication.messages import Check, Done
+from vicinal.replication.peers import IDLE_S
 from vicinal.replication.store import Value
 from vicinal.schema.upstream import NodeStatus
 from vicinal.site.auth.tokens import Access
 from vicinal.site.plan import Configuration
 from vicinal.site.site import Site
 from vicinal.storage import datadir
+from vicinal.storage.files import CellFiles
 from vicinal.storage.maintenance.labelling import label_files
+from vicinal.storage.maintenance.restoration import note_loss, restored_s
 
 log = logging.getLogger(__name__)
 GC_THRESHOLDS = 50_000, 20, 100
@@ -137,6 +140,7 @@ class Node:
                 self._mender.run(),
                 self._timekeeper.run(),
                 self._ingest.orders.resends.run(),
+                self._note_losses(),
                 self._until_a_cell_fails(),
             )
         finally:
@@ -159,6 +163,7 @@ class Node:
     def _config(self, cell: str) -> ReplicaConfig:
         config = replica_config(self._site, cell, self._name)
         config.admit, config.retention = self._config_state.admit, self._config_state.retention
+        config.restored_s = restored_s(self._data_dir)
         config.intake = CellIntake(
             self._site, config, self._server, self._ingest, self._forwarder, self._mesh
         )
@@ -179,6 +184,14 @@ class Node:
                 config_state.booted_s,
             )
             self._background.spawn(cell.run()).add_done_callback(self._failed.put_nowait)
+
+    async def _note_losses(self) -> None:
+        while True:
+            await asyncio.sleep(until_tick_s(IDLE_S))
+            for name, cell in list(self._cells.items()):
+                with suppress(Unavailable, OSError):
+                    if lost := cell.replica.losses.take():
+                        await asyncio.to_thread(note_loss, CellFiles(self._data_dir, name), lost)
 
     async def _until_a_cell_fails(self) -> None:
         while True:

@@ -10,6 +10,8 @@ import msgspec
 
 from vicinal.aio import monotonic_s, until_tick_s
 from vicinal.core.errors import Damaged, VicinalError
+from vicinal.core.process import boot_id, suspended_s
+from vicinal.core.timing import time_text
 from vicinal.replication.clock import AGREEMENT_S, FOLLOWS_ON_S, SILENCE_S, AgreedClock
 from vicinal.replication.durable_state import DurableState
 from vicinal.replication.retractor import Retractor
@@ -20,13 +22,14 @@ from vicinal.site.site import Site
 from vicinal.storage.archive import Archive
 from vicinal.storage.datadir import TIMELINE
 from vicinal.storage.files import CellFiles
-from vicinal.storage.maintenance.retraction import reinstate, retract
+from vicinal.storage.maintenance.retraction import FOLDER, reinstate, retract
 
 FORMAT = 2
 """Format 1 lacks the last fields of the timeline, its stretches and its retractions."""
 LOOK_S = 1.0
 SAVE_S = 30.0
-_MAGIC = b"VICITIME"
+UPTIME = "uptime"
+_MAGIC, _UPTIME_MAGIC = b"VICITIME", b"VICIUPTM"
 
 
 class Restart(VicinalError):
@@ -38,6 +41,12 @@ class _Saved(msgspec.Struct, frozen=True):
     timeline: Timeline
     applied: tuple[Retraction, ...]
     """Those whose windows have been taken out of this node's files."""
+
+
+class _Uptime(msgspec.Struct, frozen=True):
+    boot: str
+    booted_s: float
+    """When the machine was booted, by the time that the node last ran with."""
 
 
 class Timekeeper:
@@ -58,6 +67,7 @@ class Timekeeper:
             made_s=site.plans[0].path.stat().st_mtime,
             silence_s=min(timing.window_s + AGREEMENT_S, SILENCE_S),
         )
+        self.clock.left_offset_s = self._left_offset_s()
         turn = max(
             (cell.replicas.index(node) for cell in site.cells_of(node)[:1] if node in cell.replicas),
             default=0,
@@ -65,13 +75,14 @@ class Timekeeper:
         self._retractor = Retractor(self.clock, timing, states, turn, lambda: cells_apart(site, node))
         self.resend: tuple[float, float] | None = None
         """What was acknowledged in this period has just made way for restored windows."""
-        self._apply([files for cell in cells if (files := CellFiles(data_dir, cell)).folder.exists()])
+        self._cells = [files for cell in cells if (files := CellFiles(data_dir, cell)).folder.exists()]
+        self._apply(self._cells)
 
     async def run(self) -> None:
         """Keeps the timeline on disk. Raises `Restart` when the retractions have changed."""
         saved_s = float("-inf")
         while True:
-            if (now_s := self.clock.witnessed_s(monotonic_s())) is not None:
+            if (now_s := self.clock.witnessed_s(at_s := monotonic_s())) is not None:
                 self._record_earlier_runs(now_s)
             await self._retractor.look()
             timeline, saved, restart = self.clock.timeline, self._saved.timeline, self.clock.restart_due
@@ -79,6 +90,8 @@ class Timekeeper:
             if urgent or (timeline != saved and monotonic_s() - saved_s > SAVE_S):
                 with suppress(OSError):
                     await asyncio.to_thread(self._save, self._saved.applied)
+                    if now_s is not None and timeline.in_doubt():
+                        await asyncio.to_thread(self._save_uptime, now_s - at_s)
                     saved_s = monotonic_s()
                     if restart:
                         raise Restart
@@ -99,7 +112,32 @@ class Timekeeper:
             found.append(f"this machine's clock is off by {wall_s - now_s:+.1f} s; the site's time is used")
         if (ahead_s := self._timing.close_s(self._retractor.newest()) - now_s) > 2 * AGREEMENT_S:
             found.append(f"the clocks were set back, so the next window is published in {ahead_s:.0f} s")
+        if self.clock.timeline.may_have_returned():
+            found += self._hidden()
         return found
+
+    def _hidden(self) -> list[str]:
+        last = max(self.clock.timeline.latest, key=lambda each: each.step_s)
+        folders = (files.folder / FOLDER / str(last.serial) for files in self._cells)
+        return [
+            f"the clocks were set back by {last.step_s} s before {time_text(last.at_s)}, and the site "
+            f"has since been down as long; if that step was wrong, real windows are hidden in {folder}; "
+            "if it was right, delete that folder"
+            for folder in folders
+            if folder.exists()
+        ]
+
+    def _left_offset_s(self) -> float | None:
+        path = self._path.with_name(UPTIME)
+        try:
+            left = msgspec.json.decode(unwrap(_UPTIME_MAGIC, 1, path.read_bytes(), path), type=_Uptime)
+        except (OSError, Damaged):
+            return None
+        return left.booted_s + suspended_s() if left.boot == boot_id() else None
+
+    def _save_uptime(self, offset_s: float) -> None:
+        uptime = msgspec.json.encode(_Uptime(boot_id(), offset_s - suspended_s()))
+        write_atomic(self._path.with_name(UPTIME), wrap(_UPTIME_MAGIC, 1, uptime))
 
     def _record_earlier_runs(self, now_s: float) -> None:
         """History from before this node kept a timeline counts as run through, as far as it is past."""

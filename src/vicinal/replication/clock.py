@@ -113,6 +113,8 @@ class AgreedClock:
         self.timeline = timeline or Timeline()
         self.correction: Correction | None = None
         """Set if taking up the present time calls for a retraction."""
+        self.left_offset_s: float | None = None
+        """The offset that this node last ran with, if its machine has not been booted since."""
         self._applied = self.timeline.retractions
         self._state: _Unset | _Agreed | _Witnessed = _Unset()
         self._alone = alone
@@ -359,7 +361,14 @@ class AgreedClock:
         else:
             self.correction = None
         leapt_after_s = self.stood_s(monotonic_s) if self.witnessed and step_s < -STEP_S else None
+        if not self.witnessed and self._returned_while_down(offset_s):
+            leapt_after_s = 0.0
         self._state, self._insisting = _Witnessed(offset_s, monotonic_s, leapt_after_s), None
+
+    def _returned_while_down(self, offset_s: float) -> bool:
+        """The machine's monotonic clock shows such a jump as well as a running node's would."""
+        left_s = self.left_offset_s
+        return left_s is not None and offset_s - left_s > STEP_S and self.timeline.in_doubt() is not None
 
     def _shares_timeline(self) -> bool:
         """A node that holds no cell hears the time, but nothing of retractions."""

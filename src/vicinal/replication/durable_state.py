@@ -16,7 +16,7 @@ from vicinal.aio import Signal, monotonic_s
 from vicinal.core.errors import Damaged, Unavailable
 from vicinal.replication import acceptor
 from vicinal.replication.messages import Accept, Commit, Decided, Done, Nack, Prepare, Promise
-from vicinal.replication.store import ID_BYTES, Mended, Store, StoredReport, Value, Vote
+from vicinal.replication.store import FOREVER, ID_BYTES, Mended, Store, StoredReport, Value, Vote
 
 T = TypeVar("T")
 WRITE_FAILURE_MEMORY_S = 15.0
@@ -49,7 +49,7 @@ class DurableState:
         self.waiting: dict[int, Waiting] = {}
         """The longest waiting first."""
         self.waiting_reports = 0
-        self.newest_window = -1
+        self.oldest_window, self.newest_window = FOREVER, -1
         self.newest_reports = 0
         """How many the newest window's value has absorbed, if it was committed since the boot."""
         self.changed = Signal()
@@ -65,8 +65,7 @@ class DurableState:
         loaded_s = monotonic_s()
         self.waiting = {w: Waiting(loaded_s, set(ids)) for w, ids in (await self.store.report_ids()).items()}
         self.waiting_reports = sum(len(each.ids) for each in self.waiting.values())
-        extent = await self.store.extent()
-        self.newest_window = extent[1] if extent else -1
+        self.oldest_window, self.newest_window = await self.store.extent() or (FOREVER, -1)
 
     @property
     def write_failure(self) -> str:
@@ -157,6 +156,7 @@ class DurableState:
         values = [value for value in values if value.serial > self.void_serials(value.window)]
         await self._write(self.store.commit(values))
         for value in values:
+            self.oldest_window = min(self.oldest_window, value.window)
             if value.window >= self.newest_window:
                 self.newest_window, self.newest_reports = value.window, len(value.used) // ID_BYTES
             self._on_commit(value)

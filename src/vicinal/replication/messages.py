@@ -2,7 +2,7 @@
 
 import msgspec
 
-from vicinal.replication.store import Ballot, Claim, StoredReport, Value, Vote
+from vicinal.replication.store import FOREVER, Ballot, Claim, StoredReport, Value, Vote
 from vicinal.replication.timeline import Timeline
 
 
@@ -54,6 +54,10 @@ class Heartbeat(Message, frozen=True, tag="Standing"):
     """Since this replica started."""
     gateways: tuple[float, int] | None = None
     """`AgreedClock.gateway_time`"""
+    oldest_window: int = FOREVER
+    """The oldest that this replica has had a value of since it started."""
+    blank: bool = False
+    """See `LossFinder`."""
 
 
 class Share(Message, frozen=True, tag="Share"):

@@ -31,6 +31,7 @@ from vicinal.replication.messages import (
 from vicinal.replication.peers import IDLE_S, Peers
 from vicinal.replication.proposer import Proposer
 from vicinal.replication.recovery import anti_entropy
+from vicinal.replication.recovery.loss import LossFinder
 from vicinal.replication.recovery.outage import OutageFinder
 from vicinal.replication.recovery.voting_floor import VotingFloor
 from vicinal.replication.scheduling.backfill import Backfill
@@ -95,9 +96,11 @@ class Replica:
         self._unsynced = 0
         self._started_s = monotonic_s()
         self._outages = OutageFinder(config, clock)
+        self.losses = LossFinder(config, clock, voting)
 
     async def load(self) -> None:
         await self.state.load()
+        self.losses.load(self.state.oldest_window, self.state.newest_window)
         if not self.config.peers:
             self._outages.hear_majority(self.state.newest_window)
 
@@ -240,6 +243,8 @@ class Replica:
             stirring=list(self.gatherer.arrivals.stirring),
             running_s=at_s - self._started_s,
             gateways=clock.gateway_time(at_s),
+            oldest_window=self.state.oldest_window,
+            blank=self.losses.blank,
         )
 
     def _check_retractions(self) -> None:
@@ -325,6 +330,7 @@ class Replica:
                 newest = max([heartbeat.newest_window, self.state.newest_window, *self.state.votes])
                 self._outages.hear_majority(max(heartbeat.published_window, self.state.newest_window))
                 self._outages.hear_peer(peer, heartbeat.running_s)
+                self.losses.hear(peer, heartbeat)
                 self.gatherer.arrivals.stir(heartbeat.stirring, elsewhere=True)
                 self._clock.hear_timeline(peer, heartbeat.timeline)
                 self._clock.hear_peer(

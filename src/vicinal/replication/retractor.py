@@ -2,7 +2,7 @@
 
 | Finds | Acts |
 |---|---|
-| The clock's `correction` | At once: what lay in the future when the clocks were set is retracted |
+| The clock's `correction` | At once: what the leap dated, or lay in the future when it ended, is retracted |
 | Windows in the future that the timeline knows nothing of | Once the time has stood for ten minutes |
 | A jump ahead by the step that led to the last retraction | Restores what that set aside |
 
@@ -59,33 +59,34 @@ class Retractor:
             return
         undone = self._mistaken_restorations() if correction else clock.timeline.latest
         from_s = now_s - (correction.waited_s if correction else 0.0)
-        first = min([self._timing.window_at(from_s), *(each.first for each in undone)])
-        held = await self._highest_serial(first)
+        first = self._first_misdated(from_s)
+        held = await self._highest_serial(min([first, *(each.first for each in undone)]))
         if clock.restart_due or clock.stood_s(monotonic_s()) < monotonic_s() - at_s:
             return
         serial = clock.timeline.next_serial(held)
         if correction:
-            made = [self._future(correction, now_s, serial), *self._undoing(undone, from_s, now_s, serial)]
+            made = [
+                self._future(correction, first, now_s, serial),
+                *self._undoing(undone, from_s, now_s, serial),
+            ]
         else:
             log.error("the clocks are back where they were, so the windows that were retracted are restored")
             made = self._undoing(undone, clock.timeline.stretches[-1].start_s, now_s, serial)
         clock.timeline = clock.timeline.retracting(from_s, *made)
 
-    def _future(self, correction: Correction, now_s: float, serial: int) -> Retraction:
+    def _first_misdated(self, from_s: float) -> int:
+        """Gateways may have leapt a little before the nodes."""
+        correction = self._clock.correction
+        leap_s = self._clock.timeline.leap_start_s(correction.step_s, correction.seen) if correction else None
+        return self._timing.window_at(from_s if leap_s is None else min(from_s, leap_s - MATCH_S))
+
+    def _future(self, correction: Correction, first: int, now_s: float, serial: int) -> Retraction:
         timing, timeline = self._timing, self._clock.timeline
         last_s = max(timing.close_s(self.newest()), timeline.end_s or 0, now_s)
         log.error("windows up to %d s ahead were published by wrong clocks", last_s - now_s)
         end = timing.window_at(last_s + MATCH_S) + 1  # Other nodes' cells may have got a little further.
-        step_s, seen, waited_s = correction
-        return Retraction(
-            timing.window_at(now_s - waited_s),
-            end,
-            serial,
-            int(now_s),
-            int(step_s),
-            seen,
-            spared=self._spared(),
-        )
+        step_s, seen, _ = correction
+        return Retraction(first, end, serial, int(now_s), int(step_s), seen, spared=self._spared())
 
     def _mistaken_restorations(self) -> list[Retraction]:
         """The last ones, if they were made on the strength of the very jump that is being corrected."""

@@ -20,6 +20,8 @@ MATCH_S = STEP_S / 2
 """Two steps that differ by no more than this have the same length."""
 STRETCHES_MAX = 16
 SERIALS_PER_RETRACTION = 1000
+LEAP_RUN_S_MAX = 6 * 3600
+"""Gateways can date a leap's readings anew for this long. A time that has stood longer is left its past."""
 
 
 class Stretch(NamedTuple):
@@ -184,6 +186,32 @@ class Timeline(msgspec.Struct, array_like=True, frozen=True):
                 if _undoes(step_s, leaps_s, restarted):
                     return not restarted or since_s < max(later.stood_s, STEP_S)
         return False
+
+    def leap_start_s(self, step_s: float, seen: bool) -> int | None:
+        """The first time that was shown by the leaps which this step back undoes, unless that is long ago."""
+        leaps_s = since_s = 0
+        for later, one in pairwise(reversed(self.stretches)):
+            since_s += later.run_s
+            leaps_s += (later.start_s - one.end_s) * (later.leapt or not seen)
+            if _undoes(step_s, leaps_s, restarted=True):
+                return later.start_s if since_s <= LEAP_RUN_S_MAX else None
+            if not seen:
+                break
+        return None
+
+    def in_doubt(self) -> Retraction | None:
+        """The last retraction, if the leap that it supposes was not seen, and may have been a shutdown."""
+        return next((each for each in self.latest if each.step_s and not each.seen), None)
+
+    def may_have_returned(self) -> bool:
+        """Whether a gap since then is long enough to hide a jump that took back that retraction's step."""
+        last = self.in_doubt()
+        return last is not None and any(
+            later.start_s > last.at_s
+            and not later.leapt
+            and later.start_s - one.end_s >= last.step_s - MATCH_S
+            for one, later in pairwise(self.stretches)
+        )
 
     def may_undo_a_gap(self, time_s: float, made_s: float) -> bool:
         """Whether a step back to this time is a correction, if the gaps were leaps and not shutdowns.

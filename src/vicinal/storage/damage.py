@@ -89,7 +89,7 @@ def problems(folder: Path) -> list[str]:
         reason = "a file was damaged"
         with suppress(OSError):
             reason = (kept / _NOTE).read_text(encoding="utf-8", errors="replace").strip()[:300] or reason
-        found.append(f"{reason}; set aside in {kept}")
+        found.append(f"{reason}; {'set aside' if len(list(kept.glob('*'))) > 1 else 'noted'} in {kept}")
     return found
 
 

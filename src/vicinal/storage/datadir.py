@@ -18,6 +18,7 @@ CELLS = "cells"
 STAMP = "stamp"
 TIMELINE = "timeline"
 DISK_ID = "disk"
+_NAME_BYTES = 8
 _MAGIC = b"VICIDATA"
 
 
@@ -51,15 +52,26 @@ def claim(data_dir: Path, site_id: str, node: str) -> BinaryIO:
     return lock
 
 
-def disk_id(data_dir: Path) -> str:
-    """A random name for this folder, made on first use. Backups lack it. It is empty if it cannot be kept."""
+def disk_id(data_dir: Path, older: bool = False) -> str:
+    """A random name for this folder, and then its age, which `older` adds one to.
+
+    It is made on first use, and backups lack it. It is empty if it cannot be kept.
+    """
     path = data_dir / DISK_ID
     try:
         if not path.exists():
-            write_atomic(path, secrets.token_bytes(8))
+            write_atomic(path, secrets.token_bytes(_NAME_BYTES))
+        if older:
+            kept = path.read_bytes()
+            write_atomic(path, kept[:_NAME_BYTES] + (int.from_bytes(kept[_NAME_BYTES:]) + 1).to_bytes(8))
         return path.read_bytes().hex()
-    except OSError:
+    except (OSError, OverflowError):
         return ""
+
+
+def was_known_as(disk: str, known: str) -> bool:
+    """Whether the disk once had that `disk_id`. A copy from before then has a lower age."""
+    return disk[: 2 * _NAME_BYTES] == known[: 2 * _NAME_BYTES] and known <= disk
 
 
 def check_stamp(data_dir: Path, found: Stamp, wanted: Stamp) -> None:

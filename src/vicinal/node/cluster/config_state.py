@@ -92,6 +92,7 @@ class ConfigState:
         except Unavailable as error:
             log.warning("%s", error)
         self._follow_nodes()
+        self._background.spawn(self._plan_check.age_disk())
         await together(self._reconfiguration.end_abandoned_attempts(), self._watch_files())
 
     async def _watch_files(self) -> None:

@@ -5,12 +5,13 @@
 | has heard all that share a cell with it     | at once, since a recut fences every replica     |
 | has not, or is the only node                | `GATEWAY_WAIT_S` after its start                |
 | is the only node, and runs from a bundle    | once the operator, or a gateway that knew no    |
-|                                             | other disk of its, has been in touch            |
+|                                             | other or later disk of its, has been in touch   |
 | has been told of a newer plan               | only once it has fetched that plan              |
 
 It can be told by a gateway that shows the plan's signature or, until it has heard all its peers, by one peer.
 """
 
+import asyncio
 from pathlib import Path
 
 from vicinal.core.errors import Unavailable
@@ -19,7 +20,9 @@ from vicinal.replication.recovery.voting_floor import GATEWAY_WAIT_S
 from vicinal.site import paths
 from vicinal.site.auth.signatures import proves, recut_named
 from vicinal.site.site import Site
-from vicinal.storage.datadir import disk_id
+from vicinal.storage.datadir import disk_id, was_known_as
+
+AGEING_S = 60.0
 
 
 class PlanCheck:
@@ -29,7 +32,7 @@ class PlanCheck:
         self._gateway_needed = not (site.path / paths.AUTHORITY_KEY).exists()
         """The operator's own folder is rewritten by every change, so it needs no gateway's word."""
         self._disk = disk_id(data_dir) if self._alone() else ""
-        self._disk_replaced = False
+        self._data_dir, self._disk_replaced = data_dir, False
         self._proved_plan = 0
         """The newest whose signature a gateway has shown."""
 
@@ -51,8 +54,9 @@ class PlanCheck:
             return "a newer plan exists, which this node has yet to fetch from a peer or a fresh bundle"
         if self._gateway_needed and self._alone() and self._disk_replaced:
             return (
-                "this node is alone, and its gateways knew another disk, which may have held a newer plan; "
-                "it publishes and serves nothing until you run `vicinal apply`"
+                "this node is alone, and its gateways knew another disk, or a later state of this one, "
+                "which may have held a newer plan; it publishes and serves nothing until you run "
+                "`vicinal apply`"
             )
         if self._gateway_needed and self._alone():
             return "this node is alone, and publishes and serves nothing until a gateway confirms its plan"
@@ -62,13 +66,20 @@ class PlanCheck:
         """The name that gateways are to know its disk by, once nothing speaks against it."""
         return self._disk if self._alone() and not self._gateway_needed else ""
 
+    async def age_disk(self) -> None:
+        """Keeps changing that name, so that gateways can tell a plain copy from the disk itself."""
+        while self._alone():
+            if vouched := self.vouched_disk():
+                self._disk = await asyncio.to_thread(disk_id, self._data_dir, older=True) or vouched
+            await asyncio.sleep(AGEING_S if vouched else 1.0)
+
     def hear_operator(self) -> None:
         """The operator's folder has no plan that this node lacks."""
         self._gateway_needed = False
 
     def hear_gateway(self, number: int, proof: bytes, disk: str) -> None:
         """Notes the configuration that a gateway knows. Only a connection's first batch has a proof."""
-        if disk in ("", self._disk):
+        if not disk or was_known_as(self._disk, disk):
             self._gateway_needed = False
         else:
             self._disk_replaced = True

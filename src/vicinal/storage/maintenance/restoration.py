@@ -1,4 +1,4 @@
-"""Notes in a restored data folder which acknowledgements its backup may lack."""
+"""Notes in a restored data folder which acknowledgements its backup may lack, and if no peer has them."""
 
 import time
 from pathlib import Path
@@ -7,6 +7,8 @@ import msgspec
 
 from vicinal.core.errors import Damaged
 from vicinal.site.files import unwrap, wrap, write_atomic
+from vicinal.storage.damage import set_aside
+from vicinal.storage.files import CellFiles
 
 FORMAT = 1
 NAME = "restored"
@@ -29,3 +31,18 @@ def read_restoration(data_dir: Path) -> tuple[float, float] | None:
         return None
     except Damaged:
         return 0.0, path.stat().st_mtime + SLACK_S
+
+
+def restored_s(data_dir: Path) -> float:
+    """When the folder was restored, or zero."""
+    span_s = read_restoration(data_dir)
+    return span_s[1] - SLACK_S if span_s else 0.0
+
+
+def note_loss(files: CellFiles, nodes: list[str]) -> None:
+    """Like damage, it is a problem until the operator deletes the note."""
+    reason = (
+        f"data may be lost, as a majority ({', '.join(nodes)}) started on empty or restored disks: what only "
+        "they held is gone unless gateways send it again, and versions may have gone back"
+    )
+    set_aside(files.folder, [], reason)
