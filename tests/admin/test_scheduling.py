@@ -86,3 +86,9 @@ def test_a_sensor_can_be_muted_until_its_scheduled_retirement(site):
     assert added(mute, site, ()) == (mute,)
     with pytest.raises(InputError, match="has no sensor"):
         added(replace(mute, start_s=NOW_S + DAY_S, end_s=NOW_S + 2 * DAY_S), site, ())
+
+
+@pytest.mark.xfail(strict=True, reason="the old cells are fenced only from the recut's own first window")
+def test_a_recut_made_in_a_leap_holds_up_no_change_after_the_correction(site):
+    leap_s = NOW_S + 365 * DAY_S
+    assert decide(site, leap_s // 10 + 6, leap_s, recut=True).earliest_change(NOW_S) <= NOW + 6

@@ -1,5 +1,6 @@
 """The first node of a site that began with one, while the site grows and afterwards."""
 
+import json
 import shutil
 import signal
 import time
@@ -9,6 +10,7 @@ import pytest
 from tests.node.changing import exact_throughout, now
 from tests.node.test_rejoin import check_it_counts_again, grow, lose_disk, problems
 from tests.node.tier import until
+from tests.site.cities import vicinal
 from vicinal.chaos import fault_shim
 from vicinal.gateway import control
 from vicinal.site.provisioning.port_allocation import loopback_addresses
@@ -85,3 +87,29 @@ def test_on_a_new_disk_it_waits_for_the_operator_and_not_for_gateways_that_knew_
     tier.always = ()
     tier.apply()
     exact_throughout(tier.client("n1"), next(iter(tier.rows)), began, now())
+
+
+def test_the_history_that_it_published_alone_is_handed_over_in_two_steps(make_tier):
+    def healthy():
+        return json.loads(vicinal("status", tier.site.path, "--json", code=None))["healthy"]
+
+    tier = make_tier(nodes=1)
+    began, sensor = now() + 1, next(iter(tier.rows))
+    exact_throughout(tier.client("n1"), sensor, began, began + 3)
+    arguments = [part for address in loopback_addresses(3) for part in ("--add-node", address)]
+    tier.apply(None, *arguments, "--retire-node", "n1", code=2)
+    tier.start("n2", "n3", "n4")
+    tier.ready()
+    tier.apply(None, *arguments, "--retire-node", "n1")
+    switch = tier.site.plans[1].first_window
+    exact_throughout(tier.client("n3"), sensor, switch, switch + 3)
+    assert "Keep it running" in vicinal("apply", tier.site.path, "--hand-over", "n1")
+    until(
+        lambda: "can now be switched off" in vicinal("apply", tier.site.path, "--hand-over", "n1", code=None)
+    )
+    tier.kill("n1")
+    shutil.rmtree(tier.data("n1"))
+    until(lambda: set(range(began, switch)) <= tier.published("n4").get("p1-c1", set()))
+    until(healthy)
+    tier.kill("n2")
+    exact_throughout(tier.client("n4"), sensor, began, now())

@@ -11,6 +11,7 @@ import pytest
 from tests.node.tier import TIMING, Tier
 from verification.simulation.loop import VirtualLoop
 from vicinal.aio import Background, monotonic_s
+from vicinal.core.errors import Unavailable
 from vicinal.node.cell import replica_config
 from vicinal.node.messages import worker as jobs
 from vicinal.node.node import Node
@@ -159,3 +160,24 @@ def test_a_first_window_takes_the_model_but_does_not_wait_for_a_late_older_cell(
         await background.stop()
 
     asyncio.run(story())
+
+
+@pytest.mark.parametrize(("cpu_s", "timeouts"), [([0.3, 0.6, 0.9, 0.9], 4), ([0.0], 1), ([30.0, 90.0], 2)])
+def test_a_worker_that_is_starting_is_ended_only_once_it_stands_still_or_spins(monkeypatch, cpu_s, timeouts):
+    async def never(*_):
+        raise Unavailable("no answer")
+
+    used, closed = iter(cpu_s), []
+    monkeypatch.setattr(psutil, "Process", lambda _: SimpleNamespace(cpu_times=lambda: (next(used), 0.0)))
+    connection = SimpleNamespace(call=never, heard_s=-1.0, close=lambda: closed.append(True))
+
+    async def story():
+        worker = pool.Worker([], float)
+        for count in range(1, 9):
+            with pytest.raises(Unavailable):
+                await worker.call(connection, "cell", jobs.Open())
+            if closed:
+                return count
+        return None
+
+    assert run_virtual(story()) == timeouts

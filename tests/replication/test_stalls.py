@@ -30,6 +30,24 @@ def test_reports_that_waited_through_a_stall_of_all_replicas_are_in_the_first_bl
     play(story)
 
 
+@pytest.mark.xfail(strict=True, reason="a dead gateway looks like one that has yet to reconnect")
+def test_a_window_keeps_its_deadline_after_a_stall_in_which_a_gateway_died():
+    async def story(world, *hosts):
+        fleet = Fleet(world, 12)
+        await asyncio.sleep(30)
+        await asyncio.sleep(TIMING.close_s(TIMING.window_at(true_s())) - true_s() + 1.9)
+        watching, fleet.silent = world.tasks.spawn(fleet.watch(4)), {"g0"}
+        for host in hosts:
+            host.frozen_until_s = monotonic_s() + 13
+        links = [(one, other) for one in NAMES for other in NAMES]
+        world.cut.update(links)
+        await asyncio.sleep(13)
+        world.cut.subtract(links)
+        assert (await watching)[0] <= 15
+
+    play(story)
+
+
 @pytest.mark.parametrize("before_s", [0.1, 0.5, 1, 1.5, 1.9])
 @pytest.mark.parametrize("down_s", [0.1, 3])
 def test_a_first_replica_that_returns_on_an_old_disk_estimates_no_acknowledged_report(before_s, down_s):

@@ -129,7 +129,12 @@ async def _apply(client: AdminClient, request: Request, say: Say) -> None:
         say(f"{_title(made)} waits behind a scheduled change, but its mutes apply at once.")
     else:
         say(f"{_title(made)} applies from {_start(site, made)}.")
-    if change.handed_over:
+    if request.hand_over and site.cells_of(request.hand_over):
+        say(
+            f"{request.hand_over} had the only copy of some history, which two more nodes now fetch. "
+            "Keep it running, and run this command again once `vicinal status` is healthy."
+        )
+    elif change.handed_over:
         say(
             f"{request.hand_over} can now be switched off, and its credentials revoked. "
             "Keep its disk until `vicinal status` shows that every node has caught up."

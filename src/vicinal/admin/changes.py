@@ -182,17 +182,20 @@ def _chosen_nodes(site: Site, add: Sequence[str], retire: Sequence[str]) -> list
 
 
 def _heirs(site: Site, retired: str) -> dict[str, tuple[str, ...]]:
-    """The new replicas of each of a retired node's cells. Its places go to the nodes that have fewest."""
+    """The new replicas of each of a retired node's cells. Its places go to the nodes that have fewest.
+
+    A cell that it holds alone first gains two more, since an heir needs peers to fetch it from.
+    """
     if site.node(retired) in site.placed_on():
         raise InputError(f"{retired} still gets cells; first run `vicinal apply --retire-node {retired}`")
     seats = Counter({node.name: len(site.cells_of(node.name)) for node in site.placed_on()})
     heirs = {}
     for cell in site.cells_of(retired):
         if len(cell.replicas) == 1:
-            raise InputError(
-                f"cell {cell.id} is on {retired} alone, so an heir has no peers to fetch it from; "
-                f"replace {retired} by a machine with its backup, or run it until the retention has passed"
-            )
+            peers = sorted(seats, key=seats.__getitem__)[: REPLICAS - 1]
+            seats.update(peers)
+            heirs[cell.id] = (retired, *peers)
+            continue
         heir = min((name for name in seats if name not in cell.replicas), key=seats.__getitem__)
         seats[heir] += 1
         heirs[cell.id] = tuple(heir if name == retired else name for name in cell.replicas)

@@ -190,7 +190,9 @@ class Node:
             await asyncio.sleep(until_tick_s(IDLE_S))
             for name, cell in list(self._cells.items()):
                 with suppress(Unavailable, OSError):
-                    if lost := cell.replica.losses.take():
+                    first = self._site.named(name, None).cells[0].replicas
+                    # Heirs of a one-node site's history both start with nothing.
+                    if (lost := cell.replica.losses.take()) and (len(first) > 1 or first[0] in lost):
                         await asyncio.to_thread(note_loss, CellFiles(self._data_dir, name), lost)
 
     async def _until_a_cell_fails(self) -> None:

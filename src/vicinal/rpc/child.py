@@ -29,10 +29,11 @@ async def child(
     niceness: int = 0,
     shared: Sequence[int] = (),
     environment: Mapping[str, str] | None = None,
-) -> AsyncIterator[None]:
+) -> AsyncIterator[int]:
     """Runs `python -Pm module arguments`, connected to `connection`, and ends it on the way out.
 
-    The child inherits the descriptors that are `shared`. This process's own variables win over `environment`.
+    It gives the process id. The child inherits the descriptors that are `shared`. This process's own
+    variables win over `environment`.
     """
     ours, theirs = socket.socketpair()
     with theirs:
@@ -50,7 +51,7 @@ async def child(
         with suppress(OSError):  # From here, so that it covers the child's imports too.
             os.setpriority(os.PRIO_PROCESS, process.pid, os.nice(0) + niceness)
         await asyncio.get_running_loop().create_unix_connection(lambda: connection, sock=ours)
-        yield
+        yield process.pid
     finally:
         connection.close()
         process.kill()

@@ -78,7 +78,7 @@ class Header(msgspec.Struct, frozen=True):
     kinds: Kinds | None = None
     """The kinds that the site was made with, which fixes their codes while `settings` is None."""
     handed_over: dict[str, tuple[str, ...]] = {}
-    """New replicas for cells of earlier plans. In each, one node takes a retired node's place."""
+    """New replicas for cells of earlier plans. In each, one takes a retired node's place, or two join it."""
     parts: dict[str, bytes] = {}
     """The digest of each part that it replaces."""
     made_s: float = 0.0

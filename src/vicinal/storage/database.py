@@ -16,6 +16,7 @@ from typing import Any
 
 from vicinal.core.errors import Damaged, InputError, Unavailable
 from vicinal.site.files import check_format, sync
+from vicinal.storage import space
 
 FORMAT = 3
 """In format 2 a row of reports holds only one. In format 1, the label does not name the site either."""
@@ -152,6 +153,7 @@ def explained(path: Path) -> Iterator[None]:
         # SQLite also refuses to write to a file whose header has a version that it does not know.
         bad_header = code == sqlite3.SQLITE_READONLY and os.access(path, os.W_OK)
         if code & 0xFF in _PASSING and code not in _LASTING and not bad_header:
+            space.require(path.parent)  # SQLite calls it an I/O error if it has no room to open a file.
             raise Unavailable(f"cannot use {path}: {error}") from error
         raise FileDamaged(path, str(error)) from error
     except OSError as error:

@@ -8,12 +8,13 @@ is short of CPU each urgency still gets a small share, and none starves.
 import asyncio
 import logging
 from collections.abc import AsyncIterator, Callable, Iterator
-from contextlib import asynccontextmanager, contextmanager
+from contextlib import asynccontextmanager, contextmanager, suppress
 from dataclasses import dataclass, field
 from enum import Enum
 from typing import Any
 
 import msgspec
+import psutil
 
 from vicinal.aio import Background, monotonic_s
 from vicinal.core.errors import Unavailable
@@ -28,6 +29,7 @@ WORKER = "vicinal.node.workers.main"
 NICENESS = 7
 """When the machine is short of CPU, taking reports in comes first: each one saves estimating it."""
 JOB_S = 60.0
+START_CPU_S = 60.0
 RESTART_S = 1.0
 POLL_S = 0.05
 """How often a job that is held back for a close looks again."""
@@ -128,13 +130,14 @@ class Worker:
         """Held while a model is fetched and loaded, so that peers are asked for one at a time."""
         self._arguments = arguments
         self._connection: RpcConnection | None = None
+        self._pid, self._started_s, self._cpu_s = 0, 0.0, 0.0
 
     async def run(self) -> None:
         while True:
             connection = RpcConnection("the publishing worker", _ANSWERS)
             try:
-                async with child(WORKER, self._arguments, connection, NICENESS):
-                    self._connection = connection
+                async with child(WORKER, self._arguments, connection, NICENESS) as self._pid:
+                    self._connection, self._started_s, self._cpu_s = connection, monotonic_s(), 0.0
                     await connection.closed.wait()
                 log.error("a publishing worker stopped; starting it again")
             except OSError as error:
@@ -147,16 +150,24 @@ class Worker:
             await asyncio.sleep(POLL_S)
         return self._connection
 
+    async def call(self, connection: RpcConnection, cell: str, job: jobs.Job) -> Any:
+        """Runs a job, during a `turn`. A worker that does not answer in time is ended."""
+        sent_s = monotonic_s()
+        try:
+            return await connection.call(jobs.ForCell(cell, job), JOB_S)
+        except Unavailable:
+            if connection.heard_s < sent_s and not (
+                connection.heard_s <= self._started_s and self._starved()
+            ):
+                connection.close()
+            raise
 
-async def call(connection: RpcConnection, cell: str, job: jobs.Job) -> Any:
-    """Runs a job, during a `turn`. A worker that does not answer in time is ended."""
-    sent_s = monotonic_s()
-    try:
-        return await connection.call(jobs.ForCell(cell, job), JOB_S)
-    except Unavailable:
-        if connection.heard_s < sent_s:
-            connection.close()
-        raise
+    def _starved(self) -> bool:
+        """Whether it is still starting for want of CPU. Another would only begin that work again."""
+        before_s = self._cpu_s
+        with suppress(psutil.Error):
+            self._cpu_s = sum(psutil.Process(self._pid).cpu_times()[:2])
+        return before_s < self._cpu_s < START_CPU_S
 
 
 class Pool:

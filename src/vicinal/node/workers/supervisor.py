@@ -287,7 +287,7 @@ class WorkerBuilder:
         """Runs a job, during a `turn`, and repairs any damage that the worker meets."""
         if (connection := connection or self._connection) is None:
             raise Unavailable("the publishing worker is starting")
-        answer = await pool.call(connection, self._replica.config.cell, job)
+        answer = await self._worker.call(connection, self._replica.config.cell, job)
         if isinstance(answer, jobs.Unreadable):
             state = self._replica.state
             await state.read(state.store.scrub(answer.window, answer.window + SPAN))
