@@ -54,8 +54,9 @@ gateway, and expect the gap to be filled. 20 minutes serves those, and is still 
 - If nodes and gateways all step back into time that was run through, the nodes keep the old time for ten minutes,
   and then follow. Nothing is retracted, and publishing pauses until the clocks pass the newest window.
 - A step back of under a minute is waited out.
-- A change that is applied during a leap keeps its date, and later changes queue behind it.
-- Clocks that all step back wrongly, by just the length of the site's last shutdown, retract real windows. The files are kept.
+- A recut that is made during a leap keeps its date, and later changes queue behind it.
+- Clocks that all step back wrongly for ten minutes, by the length of the site's last shutdown, retract real windows.
+  They are restored [if a node's machine sees the clocks return](bugs/clocks-return-while-nodes-are-down.md).
 - Retraction is spread by heartbeats, not by consensus, and the Spin models leave it out. Two replicas that were down
   from before a retraction until after its last window could absorb late reports that it then sets aside.
   The files are kept.

@@ -7,8 +7,12 @@
 - **Cause:** Any gateway confirmed a lone node's plan, and nothing told a first start from a lost disk.
 - **Fix:** A lone node names its disk in receipts. A gateway that knew another does not confirm it; the operator's
   `apply` does, if the folder has no newer plan. A node that learns of a plan which began before its newest window
-  orders that time to be sent again. The cost is one command after a one-node site loses its disk. A plain copy of the
-  old disk, or a gateway of an earlier release, can still cause the second history, but no longer the loss.
+  orders that time to be sent again. The cost is one command after a one-node site loses its disk. Since 0.3.1 the
+  name ends in a count, which rises at each start and each minute, so a gateway also knows an earlier copy of the disk.
+- **What is left:** A gateway before 0.3.0, or one whose last receipt is no newer than the copy, can still cause the
+  second history, but not the loss. The node and that gateway then hold just what they would if the site had never grown.
 - **Test:**
-  `tests/node/test_lone.py::test_on_a_new_disk_it_waits_for_the_operator_and_not_for_gateways_that_knew_the_old_one`.
+  `tests/node/test_lone.py::test_on_a_new_disk_it_waits_for_the_operator_and_not_for_gateways_that_knew_the_old_one`, and
+  `tests/node/test_plan_authority.py::test_a_gateway_does_not_confirm_a_lone_node_on_an_earlier_copy_of_its_disk`, with an
+  expected failure for what is left.
 - **Script:** `grown-site-publishes-second-history.py`

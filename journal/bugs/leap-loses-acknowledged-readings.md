@@ -7,6 +7,5 @@
 - **Fix:** A clock that jumps away from a proved one is on trial for six hours, and its readings are kept. If it jumps
   back and a node agrees, they are filed again under their true time.
 - **What is left:** For reboots, see [reboot-in-a-leap-strands-readings.md](reboot-in-a-leap-strands-readings.md).
-  Windows that the leap dated and that had passed by the correction stay misdated.
 - **Test:** `tests/gateway/test_proof.py::test_the_readings_of_a_leap_that_the_nodes_shared_get_their_true_time`.
 - **Script:** `leap-loses-acknowledged-readings.py`

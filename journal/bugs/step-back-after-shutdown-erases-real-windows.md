@@ -10,8 +10,7 @@
 - **Attempts that failed:** The jump by which the clocks returned first counted as a leap, so the simulation's second
   wrong step retracted at once. And the first node to follow a correction noted its new time, which shortened the gap by
   which its peers would know it.
-- **What is left:** Clocks that were wrong for over ten minutes and come back while all nodes are down look just like a
-  shutdown. The windows then stay in `retracted/`. An expected failure shows it.
+- **What is left:** See [clocks-return-while-nodes-are-down.md](clocks-return-while-nodes-are-down.md).
 - **Test:**
   `tests/replication/test_clock_simulation.py::test_windows_that_were_wrongly_retracted_are_restored_when_the_clocks_return`.
 - **Script:** `step-back-after-shutdown-erases-real-windows.py`

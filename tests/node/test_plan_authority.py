@@ -110,9 +110,14 @@ def test_a_gateway_stops_a_node_only_with_a_proof(tmp_path, nodes):
     asyncio.run(story())
 
 
-@pytest.mark.parametrize("copied", [False, True])
+UNSEEN = pytest.mark.xfail(strict=True, reason="both hold just what they would if nothing had happened since")
+
+
+@pytest.mark.parametrize(
+    ("copied", "heard_since"), [(False, True), (True, True), pytest.param(True, False, marks=UNSEEN)]
+)
 def test_a_gateway_does_not_confirm_a_lone_node_on_an_earlier_copy_of_its_disk(
-    tmp_path, monkeypatch, copied
+    tmp_path, monkeypatch, copied, heard_since
 ):
     async def at_once(work, *given, **named):
         return work(*given, **named)
@@ -128,7 +133,8 @@ def test_a_gateway_does_not_confirm_a_lone_node_on_an_earlier_copy_of_its_disk(
     async def story():
         known = await boot("disk", "")
         shutil.copytree(tmp_path / "disk", tmp_path / "copy")
-        return await boot("copy" if copied else "disk", await boot("disk", known))
+        later = await boot("disk", known)
+        return await boot("copy" if copied else "disk", later if heard_since else known)
 
     monkeypatch.setattr(asyncio, "to_thread", at_once)
     (tmp_path / "disk").mkdir()

@@ -137,6 +137,18 @@ def test_a_timeline_that_missed_a_retraction_does_not_bring_the_future_back():
     assert [corrected.void_serials(window) for window in (109, 110, 909, 910)] == [0, 1000, 1000, 0]
 
 
+@pytest.mark.parametrize(
+    "run_s",
+    [
+        400,
+        pytest.param(7 * HOUR_S, marks=pytest.mark.xfail(strict=True, reason="the step may be the mistake")),
+    ],
+)
+def test_a_correction_reaches_back_to_the_start_of_its_leap(run_s):
+    timeline = Timeline((Stretch(0, 1000), Stretch(1090, 1090 + run_s, leapt=True)))
+    assert timeline.leap_start_s(90, seen=True) == 1090
+
+
 def test_a_timeline_of_format_1_is_read():
     found = msgspec.msgpack.decode(msgspec.msgpack.encode([[[5, 900]], [[1, 9, 1000]]]), type=Timeline)
     assert found == Timeline((Stretch(5, 900),), (Retraction(1, 9, 1000),))

@@ -328,18 +328,23 @@ def test_even_a_blackout_within_one_window_asks_gateways_to_resend():
     play(story)
 
 
-@pytest.mark.parametrize("restored", [False, True])
-@pytest.mark.parametrize("count", [1, 2])
-def test_the_loss_of_two_disks_is_found_and_that_of_one_is_not(count, restored):
+UNSEEN = pytest.mark.xfail(strict=True, reason="plain copies look just like a shutdown")
+
+
+@pytest.mark.parametrize(
+    ("count", "disk"),
+    [(1, "empty"), (2, "empty"), (1, "restored"), (2, "restored"), pytest.param(2, "copied", marks=UNSEEN)],
+)
+def test_the_loss_of_two_disks_is_found_and_that_of_one_is_not(count, disk):
     async def story(world, *hosts):
-        backups = [host.platter.copy() if restored else Platter() for host in hosts[:count]]
+        backups = [Platter() if disk == "empty" else host.platter.copy() for host in hosts[:count]]
         await asyncio.sleep(20)
         world.on_commit = lambda _: None
         for host in hosts:
             host.crash()
         await asyncio.sleep(10)
         for host, backup in zip(hosts, backups, strict=False):
-            host.platter, world.settings = backup, {"restored_s": true_s() * restored}
+            host.platter, world.settings = backup, {"restored_s": true_s() * (disk == "restored")}
             host.boot()
         await asyncio.sleep(10)
         world.settings = {}

@@ -514,3 +514,27 @@ def test_a_backup_links_no_file_that_has_the_same_serials_but_other_contents(tmp
     restore(site, "n2", later, site.data_dir("n2"))
     with closing(Archive(site.data_dir("n2"), CELL)) as archive:
         assert (archive.value(BASE), links) == (other, [1, 2])
+
+
+@contextmanager
+def wholly_full(monkeypatch):
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(total=1 << 40, free=0))
+    resource.setrlimit(resource.RLIMIT_FSIZE, (0, limits[1]))
+    try:
+        yield
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+
+
+def test_a_disk_that_is_too_full_to_open_a_file_is_called_full(tmp_path, monkeypatch):
+    use(tmp_path, lambda store: store.commit([value_of(BASE)]))
+    with pytest.raises(Unavailable, match="is full"), wholly_full(monkeypatch):
+        Disk(CellFiles(tmp_path, CELL))
+
+
+@pytest.mark.xfail(strict=True, raises=Unavailable, reason="even a reader must create SQLite's -shm file")
+def test_history_can_be_read_from_a_wholly_full_disk(tmp_path, monkeypatch):
+    use(tmp_path, lambda store: store.commit([value_of(BASE)]))
+    with wholly_full(monkeypatch), closing(Archive(tmp_path, CELL)) as archive:
+        assert archive.serials(0, FOREVER) == {BASE: 1}
