@@ -11,8 +11,9 @@
 - **Attempts that failed:** Scaling the plumes' hazard needed a factor of 20. A flat floor cost four to six times the
   districts' interval score. One figure for how well a source can hide either missed fires in small holes or cost five
   times, so it now follows the rim's alarm.
-- **Also open:** Where sensors stand further apart than a source is wide, a fire held 51%. There a source can hide at any
-  silent sensor, so the same room would put most of 300 µg/m³ on every bound, and no district could be surely under.
+- **Found again:** By a model, on 0.3.0, which left the room out where sensors stand further apart than a source is wide.
+  With one sensor in each 300 m block, a fire held 51%. The room now reaches as far as the plumes do, to a spacing of
+  1 km. It about doubles the widths there.
 - **Test:** `tests/estimator/test_room.py::test_bounds_hold_through_a_source_in_a_sparse_network`,
   `tests/estimator/test_room.py::test_bounds_hold_through_a_source_among_the_silent_sensors`,
   `tests/estimator/test_room.py::test_bounds_hold_through_a_source_that_is_ten_times_stronger`.

@@ -6,7 +6,7 @@
   so did steps on one side of a straight line.
 - **Cause:** Kriging blends the live sensors on both sides of the edge. Nothing says on which side a silent one lies.
 - **Attempt that failed:** Each bound was made to reach as far as any live cluster beside it had moved. That mended one
-  of the six runs, and made bounds up to 3.5 times as wide in those that held. In the others the silent sensors had no
-  live neighbour inside the patch, or screening called those neighbours suspect.
+  of the six runs, and made bounds up to four times as wide in those that held. Where it failed, screening had often
+  called the live sensors inside the patch suspect.
 - **Test:** `tests/estimator/test_room.py::test_bounds_hold_when_a_sharp_edged_patch_steps_and_is_mostly_silent`, an
   expected failure.

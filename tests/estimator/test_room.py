@@ -49,9 +49,9 @@ def test_bounds_hold_through_a_source_that_is_ten_times_stronger():
     assert pooled(*with_source(Kind.PM25, 3000, 24)) >= 0.93
 
 
-@pytest.mark.xfail(strict=True, reason="such room would be in every bound of a sparse network")
-def test_bounds_hold_through_a_source_in_a_sparse_network():
-    assert pooled(*with_source(Kind.PM25, 300, 12, each=1)) >= 0.93
+@pytest.mark.parametrize(("kind", "peak"), [(Kind.PM25, 300), (Kind.NOISE, 20)])
+def test_bounds_hold_through_a_source_in_a_sparse_network(kind, peak):
+    assert pooled(*with_source(kind, peak, 12, each=1)) >= 0.93
 
 
 @pytest.mark.xfail(strict=True, reason="the estimate blends both sides of the edge")

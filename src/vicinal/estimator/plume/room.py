@@ -52,10 +52,13 @@ class Exposure:
     """Sensors around it."""
     rim: Floats
     """The most that the live sensors point to around it, as in `plume.margin`."""
-    spacing_m: float
+    hides: bool
+    """Whether a source can hide in this network at all."""
 
     @classmethod
-    def of(cls, geometry: Geometry, dark_s: Floats, targets: Ints, depth: Floats, rim: Floats) -> "Exposure":
+    def of(
+        cls, geometry: Geometry, dark_s: Floats, targets: Ints, depth: Floats, rim: Floats, hides: bool
+    ) -> "Exposure":
         """`dark_s` has an entry for each sensor, and is zero for a live one."""
         count, home = len(geometry.clusters), geometry.cluster[targets]
         dark, unit_m = geometry.mostly(np.flatnonzero(dark_s)), geometry.cluster_spacing * geometry.spacing_m
@@ -72,7 +75,7 @@ class Exposure:
             (geometry.sites.xy[targets] @ toward - hull).max(axis=1).clip(0),
             geometry.cluster_size[home] / unit_m**2,
             shown[geometry.beside].max(axis=1)[home],
-            geometry.spacing_m,
+            hides,
         )
 
 
@@ -89,7 +92,7 @@ def room(members: Members, exposure: Exposure, district: Ints) -> tuple[Floats, 
     """(2, KNOTS, targets) and (2, KNOTS, districts), in real units. `district` numbers them from zero."""
     spec = members.spec
     of_sensors, of_districts = (np.zeros((2, len(MISSES), n)) for n in (len(district), district.max() + 1))
-    if exposure.spacing_m <= spec.source_width_m:
+    if exposure.hides:
         of_sensors[1], of_districts[1] = _source(members, exposure, district)
     if has_fronts(spec) and (step := _front(exposure, spec.source)).any():
         of_sensors = np.maximum(of_sensors, step)

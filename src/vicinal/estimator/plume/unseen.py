@@ -21,10 +21,9 @@ class UnseenEvents:
     def __init__(self, members: Members, geometry: Geometry, history: History, window_s: int) -> None:
         self._members, self._geometry, self._window_s = members, geometry, window_s
         spec = members.spec
-        hides = spec.source and can_hide(geometry)
-        self.margin = Margin(members, geometry, history, window_s) if hides else None
-        dense = geometry.spacing_m <= spec.source_width_m
-        self._has_room = is_wide(geometry) and (has_fronts(spec) or (dense and strength(spec) > 0))
+        self._hides = can_hide(geometry) and strength(spec) > 0
+        self._has_room = self._hides or (is_wide(geometry) and has_fronts(spec))
+        self.margin = Margin(members, geometry, history, window_s) if self._hides and spec.source else None
         self._pause_s = np.zeros(geometry.sensors)
 
     def observe(self, heard: Bools, age: Floats) -> None:
@@ -47,5 +46,7 @@ class UnseenEvents:
         if not self._has_room:
             return risk
         overdue_s = (dark_s - SLOW * self._pause_s).clip(0)
-        exposure = Exposure.of(self._geometry, overdue_s, targets, field.depth, risk.sensors[:, RIM])
+        exposure = Exposure.of(
+            self._geometry, overdue_s, targets, field.depth, risk.sensors[:, RIM], self._hides
+        )
         return replace(risk, exposure=exposure)
