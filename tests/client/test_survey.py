@@ -89,3 +89,12 @@ def test_a_gateways_silence_is_dated_across_a_recut(tmp_path):
         rig.publish(range(W + 5, W + 8), silent=[DARK])
         [silent] = until(lambda: rig.get("/v1/status")["silent_gateways"])
         assert silent["since"] == time_text(10 * (W + 1))
+
+
+def test_an_ended_cell_with_no_windows_left_has_no_age(tmp_path):
+    rig = recut_rig(tmp_path, now_window() - 9000)
+    decide(rig.site, now_window() - 180, small_city(5), recut=True, retire_most=True)
+    rig.site = Site.open(rig.site.path)
+    with rig:
+        ages = [line for line in rig.raw("/metrics")[1].splitlines() if b"window_age_seconds{" in line]
+    assert [line.split(b'"')[1] for line in ages] == [b"p3-c1"]

@@ -135,3 +135,22 @@ def test_a_window_that_retention_deleted_is_never_published_again(tmp_path, monk
         "retention has deleted the report's window",
     )
     assert lone.extent()[0] > deleted
+
+
+def test_a_drained_backlog_is_noted_once(tmp_path, monkeypatch):
+    """So it outdates the backlog that a node which the gateway has left still lists."""
+    lone = Lone(tmp_path / "site", monkeypatch)
+    file = GatewayFile.load(lone.site.path, lone.site.plans[0].cells[0].gateways[0])
+
+    async def noted(backlog):
+        batch = Batch(file.roster.gateway, time.time(), [], backlog=backlog)
+        await lone.node._ingest.submit(f"Bearer {file.token}", encode(batch))
+        return lone.node._ingest.gateway_statuses()
+
+    async def story():
+        async with lone.running():
+            await lone.publishes()
+            return [await noted(backlog) for backlog in (0, 7, 0, 0)]
+
+    sound, [behind], [drained], [later] = asyncio.run(asyncio.wait_for(story(), 120))
+    assert (sound, behind.backlog, drained.backlog, later) == ([], 7, 0, drained)

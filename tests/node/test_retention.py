@@ -126,3 +126,11 @@ def test_until_the_first_apply_one_nodes_own_retention_deletes_nothing_that_a_pe
     assert ask(retention, deleting=True) == 0
     retention.hear("n2", 0, 2)
     assert ask(retention, deleting=True) > 0
+
+
+def test_what_an_earlier_release_deleted_with_no_note_stays_closed(site, clock, tmp_path):
+    keep(site, 2, NOW_S - 9 * DAY_S)
+    keep(site, None, NOW_S - DAY_S, lateness_days=35)
+    retention, floor = Retention(site, tmp_path, clock, sure), voting_floor(site, tmp_path, clock)
+    assert 0 <= NOW_S - 3 * DAY_S - 10 * floor < 10 * SPAN
+    assert ask(retention, deleting=True) == 0

@@ -6,12 +6,15 @@ from random import Random
 import msgspec
 import pytest
 
+from tests.admin.editing import decide
 from tests.site.cities import grid_city
+from vicinal.core.errors import InputError
 from vicinal.site.auth import credentials, grants
 from vicinal.site.auth.ca import Authority
 from vicinal.site.auth.tokens import Access, Role, new_token
-from vicinal.site.provisioning.bundle import bundle
+from vicinal.site.provisioning.bundle import bundle, holders
 from vicinal.site.provisioning.create import create_site
+from vicinal.site.provisioning.enrolment import update_gateways
 from vicinal.site.site import Site
 
 
@@ -114,3 +117,26 @@ def test_a_gateways_bundle_has_the_subfolders_of_inputs(site, tmp_path):
     (site.path / "inputs/tls/broker.pem").write_text("pem")
     bundle(site, Role.GATEWAY, "g0", tmp_path / "g0")
     assert (tmp_path / "g0/inputs/tls/broker.pem").read_text() == "pem"
+
+
+def test_an_old_copy_enrols_no_revoked_gateway(site):
+    old, city = copy_of(site, "old"), grid_city(3)
+    for each in (site, old):
+        decide(each, 9, city)
+    assert update_gateways(site) == ["g2"]
+    credentials.revoke(site, Role.GATEWAY, "g2")
+    shutil.copy(site.path / "credentials.json", old.path)
+    assert update_gateways(old) == [] and "g2" not in holders(old, Role.GATEWAY)
+    credentials.rotate(old, Role.GATEWAY, "g2", 0)
+    bundle(old, Role.GATEWAY, "g2", old.path.with_name("g2"))
+
+
+@pytest.mark.parametrize(
+    ("role", "name"), [(Role.GATEWAY, "g0"), (Role.NODE, "n1"), (Role.READER, "default")]
+)
+def test_an_old_copy_bundles_no_replaced_token(site, role, name):
+    old = copy_of(site, "old")
+    credentials.rotate(site, role, name, 3600)
+    shutil.copy(site.path / "credentials.json", old.path)
+    with pytest.raises(InputError, match=f"lacks the present token of {role} {name};"):
+        bundle(old, role, name, old.path.with_name("out"))

@@ -89,7 +89,8 @@ def survey(transport: Transport, names: list[str]) -> Survey:
     heard = sorted(
         (gateway for status in statuses for gateway in status.gateways), key=lambda each: each.heard_s
     )
-    gateways = sorted({each.gateway: each for each in heard}.values(), key=lambda each: -each.backlog)
+    latest = {each.gateway: each for each in heard}.values()
+    gateways = sorted((g for g in latest if g.backlog or g.notices), key=lambda each: -each.backlog)
     return Survey(
         healthy=len(statuses) == len(nodes)
         and not any(status.problems or not all(status.peers.values()) for status in statuses)

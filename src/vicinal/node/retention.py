@@ -8,6 +8,7 @@ import asyncio
 import math
 from collections.abc import Callable
 from contextlib import suppress
+from itertools import pairwise, takewhile
 from pathlib import Path
 
 from vicinal.aio import monotonic_s
@@ -40,13 +41,29 @@ class Retention(KeepsAll):
         """Until the first `apply` each node has its own retention, and the longest holds."""
         self._floor, self._peers_days[peer] = max(self._floor, deleted_before), days
 
+    def closed_before(self) -> int:
+        """Windows before it may be gone. 0.2.0 noted no floor, so its lifted retentions stand in for one."""
+        site, now_s = self._site, self._clock.witnessed_s(monotonic_s()) or 0.0
+        floors = [
+            self._expired(min(later.made_s or site.settings.timing.start_s(later.first_window), now_s), days)
+            for old, later in takewhile(lambda pair: not pair[0].made_s, pairwise(site.configurations))
+            if (days := site.shared_settings(old).retention_days)
+        ]
+        return max([self.deleted_before, *floors])
+
     def first_kept(self) -> int:
-        """Whole spans go, once the site has run for the retention."""
+        return max(self.closed_before(), self._due())
+
+    def _due(self) -> int:
         now_s = self._clock.witnessed_s(monotonic_s())
         if now_s is None or (days := self._days(now_s)) == math.inf:
-            return self.deleted_before
-        since_s = self._clock.timeline.run_back_s(now_s, days * DAY_S)
-        return max(self.deleted_before, self._site.settings.timing.window_at(since_s or 0) // SPAN * SPAN)
+            return 0
+        return self._expired(now_s, days)
+
+    def _expired(self, at_s: float, days: float) -> int:
+        """Whole spans go, once the site has run for the retention."""
+        since_s = self._clock.timeline.run_back_s(at_s, days * DAY_S)
+        return self._site.settings.timing.window_at(since_s or 0) // SPAN * SPAN
 
     def _days(self, now_s: float) -> float:
         signed = self._site.due(self._site.settings.timing.window_at(now_s)).signed_settings
@@ -55,7 +72,7 @@ class Retention(KeepsAll):
     async def note_deletion(self) -> int:
         if self._clock.witnessed_s(monotonic_s()) is None or not self._may_delete():
             return 0
-        self._floor = floor = self.first_kept()
+        self._floor = floor = max(self.deleted_before, self._due())
         await self.keep()
         return floor
 

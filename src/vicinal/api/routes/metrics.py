@@ -108,7 +108,7 @@ def _add_cell(scrape: Scrape, node: ReadNode, status: NodeStatus, cell: CellStat
         return
     first, end = node.site.span(cell.cell)
     newest, timing = cell.newest_window, node.site.settings.timing
-    if newest is None and first and status.now_s > timing.start_s(first):
+    if newest is None and first and timing.start_s(first) < status.now_s < timing.start_s(end):
         newest = first - 1
     age_s = None if newest is None or newest + 1 >= end else status.now_s - timing.close_s(newest)
     for name, meaning, value in (

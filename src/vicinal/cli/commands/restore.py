@@ -21,7 +21,7 @@ def command(
     from vicinal.site.site import Site
     from vicinal.storage.maintenance.backup import restore
 
-    opened = Site.open(site, backup)
+    opened = Site.start(site, backup)
     data = data or opened.data_dir(node)
     restored = restore(opened, node, backup, data, track)
     for cell in opened.cells_of(node):

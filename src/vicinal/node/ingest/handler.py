@@ -238,7 +238,7 @@ class Ingest:
             raise RuledOut(
                 f"late data is accepted for {self._site.lateness_days(now_s)} days, and this is older"
             )
-        if window < self._config_state.retention.deleted_before:
+        if window < self._config_state.retention.closed_before():
             raise InputError("retention has deleted the report's window")
         self._config_state.admit(window)
 
@@ -298,8 +298,10 @@ class Ingest:
         if ours or any(batch.notices) or batch.backlog > 0:
             notices = [each[:NOTICE_CHARACTERS_MAX] for each in (ours, *batch.notices[:NOTICES_MAX]) if each]
             self._statuses[batch.gateway] = GatewayStatus(batch.gateway, now_s, batch.backlog, notices)
-        else:
-            self._statuses.pop(batch.gateway, None)
+        elif batch.gateway in self._statuses:  # It outdates what a node that the gateway has left still says.
+            last = self._statuses[batch.gateway]
+            if last.backlog or last.notices:
+                self._statuses[batch.gateway] = GatewayStatus(batch.gateway, now_s, 0, [])
 
     def _answer(self, submissions: list[_Submission]) -> None:
         now_s, plan = self._clock.now_s(monotonic_s()) or 0.0, self._site.newest.number

@@ -30,7 +30,7 @@ log = logging.getLogger(__name__)
 
 def new_token(role: Role, name: str) -> tuple[str, Grant]:
     token = f"vicinal_{role}_{secrets.token_hex(24)}"
-    return token, Grant(role, name, _proof(token))
+    return token, Grant(role, name, token_proof(token))
 
 
 def reader_token(site_path: Path | str) -> str | None:
@@ -187,8 +187,8 @@ class Access:
 def bearer_proof(authorization: str | None) -> str:
     """What the credentials hold in place of the token in this header."""
     scheme, _, token = (authorization or "").partition(" ")
-    return _proof(token.strip()) if scheme.lower() == "bearer" else ""
+    return token_proof(token.strip()) if scheme.lower() == "bearer" else ""
 
 
-def _proof(token: str) -> str:
+def token_proof(token: str) -> str:
     return hashlib.sha256(token.encode(errors="replace")).hexdigest()

@@ -10,6 +10,7 @@ from vicinal.core.errors import InputError
 from vicinal.site import paths
 from vicinal.site.auth.ca import names_host
 from vicinal.site.auth.grants import Role, read_grants, read_signed
+from vicinal.site.auth.tokens import token_proof
 from vicinal.site.files import PUBLIC, SECRET, new_folder, safe_name, write_new
 from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.site import Site
@@ -18,6 +19,7 @@ from vicinal.site.site import Site
 def bundle(site: Site, role: Role, name: str, out: Path) -> None:
     if name not in holders(site, role):
         raise InputError(f"{role} {name!r} has no credential; see `vicinal credentials list`")
+    _check_tokens(site, role, {name})
     with new_folder(out) as draft:
         if role is Role.GATEWAY:
             _gateway(site, name, draft, read_signed(site.path).merged.revoked_serials())
@@ -28,6 +30,7 @@ def bundle(site: Site, role: Role, name: str, out: Path) -> None:
 def bundle_gateways(site: Site, out: Path) -> int:
     """A bundle for each gateway that is not revoked, in a folder named like its file. Returns how many."""
     names, revoked = holders(site, Role.GATEWAY), read_signed(site.path).merged.revoked_serials()
+    _check_tokens(site, Role.GATEWAY, names)
     with new_folder(out) as draft:
         for name in names:
             _gateway(site, name, draft / safe_name(name), revoked)
@@ -36,6 +39,23 @@ def bundle_gateways(site: Site, out: Path) -> int:
 
 def holders(site: Site, role: Role) -> set[str]:
     return {grant.name for grant in read_grants(site.path) if grant.role is role and grant.until_s is None}
+
+
+def _check_tokens(site: Site, role: Role, names: set[str]) -> None:
+    """An old copy of the folder learns that a token was replaced, but not the new one."""
+    current = {grant.proof for grant in read_grants(site.path) if grant.until_s is None}
+    if stale := sorted(name for name in names if token_proof(_token(site, role, name)) not in current):
+        raise InputError(
+            f"{site.path} lacks the present token of {role} {', '.join(stale)}; use the copy of the folder "
+            "that issued it, or issue another with `vicinal credentials rotate`"
+        )
+
+
+def _token(site: Site, role: Role, name: str) -> str:
+    if role is Role.GATEWAY:
+        return GatewayFile.read(site.path, name).token
+    path = (paths.node_token if role is Role.NODE else paths.reader_file)(site.path, name)
+    return path.read_text(encoding="utf-8").strip() if path.exists() else ""
 
 
 def _node(site: Site, name: str, draft: Path) -> None:

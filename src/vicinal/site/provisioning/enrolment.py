@@ -10,7 +10,7 @@ import msgspec
 
 from vicinal.site import paths
 from vicinal.site.auth.credentials import editing, rotate
-from vicinal.site.auth.grants import Role, write_grants
+from vicinal.site.auth.grants import Role, read_signed, write_grants
 from vicinal.site.cells import gateway_replicas
 from vicinal.site.files import SECRET, write_atomic
 from vicinal.site.gateway_file import GatewayFile, links_to
@@ -66,11 +66,13 @@ def update_gateways(site: Site) -> list[str]:
             for each, port in zip(new, udp_ports, strict=True)
         ]
         with editing(site) as grants:
-            write_grants(site.path, grants + [grant for _, grant in made])
+            ended = {each.name for each in read_signed(site.path).merged.ended if each.role is Role.GATEWAY}
+            revoked = ended - holders(site, Role.GATEWAY)
+            write_grants(site.path, grants + [grant for _, grant in made if grant.name not in revoked])
         for file, grant in made:
             file = msgspec.structs.replace(file.with_limits(*limits), proof=proof)
             write_atomic(paths.gateway_file(site.path, grant.name), file.encode(), SECRET)
-    return [roster.gateway for roster, _ in new]
+    return sorted(holders(site, Role.GATEWAY).intersection(roster.gateway for roster, _ in new))
 
 
 def _update_retired(site: Site) -> None:

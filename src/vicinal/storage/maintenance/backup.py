@@ -2,6 +2,7 @@
 
 import hashlib
 import os
+import re
 import shutil
 import time
 from collections.abc import Callable, Iterable, Sequence
@@ -13,9 +14,11 @@ import msgspec
 from vicinal.core.errors import Damaged, InputError, VicinalError
 from vicinal.core.timing import time_text
 from vicinal.replication.store import SPAN
+from vicinal.site import paths
 from vicinal.site.auth.tokens import Access
 from vicinal.site.files import SECRET, new_folder, unwrap, wrap, write_new
 from vicinal.site.plan import copy_learned, keep_configurations, read_configurations
+from vicinal.site.shared import keep_started, read_started
 from vicinal.site.site import Site
 from vicinal.storage import checkpoint, damage, history
 from vicinal.storage.archive import Archive
@@ -80,6 +83,7 @@ def back_up(
     if stamp is None:
         raise InputError(f"{data_dir} holds no node's data; name the node's folder with --data")
     check_stamp(data_dir, stamp, Stamp(site.id, site.node(node).name))
+    _check_chain(site, data_dir)
     earlier = _read_manifest(link_to, site).cells if link_to else {}
     manifest = Manifest(stamp, time.time(), {}, Access(site.path, data_dir).data)
     with new_folder(out) as draft:
@@ -90,10 +94,21 @@ def back_up(
                 linkable = _Linkable(CellFiles(link_to or draft, cell.id), saved)
                 manifest.cells[cell.id] = _back_up_cell(source, target, linkable, progress)
         keep_configurations(site.configurations, draft)
+        _copy_started(data_dir, draft)
         _copy_timeline(data_dir, draft)
         write_floor(draft, read_floor(data_dir))
         write_new(draft / MANIFEST, wrap(_MAGIC, FORMAT, msgspec.json.encode(manifest)), SECRET)
     return manifest
+
+
+def _check_chain(site: Site, data_dir: Path) -> None:
+    """Raises `Damaged` if a configuration cannot be read, since the later ones' cells would be left out."""
+    stored = [int(path.stem) for path in (data_dir / paths.LEARNED / paths.PLANS).glob("[0-9]*.plan")]
+    stored += [int(m[1]) for path in data_dir.glob(f"{CELLS}/*") if (m := re.match(r"p(\d+)-", path.name))]
+    site.extend(site.unread())
+    if max(stored, default=0) > site.newest.number:
+        path = paths.plan_file(data_dir / paths.LEARNED, site.newest.number + 1)
+        raise Damaged(f"{path} is damaged or missing, so nothing is backed up: {_CURE}")
 
 
 class Restored(msgspec.Struct, frozen=True):
@@ -139,6 +154,7 @@ def restore(site: Site, node: str, backup: Path, data_dir: Path, progress: Progr
             shutil.rmtree(target.folder / damage.FOLDER, ignore_errors=True)  # The backup keeps them.
         keep_configurations(read_configurations(site.path), draft)
         losses += [f"{path} is damaged: {_CURE}" for path in copy_learned(backup, draft)]
+        _copy_started(backup, draft)
         _copy_timeline(backup, draft)
         write_floor(draft, read_floor(backup))
         note_restoration(draft, manifest.taken_s)
@@ -253,6 +269,11 @@ def _put_back(source: File, cell: CellFiles, target: File, sha256: str) -> bool:
         pass
     damage.remake(target, cell.folder, "it fails its checksum")
     return False
+
+
+def _copy_started(source: Path, target: Path) -> None:
+    if started := read_started(source):
+        keep_started(target, started)
 
 
 def _copy_timeline(source: Path, target: Path) -> None:

@@ -1,0 +1,51 @@
+"""A backup has the configurations and the settings that its history was made under."""
+
+import shutil
+
+import pytest
+from msgspec.structs import replace
+
+from tests.admin.editing import decide
+from tests.site.cities import grid_city, vicinal
+from tests.storage.contract import BASE, value_of
+from tests.storage.test_disk import use
+from vicinal.core.errors import Damaged
+from vicinal.site import paths
+from vicinal.site.provisioning.create import create_site
+from vicinal.site.settings import write_settings
+from vicinal.site.site import Site
+from vicinal.storage.datadir import claim
+from vicinal.storage.maintenance.backup import back_up
+
+
+@pytest.fixture
+def site(tmp_path):
+    site = create_site(tmp_path / "site", grid_city(4))
+    with claim(data := site.data_dir("n1"), site.id, "n1"):
+        site.keep_settings(data)
+        use(data, lambda store: store.commit([value_of(BASE)]))
+    return site
+
+
+@pytest.mark.parametrize("harm", ["a flipped bit", "a lost edit", "both lost"])
+def test_a_configuration_that_cannot_be_read_stops_a_backup(site, tmp_path, harm):
+    data = site.data_dir("n1")
+    decide(site, BASE + 5, grid_city(5), data / paths.LEARNED)
+    decide(site, BASE + 9, folder=data / paths.LEARNED, recut=True)
+    shutil.copytree(data / "cells/p1-c1", data / "cells/p3-c1")
+    edit, recut = (paths.plan_file(data / paths.LEARNED, number) for number in (2, 3))
+    if harm == "a flipped bit":
+        edit.write_bytes(edit.read_bytes()[:-1] + bytes([edit.read_bytes()[-1] ^ 1]))
+    else:
+        edit.unlink()
+    if harm == "both lost":
+        recut.unlink()
+    with pytest.raises(Damaged, match=r"000002\.plan is damaged or missing"):
+        back_up(Site.open(site.path, data), "n1", data, tmp_path / "backup")
+
+
+def test_a_restored_node_has_the_settings_that_it_first_started_with(site, tmp_path):
+    back_up(site, "n1", site.data_dir("n1"), tmp_path / "backup")
+    write_settings(site.path, replace(site.settings, lateness_days=2))
+    vicinal("restore", site.path, tmp_path / "backup", "--node", "n2")
+    assert Site.start(site.path, site.data_dir("n2")).founding == site.founding
