@@ -35,13 +35,14 @@ def city(tmp_path_factory):
     return site, cells, corrected
 
 
-def ask(city, story, down=False, now_s=time.time):
+def ask(city, story, down=False, now_s=time.time, trusted_from=0):
     async def run():
         site, cells, _ = city
         name = site.settings.nodes[0].name
         node = ReadNode(site, name, site.data_dir(name), upstream=None)
         real, node.reads = node.reads, Reads(cells)
         node.access.now_s = now_s
+        node.reads.trusted = dict.fromkeys(cells, trusted_from)
         node.reads.down = set(cells) if down else set()
         async with Client(Server(application(node))) as client:
 
@@ -72,6 +73,18 @@ def test_what_is_stale_or_recent_goes_by_the_agreed_time_and_not_the_nodes_clock
         assert (b"AllClear" in await get("/v1/alerts/cap")) == (not late_s)
 
     ask((site, cells, None), story, now_s=lambda: just_after(cell) + late_s)
+
+
+@pytest.mark.parametrize(("back", "status"), [(1, 503), (3, 200)])
+def test_past_verdicts_are_refused_only_while_a_window_that_they_rest_on_cannot_be_confirmed(
+    city, back, status
+):
+    site, cells, corrected = city
+
+    async def story(get):
+        await get("/v1/alerts/verdicts", status, at=site.settings.timing.close_s(corrected))
+
+    ask(city, story, trusted_from=corrected - back)
 
 
 def test_open_and_past_alerts_are_listed_and_filtered(city):

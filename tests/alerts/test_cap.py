@@ -19,10 +19,20 @@ INFO = """language category event responseType urgency severity certainty audien
     expires senderName headline description instruction web contact parameter resource area"""
 AREA = "areaDesc polygon circle geocode altitude ceiling"
 REQUIRED = "identifier sender sent status msgType scope category event urgency severity certainty areaDesc"
+CHOICES = {
+    "status": "Actual Exercise System Test Draft",
+    "msgType": "Alert Update Cancel Ack Error",
+    "scope": "Public Restricted Private",
+    "category": "Geo Met Safety Security Rescue Fire Health Env Transport Infra CBRNE Other",
+    "responseType": "Shelter Evacuate Prepare Execute Avoid Monitor Assess AllClear None",
+    "urgency": "Immediate Expected Future Past Unknown",
+    "severity": "Extreme Severe Moderate Minor Unknown",
+    "certainty": "Observed Likely Possible Unlikely Unknown",
+}
 
 
 def parse(site, link):
-    """Checks the order of the schema's sequences, and returns each element's text."""
+    """Checks the schema's sequences and choices, and returns each element's text."""
     root = ElementTree.fromstring(
         cap.Writer(site, "city@example.org", Views(site.settings.timing, "http://map", site)).message(link)
     )
@@ -32,6 +42,7 @@ def parse(site, link):
         assert places == sorted(places)
     texts = {element.tag.partition("}")[2]: element.text for element in root.iter()}
     assert all(texts[name] for name in REQUIRED.split())
+    assert all(texts[name] in choices.split() for name, choices in CHOICES.items())
     assert re.fullmatch(r"\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d-00:00", texts["sent"])
     assert not re.search(r"[ ,<&]", texts["identifier"] + texts["sender"])
     return texts

@@ -180,6 +180,17 @@ def test_late_data_that_keeps_trickling_in_holds_up_no_earlier_spell():
     assert spells(cell) == [(40, 43)]
 
 
+@pytest.mark.parametrize("begins", [40, 41, 42])
+def test_a_correction_comes_half_a_minute_after_its_spells_data_whatever_still_trickles_in(begins):
+    cell = Cell()
+    cell.run(begins)
+    for at in range(begins, begins + 12):
+        cell.run(1, **VAGUE)
+        cell.revise(START + at, mean=36 if at < begins + 4 else 20)
+    [link] = [link for link in cell.records() if link.record.now == Verdict.OVER]
+    assert link.window == link.record.last + 5  # The window after it shows its end, and has 30 s to settle.
+
+
 def test_a_correction_is_sent_if_it_supersedes_one_that_was():
     cell = Cell()
     cell.run(1, **VAGUE)

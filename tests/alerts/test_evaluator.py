@@ -21,6 +21,7 @@ from tests.alerts.town import (
     summary_of,
     town,
 )
+from vicinal.alerts import loader
 from vicinal.alerts.evaluator import Evaluator
 from vicinal.alerts.state import Level, Verdict, decode
 from vicinal.core.errors import Damaged
@@ -426,3 +427,21 @@ def test_the_state_stays_small_with_every_alert_open():
 def test_a_state_that_cannot_be_read_says_so(data):
     with pytest.raises(Damaged):
         decode(data)
+
+
+def test_a_rule_with_a_long_average_reads_its_history_in_steps_while_the_others_go_on(monkeypatch):
+    monkeypatch.setattr(loader, "STEP_WINDOWS", 100)
+    cell, read, summaries = Cell(), [], Disk.summaries
+    alert = open_alerts(cell.run(400, mean=36))[NORTH]
+
+    def counted(disk, first, end):
+        read.extend(found := list(summaries(disk, first, end)))
+        return found
+
+    monkeypatch.setattr(Disk, "summaries", counted)
+    cell.evaluator = cell.replica([HEAT, edit(HEAT, name="long", average_s=4000, duration_s=0)])
+    assert len(read) == 100
+    states = [cell.run(1, mean=36) for _ in range(6)]
+    assert all(open_alerts(state)[NORTH] == alert and not state.records for state in states)
+    verdicts = [cell.judged(state, "long")["verdict"] for state in states]
+    assert Verdict.UNDER not in verdicts and verdicts[3:] == [Verdict.OVER] * 3

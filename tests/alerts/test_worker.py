@@ -3,10 +3,13 @@
 import asyncio
 import time
 from contextlib import closing
+from dataclasses import replace
 from types import SimpleNamespace
 
+import pytest
+
 from tests.alerts.site import add_plan, make_site, replan
-from tests.alerts.town import open_alerts, town
+from tests.alerts.town import Disk, open_alerts, town
 from tests.publisher.town import WINDOW, make_publisher, make_readings, reports
 from tests.site.cities import grid_city
 from vicinal.alerts.evaluator import Evaluator
@@ -18,11 +21,13 @@ from vicinal.node.alerting.disk import LocalHistory, LocalReads
 from vicinal.node.alerting.notifier import Notifier
 from vicinal.node.messages import worker as jobs
 from vicinal.node.rpc.peers import Inheritance
+from vicinal.node.workers import forebears, handover
 from vicinal.node.workers.handover import InheritingBuilder
 from vicinal.node.workers.main import CellState
 from vicinal.publisher.publisher import Publisher
+from vicinal.replication.messages import AskSpans, Spans
 from vicinal.replication.store import SPAN, StoredReport, Value
-from vicinal.results.codec import decode_summary
+from vicinal.results.codec import decode_summary, encode
 from vicinal.site.provisioning.create import create_site
 from vicinal.site.rosters import Rosters
 from vicinal.storage.files import CellFiles
@@ -153,24 +158,66 @@ def test_a_new_cells_worker_asks_again_for_a_window_that_its_forebear_decides_la
     asyncio.run(story())
 
 
-def test_late_data_for_an_earlier_cell_on_other_nodes_is_corrected(tmp_path):
-    site, cells = make_site(tmp_path)
+@pytest.mark.parametrize(
+    ("before", "after", "followed"),
+    [
+        (3, 5, SPAN),
+        (800, 400, 3 * SPAN),
+        pytest.param(
+            800, 5, SPAN, marks=pytest.mark.xfail(strict=True, reason="a worker keeps only so many")
+        ),
+        pytest.param(800, 0, 3 * SPAN, marks=pytest.mark.xfail(strict=True, reason="it came before a start")),
+    ],
+)
+def test_late_data_for_an_earlier_cell_on_other_nodes_is_corrected_once(
+    tmp_path, monkeypatch, before, after, followed
+):
+    monkeypatch.setattr(handover, "LATE_POLL_S", 0)
+    monkeypatch.setattr(forebears, "FOLLOWED_WINDOWS", followed)
+    site, cells = make_site(tmp_path, start=180_000_000)
     [(name, old)] = cells.items()
-    old.run(35, mean=30, sd=9, observed=0.5)
+    late = old.run(35, mean=30, sd=9, observed=0.5).window
+    old.run(before)
     site, new = replan(site, cells, ("north", "south"))
-    history = LocalHistory(site, list(cells)[1], tmp_path / "empty")
+    heir, block, polled = list(cells)[1], Publisher(old.layout, ()).first(WINDOW, [], []), asyncio.Event()
+    history = LocalHistory(site, heir, tmp_path / "empty")
     new.evaluator = Evaluator(new.layout, new.rules, history)
+    monkeypatch.setattr(LocalHistory, "summaries", with_blocks_of(new, LocalHistory.summaries))
 
-    def hand_over():
-        for summary in old.summaries.values():
-            history.hand_over(name, summary)
-            new.evaluator.note(summary, old.layout)
+    async def ask(node, cell, asked, timeout_s):
+        if isinstance(asked, AskSpans):
+            polled.set()
+            return Spans({span: (0, digest) for span, digest in Disk(old).digests().items()})
+        held = [summary for summary, _ in Disk(old).summaries(asked.first, asked.end)]
+        return Inheritance([encode(replace(block, summary=each))[0] for each in held], None, old.window, True)
 
-    hand_over()
-    new.run(5)
-    old.revise(old.window - 3, mean=40)
-    hand_over()
-    new.run(5)
-    assert [(link.record.first, link.record.now.label) for link in new.records()] == [
-        (old.window - 3, "over")
-    ]
+    async def do(job):
+        for summary in [history.hand_over(name, data) for data in job.summaries]:
+            if not job.context:
+                new.evaluator.note(summary, old.layout)
+
+    async def publish(windows):
+        for _ in range(2):
+            polled.clear()
+            await asyncio.wait_for(polled.wait(), 60)
+        replica.state.newest_window = new.run(windows).window
+
+    async def story():
+        link = SimpleNamespace(do=do, history_windows=SPAN, run=lambda _, beside: beside())
+        running = asyncio.create_task(InheritingBuilder(link, site, ask, lambda: False).run(replica))
+        if after:
+            await publish(after)
+        for _ in range(2 if after else 1):
+            old.revise(late, mean=40)
+            await publish(8)
+        running.cancel()
+
+    config = SimpleNamespace(cell=heir, node="newcomer", first_window=old.window)
+    state, peers = SimpleNamespace(newest_window=old.window + 30), SimpleNamespace(heard=dict)
+    replica = SimpleNamespace(config=config, state=state, peers=peers)
+    asyncio.run(story())
+    assert [(link.record.first, link.record.now.label) for link in new.records()] == [(late, "over")]
+
+
+def with_blocks_of(cell, summaries):
+    return lambda history, first, end: [*summaries(history, first, end), *Disk(cell).summaries(first, end)]

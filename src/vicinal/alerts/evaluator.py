@@ -91,14 +91,22 @@ class Evaluator:
         """The newest live window that was noted."""
         return self._merger.newest
 
+    @property
+    def _is_reading(self) -> bool:
+        """Whether the longest averages still lack some of the history."""
+        return bool(self._loader and self._loader.unread)
+
     def note(self, summary: Summary, layout: Layout | None = None) -> None:
         """Takes committed summaries in any order. Pass the `layout` of one that has another."""
-        window, layout = summary.window, layout or self._layout
+        self._note(summary, layout or self._layout, summary.window < self._newest)
+
+    def _note(self, summary: Summary, layout: Layout, behind: bool) -> None:
+        window = summary.window
         edition = hash(summary.districts.version.tobytes()), hash(summary.alerts)
         if edition in self._noted.setdefault(window, set()):
             return
         is_new = not any(alerts == edition[1] for _, alerts in self._noted[window])
-        overtaken = is_new and window < self._newest
+        overtaken = is_new and behind
         self._noted[window].add(edition)
         if len(self._noted) > 2 * self.reach:
             del self._noted[min(self._noted)]
@@ -116,9 +124,11 @@ class Evaluator:
                 self._reviews.touch(window, window, max(window, self._newest), urgent=bool(untold))
 
     def review(self) -> None:
-        """Works between windows. The first call reads the history, and later ones look for corrections."""
+        """Works between windows. The first calls read the history, and later ones look for corrections."""
         if not self._is_warm:
             self._pull(self._newest + 1)
+        elif self._is_reading:
+            self._read_on()
         elif self._reviews and self._loader and self._gaps and self._newest > self._reviewed:
             self._reviewed = self._newest
             self._pull(self._newest + 1)
@@ -168,7 +178,7 @@ class Evaluator:
         if self._gaps and not missed:
             gaps = tuple(gap for gap in gaps if not self._gaps.join(gap, window, tracks, records))
         if self._reviews:
-            records += () if missed else self._corrections(self._reviews, window, tracks)
+            records += () if missed or self._is_reading else self._corrections(self._reviews, window, tracks)
             announced = {(r.first, r.last) for link in records if not isinstance(r := link.record, Alert)}
             state = replace(
                 state, unreviewed=tuple(s for s in self._reviews.unreviewed if s not in announced)
@@ -259,11 +269,13 @@ class Evaluator:
         newest = loader.newest()
         end = max(end, (newest or 0) + 1)  # A builder that has been away must see that it has been overtaken.
         if not self._is_warm and newest is not None:
-            for summary, layout in loader.changed(newest + 1, since=newest + 1 - self.reach):
+            for summary, layout in loader.first_read(newest + 1):
                 self.note(summary, layout)
                 if summary.window == newest and self._reviews and (state := decode(summary.alerts)):
                     for first, last in state.unreviewed:
                         self._reviews.touch(first, last, newest)
+            while loader.unread and self._merger.checkpoint < 0:
+                self._read_on()
         self._is_warm = True
         for summary, layout in loader.changed(end):
             self.note(summary, layout)
@@ -271,6 +283,10 @@ class Evaluator:
             for state, layout in loader.older(end):
                 self._merger.add(state, self._inherited(state, layout))
                 self._recent.oldest = min(self._recent.oldest, state.window)
+
+    def _read_on(self) -> None:
+        for summary, layout in self._loader.read_on() if self._loader else ():
+            self._note(summary, layout, behind=False)
 
     def _corrections(self, reviews: Reviews, window: int, tracks: dict[Key, Track]) -> list[Link]:
         reviews.review_urgent(self._newest)

@@ -10,6 +10,9 @@ from vicinal.core.layout import Layout
 from vicinal.core.timing import SPAN
 from vicinal.results.block import Summary
 
+STEP_WINDOWS = 1440
+"""How many a starting evaluator reads at a time. They take about a second."""
+
 
 class Loader:
     """Reads blocks from the history. Only those that were taken count as read, so a failure loses none."""
@@ -17,6 +20,7 @@ class Loader:
     def __init__(self, history: History, reach: int) -> None:
         self._history, self._reach = history, reach
         self._serials: dict[int, int] = {}
+        self.unread = range(0)
         self._searched: dict[int, tuple[int, bool]] = {}
         """For each span that was searched: its digest then, and whether it had a checkpoint."""
 
@@ -45,6 +49,19 @@ class Loader:
             windows = [window for _, window in run]
             yield from self._history.summaries(windows[0], windows[-1] + 1)
         self._serials = serials
+
+    def first_read(self, end: int) -> Iterator[tuple[Summary, Layout]]:
+        """The recent blocks before `end`. Those of a long reach are left to `read_on`."""
+        self.unread = range(end - self._reach, end - min(self._reach, STEP_WINDOWS))
+        return self.changed(end, since=self.unread.stop)
+
+    def read_on(self) -> Iterator[tuple[Summary, Layout]]:
+        """The newest of those that are `unread`, so that no live window waits for a day's history."""
+        while self.unread:
+            step, self.unread = self.unread[-STEP_WINDOWS:], self.unread[:-STEP_WINDOWS]
+            if self._history.serials(step.start, step.stop):
+                yield from self._history.summaries(step.start, step.stop)
+                return
 
     def older(self, end: int) -> Iterator[tuple[State, Layout]]:
         """The live states before the recent ones, back to a checkpoint, as far as a reader would look."""

@@ -48,10 +48,9 @@ class Reviews:
         """Does a bounded share. It finds the revisions before `followed_from`, which begins a span."""
         if newest - self._polled >= self._settle:
             self._polled = newest
-            for each in self._reviewers:
-                each.split_settled(newest)
             self._poll(newest, followed_from)
         for each in self._reviewers:
+            each.split_settled(newest)
             each.work(newest)
 
     def _poll(self, newest: int, followed_from: int) -> None:

@@ -37,7 +37,8 @@ class LocalHistory:
         self.since = since_by_district(tenures[cell])
         self._site, self._cell = site, cell
         self._reviewed = CellFiles(data_dir, cell).folder / "reviewed.json"
-        self._handed: dict[tuple[int, str], Summary] = {}
+        self._handed: dict[int, dict[str, tuple[int, bytes]]] = {}
+        """By window and cell: the sum of a summary's versions, and the summary."""
         self._archives = {
             other: Archive(data_dir, other)
             for other, theirs in tenures.items()
@@ -49,13 +50,15 @@ class LocalHistory:
     def lateness_windows(self) -> int:
         return self._site.longest_lateness_days * 86_400 // self._site.settings.timing.window_s
 
-    def hand_over(self, cell: str, summary: Summary) -> None:
-        """Keeps an earlier cell's summary, unless that window is on this disk."""
+    def hand_over(self, cell: str, data: bytes) -> Summary:
+        """Decodes an earlier cell's summary. It keeps the newest, unless that window is on this disk."""
+        summary = decode_summary(data)
+        window, edition = summary.window, (int(summary.districts.version.sum()), data)
         with suppress(VicinalError):
-            if cell in self._archives and not self._archives[cell].serials(
-                summary.window, summary.window + 1
-            ):
-                self._handed[summary.window, cell] = summary
+            if cell in self._archives and not self._archives[cell].serials(window, window + 1):
+                held = self._handed.setdefault(window, {})
+                held[cell] = max(held.get(cell, edition), edition)
+        return summary
 
     def summaries(self, first: int, end: int) -> Iterator[tuple[Summary, Layout]]:
         for start in range(max(first, 0), end, SPAN):
@@ -64,15 +67,16 @@ class LocalHistory:
                 for cell, archive in self._over(start, min(start + SPAN, end))
                 for summary in _readable(archive, start, min(start + SPAN, end))
             ]
-            found += self._handed_over(start, min(start + SPAN, end))
+            for held in self._handed_over(start, min(start + SPAN, end)).values():
+                found += ((decode_summary(data), cell) for cell, (_, data) in held.items())
             for summary, cell in sorted(found, key=lambda each: each[0].window):
                 with suppress(VicinalError):
                     yield summary, self._site.layout(cell, summary.configuration)
 
     def serials(self, first: int, end: int) -> dict[int, int]:
         serials = self._summed(first, end, lambda archive: archive.serials(first, end))
-        for summary, _ in self._handed_over(first, end):
-            serials[summary.window] = serials.get(summary.window, 0) + int(summary.districts.version.sum())
+        for window, held in self._handed_over(first, end).items():
+            serials[window] = serials.get(window, 0) + sum(versions for versions, _ in held.values())
         return serials
 
     def digests(self) -> dict[int, int]:
@@ -105,8 +109,12 @@ class LocalHistory:
         for archive in self._archives.values():
             archive.close()
 
-    def _handed_over(self, first: int, end: int) -> list[tuple[Summary, str]]:
-        return [(summary, cell) for (window, cell), summary in self._handed.items() if first <= window < end]
+    def _handed_over(self, first: int, end: int) -> dict[int, dict[str, tuple[int, bytes]]]:
+        return {
+            window: self._handed[window]
+            for window in range(first, min(end, self.first_window))
+            if window in self._handed
+        }
 
     def _over(self, first: int, end: int) -> list[tuple[str, Archive]]:
         spans = {cell: self._site.span(cell) for cell in self._archives}

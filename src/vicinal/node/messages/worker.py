@@ -65,6 +65,8 @@ class Inherit(Message, frozen=True, tag="Inherit"):
     snapshot: bytes | None
     adding: bool = False
     """Whether the snapshot only adds the sensors that the model knows nothing of."""
+    context: bool = False
+    """Whether the summaries are only kept, for the review of others."""
 
 
 class Learn(Message, frozen=True, tag="Learn"):

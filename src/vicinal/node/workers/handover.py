@@ -14,9 +14,12 @@ from typing import Any
 from vicinal.aio import Background, Signal, first_good, monotonic_s, together
 from vicinal.alerts.merge import LOOK_BACK_WINDOWS
 from vicinal.core.errors import Unavailable
+from vicinal.core.timing import DAY_S, FOREVER
 from vicinal.node.messages import worker as jobs
 from vicinal.node.rpc.peers import AskInheritance, Inheritance
+from vicinal.node.workers.forebears import FOLLOWED_WINDOWS, Forebears
 from vicinal.node.workers.supervisor import MODEL_S, WorkerBuilder
+from vicinal.replication.messages import AskSpans
 from vicinal.replication.replica import Replica
 from vicinal.replication.store import SPAN, Value
 from vicinal.site.plan import Cell
@@ -30,10 +33,10 @@ PAGE_S = 2.0
 HEDGE_S = 0.3
 POLL_SHARE = 0.1
 """Of a window."""
-LATE_POLL_WINDOWS = 6
-"""How often a cell on other nodes is asked for its revisions, so that they are corrected."""
+LATE_POLL_S = 10
+"""How often a cell on other nodes is asked whether it has revisions, so that they are corrected."""
 
-Ask = Callable[[str, str, AskInheritance, float], Awaitable[Any]]
+Ask = Callable[[str, str, AskInheritance | AskSpans, float], Awaitable[Any]]
 
 
 class InheritingBuilder:
@@ -117,33 +120,53 @@ class InheritingBuilder:
             if not owed or replica.state.newest_window >= begins + self.worker.history_windows:
                 break
             await asyncio.sleep(self._window_s * (POLL_SHARE if replica.state.newest_window < 0 else 1))
-        await self._follow_late_changes(forebears, replica)
+        await self._follow_late_blocks(forebears, replica)
+        await self._follow_late_data(earlier, replica)
         await asyncio.Event().wait()
 
-    async def _follow_late_changes(self, forebears: dict[str, int], replica: Replica) -> None:
-        """`forebears` has the oldest window that is wanted of each. The alerts read those on this disk."""
+    async def _follow_late_blocks(self, forebears: dict[str, int], replica: Replica) -> None:
+        """`forebears` has the oldest window that is wanted of each."""
         site, begins = self._site, replica.config.first_window
         # A window below those that they have given may be decided late, and may have moved the alerts on.
         while forebears and replica.state.newest_window < begins + LOOK_BACK_WINDOWS:
             await asyncio.sleep(self._window_s)
             for cell, oldest in forebears.items():
                 await self._recall(site.cell(cell), max(begins - LOOK_BACK_WINDOWS, oldest), replica)
-        remote = [cell for cell in map(site.cell, forebears) if replica.config.node not in cell.replicas]
-        while remote and replica.state.newest_window < begins + self.worker.history_windows:
-            await asyncio.sleep(self._window_s * LATE_POLL_WINDOWS)
-            for earlier in remote:
-                await self._recall(earlier, forebears[earlier.id], replica)
 
-    async def _recall(self, cell: Cell, first: int, replica: Replica) -> int:
+    async def _follow_late_data(self, earlier: list[Cell], replica: Replica) -> None:
+        """For as long as it may come to earlier cells on other nodes. The alerts read those on this disk."""
+        site, config = self._site, replica.config
+        recent = range(config.first_window - self.worker.history_windows, config.first_window)
+        districts = set(site.cell(config.cell).districts)
+        remote = [
+            cell
+            for cell in earlier
+            if config.node not in cell.replicas and not districts.isdisjoint(cell.districts)
+            if site.span(cell.id)[1] > recent.start - FOLLOWED_WINDOWS
+        ]
+
+        async def recall(cell: Cell, windows: range, revised: bool) -> bool:
+            first, end = max(windows.start, site.span(cell.id)[0]), min(windows.stop, site.span(cell.id)[1])
+            return await self._recall(cell, first, replica, end, context=not revised) >= end
+
+        forebears = Forebears(remote, recent, lambda *asked: self._ask(*asked, PAGE_S), recall)
+        lateness = site.longest_lateness_days * DAY_S // self._window_s
+        while remote and replica.state.newest_window < recent.stop + lateness + SPAN:
+            await forebears.poll()
+            await asyncio.sleep(LATE_POLL_S)
+
+    async def _recall(
+        self, cell: Cell, first: int, replica: Replica, end: int = FOREVER, context: bool = False
+    ) -> int:
         """Returns the first window that the cell still owes."""
-        end = self._site.span(cell.id)[1]
+        end = min(end, self._site.span(cell.id)[1])
         while first < end:
             page_end = min(first + SPAN, end)
             inheritance = await self._fetch(cell, AskInheritance(first, page_end, False), replica)
             if inheritance is None:
                 break
             if inheritance.summaries:
-                await self.worker.do(jobs.Inherit(cell.id, inheritance.summaries, None))
+                await self.worker.do(jobs.Inherit(cell.id, inheritance.summaries, None, context=context))
             if inheritance.newest_window + 1 < page_end:
                 return max(first, inheritance.newest_window + 1)
             first = page_end

@@ -145,9 +145,10 @@ class CellState:
         )
 
     def _inherit(self, job: jobs.Inherit) -> None:
-        for summary in map(codec.decode_summary, job.summaries):
-            self._history.hand_over(job.cell, summary)
-            self._publisher.inherit(summary, self._site.layout(job.cell, summary.configuration))
+        for data in job.summaries:
+            summary = self._history.hand_over(job.cell, data)
+            if not job.context:
+                self._publisher.inherit(summary, self._site.layout(job.cell, summary.configuration))
         if job.snapshot:
             (self._publisher.add if job.adding else self._publisher.restore)(job.snapshot)
 
