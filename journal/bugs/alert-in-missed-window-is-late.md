@@ -7,5 +7,5 @@
 - **Why it stays:** Two builders that lack each other's blocks would each link a correction to the same earlier one, and
   one of the two would then leave the list. That is a wrong answer, and this is a few seconds' delay of news about the past.
 - **Test:**
-  `tests/alerts/test_forks.py::test_a_spell_that_came_and_went_in_a_gap_is_told_while_the_rest_of_the_gap_is_still_missing`,
+  `tests/alerts/test_gaps.py::test_a_spell_that_came_and_went_in_a_gap_is_told_while_the_rest_of_the_gap_is_still_missing`,
   which is expected to fail

@@ -35,7 +35,7 @@ def city(tmp_path_factory):
     return site, cells, corrected
 
 
-def ask(city, story, down=False, now_s=time.time, trusted_from=0):
+def ask(city, story, down=False, now_s=time.time, trusted_from=-1):
     async def run():
         site, cells, _ = city
         name = site.settings.nodes[0].name
@@ -79,7 +79,7 @@ def test_what_is_stale_or_recent_goes_by_the_agreed_time_and_not_the_nodes_clock
 def test_past_verdicts_are_refused_only_while_a_window_that_they_rest_on_cannot_be_confirmed(
     city, back, status
 ):
-    site, cells, corrected = city
+    site, _, corrected = city
 
     async def story(get):
         await get("/v1/alerts/verdicts", status, at=site.settings.timing.close_s(corrected))

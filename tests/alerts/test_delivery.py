@@ -330,6 +330,22 @@ async def test_a_step_that_two_builders_each_take_is_told_once(hook, nodes):
 
 
 @with_webhook
+async def test_a_leap_of_the_clock_and_its_correction_repeat_nothing(hook, nodes):
+    nodes.start(0)
+    nodes.cell.run(3, mean=36)
+    nodes.cell.run(6)
+    await nodes.all_know(hook, 3)
+    await nodes.stop()
+    nodes.late_s = 40 * 86_400
+    nodes.start(0)
+    await until(lambda: nodes.running[0][0].progress("", [])[1])
+    nodes.late_s = 0
+    nodes.cell.run(1, mean=36)
+    await until(lambda: len({message["alert"]["id"] for message in hook.accepted}) == 2)
+    assert hook.events() == ["warned", "opened", "cleared", "warned"]
+
+
+@with_webhook
 async def test_a_past_window_that_cannot_be_read_stops_nothing(hook, nodes):
     nodes.cell.run(3, mean=36)
     nodes.cell.run(50)

@@ -1,4 +1,4 @@
-"""One node is down and another has lost its disk, so the two that are up lack what has been told."""
+"""The nodes go on without some windows, as when one is down and another has lost its disk."""
 
 import itertools
 
@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace as edit
 
 from tests.alerts.site import Reader, just_after, make_site
-from tests.alerts.town import HEAT, NORTH, events, open_alerts
+from tests.alerts.town import HEAT, NORTH, Cell, events, open_alerts
 from vicinal.alerts.state import Alert, decode
 
 AT_ONCE = edit(HEAT, duration_s=0, clear_s=10)
@@ -112,3 +112,14 @@ def test_an_alert_that_only_the_block_before_a_short_gap_told_is_listed_and_its_
     cell.run(2)
     assert open_alerts(cell.run(1, mean=36))[NORTH].id != name
     assert name in {link.record.id for link in Reader(site, cells).read(just_after(cell)).recent}
+
+
+@pytest.mark.xfail(strict=True, reason="only a checkpoint may announce a correction")
+def test_a_spell_that_came_and_went_in_a_gap_is_told_while_the_rest_of_the_gap_is_still_missing():
+    cell = Cell([AT_ONCE])
+    missed = cell.run(4).window + 1
+    cell.miss(6)
+    cell.run(1)
+    for step, mean in enumerate([36, 20]):
+        cell.commit(cell.build(missed + step, mean=mean))
+    assert cell.run(1).records

@@ -155,7 +155,7 @@ def test_late_data_for_an_ended_cell_is_corrected_by_its_heir(tmp_path):
         assert isinstance(record, Correction) and (record.first, record.last) == (window, window)
 
 
-def test_a_new_cell_that_has_yet_to_inherit_withdraws_nothing_and_opens_no_second_alert(tmp_path):
+def test_a_new_cell_that_has_yet_to_inherit_leaves_the_old_alert_open_and_its_own_withdrawn(tmp_path):
     site, cells, old = burning(tmp_path)
     before = read(site, cells, old).open
     site, new = replan(site, cells, BOTH)

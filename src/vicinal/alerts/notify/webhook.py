@@ -56,6 +56,13 @@ class Receipts(msgspec.Struct):
     """When each was accepted, or last found to be still wanted."""
     format: Literal[1] = 1
 
+    def renew(self, wanted: set[str], now_s: float) -> None:
+        """Forgets those that have not been wanted for a day. A leap of the clock ages none."""
+        leap_s = now_s - max(self.keys.values(), default=now_s)
+        leap_s *= abs(leap_s) > BACKLOG_S
+        renewed = {key: now_s if key in wanted else at_s + leap_s for key, at_s in self.keys.items()}
+        self.keys = {key: at_s for key, at_s in renewed.items() if at_s > now_s - RECENT_S}
+
 
 class _Item(NamedTuple):
     """A message that is owed. It is worded only when it is sent."""
@@ -131,11 +138,7 @@ class WebhookSender:
         items = list(_items(snapshot, receipts.since_s, self._context.settings.webhook_watchdog_s))
         items += _reopenings(snapshot, items, receipts.keys)
         wanted = {item.key for item in items}
-        receipts.keys = {
-            key: now_s if key in wanted else at_s
-            for key, at_s in receipts.keys.items()
-            if key in wanted or at_s > now_s - RECENT_S
-        }
+        receipts.renew(wanted, now_s)
         known = {item.replaced for item in items if item.replaced and item.key in receipts.keys}
         owed = (
             item

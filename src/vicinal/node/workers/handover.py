@@ -149,7 +149,9 @@ class InheritingBuilder:
             first, end = max(windows.start, site.span(cell.id)[0]), min(windows.stop, site.span(cell.id)[1])
             return await self._recall(cell, first, replica, end, context=not revised) >= end
 
-        forebears = Forebears(remote, recent, lambda *asked: self._ask(*asked, PAGE_S), recall)
+        forebears = Forebears(
+            remote, recent, lambda node, cell, asked: self._ask(node, cell, asked, PAGE_S), recall
+        )
         lateness = site.longest_lateness_days * DAY_S // self._window_s
         while remote and replica.state.newest_window < recent.stop + lateness + SPAN:
             await forebears.poll()
