@@ -6,7 +6,9 @@ import time
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
+from tests.admin.editing import decide
 from tests.node.changing import city_of, rows_of
 from tests.site.cities import grid_city
 from vicinal.admin import apply
@@ -18,6 +20,7 @@ from vicinal.node.cluster.config_state import ConfigState
 from vicinal.site.auth.tokens import Access
 from vicinal.site.plan import Contents
 from vicinal.site.provisioning.create import create_site
+from vicinal.site.settings import write_settings
 from vicinal.site.site import Site
 
 
@@ -137,5 +140,35 @@ def test_a_change_is_not_called_undone_if_the_nodes_die_just_after_it_is_made(ru
         site.fetch_credentials = without_those_that_know
         with pytest.raises(Unavailable, match="a change was made"):
             await site.add_sensor_to(site.first)
+
+    run(story)
+
+
+def test_it_sends_the_edits_that_every_node_has_lost(run):
+    async def story(site):
+        decide(site.site, 9, grid_city(17))
+        await apply._apply(site, Request(), print)
+        assert site.holders() == site.nodes.keys()
+
+    run(story)
+
+
+@pytest.mark.parametrize("by_an_earlier_release", [False, True])
+def test_a_replaced_node_knows_the_settings_that_held_before_the_first_apply(
+    run, tmp_path, by_an_earlier_release
+):
+    async def story(site):
+        [began_with] = {node._site.founding.lateness_days for node in site.nodes.values()}
+        site.site.settings = replace(site.site.settings, lateness_days=began_with - 1)
+        write_settings(site.site.path, site.site.settings)
+        if by_an_earlier_release:
+            decide(site.site, 9, lead_s=0)
+        site.site = Site.open(site.site.path)
+        await apply._apply(site, Request(lead_s=86_400), print)
+        replaced = Site.start(site.site.path, tmp_path / "empty")
+        assert replaced.shared_settings(replaced.configurations[0]).lateness_days == began_with
+        assert replaced.shared.lateness_days == began_with - 1
+        await apply._apply(site, Request(), print)
+        assert site.site.newest.number == replaced.newest.number
 
     run(story)

@@ -153,21 +153,30 @@ async def _apply(client: AdminClient, request: Request, say: Say) -> None:
 
 def _describe(site: Site, request: Request, news: dict[str, News], say: Say) -> Change | None:
     """Says what would change. None if nothing would."""
-    held = {name: each.founding for name, each in news.items() if each.founding}
+    signed = site.newest.signed_settings
+    # A node that first started after an `apply` has only the guess that this folder makes too.
+    held = {
+        name: each.founding
+        for name, each in news.items()
+        if each.founding and not (signed and each.founding == site.founding)
+    }
     votes = list(held.values())
-    in_force = site.newest.signed_settings or max(votes, key=votes.count, default=None) or site.founding
+    founding = max(votes, key=votes.count, default=None)
+    in_force = signed or founding or site.founding
     now_s = _now_s(news) if any(each.now_s for each in news.values()) else 0.0
     in_force = msgspec.structs.replace(in_force, mutes=tuple(m for m in in_force.mutes if m.end_s > now_s))
     if request.mute:
         wanted = msgspec.structs.replace(in_force, mutes=request.mute(site, in_force.mutes))
     else:
         wanted = wanted_settings(site.path, site.settings, in_force)
-    change = _work_out(site, request, in_force, wanted, now_s or time.time())
+    change = replace(_work_out(site, request, in_force, wanted, now_s or time.time()), founding=founding)
     differences = change.lines + [
         f"On {name}, which has settings of its own: {line}"
-        for name, theirs in held.items()
+        for name, theirs in ({} if signed else held).items()
         for line in describe_settings(theirs, in_force)
     ]
+    if signed and founding:
+        differences.append("The settings that the site began with are recorded, for nodes that you replace.")
     if not differences:
         say(
             f"Nothing to change: {_title(site.newest).lower()} already has these sensors, nodes and settings."
@@ -286,8 +295,13 @@ async def _catch_up(client: AdminClient, say: Say, names: list[str] | None = Non
     if not notes:
         raise Unavailable("no node answers, and changes are made through running nodes; see `vicinal status`")
     await _fetch(client, notes, site.path)
-    newest = max(each.attempt for each in notes.values())
+    newest = max((site.newest.number, 0), *(each.attempt for each in notes.values()))
     await asyncio.gather(*(_pass_on(client, name, each.attempt, newest) for name, each in notes.items()))
+    if all(each.attempt[0] < newest[0] for each in notes.values()):
+        say(f"The nodes had lost {_title(site.newest).lower()}, and are sent it from this folder.")
+        notes = await client.call_all(AskNotes(False), list(notes))
+        if all(each.attempt[0] < newest[0] for each in notes.values()):
+            raise Unavailable("no node took it; see `vicinal status`, or restart one with a fresh bundle")
     if issued := enrolment.update_gateways(site):
         say(f"New gateways need their files: {some(issued)}. See `vicinal bundle SITE --gateway ID`.")
     await client.send_credentials(answered)
@@ -310,12 +324,11 @@ async def _fetch(client: AdminClient, notes: dict[str, Notes], folder: Path) -> 
 
 
 async def _pass_on(client: AdminClient, name: str, held: Attempt, newest: Attempt) -> None:
-    """Tells a node what others have decided, since it may be cut off from them."""
+    """Tells a node what was decided, since it may be cut off from the others, or have been restored."""
     with suppress(Unavailable):
         for each in client.site.configurations[held[0] : newest[0]]:
             await client.call(name, Learn((each.number, 0), each.packed()), TRANSFER_S)
-        if client.site.plans[-1].number <= newest[0]:
-            await client.call(name, Learn(newest, b""))
+        await client.call(name, Learn(newest, b""))
 
 
 def _check_majorities(cells: Sequence[Cell], notes: dict[str, Notes]) -> None:
@@ -345,11 +358,6 @@ async def _propose(
     """Dates the change anew for each registrar, since the one before may have taken long to fail."""
     site, reasons, offered = client.site, [], []
     attempt = max(each.attempt for each in notes.values())
-    if attempt[0] < site.newest.number:
-        raise Unavailable(
-            f"no node that answers has {_title(site.newest).lower()}; start the others, "
-            "or restart one with a fresh bundle"
-        )
     for registrar in [name for name in site.newest.cells[0].replicas if name in notes]:
         offered.append(await dated())
         try:

@@ -60,6 +60,7 @@ class Change:
     handed_over: dict[str, tuple[str, ...]]
     lines: list[str]
     """A line for each kind of difference. Empty if there is nothing to apply."""
+    founding: SharedSettings | None = None
 
     def header(self, site: Site, first_window: int, now_s: float = 0.0) -> Header:
         return Header(
@@ -74,6 +75,7 @@ class Change:
             settings=self.settings,
             handed_over=self.handed_over,
             made_s=now_s,
+            founding=self.founding,
         )
 
 

@@ -30,8 +30,8 @@ from vicinal.site.files import SECRET, make_folder, unwrap, wrap, write_atomic
 from vicinal.site.settings import Node
 
 log = logging.getLogger(__name__)
-FORMAT = 3
-"""Format 2 lacks `made_s`. Format 1 has no field after `proof`, and always has a list of sensors."""
+FORMAT = 4
+"""Format 3 lacks `founding`, and 2 `made_s` too. Format 1 ends at `proof`, and always lists the sensors."""
 PARTS = ("city", "retired", "corrections", "districts")
 """Also the suffixes of their files."""
 NAME_BYTES = 8
@@ -83,6 +83,8 @@ class Header(msgspec.Struct, frozen=True):
     """The digest of each part that it replaces."""
     made_s: float = 0.0
     """When it was proposed, by the nodes' clocks."""
+    founding: SharedSettings | None = None
+    """The shared settings that held before the first `apply`, for nodes that were not there. Given once."""
 
 
 class Contents(msgspec.Struct, frozen=True):
@@ -140,6 +142,7 @@ class Configuration:
     kinds: Kinds | None
     handed_over: dict[str, tuple[str, ...]]
     made_s: float
+    founding: SharedSettings | None
     name: Name
     path: Path = field(repr=False)
     parts: Mapping[str, _Part] = field(repr=False)

@@ -114,6 +114,7 @@ class Site:
         later = [each for each in configurations if each.number > len(self.configurations)]
         if not later:
             return
+        self._founding = next((each.founding for each in later if each.founding), self._founding)
         plans, cells = list(self.plans), dict(self._cells)
         placed = {node.name for each in self.configurations[-1:] for node in each.nodes}
         for each in later:
@@ -155,7 +156,8 @@ class Site:
     def founding(self) -> SharedSettings:
         """The shared settings until the first `apply`: those of the files at the node's first start.
 
-        A node that first starts after that takes the first that were signed, less what must not act early.
+        That `apply` records them. If an earlier release made it, a node that first starts later takes the
+        first that were signed, less what must not act early.
         """
         if self._founding is None:
             signed = next(

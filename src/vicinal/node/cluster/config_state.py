@@ -249,7 +249,7 @@ class ConfigState:
         ]
         found += [*self._access.damage.values(), *self._file_problems]
         found += [self._plan_refusal] if self._plan_refusal else []
-        ours = self._founding()
+        ours = None if self._site.newest.signed_settings else self._founding()
         if differing := sorted(
             p for p, theirs in self._foundings.items() if ours and theirs and theirs != ours
         ):
@@ -278,7 +278,8 @@ class ConfigState:
         return tuple(name for name, cell in self._cells.items() if cell.status().caught_up)
 
     def _founding(self) -> SharedSettings | None:
-        return None if self._site.newest.signed_settings else self._site.founding
+        """Its own first settings, until a configuration records them for all."""
+        return None if any(each.founding for each in self._site.configurations) else self._site.founding
 
     def newest_configuration(self) -> int:
         return self._site.newest.number
