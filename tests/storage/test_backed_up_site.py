@@ -15,7 +15,7 @@ from vicinal.site.provisioning.create import create_site
 from vicinal.site.settings import write_settings
 from vicinal.site.site import Site
 from vicinal.storage.datadir import claim
-from vicinal.storage.maintenance.backup import back_up
+from vicinal.storage.maintenance.backup import back_up, restore
 
 
 @pytest.fixture
@@ -49,3 +49,14 @@ def test_a_restored_node_has_the_settings_that_it_first_started_with(site, tmp_p
     write_settings(site.path, replace(site.settings, lateness_days=2))
     vicinal("restore", site.path, tmp_path / "backup", "--node", "n2")
     assert Site.start(site.path, site.data_dir("n2")).founding == site.founding
+
+
+@pytest.mark.parametrize("name", ["000002.plan", "000002.city"])
+def test_a_restore_names_a_configurations_missing_file(site, tmp_path, name):
+    data, backup = site.data_dir("n1"), tmp_path / "backup"
+    for first_window in (5, 6):
+        decide(site, BASE + first_window, grid_city(first_window), data / paths.LEARNED)
+    back_up(site, "n1", data, backup)
+    (backup / paths.LEARNED / paths.PLANS / name).unlink()
+    [loss] = restore(Site.start(site.path, backup), "n2", backup, tmp_path / "restored").losses
+    assert f"{name} is damaged or missing" in loss

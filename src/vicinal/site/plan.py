@@ -294,8 +294,8 @@ def keep_configurations(chain: list[Configuration], data_dir: Path) -> None:
 
 
 def copy_learned(source: Path, data_dir: Path) -> list[Path]:
-    """Copies a backup's configurations to `data_dir`. Returns the damaged files, for the node to mend."""
-    damaged, folder = [], data_dir / paths.LEARNED / paths.PLANS
+    """Copies a backup's configurations to `data_dir`. Returns the damaged and missing files."""
+    damaged, needed, folder = [], set[Path](), data_dir / paths.LEARNED / paths.PLANS
     for path in sorted((source / paths.LEARNED / paths.PLANS).glob("[0-9]*")):
         if not (folder / path.name).exists():
             make_folder(folder)
@@ -307,7 +307,15 @@ def copy_learned(source: Path, data_dir: Path) -> list[Path]:
                 unwrap(_PLAN_MAGIC if path.suffix == ".plan" else _PART_MAGIC, FORMAT, data, path)
             except Damaged:
                 damaged.append(path)
-    return damaged
+            else:
+                needed |= _needed_by(path, data) if path.suffix == ".plan" else set()
+    return damaged + sorted(path for path in needed if not (folder / path.name).exists())
+
+
+def _needed_by(path: Path, data: bytes) -> set[Path]:
+    header = _header(data, path)
+    earlier = [paths.plan_file(path.parents[1], header.number - 1)] if header.number > 2 else []
+    return {*earlier, *(path.with_suffix(f".{part}") for part in _own_parts(header))}
 
 
 def _header(data: bytes, source: Path) -> Header:

@@ -153,7 +153,7 @@ def restore(site: Site, node: str, backup: Path, data_dir: Path, progress: Progr
                 losses += [_loss(site, source, disk.spans[number], saved.spans[number]) for number in unsound]
             shutil.rmtree(target.folder / damage.FOLDER, ignore_errors=True)  # The backup keeps them.
         keep_configurations(read_configurations(site.path), draft)
-        losses += [f"{path} is damaged: {_CURE}" for path in copy_learned(backup, draft)]
+        losses += [f"{path} is damaged or missing: {_CURE}" for path in copy_learned(backup, draft)]
         _copy_started(backup, draft)
         _copy_timeline(backup, draft)
         write_floor(draft, read_floor(backup))
