@@ -17,9 +17,11 @@ from vicinal.api.history import pages
 from vicinal.api.http import middleware
 from vicinal.api.query import coordinator
 from vicinal.api.routes import history
+from vicinal.client.export import Choice, Export
 from vicinal.core.city import City
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.timing import Timing
+from vicinal.results.selection import Selection
 from vicinal.schema.errors import Unauthorized
 from vicinal.schema.pointer import Newest, Pointer
 
@@ -107,6 +109,43 @@ def test_an_export_counts_the_unpublished_windows_of_its_whole_range(rig, tmp_pa
         ("--from", START_S, "--to", START_S + 7200): 716,
     }.items():
         assert f"; {missing} windows" in exported(rig, tmp_path, "--step", step, *bounds)[1]
+
+
+@pytest.mark.parametrize("bounds", [(START_S, START_S + 100), (None, None)])
+def test_a_window_that_is_published_during_an_export_hides_no_gap(rig, bounds):
+    rig.publish([W, W + 9])
+    export = Export(rig.client(), *bounds, Choice(["district"], Selection()))
+    rig.publish(W + 20)
+    starts = {start for table in export.tables() for start in table["window_start"].to_pylist()}
+    rig.publish(range(W + 1, W + 9))
+    assert len(starts) == 2
+    assert export.extent() == (START_S, START_S + 100, 8)
+
+
+@pytest.mark.parametrize("step", ["window", "hour"])
+@pytest.mark.parametrize("extra", [range(W - 5, W), range(W + 1, W + 6)], ids=["start", "end"])
+def test_an_export_counts_what_some_cells_lack_at_an_open_end(tmp_path, extra, step):
+    with Rig(tmp_path / "site", city=small_city(8), sensors_max=12) as rig:
+        rig.publish(W)
+        rig.publish(extra, cell=rig.cell)
+        assert "; 5 windows" in exported(rig, tmp_path, "--step", step)[1]
+
+
+@pytest.mark.parametrize("ids", [(), ("--id", "s9", "--id", "new")])
+@pytest.mark.parametrize(("step", "moved"), [("hour", [0, 0, 1, 1]), ("day", [0, 1])])
+def test_an_hour_or_day_is_exported_at_the_place_where_the_sensor_then_stood(tmp_path, step, moved, ids):
+    rig, city = Rig(tmp_path / "site"), small_city()
+    for window, rise in (W + 400, 0.001), (W + 100_000, 0.002):
+        later = city.take(np.array([*range(len(city)), 20]))
+        later.sensor_ids[-1], later.lat[9] = "new", city.lat[9] + rise
+        decide(rig.site, window, City(**{name: getattr(later, name) for name in City.__dataclass_fields__}))
+    with rig:
+        rig.publish([W, W + 360, W + 400, W + 720, W + 8640])
+        rows, _ = exported(rig, tmp_path, "--scope", "sensor", "--coordinates", "--step", step, *ids)
+    assert [row["lat"] for row in rows if row["id"] == "s9"] == pytest.approx(
+        city.lat[9] + 0.001 * np.array(moved), abs=1e-7
+    )
+    assert [row["lat"] for row in rows if row["id"] == "new"] == [city.lat[20]] * (3 if step == "hour" else 2)
 
 
 def test_an_export_takes_no_list_of_sensors_from_a_node_that_is_cut_off(tmp_path):

@@ -11,7 +11,7 @@ from bisect import bisect_left, bisect_right
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cache, partial
 from pathlib import Path
 from typing import TypeVar
@@ -87,15 +87,22 @@ class Export:
             some_of("--kind", kind, [spec.name for spec in site.kinds])
         first = 0 if start_s is None else -self.timing.window_at(-start_s)
         end = FOREVER if end_s is None else -self.timing.window_at(-end_s)
-        self._asked = None if start_s is None else first, None if end_s is None else end
+        self._start_s = start_s or 0
         reach = min(end - self.timing.window_at(-PERIOD_S_MAX[choice.step]), FOREVER)
-        parts = self._parts = [part for cell in site.cells for part in self._parts_of(cell, first, reach)]
+        parts = [part for cell in site.cells for part in self._parts_of(cell, first, reach)]
         if unmatched := set(choice.ids).difference(*(part.ids for part in parts)):
             raise InputError(f"there is no {' or '.join(choice.scopes)} {min(unmatched)!r} in that period")
+        if start_s is None:
+            first = self._edge(parts, last=False)
+        if end_s is None:
+            end = self._edge(parts, last=True)
+        parts, self._missing = self._counted(parts, first, end)
         self._jobs = list(
             self._window_jobs(parts)
             if choice.step == "window"
-            else self._period_jobs(parts, start_s or 0, end_s)
+            else self._period_jobs(
+                parts, start_s or self.timing.start_s(first), end_s or self.timing.start_s(end)
+            )
         )
         self.steps = len(self._jobs)
         self._times: list[int] = []
@@ -121,34 +128,36 @@ class Export:
     def extent(self) -> tuple[int, int, int]:
         """Afterwards: the start and end in seconds of what was read, and how many windows were not published.
 
-        Those are counted over the range asked for, or at an open end as far as the last that was published.
+        Those were counted before anything was read, so a window that came meanwhile hides no gap.
         """
-        missing: dict[int, int] = {}
-        parts = list({part.cell.id: part for part in self._parts}.values())
-        held = [part.cell.first_window for part in parts if part.spans]
-        for part in parts:
-            (first, end), plan = self._asked, part.cell.first_window
-            if (first is None and plan < min(held)) or (end is None and plan > max(held)):
-                continue
-            first, end = part.first, part.end if end is None else min(part.end, end)
-            if self._asked[0] is None and plan == min(held):
-                first = self._edge(part, min(part.spans), last=False) if part.spans else end
-            if self._asked[1] is None and plan == max(held):
-                end = self._edge(part, max(part.spans), last=True) if part.spans else first
-            lacking = end - first - sum(self._counts(part.cell, first, end).values()) if first < end else 0
-            missing[plan] = max(missing.get(plan, 0), lacking)
-        return min(self._times), max(self._times), sum(missing.values())
+        return min(self._times), max(self._times), self._missing
 
-    def _edge(self, part: _Part, span: int, last: bool) -> int:
-        """The first published window of a span, or the one after its last."""
-        low, high = max(span * SPAN, part.first), min((span + 1) * SPAN, part.end)
+    def _edge(self, parts: list[_Part], last: bool) -> int:
+        """The first window that any of the cells has published, or the one after the last. 0 if none has."""
+        span = (max if last else min)((span for part in parts for span in part.spans), default=0)
+        holders = {part.cell.id: part for part in parts if span in part.spans}.values()
+        low, high = span * SPAN, (span + 1) * SPAN
+
+        def any_in(first: int, end: int) -> bool:
+            ranges = ((part.cell, max(first, part.first), min(end, part.end)) for part in holders)
+            return any(self._counts(*each) for each in ranges if each[1] < each[2])
 
         def passed(window: int) -> bool:
-            if last:
-                return not self._counts(part.cell, window, high)
-            return bool(self._counts(part.cell, low, window + 1))
+            return not any_in(window, high) if last else any_in(low, window + 1)
 
-        return low + bisect_left(range(low, high), True, key=passed)
+        return low + bisect_left(range(low, high), True, key=passed) if holders else 0
+
+    def _counted(self, parts: list[_Part], first: int, end: int) -> tuple[list[_Part], int]:
+        """The parts within [first, end), and how many windows the cell of each plan that has fewest lacks."""
+        counts, within, missing = dict[str, dict[int, int]](), list[_Part](), dict[int, int]()
+        for part in parts:
+            cell, low, high = part.cell, max(part.first, first), min(part.end, end)
+            if cell.id not in counts:
+                counts[cell.id] = self._counts(cell, low, high) if low < high else {}
+                lacking = high - low - sum(counts[cell.id].values())
+                missing[cell.first_window] = max(missing.get(cell.first_window, 0), lacking)
+            within.append(replace(part, first=low, end=high, spans=part.spans | set(counts[cell.id])))
+        return within, sum(missing.values())
 
     def _counts(self, cell: CellInfo, first: int, end: int) -> dict[int, int]:
         bounds = {
@@ -211,14 +220,14 @@ class Export:
                     partial(self._blocks, part, at, min(at + step, end)) for at in range(first, end, step)
                 )
 
-    def _period_jobs(self, parts: list[_Part], start_s: float, end_s: float | None) -> Iterator[Job]:
+    def _period_jobs(self, parts: list[_Part], start_s: float, end_s: float) -> Iterator[Job]:
         """The requests for hours or days. They go by id, not by cell, as a period may span a recut."""
         for scope in sorted(self._choice.scopes):
             own = [part for part in parts if part.scope == scope and part.spans]
             ids = list(dict.fromkeys(name for part in own for name in part.ids))
             last_s = self.timing.start_s((max((max(part.spans) for part in own), default=0) + 1) * SPAN)
             yield from (
-                partial(self._history, own, ids[at : at + IDS_MAX], start_s, min(end_s or last_s, last_s))
+                partial(self._history, own, ids[at : at + IDS_MAX], start_s, min(end_s, last_s))
                 for at in range(0, len(ids), IDS_MAX)
             )
 
@@ -236,16 +245,26 @@ class Export:
         }
         query |= {"confidence": choice.selection.confidence, "view": choice.selection.view}
         query |= {"raw": True} if choice.raw else {}
-        indexes = [index for part in parts for index in self._indexes(part.cell, scope)][::-1]
+        lists = [each for part in parts for each in self._dated_indexes(part.cell, scope)]
+        changes = sorted({window for window, _ in lists})
         for table, final_before in self._client.history_pages(scope, ids, kind=kinds, stat=stats, **query):
             if final_before:
                 raise Unavailable(
                     f"until more replicas have caught up, results before {final_before} may be missing"
                 )
             starts_s = table["window_start"].cast(pa.int64()).to_numpy() // 1000
-            # An id may have a sensor of another kind in another cell, which has a job of its own.
-            wanted = (starts_s >= start_s) & (scope == "district" or _places(table, scope, indexes) >= 0)
-            yield self._finished(table.filter(wanted), scope, indexes)
+            in_force = np.searchsorted(changes[1:], starts_s // self.timing.window_s, "right")
+            for place in np.unique(in_force).tolist():
+                indexes = _nearest_first(lists, changes[place])
+                wanted = (in_force == place) & (starts_s >= self._start_s)
+                # An id may have a sensor of another kind in another cell, which has a job of its own.
+                wanted &= scope == "district" or _places(table, scope, indexes) >= 0
+                yield self._finished(table.filter(wanted), scope, indexes)
+
+    def _dated_indexes(self, cell: CellInfo, scope: str) -> list[tuple[int, Index]]:
+        """Each list with its first window. Without coordinates, it does not matter which list has an id."""
+        dates = cell.sensor_lists_from if self._choice.coordinates else []
+        return list(zip(dates or itertools.repeat(0), self._indexes(cell, scope), strict=False))
 
     def _blocks(self, part: _Part, first: int, end: int) -> Iterator[pa.Table]:
         bounds = {"from": self.timing.start_s(first), "to": self.timing.start_s(end)}
@@ -295,6 +314,12 @@ class Export:
             _places(table, scope, indexes)
         ].T
         return table.append_column("lat", [lat]).append_column("lon", [lon])
+
+
+def _nearest_first(lists: list[tuple[int, Index]], window: int) -> list[Index]:
+    """The lists that begin at `window`, then later ones for what was added since, then earlier ones."""
+    ordered = sorted(lists, key=lambda each: (each[0] >= window, -abs(each[0] - window)))
+    return [index for _, index in reversed(ordered)]
 
 
 def _check_confirmed(answer: Answer) -> None:

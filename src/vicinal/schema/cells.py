@@ -19,6 +19,8 @@ class CellInfo(msgspec.Struct):
     """The number of its newest. Each block names the configuration that its rows follow."""
     sensor_lists: list[int]
     """The configurations at which its sensors or kinds changed, beginning with its plan."""
+    sensor_lists_from: list[int] = []
+    """The first window of each of those."""
 
 
 class Cells(msgspec.Struct):

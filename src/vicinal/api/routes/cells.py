@@ -28,7 +28,8 @@ async def cells(node: ReadNode, request: web.Request) -> web.StreamResponse:
         ends = None if end == FOREVER else end
         chain = _configurations(node, name)
         alike = itertools.groupby(chain, lambda each: (each.parts["city"], site.shared_settings(each).kinds))
-        numbers = chain[-1].number, [next(run).number for _, run in alike]
+        lists = [next(run) for _, run in alike]
+        numbers = chain[-1].number, [each.number for each in lists], [each.first_window for each in lists]
         infos.append(
             CellInfo(name, first, ends, list(cell.districts), list(cell.replicas), cell.sensors, *numbers)
         )
