@@ -1,5 +1,8 @@
+import time
 from datetime import date, datetime
+from pathlib import Path
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet as pq
@@ -11,6 +14,7 @@ from vicinal.cli.main import build
 from vicinal.core.errors import InputError
 from vicinal.core.timing import Timing
 from vicinal.recording.sensors import read_sensors
+from vicinal.recording.tables.batches import TableBatch
 
 ARCHIVE = (
     "sensor_id;lat;lon;timestamp;{};spare\n"
@@ -156,6 +160,10 @@ def import_times(folder, times, suffix, options="", ids=None):
         ([datetime(2025, 6, 16, 6), datetime(2025, 6, 16, 6, 1)], "--timezone America/New_York"),
         ([202506161000, 202506161001], "--time-format %Y%m%d%H%M"),
         (["2025-06-16 05:00-05:00", "2025-06-16 05:01-05:00"], ""),
+        (["2025-06-16T05:00-05:00"], ""),
+        (["2025-06-16 05:00:00-05:00"], ""),
+        (["2025-06-16 05:00:00-05"], ""),
+        (["16/06/2025_10:00_UTC"], "--time-format %d/%m/%Y_%H:%M_%Z --timezone Europe/London"),
         ([date(2025, 6, 17), date(2025, 6, 17)], "--timezone Pacific/Kiritimati"),
     ],
 )
@@ -168,6 +176,13 @@ def test_the_options_for_times_apply_to_every_kind_of_file(tmp_path, suffix, tim
     ("times", "words"),
     [
         (["2025-06-16 10:00-11:00", "2025-06-16 11:00-12:00"], "span of time"),
+        (["2025-06-16 04-05", "2025-06-16 05-06"], "span of time"),
+        (["2025-06-16 1000-1100", "2025-06-16 1100-1200"], "span of time"),
+        (["2025-06-16 10:00-11:00", "2025-06-17 10:00-11:00"], "span of time"),
+        (["2025-06-16 08:00-09:00", "2025-06-16 22:00-06:00"], "span of time"),
+        ([2506160100, 2506160200], "run together"),
+        ([1806160000 + 100 * hour for hour in range(24)], "run together"),
+        ([1606202501, 1606202502], "run together"),
         (["2025-06-16 10.30", "2025-06-16 11.30"], "not a time"),
         ([2025061610, 2025061611], "run together"),
         ([202506161000, 202506161100], "run together"),
@@ -176,6 +191,32 @@ def test_the_options_for_times_apply_to_every_kind_of_file(tmp_path, suffix, tim
 def test_a_time_that_only_looks_like_iso_or_unix_time_is_refused(tmp_path, suffix, times, words):
     with pytest.raises(InputError, match=f"row .*{words}.*--time-format"):
         import_times(tmp_path, times, suffix)
+
+
+@pytest.mark.parametrize(
+    ("text", "pattern", "words"),
+    [
+        ("16/06_10:00", "%d/%m_%H:%M", "no year"),
+        ("16/06/2025_12:30", "%d/%m/%Y_%I:%M", "without %p"),
+        ("16/06/2025_10:00_BST", "%d/%m/%Y_%H:%M_%Z", "only UTC and GMT"),
+    ],
+)
+def test_a_pattern_that_leaves_the_time_open_is_refused(tmp_path, text, pattern, words):
+    try:
+        with pytest.MonkeyPatch.context() as machine, pytest.raises(InputError, match=words):
+            machine.setenv("TZ", "GMT0BST,M3.5.0/1,M10.5.0")
+            time.tzset()
+            import_times(tmp_path, [text], "csv", f"--time-format {pattern}")
+    finally:
+        time.tzset()
+
+
+@pytest.mark.parametrize("step_s", [1, 10, 60, 120, 300, 600, 3600])
+def test_unix_times_that_look_like_dates_by_chance_are_taken(step_s):
+    times_s = [1701010000 + step_s * at for at in range(60)]
+    for size in range(1, 61):
+        batch = TableBatch(Path("a.csv"), {"time": pa.array(times_s[:size])}, np.arange(size), False)
+        assert (batch.times_us("time") // 10**6).tolist() == times_s[:size]
 
 
 def test_it_refuses_ids_that_replay_would_take_for_two_spellings_of_a_gateway(tmp_path):

@@ -3,7 +3,7 @@
 import math
 import re
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import UTC, tzinfo
 from pathlib import Path
 from typing import Any
@@ -20,8 +20,9 @@ from vicinal.recording.tables.table import TableHeader, column_name, not_utf8, r
 from vicinal.recording.tables.times import (
     YEAR_2255_S,
     UnclearTime,
+    are_packed,
     are_spans,
-    is_packed_date,
+    may_be_packed,
     may_be_span,
     parse_time_s,
 )
@@ -43,6 +44,7 @@ class TableBatch:
     columns: dict[str, pa.Array]
     rows: Ints  # as a spreadsheet numbers them; in Parquet, from 1
     decimal_comma: bool
+    leading: bool = True  # whether it is the table's first
 
     def mistake(self, index: int, problem: object) -> InputError:
         return InputError(f"{self.path} row {self.rows[index]}: {problem}")
@@ -100,19 +102,24 @@ class TableBatch:
         """Some ways to write a time are also sound ISO 8601 or Unix time. Only a whole column tells."""
         column = self.columns[name]
         first = str(column[0].as_py()).removesuffix(".0") if len(column) else ""
-        packed = is_packed_date(first) and not (len(first) == 8 and isinstance(column[0].as_py(), str))
+        iso_date = len(first) == 8 and isinstance(column[0].as_py(), str)
+        packed = self.leading and may_be_packed(first) and not iso_date
         if packed or may_be_span(first):
             texts = [str(each).removesuffix(".0") for each in column.unique().to_pylist()]
-            if packed and all(map(is_packed_date, texts)):
+            if packed and are_packed(texts):
                 raise self.mistake(
                     0, f"{name} {first} looks like a date run together, and not like Unix time"
                 )
-            if are_spans(texts):
-                raise self.mistake(0, f"{name} {first!r} looks like a span of time; give only its start")
+            if (self.leading or len(texts) > 1) and are_spans(texts):
+                raise self.mistake(
+                    0,
+                    f"{name} {first!r} looks like a span of time; give only its start. "
+                    "If it ends in an offset, write it like 2025-06-16T10:00:00-05:00",
+                )
 
     def only(self, chosen: Bools) -> "TableBatch":
         columns = {name: column.filter(chosen) for name, column in self.columns.items()}
-        return TableBatch(self.path, columns, self.rows[chosen], self.decimal_comma)
+        return replace(self, columns=columns, rows=self.rows[chosen])
 
     def numbers(self, name: str) -> Floats:
         """A column as floats, with NaN for an empty cell or a word such as NA.
@@ -185,10 +192,13 @@ def read_batches(path: Path, names: Sequence[str], repetitive: Sequence[str] = (
     header = header_of(path, names)
     positions = {name: header.position(path, name) for name in names}
     try:
-        if header.separator:
-            yield from _csv_batches(path, header, positions)
-        else:
-            yield from _parquet_batches(path, positions, repetitive)
+        batches = (
+            _csv_batches(path, header, positions)
+            if header.separator
+            else _parquet_batches(path, positions, repetitive)
+        )
+        for number, batch in enumerate(batches):
+            yield replace(batch, leading=not number)
     except (pa.ArrowException, OSError) as error:
         if "invalid UTF8" in str(error):
             raise not_utf8(path) from None

@@ -1,6 +1,7 @@
 """Times as tables write them."""
 
 import re
+import time
 from collections.abc import Sequence
 from datetime import UTC, datetime, timedelta, tzinfo
 
@@ -13,10 +14,14 @@ _COUNT = re.compile(r"\d{10}(\d{3}){0,3}([.,]\d*)?")
 _YEAR_FIRST = re.compile(r"^(\d{4})[-/.](\d\d?)[-/.](\d\d?)(?:[ T]+(\d\d?)(?=:))?")
 _MISLEADING = re.compile(r"^\d{4}-?\d\d-?\d\d(?:[^T _]|[T _]\d\d(?::?\d\d)?[.,])")
 """Python would take any character for the `T`, and a fraction of an hour or a minute for one of a second."""
-_SPAN = re.compile(r"[T ](\d\d?):(\d\d)(?::\d\d)? ?-(\d\d):(\d\d)(?::\d\d)?$")
-_DIGITS_OF_A_DATE = re.compile(
-    r"(19|20)\d\d(0[1-9]|1[0-2])(0[1-9]|[12]\d|3[01])(([01]\d|2[0-4])([0-5]\d){0,2})?"
-)
+_CLOCK = r"((\d\d?)(?::?(\d\d)(?::?\d\d)?)?)"
+_SPAN = re.compile(rf"([Tt _]){_CLOCK} ?-{_CLOCK}$")
+_YEAR, _MONTH, _DAY = r"(19|20)\d\d", r"(0[1-9]|1[0-2])", r"(0[1-9]|[12]\d|3[01])"
+_HOUR_ON = r"([01]\d|2[0-4])([0-5]\d){0,2}"
+_PACKED = re.compile(rf"({_YEAR}{_MONTH}{_DAY}|{_DAY}{_MONTH}{_YEAR}|{_MONTH}{_DAY}{_YEAR})({_HOUR_ON})?")
+_PACKED_SHORT_YEAR = re.compile(rf"(\d\d{_MONTH}{_DAY}|{_DAY}{_MONTH}\d\d|{_MONTH}{_DAY}\d\d){_HOUR_ON}")
+_CHANCE_MATCHES_MAX = 12
+"""Unix times at a usual cadence can look packed for a minute, or for this many in a row."""
 _OFFSETS = timedelta(hours=-12), timedelta(hours=14)
 
 
@@ -36,7 +41,7 @@ def parse_time_s(text: str, zone: tzinfo = UTC, pattern: str | None = None) -> f
             count /= 1000
         return count
     try:
-        moment = datetime.strptime(text, pattern) if pattern else _iso(_padded(text))
+        moment = _by_pattern(text, pattern) if pattern else _iso(_padded(text))
     except (ValueError, re.error):
         example = f"it must match {pattern!r}" if pattern else "write it like 2025-06-16T10:00:00Z"
         raise InputError(f"{text!r} is not a time; {example}") from None
@@ -52,6 +57,21 @@ def parse_time_s(text: str, zone: tzinfo = UTC, pattern: str | None = None) -> f
     return moment.timestamp()
 
 
+def _by_pattern(text: str, pattern: str) -> datetime:
+    """`strptime`, which alone would make up a year, take any hour for a.m., and drop a zone's name."""
+    fields = set(re.findall("%(.)", pattern))
+    if fields.isdisjoint("YyGcx"):
+        raise InputError(f"the pattern {pattern!r} has no year; add it to the times")
+    if "I" in fields and "p" not in fields:
+        raise InputError(f"the pattern {pattern!r} has %I without %p; for hours up to 23, write %H")
+    moment = datetime.strptime(text, pattern)
+    if "Z" not in fields or moment.tzinfo:
+        return moment
+    if time.strptime(text, pattern).tm_zone.upper() not in ("UTC", "GMT"):
+        raise InputError(f"{text!r} names its zone, but only UTC and GMT are clear; give an offset")
+    return moment.replace(tzinfo=UTC)
+
+
 def _iso(text: str) -> datetime:
     moment = datetime.fromisoformat(text)
     if _MISLEADING.match(text) or not _OFFSETS[0] <= (moment.utcoffset() or timedelta()) <= _OFFSETS[1]:
@@ -64,18 +84,38 @@ def may_be_span(text: str) -> bool:
 
 
 def are_spans(texts: Sequence[str]) -> bool:
-    """Whether times such as 10:00-11:00 are spans. An offset does not move with the time of day."""
-    found = [[int(part) for part in match.groups()] for text in texts if (match := _SPAN.search(text))]
-    ends = {60 * end_hour + end_minute for _, _, end_hour, end_minute in found}
-    lengths = {
-        (60 * (end_hour - hour) + end_minute - minute) % 1440 for hour, minute, end_hour, end_minute in found
-    }
-    return max(ends, default=0) > 12 * 60 or (len(ends) > 1 and len(lengths) == 1)
+    """Whether times such as 10:00-11:00 may be spans. An offset does not move with the time of day.
+
+    Where a space leads to two ends of one form, it takes one offset at two times of day to show that.
+    """
+    found = [match for text in texts if (match := _SPAN.search(text))]
+    pairs = {(60 * int(m[3]) + int(m[4] or 0), 60 * int(m[6]) + int(m[7] or 0)) for m in found}
+    ends, lengths = {end for _, end in pairs}, {(end - start) % 1440 for start, end in pairs}
+    if max(ends, default=0) > 12 * 60 or (len(ends) > 1 and len(lengths) == 1):
+        return True
+    alike = all(m[1] in " _" and abs(len(m[2]) - len(m[5])) <= 1 for m in found)
+    return alike and len(pairs) == len(ends) > 0
 
 
-def is_packed_date(text: str) -> bool:
-    """Whether a number may be a date and time run together, such as 2025061610."""
-    return bool(_DIGITS_OF_A_DATE.fullmatch(text))
+def may_be_packed(text: str) -> bool:
+    """Whether a number may be a date and time run together, such as 2025061610 or 2506161000."""
+    return any(form.fullmatch(_with_leading_zero(text)) for form in (_PACKED, _PACKED_SHORT_YEAR))
+
+
+def are_packed(texts: Sequence[str]) -> bool:
+    """Whether different numbers are such dates. A few Unix times can look like ones with a short year."""
+    if all(_PACKED.fullmatch(_with_leading_zero(text)) for text in texts):
+        return True
+    if not all(_PACKED_SHORT_YEAR.fullmatch(_with_leading_zero(text)) for text in texts):
+        return False
+    counts = [int(text) for text in texts]
+    if not all(1e9 <= count < 2e9 for count in counts):  # As Unix time, not between 2001 and 2033.
+        return True
+    return len(counts) > _CHANCE_MATCHES_MAX and max(counts) - min(counts) >= 60
+
+
+def _with_leading_zero(text: str) -> str:
+    return text.zfill(len(text) + len(text) % 2)
 
 
 def format_time(time_s: float) -> str:
