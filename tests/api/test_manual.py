@@ -29,6 +29,23 @@ def test_the_accept_header_works_for_one_district_or_sensor(rig, path):
     assert rig.raw(path, headers={"Accept": "text/csv"}) == rig.raw(f"{path}?format=csv")
 
 
+@pytest.mark.parametrize(
+    ("accept", "form"),
+    [
+        ("application/json, text/csv;q=0.1", "json"),
+        ("text/csv;q=0", "json"),
+        ("text/csv; q=0.5, */*", "json"),
+        ("text/html,application/xml;q=0.9,*/*;q=0.8", "json"),
+        ("application/geo+json;q=0.5, Text/CSV;charset=utf-8;q=0.9", "csv"),
+        ("text/csv, */*", "csv"),
+        ("text/*", "csv"),
+    ],
+)
+def test_the_accept_header_is_read_with_its_weights(rig, accept, form):
+    rig.publish(W)
+    assert rig.raw("/v1/districts", headers={"Accept": accept}) == rig.raw(f"/v1/districts?format={form}")
+
+
 def test_the_common_parameters_and_times_in_small_letters_are_taken(rig):
     rig.publish(range(W, W + 360))
     assert rig.get("/v1/suspects?kind=pm25&format=json") == {"suspects": []}

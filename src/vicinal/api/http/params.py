@@ -1,11 +1,12 @@
 """Reads the parameters of a request. Every mistake is an `InputError` that names the parameter."""
 
+import re
 from collections.abc import Sequence
 from functools import lru_cache
 
 from aiohttp import web
 
-from vicinal.api.http.routing import ARROW, CSV, GEOJSON, Param, choice
+from vicinal.api.http.routing import ARROW, CSV, GEOJSON, JSON, Param, choice
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
 from vicinal.core.spread import CONFIDENCE_DEFAULT, CONFIDENCES, check_confidence
@@ -20,6 +21,8 @@ CONFIDENCE = Param(
     {"type": "number", "minimum": CONFIDENCES[0], "maximum": CONFIDENCES[-1], "default": CONFIDENCE_DEFAULT},
 )
 VIEWS = tuple(view.value for view in View)
+MEDIA = {"arrow": ARROW, "geojson": GEOJSON, "csv": CSV, "json": JSON}
+"""Of those that a reader names and likes equally, it gets the first."""
 KIND = Param("kind", "Any of the site's kinds, separated by commas. By default all")
 SELECTION = (
     KIND,
@@ -61,12 +64,26 @@ def flag_of(request: web.Request, name: str) -> bool:
 
 
 def format_of(request: web.Request, allowed: Sequence[str]) -> str:
-    if "format" not in request.query:
-        accepted = request.headers.get("Accept", "")
-        for name, media in (("arrow", ARROW), ("geojson", GEOJSON), ("csv", CSV)):
-            if name in allowed and media in accepted:
-                return name
-    return one_of("format", request.query.get("format"), allowed)
+    if "format" in request.query:
+        return one_of("format", request.query["format"], allowed)
+    weights = _weights(",".join(request.headers.getall("Accept", ())))
+
+    def liking(name: str) -> tuple[float, bool]:
+        ranges = MEDIA[name], MEDIA[name].partition("/")[0] + "/*", "*/*"
+        weight = next((weights[each] for each in ranges if each in weights), 0.0)
+        return weight, weight > 0 and MEDIA[name] in weights
+
+    best = max((name for name in MEDIA if name in allowed), key=liking)
+    return allowed[0] if liking(best) == (liking(allowed[0])[0], False) else best
+
+
+def _weights(accept: str) -> dict[str, float]:
+    """The quality value of each media range in an `Accept` header (RFC 9110, 12.5.1)."""
+    weights = {}
+    for item in accept.lower().split(","):
+        quality = re.search(r";\s*q\s*=\s*([01]?\.\d+|[01])", item)
+        weights[item.partition(";")[0].strip()] = float(quality[1]) if quality else 1.0
+    return weights
 
 
 def box_of(request: web.Request) -> Box | None:
