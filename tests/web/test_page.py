@@ -157,6 +157,20 @@ def test_it_asks_for_a_token_and_takes_it_to_the_next_node(page, tmp_path, clock
         assert not any(token in url for url in urls)
 
 
+def test_it_moves_to_a_node_that_was_added_after_the_one_that_served_it_had_gone(page, rig, monkeypatch):
+    urls = rig.site.reader_urls()
+    known = urls[:2]
+    monkeypatch.setattr(Site, "reader_urls", lambda _: known)
+    visit(page, rig)
+    known.append(urls[2])
+    rig.stop("n1")
+    expect(page.locator("#link")).to_contain_text("node n2")
+    rig.start("n1")  # For the majority only.
+    page.route(f"{urls[0]}/**", lambda route: route.abort())
+    rig.stop("n2")
+    expect(page.locator("#link")).to_contain_text("node n3")
+
+
 def test_markup_in_ids_stays_text(page, tmp_path, clock):
     with Rig(tmp_path / "site", city=grid_city(6, 6, 12, lambda name: name + MARKUP)) as rig:
         Story(rig, clock).publish(

@@ -3,7 +3,9 @@ import re
 import numpy as np
 import pytest
 
-from tests.api.rig import START_S, Rig
+from tests.admin.editing import decide
+from tests.api.rig import START_S, Rig, W, small_city
+from tests.client.test_whole_answers import PLACES, masts
 from tests.web.town import grid_city
 from vicinal.core.city import City
 from vicinal.core.layout import Layout
@@ -18,11 +20,15 @@ def rig(tmp_path_factory):
         yield started
 
 
-def test_the_page_needs_no_token_and_may_reach_only_the_nodes(rig):
+def test_the_page_needs_no_token_and_runs_only_its_own_code(rig):
     with rig.open("/", headers={}) as response:
         policy, names = response.headers["Content-Security-Policy"], response.read().decode()
-    assert policy.endswith(" ".join(["connect-src 'self'", *rig.site.reader_urls()]))
-    assert "default-src 'none'" in policy and "unsafe" not in policy
+    assert dict(each.split(" ", 1) for each in policy.split("; ")) == {
+        **dict.fromkeys(("default-src", "base-uri", "form-action", "frame-ancestors"), "'none'"),
+        **dict.fromkeys(("script-src", "style-src"), "'self'"),
+        "img-src": "'self' data:",
+        "connect-src": "'self' https:",
+    }
     for path in re.findall(r'(?:src|href)="([^"]+)"', names):
         with rig.open(f"/{path}", headers={}) as response:
             assert response.status == 200
@@ -43,6 +49,25 @@ def test_a_real_site_has_no_truth_even_with_the_folder(rig):
 def test_the_pages_code_never_writes_markup():
     scripts = [path.read_text(encoding="utf-8") for path in STATIC.glob("*.js")]
     assert scripts and not re.search(r"(inner|outer|Adjacent)HTML|document\.write", "".join(scripts))
+
+
+def test_an_id_in_two_cells_is_found_where_the_sensor_of_that_kind_is(tmp_path):
+    with Rig(tmp_path / "site", city=(city := masts()), sensors_max=12) as rig:
+        for kind, place in zip(("pm25", "noise"), PLACES, strict=True):
+            found = rig.get(f"/map/find?id=MAST&kind={kind}")["found"]
+            assert sorted(found["kinds"]) == ["noise", "pm25"]
+            assert found["at"] == [city.lat[place], city.lon[place]]
+
+
+def test_sensors_are_found_by_the_list_on_show_and_not_by_one_that_is_scheduled(tmp_path, clock):
+    rig, city = Rig(tmp_path / "site"), small_city()
+    decide(rig.site, W + 1, city.take(np.delete(np.arange(len(city)), 9)))
+    decide(rig.site, W + 100, city.take(np.delete(np.arange(len(city)), 20)))
+    with rig:
+        for window, listed in {W: ["s9", "s20"], W + 1: ["s20"], W + 100: ["s9"]}.items():
+            clock.set(window)
+            rig.publish(window)
+            assert [name for name in ("s9", "s20") if rig.get(f"/map/find?id={name}")["found"]] == listed
 
 
 def enclosed(district, city):

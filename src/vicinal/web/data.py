@@ -18,13 +18,13 @@ from vicinal.api.node import ReadNode
 from vicinal.api.query.entry import Entry
 from vicinal.api.routes import history, immutable, latest
 from vicinal.api.routes.cells import CONFIGURATION, cell_of, configuration_of
-from vicinal.core.errors import InputError
+from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.kinds import KindSpec
 from vicinal.results.index import Index
 from vicinal.results.selection import Selection
 from vicinal.schema.errors import NotFound, NotPublished
 from vicinal.schema.text import one_of, time_s
-from vicinal.site.plan import Plan
+from vicinal.site.plan import Configuration
 from vicinal.site.site import Site
 from vicinal.web import search
 from vicinal.web import truth as map_truth
@@ -37,7 +37,7 @@ ID = Param("id", "A browser cannot put every id in a path: it drops `.` and `..`
 
 
 async def overview(node: ReadNode, request: web.Request) -> web.StreamResponse:
-    plan = await _shown_plan(node)
+    plan = node.site.plans[0] if len(node.site.plans) == 1 else await _shown_configuration(node)
     site, now_s = node.site, node.access.now_s()
     return json_response(
         {
@@ -52,12 +52,15 @@ async def overview(node: ReadNode, request: web.Request) -> web.StreamResponse:
     )
 
 
-async def _shown_plan(node: ReadNode) -> Plan:
-    """The plan of the newest confirmed window, since this node's clock may be wrong."""
-    if len(node.site.plans) == 1:
-        return node.site.plans[0]
-    found = await node.reads.newest_entries()
-    return node.site.plan_at(max((entry.window for entry, _ in found), default=0))
+async def _shown_configuration(node: ReadNode) -> Configuration:
+    """That of the newest confirmed window. While some cell has no majority, the one that is due."""
+    site = node.site
+    try:
+        found = await node.reads.newest_entries() if len(site.configurations) > 1 else []
+    except Unavailable:
+        return site.due(site.settings.timing.window_at(node.access.now_s()))
+    named = (site.named(entry.cell, entry.summary.configuration) for entry, _ in found)
+    return max(named, key=lambda each: each.number, default=site.configurations[0])
 
 
 async def shapes(node: ReadNode, request: web.Request) -> web.StreamResponse:
@@ -104,13 +107,14 @@ async def frame(node: ReadNode, request: web.Request) -> web.StreamResponse:
 
 
 async def find(node: ReadNode, request: web.Request) -> web.StreamResponse:
-    site, text, scope = node.site, request.query.get("id", ""), request.query.get("scope")
+    text, scope = request.query.get("id", ""), request.query.get("scope")
     scope = scope and one_of("scope", scope, search.SCOPES)
-    newest = site.last_of(await _shown_plan(node))
+    shown = await _shown_configuration(node)
 
     def look() -> search.Found | None:
-        layouts = [node.catalog.index(cell.id, newest.name).layout for cell in newest.cells]
-        return search.find(layouts, {key: each.name for key, each in newest.districts.items()}, text, scope)
+        layouts = [node.catalog.index(cell.id, shown.name).layout for cell in shown.cells]
+        names = {key: each.name for key, each in shown.districts.items()}
+        return search.find(layouts, names, text, scope, request.query.get("kind"))
 
     with node.limits.renders:
         return json_response({"found": await asyncio.to_thread(look)})
@@ -197,7 +201,11 @@ ROUTES = [
         "/map/find",
         find,
         "For the map only: where a district, gateway or sensor is",
-        (ID, Param("scope", "Which of those it is. Without this, case and stray spaces are forgiven")),
+        (
+            ID,
+            Param("scope", "Which of those it is. Without this, case and stray spaces are forgiven"),
+            Param("kind", "Which sensor of the id to go to"),
+        ),
     ),
     Route("/map/cells/{cell}/newest", pointer, "For the map only: the name of a cell's newest frame"),
     Route(

@@ -3,7 +3,6 @@
 import hashlib
 from functools import cache
 from pathlib import Path
-from urllib.parse import urlsplit
 
 from aiohttp import web
 
@@ -27,19 +26,11 @@ POLICY = (
 
 
 async def page(node: ReadNode, request: web.Request) -> web.StreamResponse:
-    policy = " ".join([POLICY, *map(_source, node.site.reader_urls())])
+    # A policy is fixed at load, and an open page must reach nodes that are added later, at any address.
+    policy = f"{POLICY} {'https:' if node.site.settings.reader_tls else 'http:'}"
     headers = {"Content-Security-Policy": policy, "Referrer-Policy": "no-referrer"}
     body = (STATIC / "index.html").read_bytes()
     return web.Response(body=body, content_type="text/html", charset="utf-8", headers=headers)
-
-
-def _source(url: str) -> str:
-    """A node's address as the policy names it.
-
-    An IPv6 address or a host with an underscore goes by its port.
-    """
-    parts = urlsplit(url)
-    return f"{parts.scheme}://*:{parts.port}" if set(parts.netloc) & set("[_") else url
 
 
 async def file(node: ReadNode, request: web.Request) -> web.StreamResponse:

@@ -73,7 +73,7 @@ function open(reveal) {
 }
 
 const locate = paced(async () => {
-  const choice = state.choice, found = choice && (await city.find(choice.id, choice.scope));
+  const choice = state.choice, found = choice && (await city.find(choice.id, choice.scope, state.kind));
   if (found && state.choice === choice) view.goTo(found);
 }, 0);
 

@@ -180,8 +180,8 @@ export class City {
   }
 
   /** {scope, id, kinds, at}, or null. Without a scope, it forgives case and stray spaces. */
-  async find(id, scope) {
-    return (await this.#nodes.get("/map/find", { id, ...(scope && { scope }) })).found;
+  async find(id, scope, kind) {
+    return (await this.#nodes.get("/map/find", { id, ...(scope && { scope }), ...(kind && { kind }) })).found;
   }
 
   nameOf(district) {
