@@ -1,6 +1,12 @@
-"""The commands that `vicinal feed` prints."""
+"""The commands that `vicinal feed` prints, and when they may be run."""
 
+from contextlib import nullcontext
+from datetime import UTC, datetime
+from itertools import count
 from types import SimpleNamespace
+
+import pyarrow as pa
+import pytest
 
 from tests.recording.folders import START_S, write
 from vicinal.cli.commands import feed
@@ -16,3 +22,31 @@ def test_the_export_begins_with_the_window_that_holds_the_first_reading(tmp_path
     feed.command(tmp_path, tmp_path)
     words = capsys.readouterr().out.split()
     assert parse_time_s(words[words.index("--from") + 1]) == START_S + int(words[words.index("--shift") + 1])
+
+
+@pytest.mark.parametrize("target", ["gateway,g", "sensor,b"])
+@pytest.mark.parametrize("comes", [True, False])
+def test_it_returns_only_once_the_late_data_is_published(tmp_path, monkeypatch, capsys, target, comes):
+    write(
+        tmp_path,
+        sensors="sensor_id,gateway_id,district_id,kind,lat,lon\nb,g,d,pm25,50,5\n",
+        readings="time,sensor_id,value\n" + "".join(f"{START_S + at},b,20\n" for at in range(10)),
+        outages=f"target,id,start,end,late\n{target},{START_S + 5},{START_S + 100},yes\n",
+    )
+    shares, starts = [0.0, 0.5, 1.0 if comes else 0.9], []
+
+    def history(*_, **__):
+        row = {"id": "b", "kind": "pm25", "observed": shares.pop(0) if shares else 0.9}
+        return pa.Table.from_pylist([row | {"window_start": datetime.fromtimestamp(starts[0], UTC)}])
+
+    client = SimpleNamespace(history=history, window=lambda start, **_: starts.append(start))
+    fed = SimpleNamespace(datagrams=0, overdue=0)
+    feeder = SimpleNamespace(timing=Timing(), play=lambda frames, _: list(frames) and fed)
+    monkeypatch.setattr("vicinal.live.field.feeder.Feeder", lambda *_: feeder)
+    monkeypatch.setattr("vicinal.live.signals.interrupt_on_termination", lambda: None)
+    monkeypatch.setattr("vicinal.client.client.Client.for_site", lambda _: nullcontext(client))
+    clock = SimpleNamespace(monotonic=count().__next__, sleep=lambda _: None)
+    monkeypatch.setattr("vicinal.live.field.arrivals.time", clock)
+    feed.command(tmp_path, tmp_path)
+    assert not shares
+    assert ("not published yet" in capsys.readouterr().out) != comes

@@ -14,6 +14,9 @@ def command(
     recording: Annotated[Path, typer.Argument(metavar="DIR", help="A recording of the same sensors.")],
 ) -> None:
     """Play a recording to the gateways in real time, shifted to start now, outages included."""
+    from vicinal.client.client import Client
+    from vicinal.core.errors import VicinalError
+    from vicinal.live.field.arrivals import Arrivals
     from vicinal.live.field.feeder import Feeder, from_now
     from vicinal.live.signals import interrupt_on_termination
     from vicinal.recording.folder import Recording
@@ -30,7 +33,14 @@ def command(
     print("To score what is published, afterwards:")
     print(" ", shlex.join(["vicinal", "export", str(site), "--out", RESULTS, "--from", start, "--to", end]))
     print(" ", shlex.join(["vicinal", "score", str(recording), RESULTS, "--shift", str(shift_s)]), flush=True)
-    fed = feeder.play(frames, outages)
+    arrivals = Arrivals(source.city, source.kinds, feeder.timing, outages, source.end_s + shift_s)
+    fed = feeder.play(arrivals.watch(frames), outages)
     print(f"Sent {fed.datagrams:,} datagrams.")
     if fed.overdue:
         print(f"This machine fell behind: {fed.overdue:,} of them left after their window had closed.")
+    try:
+        with Client.for_site(site) as client:
+            if not arrivals.wait(client):
+                print("Some of the late data is not published yet.")
+    except VicinalError as error:
+        print(f"The end of the recording may not be published yet: {error}")
