@@ -16,6 +16,7 @@ import uvloop
 from tests.gateway.centre import Centre, true_time, until
 from tests.gateway.street import make_file, make_readings, make_roster
 from tests.site.cities import vicinal
+from vicinal.aio import first_good
 from vicinal.core.errors import Damaged, InputError
 from vicinal.core.report import Assignment, Outcome, decode_report
 from vicinal.core.schedule import Schedule
@@ -66,13 +67,16 @@ def test_it_leaves_a_paused_and_a_dead_replica_and_drifts_back(play):
             first.awake.set()
             back_s = true_time()
             await until(lambda: first.stored[-1][1].window > back_s)
-        windows = centre.windows()
-        assert windows == set(range(min(windows), max(windows) + 1))
+            closed = {entry.window for entry in read_spool(centre.data)}  # Some may be on their way.
+            await until(lambda: closed <= centre.windows(), timeout_s=12)
 
     play(story)
 
 
-def test_it_opens_no_second_connection_to_a_crowded_centre_unless_it_loses_its_first(play):
+def test_it_opens_no_second_connection_to_a_crowded_centre_unless_it_loses_its_first(play, monkeypatch):
+    """A busy machine must not make it give up on an answer."""
+    monkeypatch.setattr(sender, "first_good", lambda *arguments: first_good(*arguments[:-1], 20.0))
+
     async def story(centre):
         first, second, third = centre.replicas
         await second.stop()

@@ -18,6 +18,8 @@ SLEW_MAX = 0.1
 """No time service corrects a clock faster than this share without a jump."""
 LEAP_S_MIN = 15.0
 """Two smaller jumps that cancel out may both be right corrections of a drift."""
+RETRACTED_S_MIN = 60.0
+"""The nodes wait out a shorter step back."""
 TRIAL_S = 6 * 3600
 PROMPT_S = (-0.25, 1.25)
 """The lags of a reading that was stamped by the same clock that timed its arrival."""
@@ -101,6 +103,8 @@ class Clock:
         """When this process took it up."""
         self.rebooted = False
         """Whether the gateway has run in an earlier boot."""
+        self.overtaken: list[Basis] = []
+        """The proved clocks of this boot that were so far ahead of it that the nodes retract their dates."""
         self.agreed_s: float | None = None
         """When a node last agreed with it, in this process."""
         self.slip: Slip | None = None

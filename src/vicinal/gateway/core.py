@@ -177,7 +177,7 @@ class GatewayCore:
         if origin in self.rightly_dated:
             return 0.0
         if is_misdated(origin) and basis.boot != self.clock.basis.boot:
-            return self._quarantine.leap_s(basis)
+            return basis.origin_s - (basis.left_s or 0.0) if basis in self._quarantine.lone_leaps() else None
         return basis.ahead_of(self.clock.basis)
 
     def has_room(self, sender: str) -> bool:
@@ -352,7 +352,8 @@ class GatewayCore:
             self._resent.add(receipt.resend)
             self.spool.resend(*receipt.resend)
         if self.clock_verified and not self.clock.doubted:
-            self.clock_changes += self._leaps.follow_receipt(self.clock, self._quarantine.leaps(), receipt)
+            leaps = self._quarantine.leaps() + self._quarantine.lone_leaps()
+            self.clock_changes += self._leaps.follow_receipt(self.clock, leaps, receipt)
         if receipt.release:
             self.release()
         self.spool.settle(pairs, receipt.now_s)

@@ -45,6 +45,8 @@ class Leaps:
             first, end = receipt.retracted
             for leap in leaps:
                 marked |= first >= self._first_window(leap) and self._mark(range(first, end), _named(leap))
+            for ahead in clock.overtaken if end > self._timing.window_at(clock.began_s) else ():
+                marked |= self._mark(range(first, end), _named(ahead))
             first = max(first, self._timing.window_at(clock.began_s + 2 * TOLERANCE_S) + 1)
             marked |= self._mark(range(first, end), lambda origin: abs(origin - clock.origin) > 1)
         return marked

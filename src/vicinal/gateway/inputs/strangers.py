@@ -39,7 +39,7 @@ class Strangers(Generic[Known]):
         self._held: deque[_Held[Known]] = deque()
         self._bytes = self._saved_bytes = self._stored = 0
         self._stored_s = self._saved_s = -math.inf
-        self._answered_s = math.inf
+        self._answered_s, self._saving = math.inf, asyncio.Lock()
         self._unsaved: deque[Message] = deque()
         """The newest of those that are held."""
         with contextlib.suppress(OSError):
@@ -72,8 +72,11 @@ class Strangers(Generic[Known]):
         A change of sensors takes two windows to apply.
         """
         self._hear_nodes()
-        if time.monotonic() - self._stored_s <= 2 * self._core.timing.window_s:
-            return
+        if time.monotonic() - self._stored_s > 2 * self._core.timing.window_s:
+            async with self._saving:
+                await self._write_unsaved()
+
+    async def _write_unsaved(self) -> None:
         unsaved, self._unsaved = self._unsaved, deque()
         if unsaved and self._saved_bytes < BYTES_MAX:
             data = b"".join(_FRAMING.pack((self._core.site, each.topic, each.payload)) for each in unsaved)

@@ -174,11 +174,15 @@ class Spool:
     def sync_again(self, paths: set[Path]) -> None:
         self._unsynced |= paths
 
-    def newest(self, window: int, origin: int, own: bool = True, others: bool = True) -> ReportRecord | None:
-        """The window's latest record among this clock's `own`, and those of trusted `others`."""
+    def newest(
+        self, window: int, origin: int, own: bool = True, others: bool = True, barred: Collection[int] = ()
+    ) -> ReportRecord | None:
+        """The window's latest record among this clock's `own`, and trusted `others` that are not `barred`."""
 
         def suits(filed_origin: int) -> bool:
-            return own if abs(filed_origin - origin) <= 1 else others and self.trusts(filed_origin)
+            if abs(filed_origin - origin) <= 1:
+                return own
+            return others and self.trusts(filed_origin) and all(abs(filed_origin - o) > 1 for o in barred)
 
         for record in reversed(self._unsaved.values()):
             if record.window == window and suits(record.origin):

@@ -168,7 +168,8 @@ class OpenWindows:
         clock, timing = self._clock, self._timing
         began_s = clock.began_s + 2 * TOLERANCE_S
         others = self._spool.trusts(clock.origin) and not clock.error_s and timing.start_s(window) < began_s
-        record = self._spool.newest(window, clock.origin, own, others)
+        barred = [each.name for each in clock.overtaken if each.since_s < timing.close_s(window)]
+        record = self._spool.newest(window, clock.origin, own, others, barred)
         if record and abs(record.origin - clock.origin) > 1 and timing.close_s(window) > began_s:
             report = decode_report(record.report)
             sheet = Sheet.from_bytes(record.sheet, (len(report.counts) // 2, self.shape[1]))

@@ -10,7 +10,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from vicinal.gateway.clock import DELAY_S, EARLY_S, PROMPT_S, Basis, Clock, is_prompt
+from vicinal.gateway.clock import DELAY_S, EARLY_S, PROMPT_S, RETRACTED_S_MIN, Basis, Clock, is_prompt
 from vicinal.gateway.datagram import Datagram
 from vicinal.gateway.spool.spool import Spool
 from vicinal.gateway.windowing.open_windows import OpenWindows
@@ -66,6 +66,8 @@ class Quarantine:
         for span in spans:
             same_boot = span.basis.boot == basis.boot
             stopped_s = now_s + span.basis.origin_s - basis.origin_s if same_boot else span.seen_s + SAVE_S
+            if span.believed and span.until_s and not spool.trusts(span.basis.name):
+                continue  # Its reports have left the spool, and its proof with them.
             if same_boot or not span.believed or self._is_lone_leap(span, spans, now_s):
                 self._end(Clock(span.basis), span.until_s or stopped_s)
         if same_boot:
@@ -79,13 +81,9 @@ class Quarantine:
         """
         basis, trusts = span.basis, self._spool.trusts
         proved = [each for each in spans if each.basis.boot == basis.boot and each.believed]
+        proved = [each for each in proved if each.basis.on_trial(each.basis.since_s)]
         settled = basis.since_s - basis.origin_s >= LONG_AGO_S
         return proved == [span] and settled and basis.on_trial(now_s) and trusts(basis.name)
-
-    def leap_s(self, basis: Basis) -> float | None:
-        """How far a clock had jumped from the proved one before it, if an earlier boot ended under it."""
-        known = any(each.clock.basis == basis for each in self._ended) and self._spool.trusts(basis.name)
-        return basis.origin_s - basis.left_s if known and basis.left_s is not None else None
 
     def follow_jump(self, lists: list[OpenWindows], now_s: float, jump_s: float) -> Clock:
         """Ends the present clock, whose windows are `lists`, and returns the next."""
@@ -113,6 +111,13 @@ class Quarantine:
     def leaps(self) -> list[Basis]:
         """The proved clocks that were on trial, and from which the clock has come back."""
         return [each.clock.basis for each in self._ended if self._was_a_leap(each)]
+
+    def lone_leaps(self) -> list[Basis]:
+        """The clocks on trial under which earlier boots ended."""
+        others = [
+            each.clock.basis for each in self._ended if each.clock.basis.boot != self.present.basis.boot
+        ]
+        return [basis for basis in others if basis.left_s is not None and self._spool.trusts(basis.name)]
 
     def drifted(self) -> set[int]:
         """The origins of the clocks that only a drift parts from the present one, since the last proof."""
@@ -161,11 +166,18 @@ class Quarantine:
         since_s = min((each.clock.basis.since_s for each in same), default=since_s)
         clock = Clock(basis._replace(since_s=since_s))
         clock.began_s, clock.rebooted = now_s, self._rebooted
+        trusts, earlier = self._spool.trusts, [each for each in self._ended if each not in same]
+        clock.overtaken = [
+            each.clock.basis
+            for each in earlier
+            if trusts(each.clock.origin) and (each.clock.basis.ahead_of(basis) or 0.0) >= RETRACTED_S_MIN
+        ]
         self._ended = [
             each
-            for each in self._ended
-            if each not in same
-            and (not self._spool.trusts(each.clock.origin) or each.clock.basis.on_trial(each.until_s))
+            for each in earlier
+            if not trusts(each.clock.origin)
+            or each.clock.basis.on_trial(each.until_s)
+            or each.clock.basis in clock.overtaken
         ]
         self.save(clock, now_s)
         return clock
