@@ -545,6 +545,16 @@ def test_a_spell_in_an_outage_may_be_told_by_a_correction_in_time(away_s, after_
     assert broken(record) == promises
 
 
+@pytest.mark.parametrize(("cleared_s", "promises"), [(0, set()), (10, {Promise.SCREENED})])
+def test_only_an_alert_that_ended_before_the_sensors_broke_is_not_theirs(cleared_s, promises):
+    record = faultless()
+    keeps_broken_sensors_from_the_operator(record)
+    record.tell("notice", START_S + 10, name="notice", rule="suspect")
+    record.tell("opened", START_S - 600, rule="lie")
+    record.tell("cleared", START_S + cleared_s, rule="lie")
+    assert broken(record) == promises
+
+
 def test_an_alertmanager_that_hears_nothing_fails_the_run():
     assert faultless().verdict(alertmanagers=["http://receiver/"]).verdict == "fail"
 

@@ -69,7 +69,7 @@ def alerts_reach_the_receivers(
     alertmanager = messages.alertmanager_knowledge(received, findings)
     by_name, has_alertmanager = {rule.name: rule for rule in rules}, bool(alertmanager)
     if by_name.pop(liars.RULE, None):
-        _check_liars(webhook, findings)
+        _check_liars(webhook, times.timing.start_s(times.measured.start), findings)
     for key in sorted({*itertools.product(by_name, first), *webhook}):
         name, district = key
         rule = by_name.get(name, Rule(name, math.nan, 0))  # of a built-in rule, only the times are checked
@@ -89,11 +89,16 @@ def alerts_reach_the_receivers(
             _Series(rule, district, bounds, times, findings).check_record(webhook[key])
 
 
-def _check_liars(webhook: messages.Knowledge, findings: Findings) -> None:
-    """Checks that the operator heard of the broken sensors, and that nobody heard of a hazard."""
+def _check_liars(webhook: messages.Knowledge, broke_s: float, findings: Findings) -> None:
+    """Checks that the operator heard of the broken sensors, and that nobody heard of a hazard.
+
+    Before they broke, the air itself may have passed the rule's threshold.
+    """
     for told in (told for (rule, _), told in webhook.items() if rule == liars.RULE):
-        for hazard in (*told.episodes, *(each for each in told.corrections if each.now == "over")):
-            findings.broke(Promise.SCREENED, str(hazard))
+        corrections = [each for each in told.corrections if each.now == "over"]
+        for hazard in itertools.chain[messages.Episode | messages.Correction](told.episodes, corrections):
+            if hazard.end_s > broke_s:
+                findings.broke(Promise.SCREENED, str(hazard))
     if not any(rule == "suspect" for rule, _ in webhook):
         findings.broke(Promise.SCREENED, "the operator got no notice")
 
