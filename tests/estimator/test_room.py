@@ -1,11 +1,15 @@
 """Bounds hold over a run with one event that no live sensor sees, up to the strength in the manual."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
 from tests.estimator.towns import assert_run_holds, dark_from, hole, judge, seen, taught, town, weather
 from vicinal.core.kinds import LEQ, Kind
 from vicinal.core.spread import offsets_at
+from vicinal.core.timing import Timing
+from vicinal.estimator.engine import Estimator
 
 WINDOWS = np.arange(80)[:, None]
 
@@ -68,6 +72,18 @@ def test_bounds_hold_through_a_front_that_enters_a_silent_edge(step, each):
     east = layout.city.xy_m[:, 0] - layout.city.xy_m[:, 0].min()
     values = weather(layout, 80) + step * ((20 * (WINDOWS - 48) - east) / 200).clip(0, 1)
     assert pooled(layout, values, layout.city.gateway < 16) >= 0.93
+
+
+@pytest.mark.parametrize("restarted", [False, True])
+def test_thermometers_that_send_hourly_get_no_room_for_a_front_between_their_readings(restarted):
+    layout = replace(town(6, 1, block_m=1500), timing=Timing(300, 30))
+    values = weather(layout, 61)
+    waiting = (WINDOWS[:61] + np.random.default_rng(0).integers(12, size=36)) % 12 > 0
+    estimator = taught(layout, values[:60], waiting)
+    if restarted:
+        snapshot, estimator = estimator.snapshot(), Estimator(layout)
+        estimator.restore(snapshot)
+    assert judge(layout, estimator.estimate(60, seen(values[60], waiting[60])), values[60]).width.max() < 5
 
 
 def test_a_district_has_room_for_a_fire_too():

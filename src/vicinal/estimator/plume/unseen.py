@@ -14,7 +14,10 @@ from vicinal.estimator.plume.room import Exposure, has_fronts, strength
 from vicinal.estimator.plume.smoke import Smoke
 
 SLOW, PAUSE_MAX_S = 1.5, 300
-"""A slow sensor is in no outage until it has been silent for this many times its last pause."""
+"""A slow sensor is in no outage until it has been silent for this many times its last pause.
+
+A longer pause than the second counts only as far as the one before was as long, since it may be an outage.
+"""
 
 
 class UnseenEvents:
@@ -24,13 +27,15 @@ class UnseenEvents:
         self._hides = can_hide(geometry) and strength(spec) > 0
         self._has_room = self._hides or (is_wide(geometry) and has_fronts(spec))
         self.margin = Margin(members, geometry, history, window_s) if self._hides and spec.source else None
-        self._pause_s = np.zeros(geometry.sensors)
+        self._history = history
+        self._pauses_s = np.full((2, geometry.sensors), np.nan)
+        """Each sensor's last, and the one before. NaN until it has been heard, as after a restart."""
 
     def observe(self, heard: Bools, age: Floats) -> None:
         """For each new window. `age` is the windows since each sensor was heard before."""
         if self._has_room:
-            pause_s = ((age - 1) * self._window_s).clip(0, PAUSE_MAX_S)
-            np.copyto(self._pause_s, pause_s, where=heard & (age < SPAN_MAX))
+            pauses_s = [((age - 1) * self._window_s).clip(0), self._pauses_s[0]]
+            np.copyto(self._pauses_s, pauses_s, where=heard & (age < SPAN_MAX))
 
     def risk(
         self, window: int, values: Floats, age: Floats, field: PosteriorField, wind_m_s: complex, smoke: Smoke
@@ -45,7 +50,10 @@ class UnseenEvents:
             risk = smoke.shared(members, targets, risk)
         if not self._has_room:
             return risk
-        overdue_s = (dark_s - SLOW * self._pause_s).clip(0)
+        pause_s = np.fmin(self._pauses_s[0], self._pauses_s[1].clip(PAUSE_MAX_S))
+        unheard = np.flatnonzero(np.isnan(pause_s))
+        pause_s[unheard] = self._history.pauses(unheard, window - age[unheard]) * self._window_s
+        overdue_s = (dark_s - SLOW * pause_s).clip(0)
         exposure = Exposure.of(
             self._geometry, overdue_s, targets, field.depth, risk.sensors[:, RIM], self._hides
         )
