@@ -4,12 +4,14 @@
 - **How it showed:** The clock drifted 20 s in an outage, and stamped the readings. The whole backlog was exact, and its
   end was 20 s off.
 - **Cause:** Reports that a proved clock had filed stayed proved, whatever was learned of that clock later.
-- **Fix:** After a minute without an answer, the clock is judged before the backlog goes. If a node, or a step to a clock
+- **Fix:** After a minute without an answer, the clock is judged before any report goes. If a node, or a step to a clock
   that is then proved, shows a drift of over 2.5 s, the reports from when it would have passed that are withheld. Not
   if no sensor was prompt by that clock, since their stamps are then their own.
-- **Cost:** Those reports wait for `vicinal release`, with any rightly stamped readings that they also hold.
+- **Attempts that failed:** The first kept the clock only in memory, and let live reports pass unjudged. A model tester
+  showed both, with `restart-forgets-an-offline-drift.py` and `live-reports-escape-the-drift-check.py`.
+- **Cost:** A round trip before the first report after such a silence. The withheld reports wait for
+  `vicinal release`, with any rightly stamped readings that they also hold.
 - **Still open:** A reboot, or a correction without a step, before any node answers leaves no trace of the error. To
-  withhold on suspicion would strand the backlog of every outage that ends in a power cut. The one report that is live
-  when the link returns is also sent.
+  withhold on suspicion would strand the backlog of every outage that ends in a power cut.
 - **Test:** `tests/gateway/test_proof.py::test_what_a_clock_stamped_after_it_had_drifted_offline_is_withheld`. The open
   case is `test_a_drift_offline_that_ends_in_a_reboot_misdates_nothing`, an expected failure.

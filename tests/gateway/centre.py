@@ -70,6 +70,8 @@ class Centre:
         self.file, self.data = GatewayFile.load(self.site.path, "g"), path / "data"
         self.values = make_readings(self.file.roster, 1000)
         """By the true second."""
+        self.fed = set()
+        """The seconds in which the sensors have sent."""
         self.replicas = [Replica(self.site, self.file, link) for link in self.file.links]
 
     @contextlib.asynccontextmanager
@@ -95,6 +97,7 @@ class Centre:
                     self.values[:, second % 1000],
                 )
                 udp.sendto(data, (self.file.udp_host, self.file.udp_port))
+                self.fed.add(second)
                 await asyncio.sleep(0.2)
 
     def windows(self):

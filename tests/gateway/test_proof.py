@@ -374,7 +374,7 @@ def drift_offline(pole, drift, shared=True):
 
 
 @pytest.mark.parametrize("drift", [0.05, -0.05])
-@pytest.mark.parametrize("found_by", ["a node", "a step", "a step after a restart"])
+@pytest.mark.parametrize("found_by", ["a node", "a step", "a step after a restart", "a restart after a step"])
 def test_what_a_clock_stamped_after_it_had_drifted_offline_is_withheld(pole, drift, found_by):
     drift_offline(pole, drift)
     if found_by == "a step after a restart":
@@ -384,6 +384,9 @@ def test_what_a_clock_stamped_after_it_had_drifted_offline_is_withheld(pole, dri
     if found_by == "a node":
         live(pole, 10, 0)
     pole.error_s = 0
+    if found_by == "a restart after a step":
+        live(pole, 2)
+        pole.start()
     exchange(pole)
     settle(pole)
     assert all(pole.result("s001", START + at_s) for at_s in range(0, 50, 10))

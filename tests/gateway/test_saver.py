@@ -15,6 +15,10 @@ from vicinal.gateway.inputs.saver import Saver
 from vicinal.gateway.spool.message_log import Readings
 
 
+async def no_strangers():
+    return True
+
+
 class Disk:
     def __init__(self, sync_s):
         self.sync_s, self.synced = sync_s, 0
@@ -27,31 +31,43 @@ class Disk:
 
 @pytest.mark.parametrize(
     ("rate", "sync_s", "widened"),
-    [(50, 0.1, False), (1000, 0.005, False), (300, 0.1, True), (700, 0.3, True)],
+    [
+        (50, 0.1, False),
+        (300, 8, True),
+        (1500, 0.015, True),
+        (1000, 0.005, False),
+        (300, 0.1, True),
+        (700, 0.3, True),
+    ],
 )
 def test_it_always_waits_for_the_sync_and_asks_for_room_before_the_brokers_queue_overflows(
     rate, sync_s, widened
 ):
-    disk, limits = Disk(sync_s), [20]
+    disk, limits, queued = Disk(sync_s), [20], []
 
     async def story():
-        began_s, queued, acknowledged, batch = monotonic_s(), 0, 0, 0
+        began_s, acknowledged = monotonic_s(), 0
 
         def at_broker():
             return int(rate * (monotonic_s() - began_s)) - acknowledged
 
-        saving = Saver(disk, lambda: min(at_broker(), limits[-1]) - batch, lambda: limits.append(16_384))
+        def widen():
+            if len(limits) == 1:
+                queued.append(at_broker() - 20)
+            limits.append(16_384)
+
+        saving = Saver(disk, no_strangers, lambda: min(at_broker(), limits[-1]), widen)
         while monotonic_s() < began_s + 100:
-            queued, batch = max(queued, at_broker() - 20), min(at_broker(), limits[-1])
+            batch = min(at_broker(), limits[-1])
+            queued.append(at_broker() - batch)
             await saving.save([SimpleNamespace(losses=0)] * batch)
             acknowledged += batch
             assert acknowledged == disk.synced
             await asyncio.sleep(0.003)
-        return queued
 
     with asyncio.Runner(loop_factory=VirtualLoop) as runner:
-        assert runner.run(story()) < 1000
-    assert (len(limits) > 1) == widened
+        runner.run(story())
+    assert max(queued) < 1000 and (len(limits) > 1) == widened
 
 
 @pytest.mark.parametrize("offline_s", [0, 40, 1200])
@@ -69,9 +85,12 @@ def test_on_a_failed_disk_it_waits_for_the_nodes(tmp_path, monkeypatch, offline_
         pole.disk_full = not (mended and pole.true_s > START + offline_s / 2)
         pole.run(1, online=pole.true_s > START + offline_s)
 
-    monkeypatch.setattr(saver, "asyncio", SimpleNamespace(sleep=a_second_passes))
+    monkeypatch.setattr(
+        saver, "asyncio", SimpleNamespace(sleep=a_second_passes, create_task=asyncio.create_task)
+    )
+    monkeypatch.setattr(Saver, "_watch_stall", lambda _: no_strangers())
     taken = pole.intake.take(Readings.of(START, [("s000", KINDS["s000"], START, 21)]), START, kept=True)
-    asyncio.run(Saver(pole.intake, lambda: 0, lambda: None).save([taken]))
+    asyncio.run(Saver(pole.intake, no_strangers, lambda: 0, lambda: None).save([taken]))
     assert bool(pole.core.spool.losses) == (offline_s == 1200)
     pole.disk_full = False
     pole.cut_power()

@@ -68,6 +68,8 @@ def test_it_leaves_a_paused_and_a_dead_replica_and_drifts_back(play):
             back_s = true_time()
             await until(lambda: first.stored[-1][1].window > back_s)
             closed = {entry.window for entry in read_spool(centre.data)}  # Some may be on their way.
+            # A busy machine may hold this process, and so the sensors too, for a whole window.
+            closed |= set(range(min(closed), max(closed))) & centre.fed
             await until(lambda: closed <= centre.windows(), timeout_s=12)
 
     play(story)
@@ -469,23 +471,24 @@ def test_after_an_outage_the_backlog_keeps_clear_of_a_node_that_still_hangs(play
     play(story)
 
 
-def test_after_a_long_silence_the_clock_is_judged_before_the_backlog_goes(play, monkeypatch):
-    monkeypatch.setattr(sender, "UNJUDGED_S_MAX", 2.0)
-    monkeypatch.setattr(sender, "LIVE_S", 0.0)
-    monkeypatch.setattr(sender.Uplink, "warm", lambda _: None)
-
+@pytest.mark.parametrize("skew_s", [0, 9])
+def test_after_a_long_silence_the_clock_is_judged_before_any_report_goes(play, monkeypatch, skew_s):
     async def story(centre):
-        first = centre.replicas[0]
         async with gateway_of(centre):
             await until(centre.windows)
             for replica in centre.replicas:
                 await replica.stop()
-            await until(lambda: len(spooled(centre, Outcome.RETRY)) >= 5)
-            waiting, seen = spooled(centre, Outcome.RETRY), len(first.batches)
-            await first.start()
-            await until(lambda: waiting <= centre.windows())
-            assert not first.batches[seen][1].reports
-        for replica in centre.replicas[1:]:
-            await replica.start()
+            monkeypatch.setattr(sender, "UNJUDGED_S_MAX", 2.0)
+            stopped_s = true_time()
+            await until(lambda: sum(window > stopped_s for window in spooled(centre, Outcome.RETRY)) >= 4)
+            waiting = {window for window in spooled(centre, Outcome.RETRY) if window > stopped_s}
+            for replica in centre.replicas:
+                replica.skew_s = skew_s
+                await replica.start()
+            if skew_s:
+                await until(lambda: "the clock is" in centre.notices())
+                assert not waiting & centre.windows()
+            else:
+                await until(lambda: waiting <= centre.windows())
 
     play(story)

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import random
+from types import SimpleNamespace
 
 import msgspec
 import numpy as np
@@ -25,6 +26,7 @@ from vicinal.gateway.inputs.readings import Message, Sensors
 from vicinal.gateway.inputs.receiver import Receiver
 from vicinal.gateway.inputs.senml import parse_senml
 from vicinal.gateway.inputs.settings import PayloadSettings
+from vicinal.gateway.inputs.strangers import Strangers
 from vicinal.gateway.intake import Intake
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool.spool import Spool, read_spool
@@ -284,6 +286,16 @@ def test_an_added_sensors_messages_wait_until_the_nodes_have_been_heard(pole, mo
     assert not list(pole.data.glob("strangers*"))
 
 
+def test_a_strangers_message_that_the_disk_refused_is_saved_once_there_is_room(pole):
+    strangers, blocked = Strangers(pole.core, "mqtt"), pole.data / "strangers-mqtt"
+    strangers.hold(Message(b"[]", START), "known")
+    blocked.mkdir()
+    assert not asyncio.run(strangers.save())
+    blocked.rmdir()
+    assert asyncio.run(strangers.save())
+    assert Strangers(pole.core, "mqtt").take("known", START)[0].payload == b"[]"
+
+
 def test_a_gateway_that_hears_the_nodes_writes_no_strangers_message(pole):
     intake = Intake(pole.core, lambda: None)
     pole.core.counters["stored"] += 1
@@ -301,7 +313,8 @@ def test_a_bundle_that_is_renewed_within_a_window_does_not_split_it(pole):
     assert pole.counts(START + 31) == {("s0", 2): 10}
 
 
-def test_a_retired_gateway_learns_of_the_nodes_that_replace_its_own(pole):
+def test_a_retired_gateway_learns_of_the_nodes_that_replace_its_own(pole, monkeypatch):
+    monkeypatch.setattr(enrolment, "time", SimpleNamespace(time=lambda: START + 20))
     rows = {name: row for name, row in pole.rows.items() if row[0] != "g0"}
     change = {
         "add_nodes": tuple(f"127.0.0.1:{port}" for port in (9, 19, 29)),
@@ -379,3 +392,13 @@ def test_every_reading_of_a_listed_sensor_counts_once_through_changes_and_restar
     for name, at, half in waiting:
         pole.send(name, at, START + 150, half)
     assert pole.counts(START + 160) == expected
+
+
+def test_a_message_with_a_kind_that_its_device_may_have_been_given_is_marked_to_be_held(pole):
+    receiver = Receiver(Intake(pole.core, lambda: None), PayloadSettings(format="json"))
+    sent = {"id": "s0", "time": START + 20.4, "battery": 3}
+    own = pole.core.file.kind_table[pole.rows["s0"][2]].name
+    plain, more = (
+        Message(json.dumps(sent | {own: 20} | rest).encode(), START + 21) for rest in ({}, {"no2": 9})
+    )
+    assert [receiver.parse(each).unlisted_kind for each in (plain, more)] == [False, True]

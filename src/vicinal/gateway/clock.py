@@ -105,8 +105,6 @@ class Clock:
         """Whether the gateway has run in an earlier boot."""
         self.overtaken: list[Basis] = []
         """The proved clocks of this boot that were so far ahead of it that the nodes retract their dates."""
-        self.agreed_s: float | None = None
-        """When a node last agreed with it, in this process."""
         self.slip: Slip | None = None
         """What the last exchange showed, against the first."""
         self._bounds_s = self._first_s = self._last_s = -math.inf, math.inf

@@ -13,7 +13,7 @@ from vicinal.core.errors import InputError
 from vicinal.core.report import Assignment, Outcome, Receipt
 from vicinal.core.schedule import Schedule
 from vicinal.gateway import datagram
-from vicinal.gateway.clock import JUMP_S, Basis, Clock, is_prompt
+from vicinal.gateway.clock import JUMP_S, Basis, Clock
 from vicinal.gateway.datagram import Datagram
 from vicinal.gateway.drift import Drifts
 from vicinal.gateway.leaps import Leaps
@@ -259,6 +259,7 @@ class GatewayCore:
             if again_s <= now_s or not windows.buffer.awaited(self._next):
                 self._rhythms.before_close(windows.buffer, self._next)
                 windows.close(self._next, now_s)
+                self._drifts.follow_readings(self.clock, windows.buffer.arrivals.latest_lag_s)
                 self._rhythms.after_close(windows.buffer, self._next)
                 self._next += 1
                 again_s = now_s if self._queue or windows.buffer.changed else self.timing.close_s(self._next)
@@ -402,8 +403,9 @@ class GatewayCore:
             )
         else:
             self.notices.withdraw("clock")
-            clock.agreed_s = now_s
         if self.clock_verified:
+            if not ahead_s:
+                self._drifts.follow_agreement(now_s)
             if clock.is_refuted(node, nodes, 0.0 if with_others else ahead_s):
                 self._follow_drift(now_s, None)
                 self._drifts.follow_error(ahead_s)
@@ -446,7 +448,7 @@ class GatewayCore:
                 if abs(earlier - self.clock.basis.origin_s) <= 1:
                     spool.trust(earlier)
         spool.trust(origin)
-        self._drifts.follow_proof(self.clock.basis)
+        self._drifts.follow_proof(self.clock.basis, now_s)
         self.clock.error_s = 0.0
         self._quarantine.save(self.clock, now_s)
         for window, entries in sorted(shared.items()):
@@ -484,8 +486,6 @@ class GatewayCore:
 
     def _leave_clock(self, then_s: float) -> None:
         self.flush(then_s)
-        lags_s = [lag_s for each in self.lists for lag_s in each.buffer.arrivals.latest_lag_s.tolist()]
-        self._drifts.follow_end(self.clock, then_s, stamped=any(map(is_prompt, lags_s)))
         self._queue.leave_under(self.clock.basis)
 
     def _take_clock(self, clock: Clock, now_s: float) -> None:

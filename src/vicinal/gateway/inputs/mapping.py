@@ -75,6 +75,7 @@ class MappedParser:
         for each in self._fields.values():
             kind_table.named(each.kind)
         self._frames = frames
+        self._all_fields = self._fields_for({each.name: each for each in kind_table})
 
     def __call__(self, message: Message, sensors: Sensors) -> Parsed:
         """Parses a message. Raises `InputError` if it is wrong as a whole."""
@@ -128,6 +129,10 @@ class MappedParser:
             dated = needs_time or stamp is not None
             time_s = _time_s(stamp) if dated else message.received_s
             listed |= (kinds := sensors.kinds_at(device, time_s or message.received_s))
+            parsed.unlisted_kind |= any(
+                field.kind not in kinds and _at(entry, path) is not None
+                for path, field in self._all_fields.items()
+            )
             for path, field in self._fields_for(kinds).items():
                 if field.kind not in kinds or (value := _at(entry, path)) is None:
                     continue

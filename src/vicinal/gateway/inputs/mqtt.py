@@ -201,7 +201,8 @@ class Subscriber:
         fresh = age_s <= self._probe_gap_s + AGE_S_MAX + received_s % period_s
         replayed = bool(message.retain or message.dup) or not fresh
         content = Message(bytes(message.payload), received_s, message.topic, replayed)
-        if (parsed := self._receiver.parse(content, bool(self._settings.shared))).unknown:
+        parsed = self._receiver.parse(content, bool(self._settings.shared))
+        if parsed.unknown or parsed.unlisted_kind:
             self._receiver.hold(content)
         taken = self._receiver.take(parsed, now_s, kept=message.qos > 0) if parsed.readings else None
         if message.qos:
@@ -215,12 +216,16 @@ class Subscriber:
             await self._receiver.strangers.save()
 
     async def _acknowledge(self) -> None:
-        saver = Saver(self._receiver.intake, self._owed.qsize, self._behind.set)
+        saver = Saver(
+            self._receiver.intake,
+            self._receiver.strangers.save,
+            lambda: self._unacknowledged,
+            self._behind.set,
+        )
         while True:
             batch = [await self._owed.get()]
             batch += [self._owed.get_nowait() for _ in range(self._owed.qsize())]
             await saver.save([each.taken for each in batch if each.taken])
-            await self._receiver.strangers.save()
             for each in batch:
                 await self._until_room_for(each.taken)
                 self._send_acknowledgement(each)

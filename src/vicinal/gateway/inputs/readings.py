@@ -48,6 +48,8 @@ class Parsed:
     """Why parts of the message were left out."""
     unknown: list[str] = field(default_factory=list)
     """Names that are not on the gateway's list."""
+    unlisted_kind: bool = False
+    """Whether a device sent a value of a kind that the list does not give it."""
     undated: int = 0
     """Readings that were left out because they are replays of unknown age."""
     received_s: float = 0.0

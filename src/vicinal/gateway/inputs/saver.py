@@ -3,32 +3,61 @@
 import asyncio
 import math
 import time
-from collections.abc import Callable, Hashable, Sequence
+from collections.abc import Awaitable, Callable, Hashable, Sequence
 
 from vicinal.aio import monotonic_s
 from vicinal.gateway.intake import Intake, Taken
 
-SLOW_SYNC_S = 0.02
+SLOW_SYNC_S = 0.01
 CROWD = 16
-"""With so many messages to one slow sync, the usual limit of 20 in flight is all but reached."""
+"""With so many messages waiting for a slow sync, the usual limit of 20 in flight is all but reached."""
 BEHIND_S = 1.0
 """If that lasts this long, the disk is too slow."""
 RETRY_S = 0.7
 
 
 class Saver:
-    """`waiting` tells how many more messages have come meanwhile.
+    """`waiting` counts the unacknowledged messages, and `save_strangers` saves those of unknown sensors.
 
     A broker sends only so many without an acknowledgement, and drops what then overflows its queue, often
     within a minute. `fall_behind` is called while the disk threatens that.
     """
 
-    def __init__(self, intake: Intake, waiting: Callable[[], int], fall_behind: Callable[[], None]) -> None:
-        self._intake, self._waiting, self._fall_behind = intake, waiting, fall_behind
+    def __init__(
+        self,
+        intake: Intake,
+        save_strangers: Callable[[], Awaitable[bool]],
+        waiting: Callable[[], int],
+        fall_behind: Callable[[], None],
+    ) -> None:
+        self._intake, self._save_strangers = intake, save_strangers
+        self._waiting, self._fall_behind = waiting, fall_behind
         self._crowded_since_s = math.inf
 
     async def save(self, messages: Sequence[Taken]) -> None:
         """Returns once no crash or power cut can lose them."""
+        began_s = monotonic_s()
+        stall = asyncio.create_task(self._watch_stall())
+        try:
+            await self._save_own(messages)
+            while not await self._save_strangers():
+                self._fall_behind()
+                await asyncio.sleep(RETRY_S)
+        finally:
+            stall.cancel()
+        now_s = monotonic_s()
+        crowded = now_s - began_s >= SLOW_SYNC_S and self._waiting() >= CROWD
+        self._crowded_since_s = min(self._crowded_since_s, began_s) if crowded else math.inf
+        if now_s - self._crowded_since_s >= BEHIND_S:
+            self._fall_behind()
+
+    async def _watch_stall(self) -> None:
+        await asyncio.sleep(BEHIND_S)
+        while self._waiting() < CROWD:
+            await asyncio.sleep(BEHIND_S / 10)
+        self._fall_behind()
+
+    async def _save_own(self, messages: Sequence[Taken]) -> None:
         core, unreported = self._intake.core, None
         while messages:
             if self._any_lost(messages) and not core.spool.unsaved_bytes():
@@ -51,15 +80,9 @@ class Saver:
         return unreported if before is None else before & unreported
 
     async def _log(self, messages: Sequence[Taken]) -> bool:
-        began_s = monotonic_s()
         try:
             await self._intake.confirm(messages)
         except OSError:  # The intake reports it.
             self._fall_behind()
             return False
-        now_s = monotonic_s()
-        crowded = now_s - began_s >= SLOW_SYNC_S and len(messages) + self._waiting() >= CROWD
-        self._crowded_since_s = min(self._crowded_since_s, began_s) if crowded else math.inf
-        if now_s - self._crowded_since_s >= BEHIND_S:
-            self._fall_behind()
         return True

@@ -66,25 +66,35 @@ class Strangers(Generic[Known]):
             message = message._replace(received_s=now_s, replayed=True)
         return message, before
 
-    async def save(self) -> None:
-        """Puts the new ones on the disk if it has room, unless a node's answer shows that they are not ours.
+    async def save(self) -> bool:
+        """Puts the new ones on the disk, unless a node's answer shows that they are not ours.
 
-        A change of sensors takes two windows to apply.
+        A change of sensors takes two windows to apply. Returns False if the disk fails.
         """
         self._hear_nodes()
         if time.monotonic() - self._stored_s > 2 * self._core.timing.window_s:
             async with self._saving:
-                await self._write_unsaved()
+                unsaved, self._unsaved = self._unsaved, deque()
+                try:
+                    await self._write(unsaved)
+                except OSError:  # The spool reports it.
+                    self._unsaved = deque(
+                        [*unsaved, *self._unsaved][-len(self._held) :] if self._held else ()
+                    )
+                    return False
+        return True
 
-    async def _write_unsaved(self) -> None:
-        unsaved, self._unsaved = self._unsaved, deque()
-        if unsaved and self._saved_bytes < BYTES_MAX:
-            data = b"".join(_FRAMING.pack((self._core.site, each.topic, each.payload)) for each in unsaved)
-            with contextlib.suppress(OSError):  # The spool reports a failing disk.
-                with self._path.open("ab") as file:
-                    file.write(data)
-                self._saved_bytes, self._saved_s = self._saved_bytes + len(data), time.monotonic()
-                await asyncio.to_thread(sync, [self._path, self._path.parent])
+    async def _write(self, messages: deque[Message]) -> None:
+        def append() -> None:
+            with self._path.open("ab") as file:
+                file.write(data)
+
+        if messages and self._saved_bytes < BYTES_MAX:
+            data = b"".join(_FRAMING.pack((self._core.site, each.topic, each.payload)) for each in messages)
+            self._core.spool.making_room(append)
+            paths = [self._path] if self._saved_bytes else [self._path, self._path.parent]
+            self._saved_bytes, self._saved_s = self._saved_bytes + len(data), time.monotonic()
+            await asyncio.to_thread(sync, paths)
 
     def _hear_nodes(self) -> None:
         if (stored := self._core.counters["stored"]) > self._stored:

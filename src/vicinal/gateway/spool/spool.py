@@ -285,9 +285,9 @@ class Spool:
                             record,
                         )
 
-    def oldest_waiting(self, origin: int) -> int | None:
-        """The window of this clock's oldest undelivered report."""
-        return next((item.window for _, item in self._waiting_under(origin)), None)
+    def waiting_windows(self, origin: int) -> list[int]:
+        """Those of this clock's undelivered reports, oldest first."""
+        return [item.window for _, item in self._waiting_under(origin)]
 
     def withhold(self, origin: int, first: int, aside: int) -> None:
         """Moves this clock's undelivered reports, from that window on, to an origin that is not trusted."""

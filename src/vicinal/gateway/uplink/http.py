@@ -34,6 +34,10 @@ _REVOKED = "its certificate has been revoked"
 _decode = msgspec.msgpack.Decoder(Receipt).decode
 
 
+class TurnedAway(Unavailable):
+    """The replica answered, but with no receipt."""
+
+
 @lru_cache(maxsize=4)
 def tls_context(ca_pem: str) -> ssl.SSLContext:
     """Trusts only the site's own authority. Shared by the gateways of one process."""
@@ -160,7 +164,7 @@ class Link:
             receipt = _decode(answer)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
             text = answer[:200].decode(errors="replace")
-            raise self._unavailable(replica, f"status {status}, {text!r}") from None
+            raise TurnedAway(*self._unavailable(replica, f"status {status}, {text!r}").args) from None
         if len(receipt.outcomes) != len(batch.reports):
             raise self._unavailable(replica, f"status {status}, with a receipt for another batch")
         trust.hear(receipt)

@@ -13,7 +13,7 @@ from vicinal.gateway.clock import Clock
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.spool.spool import Entry
 from vicinal.gateway.uplink.backlog_order import BacklogOrder
-from vicinal.gateway.uplink.http import REQUEST_S_MAX, Link
+from vicinal.gateway.uplink.http import REQUEST_S_MAX, Link, TurnedAway
 from vicinal.gateway.uplink.replica_selection import RETRY_S_MAX, Router, retry_s, until_quiet_s
 
 LIVE_S = 12.0
@@ -22,7 +22,7 @@ LIVE_AT_ONCE_MAX = 4
 RETRY_AFTER_S_MAX = 60.0
 HOLD_POLL_S = 0.25
 UNJUDGED_S_MAX = 60.0
-"""After so long without an answer the clock may have drifted, which is found out before a backlog goes."""
+"""After so long without an answer the clock may have drifted, which is found out before any report goes."""
 
 
 class Uplink:
@@ -44,6 +44,9 @@ class Uplink:
         self._batch_size = BATCH_REPORTS_MAX
         self._backlog = BacklogOrder()
         self._live_failed, self._recovered = False, Signal()
+        self._returning = False
+        """It has been long without an answer, and those since have left its clock in doubt."""
+        self._turning_away: set[int] = set()
         self._random = random.SystemRandom()  # forked gateways must not share their jitter
 
     def relink(self, link: Link) -> None:
@@ -88,17 +91,13 @@ class Uplink:
                 await asyncio.sleep(HOLD_POLL_S)
             elif core.clock_verified and (pause_s := self._backlog_pause_s()) > 0:
                 await asyncio.sleep(pause_s)
-            elif await (self._drain() if self._is_sure_of_clock() else self._race([])):
+            elif await (self._drain() if core.clock_verified else self._race([])):
                 failures = 0
             else:
                 failures += 1
                 replicas = len(self.router.order_for_backlog())
-                if self._backlog.should_pause(replicas) or not self._is_sure_of_clock():
+                if self._backlog.should_pause(replicas) or not core.clock_verified:
                     await self._recovered.wait(retry_s(failures, self._random.random()))
-
-    def _is_sure_of_clock(self) -> bool:
-        clock = self._core.clock
-        return self._core.clock_verified and not clock.doubted and clock.unjudged_s() <= UNJUDGED_S_MAX
 
     def _backlog_pause_s(self) -> float:
         quiet_s = until_quiet_s(time.time(), self._core.timing, self._random.random())
@@ -114,7 +113,7 @@ class Uplink:
             backlog.give_second_chance()
             return True
         order, started_s = self.router.order_for_backlog(), time.monotonic()
-        settled = await self._ask(order[backlog.turn % len(order)], entries, urgent=False)
+        settled = await self._offer(order[backlog.turn % len(order)], entries, urgent=False)
         if settled:
             backlog.settled([entry.key for entry in entries])
         else:
@@ -168,7 +167,7 @@ class Uplink:
 
         async def attempt(replica: int) -> int | None:
             unanswered.append(replica)
-            settled = await self._ask(replica, entries, urgent=True)
+            settled = await self._offer(replica, entries, urgent=True)
             unanswered.remove(replica)
             return replica if settled else None
 
@@ -183,6 +182,19 @@ class Uplink:
             router.failed(overtaken, time.monotonic())
         return True
 
+    async def _offer(self, replica: int, entries: list[Entry], urgent: bool) -> bool | None:
+        """As `_ask`, but after a long silence the clock is judged first, if the replica will do that."""
+        clock = self._core.clock
+        if entries and self._is_returning():
+            if await self._ask(replica, [], urgent=False) is None and replica not in self._turning_away:
+                return None
+            if clock.doubted or self._core.clock is not clock:
+                return False
+        return await self._ask(replica, entries, urgent)
+
+    def _is_returning(self) -> bool:
+        return self._returning or self._core.clock.unjudged_s() > UNJUDGED_S_MAX
+
     async def _ask(self, replica: int, entries: list[Entry], urgent: bool) -> bool | None:
         """One request. Whether the replica agreed with our clock and settled every report, if it answered."""
         core, router, link = self._core, self.router, self.link
@@ -190,6 +202,7 @@ class Uplink:
             return False
         core.counters["requests"] += 1
         asked_s = time.monotonic()
+        self._turning_away.discard(replica)
         try:
             await link.connect(replica)
             if self._held():
@@ -215,12 +228,16 @@ class Uplink:
             router.failed(replica, time.monotonic())
             router.ended(replica, time.monotonic() - asked_s, answered=False)
             core.unreachable(str(error))
+            if isinstance(error, TurnedAway):
+                self._turning_away.add(replica)
             return None
         router.ended(replica, time.monotonic() - asked_s, answered=True)
         now_s, router.patience_s = time.monotonic(), receipt.patience_s
         core.notices.heard(notices)
+        returning = self._is_returning()
         ahead_s = clock.judge(batch.sent_s, now_s - started_s, receipt.now_s)
         self._judge(clock, replica, ahead_s, abs(batch.sent_s - receipt.gateways_s) <= SKEW_S_MAX)
+        self._returning = returning and core.clock.doubted
         ordered = receipt.release or core.is_new_order(receipt) or core.is_new_plan(receipt)
         for entry in core.settle(entries, receipt):
             if self._on_stored:
