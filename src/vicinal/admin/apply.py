@@ -265,6 +265,10 @@ def _header(site: Site, change: Change, lead_s: int | None, now_s: float) -> Hea
         raise InputError(f"plan {plan.number} only begins at {_start(site, plan)}; recut again after that")
     first_window = _asked_window(site, change, lead_s, now_s)
     header = change.header(site, max(first_window, site.earliest_change(now_s)), now_s)
+    if change.stale_s <= timing.start_s(header.first_window - 1):
+        raise Unavailable(
+            "the change was held up until a calibration that it drops had begun; run this again"
+        )
     mutes = _dated_mutes(site, change.settings.mutes, now_s, header.first_window > first_window)
     return msgspec.structs.replace(header, settings=msgspec.structs.replace(change.settings, mutes=mutes))
 

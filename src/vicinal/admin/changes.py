@@ -61,6 +61,8 @@ class Change:
     lines: list[str]
     """A line for each kind of difference. Empty if there is nothing to apply."""
     founding: SharedSettings | None = None
+    stale_s: float = math.inf
+    """When a calibration that it calls off would begin. It must apply before then."""
 
     def header(self, site: Site, first_window: int, now_s: float = 0.0) -> Header:
         return Header(
@@ -133,7 +135,9 @@ def work_out(
         corrections if corrections != old.corrections else None,
         districts if districts != old.districts else None,
     )
-    return Change(cells, nodes, sensors_max, settings, contents, because, handed_over, lines)
+    called_off = [each.from_s for each in set(old.corrections) - set(corrections) if each.from_s > now_s]
+    stale_s = min(called_off, default=math.inf)
+    return Change(cells, nodes, sensors_max, settings, contents, because, handed_over, lines, stale_s=stale_s)
 
 
 def _placed(cells: list[Cell]) -> list[tuple[tuple[str, ...], tuple[str, ...]]]:
