@@ -2,10 +2,8 @@
 
 - **Found by:** A model tester, on the fix for fronts in sparse networks.
 - **How it showed:** Sound thermometers that send hourly got their heat alert up to an hour late, or never.
-- **Cause:** A pause counted for at most five minutes, so a slower sensor was in an outage between its readings. Dense
-  networks had this in 0.3.0 too.
+- **Cause:** A pause counted for at most five minutes, so a slower sensor was in an outage between its readings.
 - **Fix:** A longer pause counts if the one before was as long. After a restart, the history's usual pause stands in.
 - **Attempt that failed:** The history alone leaves out a slow sensor among fast ones, whose readings are too few.
-- **Test:**
-  `tests/estimator/test_room.py::test_thermometers_that_send_hourly_get_no_room_for_a_front_between_their_readings`.
+- **Test:** `tests/estimator/test_room.py::test_sensors_that_send_hourly_get_no_room_between_their_readings`.
 - **Script:** `front-room-holds-back-slow-fleets-heat-alert.py`

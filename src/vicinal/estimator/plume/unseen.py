@@ -44,16 +44,18 @@ class UnseenEvents:
         members, targets, dark_s = self._members, field.targets, age * self._window_s
         districts, district = np.unique(members.district[targets], return_inverse=True)
         risk = PlumeRisk.none(len(targets), len(districts))
-        if self.margin:
-            estimate = members.scale.backward(field.mean)
-            risk = self.margin.risk(window, values, dark_s, wind_m_s, targets, estimate, district)
-            risk = smoke.shared(members, targets, risk)
         if not self._has_room:
             return risk
         pause_s = np.fmin(self._pauses_s[0], self._pauses_s[1].clip(PAUSE_MAX_S))
         unheard = np.flatnonzero(np.isnan(pause_s))
         pause_s[unheard] = self._history.pauses(unheard, window - age[unheard]) * self._window_s
         overdue_s = (dark_s - SLOW * pause_s).clip(0)
+        if self.margin:
+            # Plumes would grow so large in a long pause that a sound fleet could never give an all-clear.
+            dark_s = np.where(pause_s > PAUSE_MAX_S, overdue_s, dark_s)
+            estimate = members.scale.backward(field.mean)
+            risk = self.margin.risk(window, values, dark_s, wind_m_s, targets, estimate, district)
+            risk = smoke.shared(members, targets, risk)
         exposure = Exposure.of(
             self._geometry, overdue_s, targets, field.depth, risk.sensors[:, RIM], self._hides
         )
