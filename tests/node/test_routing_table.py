@@ -40,12 +40,12 @@ def test_a_route_says_if_the_list_has_no_cell_for_one_of_the_reports_sensors(tmp
     assert not routes.of(batch, report).whole and routes.of(batch, replace(report, window=4)).whole
 
 
-def test_gateways_keep_the_present_nodes_until_a_recut_begins(tmp_path):
+def test_gateways_keep_the_present_nodes_until_a_recut_is_near(tmp_path):
     site = create_site(tmp_path / "site", grid_city(), [f"c{at}.invalid:8400" for at in range(6)])
     present, first = site.plans[0].cells[0].replicas, int(time.time()) // 10 + 8640
     decide(site, first, retire_nodes=present)
     routes, batch = Routes(site, Background()), Batch("g0", 0.0, [], plan=1, format=FORMAT)
-    before, after = (routes.assignment(batch, 10 * window).links for window in (first - 1, first))
+    before, after = (routes.assignment(batch, 10 * window).links for window in (first - 13, first - 12))
     assert before[:3] == after and tuple(name for name, _, _ in before[3:]) == present
     update_gateways(site)
     assert [link.name for link in GatewayFile.read(site.path, "g0").links] == [name for name, _, _ in before]

@@ -31,6 +31,8 @@ from vicinal.site.shared import Started, keep_started, read_started, wanted_sett
 
 OLD_LAYOUTS_LOADED = 3
 """Configurations whose sensors stay in memory, besides the two newest."""
+SOON_S = 120.0
+"""A plan that begins within this is taken to find its nodes running, as `apply` has just found them."""
 NOTICE_S = 3.0
 """Whoever answers reads must know of a plan this long before its first window closes."""
 
@@ -221,8 +223,8 @@ class Site:
         return [self.node(node.name) for node in self.newest.nodes or self.settings.nodes]
 
     def links_for(self, replicas: tuple[str, ...], now_s: float) -> tuple[str, ...]:
-        """A gateway's nodes. These need not run until their plan begins, so the present ones follow."""
-        present = self.plan_at(self.settings.timing.window_at(now_s))
+        """A gateway's nodes. These need not run long before their plan begins, so the present ones follow."""
+        present = self.plan_at(self.settings.timing.window_at(now_s + SOON_S))
         standing_in = () if present.number == self.plans[-1].number else present.cells[0].replicas
         return tuple(dict.fromkeys(replicas + standing_in))
 
