@@ -172,3 +172,16 @@ def test_a_replaced_node_knows_the_settings_that_held_before_the_first_apply(
         assert site.site.newest.number == replaced.newest.number
 
     run(story)
+
+
+def test_a_change_that_was_offered_is_called_unconfirmed_if_the_nodes_then_die(run):
+    async def story(site):
+        def die():
+            site.away = set(site.nodes)
+            raise Unavailable("killed")
+
+        site.nodes[site.first.replicas[0]].on_vote = die
+        with pytest.raises(Unavailable, match="not confirmed"):
+            await site.add_sensor_to(site.first)
+
+    run(story)

@@ -363,10 +363,12 @@ async def _propose(
     site, reasons, offered = client.site, [], []
     attempt = max(each.attempt for each in notes.values())
     for registrar in [name for name in site.newest.cells[0].replicas if name in notes]:
-        offered.append(await dated())
         try:
+            offered.append(await dated())
             await client.call(registrar, Propose(attempt, offered[-1]), DECISION_S)
         except Unavailable as error:
+            if not offered:
+                raise
             reasons.append(str(error))
         if (following := await _decided(client, attempt, list(notes))) > attempt:
             await _catch_up(client, say, list(notes))
