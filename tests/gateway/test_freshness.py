@@ -12,7 +12,12 @@ TICK_S = 0.01
 
 def play(window, gap_ticks, link_ticks, queued, stall, ack_ticks=1):
     """Returns, for each message, when it was published, when it came, and the bound on the first."""
-    freshness, queue, in_flight, heard = Freshness(0.0, resumed=True), deque([-100.0] * queued), 0, []
+    freshness, queue, in_flight, heard = (
+        Freshness(0.0, True, wide=ack_ticks > 1),
+        deque([-100.0] * queued),
+        0,
+        [],
+    )
     up, down, probed, owed = deque(), deque(), -math.inf, 0
 
     def probe(tick, due):
@@ -78,3 +83,16 @@ def test_while_acknowledgements_wait_for_the_nodes_the_bound_holds_and_is_short_
     heard = play(window, gap_ticks, 15, queued=50, stall=range(1000, 1400), ack_ticks=1000)
     assert all(published_s >= after_s for published_s, _, after_s in heard)
     assert not room or max(came_s - after_s for _, came_s, after_s in heard if came_s > 20) < 2.5
+
+
+@pytest.mark.parametrize("wide", [False, True])
+def test_a_broker_that_sends_more_than_is_acknowledged_has_not_shown_its_queue_empty(wide):
+    freshness = Freshness(0.0, resumed=True, wide=wide)
+    freshness.probed(1, 1.0)
+    for _ in range(20):
+        freshness.received()
+    freshness.answered(1)
+    freshness.acknowledged()
+    for _ in range(19):
+        freshness.received()
+    assert freshness.published_after_s == -math.inf

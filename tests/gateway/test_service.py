@@ -16,7 +16,7 @@ import uvloop
 from tests.gateway.centre import Centre, true_time, until
 from tests.gateway.street import make_file, make_readings, make_roster
 from tests.site.cities import vicinal
-from vicinal.aio import first_good
+from vicinal.aio import Background, first_good
 from vicinal.core.errors import Damaged, InputError
 from vicinal.core.report import Assignment, Outcome, decode_report
 from vicinal.core.schedule import Schedule
@@ -25,7 +25,7 @@ from vicinal.gateway import control, service
 from vicinal.gateway.config import Kept, read_kept
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.service import Gateway
-from vicinal.gateway.spool.spool import Spool, read_spool
+from vicinal.gateway.spool.spool import Entry, Spool, read_spool
 from vicinal.gateway.uplink import sender
 from vicinal.gateway.windowing.aggregate import Aggregator
 
@@ -490,5 +490,20 @@ def test_after_a_long_silence_the_clock_is_judged_before_any_report_goes(play, m
                 assert not waiting & centre.windows()
             else:
                 await until(lambda: waiting <= centre.windows())
+
+    play(story)
+
+
+def test_a_race_offers_no_report_once_its_clock_has_lost_its_proof(play):
+    async def story(centre):
+        gateway = Gateway(centre.file, centre.data)
+        async with Background() as background:
+            background.spawn(gateway.run())
+            await until(centre.windows)
+            entry = Entry(7, read_spool(centre.data)[0].report)
+            for replica in centre.replicas:
+                replica.skew_s = 9
+            await until(lambda: not gateway._core.clock_verified)
+            assert await gateway._uplink._offer(2, [entry], urgent=True) is False
 
     play(story)

@@ -5,7 +5,8 @@ sending probes, which the broker answers in order with its messages. What follow
 wire when the probe left. And a broker queues only while its window of unacknowledged messages is full, so if
 the window had room then, what follows was not yet published either. It had room if nothing was in flight,
 or less than at the probe before. Under steady traffic, a probe on each side of an acknowledgement shows that.
-While acknowledgements wait, a message that makes more in flight than at the last probe shows it too.
+With a wide window, so does a message that follows an answer while nothing has been acknowledged since the
+probe left. An acknowledgement spoils that, as Mosquitto may send several queued messages for one.
 """
 
 import math
@@ -16,21 +17,21 @@ PROBES_OPEN_MAX = 16
 class Freshness:
     """For one connection. Calls are in the order of the packets on it, and concern only QoS 1."""
 
-    def __init__(self, opened_s: float, resumed: bool) -> None:
+    def __init__(self, opened_s: float, resumed: bool, wide: bool = False) -> None:
         self.published_after_s = -math.inf if resumed else opened_s
         """Every message that is still to come was published after this."""
         self._received = self._acknowledged = 0
         self._in_flight = 0
         """At the last probe. The broker's window is at least as large."""
-        self._probed_s = self.published_after_s
-        """When that one left."""
+        self._wide, self._last = wide, (self.published_after_s, 0)
+        """When that one left, and how many had then been acknowledged."""
         self._probes: dict[int, tuple[float, int]] = {}
 
     def received(self) -> None:
         """Call it before judging the message."""
         self._received += 1
-        if self._received - self._acknowledged > self._in_flight:
-            self.published_after_s = self._probed_s
+        if self._wide and self._acknowledged == self._last[1]:
+            self.published_after_s = self._last[0]
 
     def acknowledged(self) -> None:
         self._acknowledged += 1
@@ -45,8 +46,8 @@ class Freshness:
         """Returns whether the broker's queue is known to have been empty."""
         if probe not in self._probes:
             return False
-        self._probed_s, acknowledged = self._probes.pop(probe)
+        sent_s, acknowledged = self._last = self._probes.pop(probe)
         window, self._in_flight = max(self._in_flight, 1), self._received - acknowledged
         if self._in_flight < window:
-            self.published_after_s = self._probed_s
+            self.published_after_s = sent_s
         return self._in_flight < window

@@ -291,7 +291,8 @@ class Subscriber:
         if reason.is_failure:
             self._tell(f"refuses this gateway: {reason}")
             return
-        self._connection = _Connection(Freshness(elapsed_s(), flags.session_present), elapsed_s())
+        freshness = Freshness(elapsed_s(), flags.session_present, self._wide)
+        self._connection = _Connection(freshness, elapsed_s())
         client.subscribe(self._broker.topic, qos=1)
         self._pass(self._attempted.set)
 

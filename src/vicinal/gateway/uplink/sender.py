@@ -205,7 +205,7 @@ class Uplink:
         self._turning_away.discard(replica)
         try:
             await link.connect(replica)
-            if self._held():
+            if self._held() or (entries and not core.clock_verified):  # A proof can end within a race.
                 return False
             clock, notices = core.clock, core.notices.current()
             backlog, reports = max(core.spool.backlog() - len(entries), 0), [e.report for e in entries]
