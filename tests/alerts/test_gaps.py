@@ -8,6 +8,7 @@ from msgspec.structs import replace as edit
 from tests.alerts.site import Reader, just_after, make_site
 from tests.alerts.town import HEAT, NORTH, Cell, events, open_alerts
 from vicinal.alerts.state import Alert, decode
+from vicinal.core.timing import Timing
 
 AT_ONCE = edit(HEAT, duration_s=0, clear_s=10)
 PASTS = {"ended": [36, 20], "open": [36], "ended, open": [36, 20, 36], "two ended": [36, 20, 36, 20]}
@@ -123,3 +124,17 @@ def test_a_spell_that_came_and_went_in_a_gap_is_told_while_the_rest_of_the_gap_i
     for step, mean in enumerate([36, 20]):
         cell.commit(cell.build(missed + step, mean=mean))
     assert cell.run(1).records
+
+
+@pytest.mark.parametrize("mean", [20, 36])
+def test_an_all_clear_that_a_stall_held_up_is_not_undone_by_a_builder_that_lacked_it(tmp_path, mean):
+    rule = edit(AT_ONCE, average_s=1, clear_s=1)
+    site, cells = make_site(tmp_path, rules=(rule,), timing=Timing(1, 1))
+    [cell] = cells.values()
+    name = open_alerts(cell.run(35, mean=36))[NORTH].id
+    held_up, later = cell.build(cell.window), cell.build(cell.window + 9, mean=mean)
+    for summary in (held_up, later):
+        cell.commit(summary)
+        seen = Reader(site, cells).read(just_after(cell))
+        assert [link.record.id for link in seen.recent] == [name]
+    assert [alert.id != name for alert in seen.open] == [True] * (mean == 36)

@@ -6,8 +6,9 @@ import pytest
 
 from tests.replication.test_recovery import play
 from tests.replication.test_silence import Fleet
-from verification.simulation.world import NAMES, TIMING, true_s
+from verification.simulation.world import NAMES, TIMING, Host, true_s
 from vicinal.aio import monotonic_s
+from vicinal.replication.scheduling.gathering import BEHIND_S
 from vicinal.replication.scheduling.pace import MEMORY_S
 
 
@@ -77,5 +78,28 @@ def test_a_replica_that_is_no_longer_greeted_does_not_stay_slow():
             other.crash()
         await asyncio.sleep(MEMORY_S + 10)
         assert host.replica.pace.problem() == ""
+
+    play(story)
+
+
+def test_the_windows_of_a_stall_are_built_in_order_for_as_long_as_they_have_time(monkeypatch):
+    build, early = Host.build, []
+
+    async def slow_build(host, window, previous, reports):
+        has_time = true_s() < TIMING.close_s(window) + BEHIND_S
+        if previous is None and has_time and window - 1 not in host.platter.values:
+            early.append(window)
+        await asyncio.sleep(0.8)
+        return await build(host, window, previous, reports)
+
+    async def story(world, *hosts):
+        fleet = Fleet(world, 12)
+        await asyncio.sleep(30)
+        await asyncio.sleep(TIMING.close_s(TIMING.window_at(true_s())) - true_s() + 1.5)
+        monkeypatch.setattr(Host, "build", slow_build)
+        watching = world.tasks.spawn(fleet.watch(10))
+        for host in hosts:
+            host.frozen_until_s = monotonic_s() + 7
+        assert (await watching)[0] < 15 and not early
 
     play(story)

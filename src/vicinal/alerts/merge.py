@@ -16,6 +16,8 @@ from vicinal.alerts.state import Alert, Correction, Event, Gap, Key, Level, Phas
 
 SETTLE_S = 30
 """Long enough for a block that is being voted on to be decided, and to reach every replica."""
+LIVE_S = 15
+"""For so long after its close a window is still being voted on, and its block may be read at any moment."""
 LOOK_BACK_WINDOWS = 30
 """How far back a checkpoint is first looked for, and how long a new cell waits for those of the old ones."""
 GAP_SPANS_MAX = 3
@@ -106,14 +108,14 @@ def _with_past(track: Track, *others: Track) -> Track:
 class Merger:
     """A builder's tracks. Unlike a reader, it also takes up what a checkpoint's builder never saw."""
 
-    def __init__(self, settle: int) -> None:
-        """`settle` is `SETTLE_S` in windows."""
+    def __init__(self, settle: int, live: int) -> None:
+        """`settle` and `live` are `SETTLE_S` and `LIVE_S` in whole windows."""
         self.tracks: dict[Key, Track] = {}
         self.chain: list[State] = []
         """The cell's own states that still count."""
         self.newest = -1
         self.epoch = 0
-        self._settle = settle
+        self._settle, self._live = settle, live
         self._inherited: dict[str, list[State]] = {}
         """The same of each district's earlier cells, until this one has a checkpoint."""
         self._furthest: dict[Key, Track] = {}
@@ -166,7 +168,7 @@ class Merger:
             return carried if chain[0].window <= carried[0] else None
         first, seen = chain[0].window + 1, {*proposed, *(state.window for state in chain)}
         end = next((at for at in range(first + 1, window) if at not in seen), None)
-        return None if end is None else (first, end)
+        return None if end is None or window - first <= self._live else (first, end)
 
     def _extended(self, chain: list[State], state: State) -> list[State]:
         for told in filter(is_lasting, state.tracks):

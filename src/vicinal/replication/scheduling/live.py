@@ -25,6 +25,8 @@ TAKE_OVER_S = 12.0
 """After a close. Past this, nobody waits for a peer's turn."""
 IN_ORDER_S = 2.0
 """A window waits this long for those before it, so that replicas do not both open one alert."""
+TURN_S = 1.0
+"""It waits on while they are decided this close together, as after a stall, unless it is behind itself."""
 HURRY_S = 7.0, 11.0
 """After a close. While a block is this late, the node takes no reports, which would starve its worker."""
 READ_S = 2.0
@@ -176,9 +178,19 @@ class LiveScheduler:
 
     async def _follow_earlier(self, window: int, until_s: float) -> None:
         """Waits for the live windows before this one to be decided."""
-        for earlier in [each for each in self.live if each < window]:
-            while monotonic_s() < until_s and earlier in self.live and not await self._state.serial(earlier):
+        for earlier in sorted(each for each in self.live if each < window):
+            turn_s = min(TURN_S, BEHIND_S - self._gatherer.age_s(window)) * self._is_decidable(earlier)
+            end_s = max(until_s, monotonic_s() + turn_s)
+            while earlier in self.live and not await self._state.serial(earlier):
+                if monotonic_s() >= end_s:
+                    return
                 await self._state.changed.wait(POLL_S)
+
+    def _is_decidable(self, window: int) -> bool:
+        with suppress(Unavailable):
+            self._proposer.check(window)
+            return window >= self._peers.trusted_from()
+        return False
 
     def _is_left_to(self, ahead: dict[str, Heartbeat], window: int, hedging: bool) -> bool:
         """Whether a peer is seeing to the window, and this replica could do no better.
