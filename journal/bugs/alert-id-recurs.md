@@ -9,6 +9,8 @@
   alerts that ended there into the record, and withdraws one that was left open if another has taken its place.
 - **Attempts that failed:** Readers listed the loser of two open alerts as withdrawn whatever blocks they lacked, and in 3
   of 40 schedules it then came back. They now call its district unconfirmed until they have every block.
+  A site's first builders each began an epoch of their own, and a model tester saw one alert told under two ids in about
+  17 starts. With no history, they now round it to the shortest time in which an alert can end, which leaves a rare one.
   `journal/alerts-state.md` has the designs that were not built.
 - **Cost:** Alert states have format 3. In 300 simulated faults, three alerts that nobody had been told of were listed as
   withdrawn.

@@ -346,6 +346,20 @@ async def test_a_leap_of_the_clock_and_its_correction_repeat_nothing(hook, nodes
 
 
 @with_webhook
+async def test_a_warning_that_is_decided_after_its_opening_was_told_is_not_sent(hook, nodes):
+    cell = nodes.cell
+    cell.run(4)
+    warning, *later = (cell.build(cell.window + step, mean=36) for step in range(3))
+    cell.commit(later[-1])
+    nodes.start(0)
+    await nodes.all_know(hook, 1)
+    cell.commit(warning)
+    cell.run(12)
+    await until(lambda: "cleared" in hook.events())
+    assert hook.events() == ["opened", "cleared"] and hook.accepted[-1]["alert"]["warned"]
+
+
+@with_webhook
 async def test_a_past_window_that_cannot_be_read_stops_nothing(hook, nodes):
     nodes.cell.run(3, mean=36)
     nodes.cell.run(50)

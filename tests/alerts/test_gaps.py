@@ -138,3 +138,11 @@ def test_an_all_clear_that_a_stall_held_up_is_not_undone_by_a_builder_that_lacke
         seen = Reader(site, cells).read(just_after(cell))
         assert [link.record.id for link in seen.recent] == [name]
     assert [alert.id != name for alert in seen.open] == [True] * (mean == 36)
+
+
+def test_a_sites_first_builders_give_an_alert_one_id_unless_a_whole_one_fits_between_them():
+    cell, ids = Cell([edit(HEAT, duration_s=0, clear_s=60)]), []
+    for window in range(cell.window, cell.window + 70):
+        ids.append(open_alerts(decode(cell.build(window, cell.replica(), mean=36).alerts))[NORTH].id)
+    assert sum(one != other for one, other in itertools.pairwise(ids)) <= 10
+    assert all(one != other for one, other in zip(ids, ids[7:], strict=False))

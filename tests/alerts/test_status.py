@@ -155,14 +155,16 @@ def test_late_data_for_an_ended_cell_is_corrected_by_its_heir(tmp_path):
         assert isinstance(record, Correction) and (record.first, record.last) == (window, window)
 
 
-def test_a_new_cell_that_has_yet_to_inherit_leaves_the_old_alert_open_and_its_own_withdrawn(tmp_path):
+def test_a_new_cell_that_has_yet_to_inherit_leaves_the_old_alert_open_and_withdraws_any_twin(tmp_path):
     site, cells, old = burning(tmp_path)
     before = read(site, cells, old).open
     site, new = replan(site, cells, BOTH)
-    assert new.run(5, mean=36).missed
-    seen = read(site, cells, new)
-    # Its own alert may have been told, so that is listed.
-    assert seen.open == before and [link.record.replaced for link in seen.recent] == [True]
+    state = new.run(5, mean=36)
+    assert state.missed
+    seen, twins = read(site, cells, new), {track.alert.id for track in state.tracks} - {before[0].id}
+    # An alert of its own may have been told, so that is listed.
+    assert seen.open == before and {link.record.id for link in seen.recent} == twins
+    assert all(link.record.replaced for link in seen.recent)
 
 
 def test_an_old_cells_block_that_is_decided_late_makes_a_new_edition(tmp_path):

@@ -8,7 +8,6 @@ from tests.replication.test_recovery import play
 from tests.replication.test_silence import Fleet
 from verification.simulation.world import NAMES, TIMING, Host, true_s
 from vicinal.aio import monotonic_s
-from vicinal.replication.scheduling.gathering import BEHIND_S
 from vicinal.replication.scheduling.pace import MEMORY_S
 
 
@@ -82,12 +81,11 @@ def test_a_replica_that_is_no_longer_greeted_does_not_stay_slow():
     play(story)
 
 
-def test_the_windows_of_a_stall_are_built_in_order_for_as_long_as_they_have_time(monkeypatch):
+def test_the_windows_of_a_stall_are_built_in_order(monkeypatch):
     build, early = Host.build, []
 
     async def slow_build(host, window, previous, reports):
-        has_time = true_s() < TIMING.close_s(window) + BEHIND_S
-        if previous is None and has_time and window - 1 not in host.platter.values:
+        if previous is None and window - 1 not in host.platter.values:
             early.append(window)
         await asyncio.sleep(0.8)
         return await build(host, window, previous, reports)

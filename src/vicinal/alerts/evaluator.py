@@ -209,7 +209,11 @@ class Evaluator:
         if (first := max([self._newest, *self._proposed]) + 1) < window:
             gaps.add((first, window))
         longest = sorted(gaps, key=lambda gap: (gap[1] - gap[0], gap))[-GAPS_MAX:] if self._gaps else ()
-        return window if window - first >= self._life else epoch, tuple(longest)
+        if not first:  # A site's first builders should agree, and nothing ends before its first checkpoint.
+            epoch = window - window % max(self._life, self._settle)
+        elif window - first >= self._life:
+            epoch = window
+        return epoch, tuple(longest)
 
     def _advanced(
         self, now: Assessment, window: int, missed: bool, epoch: int

@@ -85,8 +85,8 @@ def _followed(ours: Track | None, later: Track, our_epoch: int, epoch: int) -> T
     if ours is None:
         return later
     if later.closings < ours.closings:
-        ended = ours.closed_at or -1
-        if later.alert and ours.last_ending < epoch <= later.alert.steps[0].window:
+        ended, began = ours.closed_at or -1, later.alert.steps[0].window if later.alert else -1
+        if began > ours.last_ending and min(our_epoch, ours.last_ending) < epoch <= began:  # Its id is new.
             later = replace(later, closings=ours.closings, closed_at=ours.closed_at)
         elif later.trigger and later.trigger.step.window > ended:
             ours = lifecycle.raised(ours, replace(later.trigger, epoch=our_epoch))

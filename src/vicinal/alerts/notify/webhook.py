@@ -8,7 +8,7 @@ import asyncio
 import math
 import re
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 from datetime import UTC, datetime
 from typing import Literal, NamedTuple
 
@@ -81,6 +81,13 @@ class _Item(NamedTuple):
         """Its alert's id, if that was replaced. Then only its end is sent, and only if it was told."""
         return self.record.id if isinstance(self.record, Alert) and self.record.replaced else None
 
+    def is_told(self, accepted: Container[str]) -> bool:
+        """A warning from a block that was decided late must not follow its opening."""
+        is_warning = isinstance(self.record, Alert) and self.event == Event.WARNED
+        return self.key in accepted or (
+            is_warning and self.key.removesuffix(self.event) + Event.OPENED in accepted
+        )
+
     def may_be_sent(self, snapshot: Snapshot) -> bool:
         """Whether it may go now. An ending waits while it would mislead, and holds up no other message."""
         if isinstance(self.record, Alert) and self.event in (Event.CLEARED, Event.WARNING_ENDED):
@@ -143,7 +150,7 @@ class WebhookSender:
         owed = (
             item
             for item in items
-            if item.key not in receipts.keys and item.may_be_sent(snapshot)
+            if not item.is_told(receipts.keys) and item.may_be_sent(snapshot)
             if not item.replaced or (item.event == Event.WITHDRAWN and item.replaced in known)
         )
         return sorted(owed, key=lambda item: item.turn_s)
@@ -226,7 +233,7 @@ class WebhookSender:
 
     async def _send(self, item: _Item) -> bool:
         context = self._context
-        if not item.may_be_sent(snapshot := await context.snapshot()):
+        if not item.may_be_sent(snapshot := await context.snapshot()) or item.is_told(self._receipts.keys):
             return True
         message = _message(item, snapshot, context)
         error = await self.receiver.post(context.session, message, item.key)

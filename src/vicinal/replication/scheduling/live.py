@@ -26,7 +26,7 @@ TAKE_OVER_S = 12.0
 IN_ORDER_S = 2.0
 """A window waits this long for those before it, so that replicas do not both open one alert."""
 TURN_S = 1.0
-"""It waits on while they are decided this close together, as after a stall, unless it is behind itself."""
+"""It waits on while they are decided this close together, as after a stall, until `TAKE_OVER_S`."""
 HURRY_S = 7.0, 11.0
 """After a close. While a block is this late, the node takes no reports, which would starve its worker."""
 READ_S = 2.0
@@ -179,7 +179,7 @@ class LiveScheduler:
     async def _follow_earlier(self, window: int, until_s: float) -> None:
         """Waits for the live windows before this one to be decided."""
         for earlier in sorted(each for each in self.live if each < window):
-            turn_s = min(TURN_S, BEHIND_S - self._gatherer.age_s(window)) * self._is_decidable(earlier)
+            turn_s = min(TURN_S, TAKE_OVER_S - self._gatherer.age_s(window)) * self._is_decidable(earlier)
             end_s = max(until_s, monotonic_s() + turn_s)
             while earlier in self.live and not await self._state.serial(earlier):
                 if monotonic_s() >= end_s:
