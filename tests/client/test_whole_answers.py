@@ -148,6 +148,12 @@ def test_an_hour_or_day_is_exported_at_the_place_where_the_sensor_then_stood(tmp
     assert [row["lat"] for row in rows if row["id"] == "new"] == [city.lat[20]] * (3 if step == "hour" else 2)
 
 
+def test_an_hour_that_starts_before_the_end_is_exported_although_its_windows_come_after(rig, tmp_path):
+    rig.publish(W + 200)
+    rows, _ = exported(rig, tmp_path, "--step", "hour", "--to", START_S + 600)
+    assert {row["window_start"].timestamp() for row in rows} == {START_S}
+
+
 def test_an_export_takes_no_list_of_sensors_from_a_node_that_is_cut_off(tmp_path):
     with Rig(tmp_path / "site") as rig:
         rig.stop("n2", "n3")

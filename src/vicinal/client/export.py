@@ -97,13 +97,13 @@ class Export:
         if end_s is None:
             end = self._edge(parts, last=True)
         parts, self._missing = self._counted(parts, first, end)
-        self._jobs = list(
-            self._window_jobs(parts)
-            if choice.step == "window"
-            else self._period_jobs(
-                parts, start_s or self.timing.start_s(first), end_s or self.timing.start_s(end)
-            )
-        )
+        if choice.step == "window":
+            self._jobs = list(self._window_jobs(parts))
+        else:
+            end_s = end_s or self.timing.start_s(end)
+            # A period may start before the end, and have all its windows after it.
+            start_s = start_s or max(min(self.timing.start_s(first), end_s - 1), 0)
+            self._jobs = list(self._period_jobs(parts, start_s, end_s))
         self.steps = len(self._jobs)
         self._times: list[int] = []
         self._noting = threading.Lock()
