@@ -314,7 +314,7 @@ def forgets_a_first_version(record):
 
 def never_settles_an_opening(record):
     page = alerts(FINAL_S, open_ids=["b"], closed_ids=["a"])
-    page["open"][0]["provisional"] = True
+    page["open"][0] |= {"provisional": True, "opened": stamp(START_S + 50)}
     record.answers.append(Answer(Ask.ALERTS, "n3", FINAL_S + 4, page))
 
 
