@@ -9,5 +9,7 @@
   speaks, and goes back to that if it is refused.
 - **Cost:** The change of connection drops the undated messages of that moment. A broker that keeps its limit now drops
   what a slow or failed disk cannot take, with a notice from the gateway. It has not been told that they are safe.
+  With a failed disk, 100 messages a second and a crash, Mosquitto's queue of 1,000 overflowed during the restart in two
+  runs of three. That cost 2% of one window at most, where 0.3.0 lost half of it.
 - **Test:** `tests/gateway/test_saver.py`,
   `tests/gateway/test_inputs.py::test_on_a_failed_disk_live_messages_count_and_the_broker_still_has_them_after_a_crash`.
