@@ -411,3 +411,28 @@ be told by a correction, and waits for a third node that is away.
 
 The gateway's clock property has reboots. It excuses the stamps of a wrong clock that neither a node nor a jump had shown
 before a reboot. Of 300 plots, one needed that, and none misdated or lost anything else.
+
+Each run below had `--gateways 120 --minutes 8` and four cores, mostly shared with a second run and with tests.
+
+| Seed | Commit | Options | Faults | Verdict |
+|---|---|---|---|---|
+| 9187 | `d22ccaa` | `--cells 3` | 18 | Passed, also when judged again by the strict check |
+| 4003 | `3f99372` | `--cells 2` | 23 | Passed |
+| 4010 | `3f99372` | `--nodes 4 --cells 4` | 19 | Failed on slow disks: [a hold counted across three windows that were under](bugs/hold-counts-across-unknown-windows.md), and two warnings were each told twice. Both are fixed |
+| 9185 | `3f99372` | `--recuts` | 22 | Passed |
+| 834 | `784096d` | `--cells 3` | 21 | Failed: 605 live sensors were estimated when a node went deaf soon after a stall. By the code, the stall's slow answers had put off their gateways' hedge, which is fixed |
+| 832 | `ef7ca2d` | `--cells 2 --recuts` | 6 | Failed on saturated cores: with five nodes and eight cells, reads were refused as overloaded, and a window took 147 s to be read |
+| 835 | `ef7ca2d` | | 15 | Failed on the same cores: two corrections came 0.5 s late. After a leap the webhook also got an hour of messages again, which is fixed |
+| 9183 | `c2ef829` | `--cells 2` | 17 | Passed |
+| 9191 | `c2ef829` | `--cells 2 --recuts` | 19 | Passed |
+| 4006 | `a362573` | `--cells 2` | 14 | Failed by the check's own error, and passed when judged again |
+| 832 | `a362573` | `--cells 2 --recuts` | 5 | Failed on saturated cores, as before: waits of up to 26 s, 41 s to resume, and late alerts |
+| 832 | `c18089a` | `--cells 2 --recuts`, with no second run | 19 | Passed |
+| 835 | `c3b1265` | | 18 | Passed |
+| 834 | `c3b1265` | `--cells 3` | 22 | Passed |
+
+None lost a report, sent a version back or gave a wrong exact value. Five nodes need more cores than half of four: their
+read processes run at a low priority, and starve first. In 12 cases a fault struck before publishing had resumed.
+
+Seed 4006 blamed the broken sensors for a true alert, which had cleared eight minutes before they broke. Only what ends
+after that counts now. A second reader checked this change.

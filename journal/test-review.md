@@ -28,6 +28,7 @@ that is finite, and fails then.
 |---|---|
 | `test_every_node_tells_one_story_or_refuses` | It shows no block before one that overtakes it, and lets a provisional opening move. Both are [one open bug](bugs/opening-moves-in-a-race.md), with tests that are expected to fail. It also needs 4 sure reads under faults, not 5 |
 | `test_a_new_cells_worker_asks_again…` | Its recut comes 38 windows into the site's life. With 8, endings wait longer than the test does, though within the 30 windows that are promised |
+| The map's policy, in `test_routes.py` | The page may reach any HTTPS address, so that it can [move to an added node](bugs/open-map-cannot-move-to-added-nodes.md). Every other directive is now pinned |
 | `test_a_step_fits_at_most_one_kind…` | At least six steps, not exactly six, as steps are now cut by time |
 
 ## As strict, or changed with the rule that they pin
@@ -46,6 +47,7 @@ that is finite, and fails then.
 | A crash in a long window; sensors that send every five minutes | Moved to `test_intake.py` and `test_fleets.py`, with the same limits |
 | `data_lost` after three silent windows; a real alert after an exercise | The old tests pinned bugs |
 | A leap's readings, in `test_proof.py` | The old test had readings count twice. A property test now forbids that |
+| `test_it_leaves_a_paused_and_a_dead_replica…` | It waits for reports that are on their way, and owes every window in which its sensors sent |
 | Alerts that another replaces, in `test_forks.py` and `test_status.py` | They are now listed as withdrawn, where they vanished. The open alert must still not change |
 
 The replay's scorer and verdict were only moved and renamed.

@@ -349,6 +349,15 @@ def moves_a_provisional_opening(record):
     record.answers.append(Answer(Ask.ALERTS, "n3", START_S + 20.5, page))
 
 
+def dates_an_opening_back_after_telling_it(record):
+    record.measure_noise([50, 70, 70, 70, 50])
+    record.revise_noise([50, 70, 70, 70, 50])
+    miss_the_third_window(record)
+    record.tell("warned", START_S + 20)
+    record.tell("opened", START_S + 40)
+    record.tell("cleared", START_S + 50, opened=stamp(START_S + 30))
+
+
 def miss_the_third_window(record):
     record.faults.append(Fault("split", START_S + 29.9, START_S + 30.2, NODES, majority=False))
 
@@ -442,7 +451,7 @@ SPOILERS = {
     Promise.SCREENED: [keeps_broken_sensors_from_the_operator, believes_broken_sensors],
     Promise.TOLD_AFTER: [spell_in_an_outage],
     Promise.CORRECTED: [never_corrects_a_spell, corrects_part_of_a_spell, merges_a_calm_into_a_correction],
-    Promise.PROVISIONAL: [moves_a_provisional_opening],
+    Promise.PROVISIONAL: [moves_a_provisional_opening, dates_an_opening_back_after_telling_it],
     Promise.BOUNDS: [gives_bounds_that_miss],
     Promise.FIRST: [forgets_a_first_version],
     Promise.TOLD: [

@@ -237,8 +237,10 @@ class _Series:
                 )
             if wrong:
                 what = f"{self.rule.name} in {self.district}: the close at {close_s} was left as"
+                moved = not said and any(e.earliest_s <= close_s < e.end_s for e in told.episodes)
                 self.findings.broke(
-                    Promise.CORRECTED, f"{what} {said or 'no alert'}; {bound}, {self.rule.threshold}"
+                    Promise.PROVISIONAL if moved else Promise.CORRECTED,
+                    f"{what} {said or 'no alert'}; {bound}, {self.rule.threshold}",
                 )
 
     def _is_held(self, window: int) -> bool:

@@ -32,6 +32,8 @@ class Episode:
     end_s: float = math.inf
     ended_s: float = math.inf
     """When the receiver took it to have ended."""
+    earliest_s: float = math.inf
+    """The earliest opening that any message about it gave. Only a provisional one can move."""
 
     @property
     def opened_s(self) -> float:
@@ -62,6 +64,7 @@ class _Alert(msgspec.Struct):
     id: str
     rule: str
     district: str
+    opened: datetime | None = None
 
 
 class _Correction(msgspec.Struct):
@@ -117,6 +120,8 @@ def webhook_knowledge(received: Iterable[Received], findings: Findings) -> Knowl
                     Promise.ALERTS, f"{what}, and then {message.event} under the key {message.key}"
                 )
         episode.steps.setdefault(message.event, Step(time_s, got_s))
+        if alert.opened:
+            episode.earliest_s = min(episode.earliest_s, alert.opened.timestamp())
         if message.event in ENDINGS:
             episode.end_s, episode.ended_s = time_s, min(episode.ended_s, got_s)
     return knowledge
