@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from tests.admin.editing import decide, proposed
 from tests.node.changing import city_of, rows_of
 from tests.site.cities import files_in, grid_city, vicinal
-from vicinal.admin.apply import _header, _work_out
+from vicinal.admin.apply import _founding, _header, _work_out
 from vicinal.admin.changes import Request
 from vicinal.core.configuration import Correction, District
 from vicinal.core.errors import InputError, Unavailable
@@ -188,6 +188,11 @@ def test_a_change_that_is_held_up_until_such_a_correction_has_begun_is_not_made(
     assert _header(site, change, 0, 1990).first_window == 199
     with pytest.raises(Unavailable, match="a calibration that it drops had begun"):
         _header(site, change, 0, 2030)
+
+
+def test_nodes_that_are_being_added_have_no_vote_on_the_first_settings(site):
+    first, edited = site.founding, replace(site.founding, lateness_days=2)
+    assert _founding(site, {"n1": first, "n8": edited, "n9": edited}) == first
 
 
 def test_boundaries_must_name_the_lists_districts(site):

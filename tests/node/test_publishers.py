@@ -1,6 +1,7 @@
 """A worker builds and revises blocks across edits."""
 
 import asyncio
+import dataclasses
 
 import numpy as np
 import pytest
@@ -131,6 +132,17 @@ def test_a_reading_outside_a_narrowed_range_counts_as_missing(node):
     node.edit(START)
     node.publish(START, node.reports(START, under=1, value=lambda sensor: 60.0 if sensor == hot else 20.0))
     assert [name for name in node.rows if not node.row(START, name)["observed"]] == [hot]
+
+
+def test_a_running_worker_takes_up_the_first_settings_once_they_are_recorded(node):
+    node.publish(START, node.reports(START))
+    guess = node.site.founding
+    began_with = replace(guess, lateness_days=guess.lateness_days + 1, simulated=not guess.simulated)
+    change = dataclasses.replace(work_out(node.site, Request(), guess, guess, 0), founding=began_with)
+    write(node.site, START + 9000, change, node.data / paths.LEARNED)
+    publishers = node.worker._publishers
+    assert publishers.for_revision(None).configuration.settings == began_with
+    assert publishers.for_first_block(START + 1).configuration.settings == began_with
 
 
 def test_the_model_outlasts_an_edit_but_a_moved_sensor_starts_afresh(node):

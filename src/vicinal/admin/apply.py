@@ -154,14 +154,8 @@ async def _apply(client: AdminClient, request: Request, say: Say) -> None:
 def _describe(site: Site, request: Request, news: dict[str, News], say: Say) -> Change | None:
     """Says what would change. None if nothing would."""
     signed = site.newest.signed_settings
-    # A node that first started after an `apply` has only the guess that this folder makes too.
-    held = {
-        name: each.founding
-        for name, each in news.items()
-        if each.founding and not (signed and each.founding == site.founding)
-    }
-    votes = list(held.values())
-    founding = max(votes, key=votes.count, default=None)
+    held = {name: each.founding for name, each in news.items() if each.founding}
+    founding = _founding(site, held)
     in_force = signed or founding or site.founding
     now_s = _now_s(news) if any(each.now_s for each in news.values()) else 0.0
     in_force = msgspec.structs.replace(in_force, mutes=tuple(m for m in in_force.mutes if m.end_s > now_s))
@@ -189,6 +183,17 @@ def _describe(site: Site, request: Request, news: dict[str, News], say: Say) -> 
     else:
         say("This is an edit. The cells stay as they are.")
     return change
+
+
+def _founding(site: Site, held: dict[str, SharedSettings]) -> SharedSettings | None:
+    """The settings of most nodes that published before the first `apply`, unless they go without saying.
+
+    A node that first started after it has only the guess that this folder makes too.
+    """
+    last = [each for each in site.configurations if not each.signed_settings][-1:]
+    names = sorted(held.keys() & {name for each in last for cell in each.cells for name in cell.replicas})
+    votes = [held[name] for name in names if not site.newest.signed_settings or held[name] != site.founding]
+    return max(votes, key=votes.count, default=None)
 
 
 def _concerned(site: Site, change: Change) -> list[Cell]:

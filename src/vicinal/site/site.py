@@ -116,7 +116,9 @@ class Site:
         later = [each for each in configurations if each.number > len(self.configurations)]
         if not later:
             return
-        self._founding = next((each.founding for each in later if each.founding), self._founding)
+        if recorded := next((each.founding for each in later if each.founding), None):
+            self._founding = recorded
+            self._of_cells.clear()
         plans, cells = list(self.plans), dict(self._cells)
         placed = {node.name for each in self.configurations[-1:] for node in each.nodes}
         for each in later:

@@ -41,6 +41,7 @@ class Publishers:
 
     def for_revision(self, name: Name | None) -> Publisher:
         """Under the configuration that the block names, so that its rows keep their places."""
+        self._site.take_up_edits()  # One may record the settings of the first.
         return self._under(self._site.of_cell(self._cell, name))
 
     def for_absorbing(self, name: Name | None) -> Publisher | None:
@@ -68,7 +69,7 @@ class Publishers:
         return self._site.of_cell(self._cell, self._site.due(max(first, min(window, end - 1))).name)
 
     def _move_on(self, configuration: CellConfiguration) -> None:
-        if _number(configuration) <= _number(self._configuration):
+        if configuration is self._configuration or _number(configuration) < _number(self._configuration):
             return
         if not _serves(self.current, configuration):
             successor = self._make(configuration)
