@@ -7,6 +7,7 @@
   what a pattern lacks.
 - **Fix:** After a space, two ends of one form are an offset only if it stays while the time of day moves. Packed dates
   are known in each order. A pattern needs a year, `%I` needs `%p`, and `%Z` is UTC or GMT or is refused.
+- **Attempt that failed:** Comparing the two ends by length also refused daily times such as `00:00 -0400`.
 - **Limit:** A dozen or fewer numbers such as `1806160100` are as likely to be Unix time, and are read so.
   `2025-06-16T10:00-11:00` is ISO 8601, and is read so unless its end moves with its start.
 - **Test:** `tests/recording/test_importer.py::test_a_time_that_only_looks_like_iso_or_unix_time_is_refused`, and the two

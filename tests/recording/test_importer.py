@@ -163,6 +163,9 @@ def import_times(folder, times, suffix, options="", ids=None):
         (["2025-06-16T05:00-05:00"], ""),
         (["2025-06-16 05:00:00-05:00"], ""),
         (["2025-06-16 05:00:00-05"], ""),
+        (["2025-06-16 05:00 -0500"], ""),
+        (["2025-06-16 05:00-0500"], ""),
+        (["16/06/2025_13:00_PM"], "--time-format %d/%m/%Y_%H:%M_%p --timezone Europe/Athens"),
         (["16/06/2025_10:00_UTC"], "--time-format %d/%m/%Y_%H:%M_%Z --timezone Europe/London"),
         ([date(2025, 6, 17), date(2025, 6, 17)], "--timezone Pacific/Kiritimati"),
     ],
@@ -198,6 +201,8 @@ def test_a_time_that_only_looks_like_iso_or_unix_time_is_refused(tmp_path, suffi
     [
         ("16/06_10:00", "%d/%m_%H:%M", "no year"),
         ("16/06/2025_12:30", "%d/%m/%Y_%I:%M", "without %p"),
+        ("16/06/2025_01:30_PM", "%d/%m/%Y_%H:%M_%p", "write %I"),
+        ("16/06/2025_12:30_am", "%d/%m/%Y_%H:%M_%p", "write %I"),
         ("16/06/2025_10:00_BST", "%d/%m/%Y_%H:%M_%Z", "only UTC and GMT"),
     ],
 )

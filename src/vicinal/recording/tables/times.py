@@ -65,6 +65,8 @@ def _by_pattern(text: str, pattern: str) -> datetime:
     if "I" in fields and "p" not in fields:
         raise InputError(f"the pattern {pattern!r} has %I without %p; for hours up to 23, write %H")
     moment = datetime.strptime(text, pattern)
+    if "p" in fields and moment.strftime("%p").upper() not in text.upper():
+        raise InputError(f"{text!r} has hours up to 12; in the pattern, write %I for %H")
     if "Z" not in fields or moment.tzinfo:
         return moment
     if time.strptime(text, pattern).tm_zone.upper() not in ("UTC", "GMT"):
@@ -93,7 +95,7 @@ def are_spans(texts: Sequence[str]) -> bool:
     ends, lengths = {end for _, end in pairs}, {(end - start) % 1440 for start, end in pairs}
     if max(ends, default=0) > 12 * 60 or (len(ends) > 1 and len(lengths) == 1):
         return True
-    alike = all(m[1] in " _" and abs(len(m[2]) - len(m[5])) <= 1 for m in found)
+    alike = all(m[1] in " _" and " -" not in m[0] and m[2].count(":") == m[5].count(":") for m in found)
     return alike and len(pairs) == len(ends) > 0
 
 
