@@ -369,3 +369,20 @@ def test_nodes_that_first_start_one_after_another_have_lost_nothing():
 
     with asyncio.Runner(loop_factory=VirtualLoop) as runner:
         runner.run(main())
+
+
+def test_heirs_that_have_long_been_running_publish_nothing_before_they_have_caught_up():
+    async def story(world, first, *heirs):
+        world.settings, world.on_commit = {"handed_over": True}, lambda _: None
+        for host in (first, *heirs):
+            host.crash()
+        for heir in heirs:
+            heir.platter = Platter()
+            heir.boot()
+        await asyncio.sleep(60)
+        assert all(heir.replica.voting.first == FOREVER and not heir.platter.values for heir in heirs)
+        first.boot()
+        await asyncio.sleep(30)
+        assert all(heir.replica.voting.caught_up for heir in heirs)
+
+    play(story)

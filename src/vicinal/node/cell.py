@@ -41,6 +41,7 @@ _PROCESS = secrets.token_hex(8)
 
 def replica_config(site: Site, cell: str, node: str) -> ReplicaConfig:
     timing = site.settings.timing
+    first = next(each for each in site.named(cell, None).cells if each.id == cell)
     return ReplicaConfig(
         cell,
         node,
@@ -50,6 +51,7 @@ def replica_config(site: Site, cell: str, node: str) -> ReplicaConfig:
         *site.span(cell),
         process=_PROCESS,
         raise_versions=raised,
+        handed_over=site.cell(cell).replicas != first.replicas,
     )
 
 

@@ -75,6 +75,8 @@ class ReplicaConfig:
     """Adds to every version in a first block's summary and detail."""
     intake: Intake = field(default_factory=Intake)
     retention: KeepsAll = field(default_factory=KeepsAll)
+    handed_over: bool = False
+    """Whether its replicas have changed, so that others may have voted in this node's place."""
     restored_s: float = 0.0
     """When the node's files were restored from a backup, if they were."""
 

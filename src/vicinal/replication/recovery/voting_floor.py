@@ -2,7 +2,8 @@
 
 A restart on an old disk looks like any other, so every boot assumes that it has forgotten votes. It is
 trusted with all windows once it has caught up from both peers. Before that it is trusted only with windows
-that it cannot have voted on: those that close well after it booted.
+that it cannot have voted on: those that close well after it booted. In a cell that was handed over there
+are none, since an heir answers for the votes of the node whose place it took.
 """
 
 from vicinal.core.errors import Unavailable
@@ -40,7 +41,7 @@ class VotingFloor:
         A time that two nodes once agreed on stands in for the two clocks, of which one may now be ahead.
         The gateways must be heard too, since that time stands still while the peer's machine is suspended.
         """
-        if self.caught_up or monotonic_s - self._booted_s < GATEWAY_WAIT_S:
+        if self.caught_up or self._config.handed_over or monotonic_s - self._booted_s < GATEWAY_WAIT_S:
             return
         offsets = [self._clock.wall_s() - monotonic_s, peer.wall_s - asked_s]
         if (gateways_s := self._clock.gateways_offset_s(monotonic_s)) is not None:
