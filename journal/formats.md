@@ -33,3 +33,8 @@ report is as before, so there is nothing to lift, and a file's label is raised b
 The messages between nodes changed only a little, so a mixed site would have half worked. The TLS handshake now names the
 protocol, and each end hangs up on any other. A site of 0.2.0 with open alerts was upgraded by hand, first one node and then
 the rest: the first refused its peers, no result changed, and the alerts kept their ids.
+
+## Release 0.3.1
+
+Plans went to format 4, for the settings that held before the first `apply`, and alert state to 3, for an id's epoch.
+Both only add fields, so earlier files are read as they are. `tests/formats/released` has a site that 0.3.0 itself ran.

@@ -1,0 +1,29 @@
+# What the fixes since 0.2.0 cost in speed
+
+Each figure is the median and range of three runs, alternating with f1a5c4b (0.2.0), on an idle 32-core AMD EPYC. The
+later commits also have the work on speed that began 0.3.0, so the nodes' rows give the net effect, and not that of the
+fixes alone.
+
+## The site
+
+`vicinal bench --gateways 800 --minutes 1.5 --fault kill`, with a process for each gateway. No run broke a promise.
+
+| | 0.2.0 | 47210a3 (0.3.0, and one fix) |
+|---|---|---|
+| Median wait | 0.58 s (0.56–0.59) | 0.48 s (0.47–0.53) |
+| Worst wait | 2.34 s (2.28–2.38) | 0.69 s (0.69–0.73) |
+| Nodes' core-seconds a window | 5.1 (4.9–5.5) | 3.5 (3.4–3.7) |
+| Reads' p99 | 37 ms (29–37) | 43 ms (42–48) |
+
+## A gateway of 50 sensors
+
+`python -m benchmarks.gateway.hearing`, in milliseconds of CPU a window, with 2% of readings lost.
+
+| | 0.2.0 | 2d897e5 |
+|---|---|---|
+| Hearing a datagram a second | 0.48 (0.45–0.78) | 0.65 (0.56–0.66) |
+| Hearing a datagram a reading | 4.5 (4.5–4.8) | 7.4 (7.0–10.5) |
+| Closing the window, with a datagram a second | 1.2 (1.1–1.9) | 2.0 (1.8–2.1) |
+
+So a gateway spends about 1.6 times as much. Its writes to flash are in [the manual](../docs/connect.md#what-is-confirmed).
+The alerts' cost was not compared: `benchmarks.alerts.cost` has other options in 0.2.0.
