@@ -125,6 +125,23 @@ def test_an_export_follows_the_lists(rig, tmp_path):
     assert sorted(pq.read_table(tmp_path / "x.parquet").to_pylist(), key=repr) == sorted(served, key=repr)
 
 
+@pytest.mark.parametrize(
+    ("options", "rows"),
+    [
+        (("--id", "new", "--coordinates"), 2),
+        (("--id", "s8", "--coordinates"), 3),
+        (("--kind", "humidity"), 4),
+    ],
+)
+def test_an_export_of_what_only_some_windows_have_holds_each_row_once(rig, tmp_path, options, rows):
+    period = "--from", (EDIT - 1) * 10, "--to", (EDIT + 4) * 10, "--stat", "avg"
+    for name in "x.csv", "x.parquet":
+        vicinal("export", rig.site.path, "--out", tmp_path / name, *period, *options)
+    lines = (tmp_path / "x.csv").read_bytes().splitlines()[1:]
+    assert all(line.startswith(b'"2023-') for line in lines)
+    assert len(set(lines)) == len(lines) == len(pq.read_table(tmp_path / "x.parquet")) == rows
+
+
 def test_geojson_has_the_boundaries_and_names_that_the_site_was_given(rig):
     known, unknown, _ = rig.get("/v1/districts?format=geojson&kind=pm25&stat=avg")["features"]
     assert known["geometry"] == {"type": "MultiPolygon", "coordinates": [[list(map(list, RING))]]}

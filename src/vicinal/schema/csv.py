@@ -32,6 +32,8 @@ def csv_rows(table: pa.Table) -> bytes:
         distinct = table[name].combine_chunks().dictionary_encode()
         column = rewrite(distinct.dictionary).take(distinct.indices)
         table = table.set_column(table.schema.get_field_index(name), name, column)
+    # For an empty chunk, Arrow writes whatever its buffer holds.
+    table = pa.Table.from_batches(filter(len, table.to_batches()), table.schema)
     sink = pa.BufferOutputStream()
     pyarrow.csv.write_csv(table, sink, pyarrow.csv.WriteOptions(include_header=False))
     return bytes(sink.getvalue())
