@@ -15,7 +15,7 @@ from vicinal.admin import apply
 from vicinal.admin.changes import Request
 from vicinal.admin.client import AdminClient
 from vicinal.aio import Background
-from vicinal.core.errors import Unavailable
+from vicinal.core.errors import InputError, Unavailable
 from vicinal.node.cluster.config_state import ConfigState
 from vicinal.site.auth.tokens import Access
 from vicinal.site.plan import Contents
@@ -183,5 +183,22 @@ def test_a_change_that_was_offered_is_called_unconfirmed_if_the_nodes_then_die(r
         site.nodes[site.first.replicas[0]].on_vote = die
         with pytest.raises(Unavailable, match="not confirmed"):
             await site.add_sensor_to(site.first)
+
+    run(story)
+
+
+def test_a_folder_whose_edit_is_not_the_nodes_is_refused_until_it_is_taken_out(run, tmp_path):
+    async def story(site):
+        present = Site.open(shutil.copytree(site.site.path, tmp_path / "present"))
+        decide(present, 9, grid_city(17))
+        await site.add_sensor_to(site.first)
+        site.site = present
+        with pytest.raises(InputError, match=r"has lost this folder's plan 2.* move 000002\.\*"):
+            await apply._apply(site, Request(), print)
+        for path in (present.path / "plans").glob("000002.*"):
+            path.unlink()
+        site.site = Site.open(present.path)
+        await apply._apply(site, Request(), print)
+        assert "added" in site.site.newest.city.sensor_ids
 
     run(story)

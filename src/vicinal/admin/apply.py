@@ -84,8 +84,9 @@ async def _dry_run(client: AdminClient, request: Request, say: Say) -> None:
     site = client.site
     notes: dict[str, Notes] = await client.call_all(AskNotes(False))
     with tempfile.TemporaryDirectory() as scratch:
+        _check_one_chain(site, news := await _news(client, list(notes)))
         await _fetch(client, notes, Path(scratch))
-        change = _describe(site, request, await _news(client, list(notes)), say)
+        change = _describe(site, request, news, say)
     if change is None:
         return
     if change.handed_over:
@@ -303,6 +304,7 @@ async def _catch_up(client: AdminClient, say: Say, names: list[str] | None = Non
         say(f"The certificate of {name} is revoked or unknown, so it counts as down.")
     if not notes:
         raise Unavailable("no node answers, and changes are made through running nodes; see `vicinal status`")
+    _check_one_chain(site, await _news(client, list(notes)))
     await _fetch(client, notes, site.path)
     newest = max((site.newest.number, 0), *(each.attempt for each in notes.values()))
     await asyncio.gather(*(_pass_on(client, name, each.attempt, newest) for name, each in notes.items()))
@@ -315,6 +317,18 @@ async def _catch_up(client: AdminClient, say: Say, names: list[str] | None = Non
         say(f"New gateways need their files: {some(issued)}. See `vicinal bundle SITE --gateway ID`.")
     await client.send_credentials(answered)
     return notes
+
+
+def _check_one_chain(site: Site, news: dict[str, News]) -> None:
+    """Nodes that have lost a change can be given another of its number, from a copy that lacks it too."""
+    for name, theirs in news.items():
+        for ours, its in zip(site.configurations, theirs.chain, strict=False):
+            if ours.name != its:
+                raise InputError(
+                    f"{name} has lost this folder's {_title(ours).lower()}, and has taken another from an "
+                    f"older copy; move {ours.path.stem}.* and later files out of {ours.path.parent}, and "
+                    "then make those changes again"
+                )
 
 
 async def _fetch(client: AdminClient, notes: dict[str, Notes], folder: Path) -> None:

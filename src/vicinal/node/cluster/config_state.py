@@ -122,6 +122,7 @@ class ConfigState:
                     self._site.retention_days(self._now_s()),
                     self.resends.own() if self.resends else (),
                     clock.gateway_time(at_s),
+                    () if asker else tuple(each.name for each in self._site.configurations),
                 )
             case Grants(data):
                 await self.adopt(data, confirms=True)

@@ -2,7 +2,7 @@
 
 import math
 
-from vicinal.core.configuration import SharedSettings
+from vicinal.core.configuration import Name, SharedSettings
 from vicinal.replication.messages import Message
 from vicinal.replication.reconfiguration.messages import Attempt, Reply, Request
 from vicinal.site.settings import Node
@@ -24,7 +24,7 @@ class News(Message, frozen=True, tag="News"):
     grants: bytes | None
     """The file of credentials, if it differs from the asker's."""
     founding: SharedSettings | None = None
-    """The node's settings, while its newest configuration has none."""
+    """The node's settings, from before the first `apply`, until a configuration records them."""
     caught_up: tuple[str, ...] = ()
     """The cells whose whole history it has. Only the operator is told."""
     witnessed_s: float | None = None
@@ -37,6 +37,8 @@ class News(Message, frozen=True, tag="News"):
     """What it acknowledged in these periods may have been lost."""
     gateways: tuple[float, int] | None = None
     """`AgreedClock.gateway_time`"""
+    chain: tuple[Name, ...] = ()
+    """The names of its configurations. Only the operator is told."""
 
 
 class Stranger(Message, frozen=True, tag="Stranger"):
