@@ -11,5 +11,7 @@
   `damaged/`, and `status` is not healthy until it is deleted.
 - **What is left:** Plain copies of old disks look like a shutdown, and three empty disks like a first start. Gateways
   are still ordered to resend after the first.
+- **Attempts that failed:** Keeping that only in memory. A model tester restarted the first such replica before the
+  second had started, and the loss went unseen (`restart-hides-the-loss-of-two-replicas.py`). A file now marks it.
 - **Test:** `tests/replication/test_recovery.py::test_the_loss_of_two_disks_is_found_and_that_of_one_is_not`, and an
   expected failure beside it for plain copies.

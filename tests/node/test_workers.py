@@ -18,6 +18,7 @@ from vicinal.node.node import Node
 from vicinal.node.rpc.peers import Inheritance
 from vicinal.node.workers import handover, pool
 from vicinal.node.workers.pool import JobQueue, Urgency
+from vicinal.node.workers.supervisor import WorkerBuilder
 from vicinal.replication.messages import Heartbeat
 from vicinal.site.cells import cut_cells
 from vicinal.site.plan import Header, write_configuration
@@ -181,3 +182,7 @@ def test_a_worker_that_is_starting_is_ended_only_once_it_stands_still_or_spins(m
         return None
 
     assert run_virtual(story()) == timeouts
+
+
+def test_a_cell_that_has_no_worker_yet_is_not_busy():
+    assert not WorkerBuilder(None, None, None).busy

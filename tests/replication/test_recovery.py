@@ -386,3 +386,23 @@ def test_heirs_that_have_long_been_running_publish_nothing_before_they_have_caug
         assert all(heir.replica.voting.caught_up for heir in heirs)
 
     play(story)
+
+
+def test_a_lost_disk_still_counts_after_a_restart_before_it_has_caught_up():
+    async def story(world, first, second, _):
+        world.on_commit = lambda _: None
+        for host in (first, second):
+            host.crash()
+            host.platter = Platter()
+        first.boot()
+        await asyncio.sleep(20)
+        assert newest_is_recent(first)
+        world.settings = {"blank": first.replica.losses.lacks_past()}
+        first.crash()
+        first.boot()
+        world.settings = {}
+        second.boot()
+        await asyncio.sleep(20)
+        assert ["a", "b"] in (host.replica.losses.take() for host in (first, second))
+
+    play(story)

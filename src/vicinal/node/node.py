@@ -38,6 +38,7 @@ from vicinal.node.workers.pool import Pool
 from vicinal.replication.interfaces import ReplicaConfig
 from vicinal.replication.messages import Check, Done
 from vicinal.replication.peers import IDLE_S
+from vicinal.replication.replica import Replica
 from vicinal.replication.store import Value
 from vicinal.schema.upstream import NodeStatus
 from vicinal.site.auth.tokens import Access
@@ -46,7 +47,7 @@ from vicinal.site.site import Site
 from vicinal.storage import datadir
 from vicinal.storage.files import CellFiles
 from vicinal.storage.maintenance.labelling import label_files
-from vicinal.storage.maintenance.restoration import note_loss, restored_s
+from vicinal.storage.maintenance.restoration import blank_mark, note_loss, restored_s
 
 log = logging.getLogger(__name__)
 GC_THRESHOLDS = 50_000, 20, 100
@@ -163,6 +164,7 @@ class Node:
     def _config(self, cell: str) -> ReplicaConfig:
         config = replica_config(self._site, cell, self._name)
         config.admit, config.retention = self._config_state.admit, self._config_state.retention
+        config.blank = blank_mark(CellFiles(self._data_dir, cell)).exists()
         config.restored_s = restored_s(self._data_dir)
         config.intake = CellIntake(
             self._site, config, self._server, self._ingest, self._forwarder, self._mesh
@@ -190,10 +192,18 @@ class Node:
             await asyncio.sleep(until_tick_s(IDLE_S))
             for name, cell in list(self._cells.items()):
                 with suppress(Unavailable, OSError):
-                    first = self._site.named(name, None).cells[0].replicas
-                    # Heirs of a one-node site's history both start with nothing.
-                    if (lost := cell.replica.losses.take()) and (len(first) > 1 or first[0] in lost):
-                        await asyncio.to_thread(note_loss, CellFiles(self._data_dir, name), lost)
+                    await self._note_loss(name, cell.replica)
+
+    async def _note_loss(self, cell: str, replica: Replica) -> None:
+        config, losses = replica.config, replica.losses
+        if (blank := losses.blank and (config.blank or losses.lacks_past())) != config.blank:
+            mark = blank_mark(CellFiles(self._data_dir, cell))
+            await asyncio.to_thread(mark.touch if blank else partial(mark.unlink, missing_ok=True))
+            config.blank = blank
+        first = self._site.named(cell, None).cells[0].replicas
+        # Heirs of a one-node site's history both start with nothing.
+        if (lost := losses.take()) and (len(first) > 1 or first[0] in lost):
+            await asyncio.to_thread(note_loss, CellFiles(self._data_dir, cell), lost)
 
     async def _until_a_cell_fails(self) -> None:
         while True:

@@ -30,7 +30,7 @@ class LossFinder:
     def load(self, oldest_window: int, newest_window: int) -> None:
         config, close_s = self._config, self._config.timing.close_s
         restored = close_s(newest_window) < config.restored_s < close_s(config.end_window - 1)
-        self._oldest, self._started_blank = oldest_window, newest_window < 0 or restored
+        self._oldest, self._started_blank = oldest_window, newest_window < 0 or restored or config.blank
         if self._started_blank:
             self._blank_since_s[config.node] = monotonic_s()
 
@@ -43,11 +43,17 @@ class LossFinder:
 
     def take(self) -> list[str]:
         """Once, a majority that were blank although the cell had published before they started."""
-        if (now_s := self._clock.witnessed_s(monotonic_s())) is None:
-            return []
-        published_s = self._config.timing.close_s(self._oldest) - now_s + monotonic_s()
-        lost = sorted(node for node, since_s in self._blank_since_s.items() if published_s < since_s)
-        if 2 * len(lost) <= len(self._config.replicas):
+        if 2 * len(lost := self._lost()) <= len(self._config.replicas):
             return []
         self._blank_since_s.clear()
         return lost
+
+    def lacks_past(self) -> bool:
+        """Whether its next boot must count as blank too, although its disk will then have windows."""
+        return self.blank and self._config.node in self._lost()
+
+    def _lost(self) -> list[str]:
+        if (now_s := self._clock.witnessed_s(monotonic_s())) is None:
+            return []
+        published_s = self._config.timing.close_s(self._oldest) - now_s + monotonic_s()
+        return sorted(node for node, since_s in self._blank_since_s.items() if published_s < since_s)

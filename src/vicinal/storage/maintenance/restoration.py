@@ -39,6 +39,11 @@ def restored_s(data_dir: Path) -> float:
     return span_s[1] - SLACK_S if span_s else 0.0
 
 
+def blank_mark(files: CellFiles) -> Path:
+    """An empty file, which exists from when a replica finds that it lacks the past until it has caught up."""
+    return files.folder / "blank"
+
+
 def note_loss(files: CellFiles, nodes: list[str]) -> None:
     """Like damage, it is a problem until the operator deletes the note."""
     reason = (
