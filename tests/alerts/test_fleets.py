@@ -116,6 +116,15 @@ def test_one_broken_sensor_opens_nothing_before_or_after_it_is_found_out(rule, e
     assert fleet.summary.suspects.row.tolist() == [0] and "opened" not in fleet.story()
 
 
+@pytest.mark.parametrize(("raised", "suspects"), [(1, [0]), (2, [])])
+def test_a_sensor_amid_silent_ones_is_judged_by_the_nearest_that_are_live(raised, suspects):
+    fleet = Fleet(gateways=48, each=1)
+    fleet.run(15, 12)
+    level = np.where(fleet.sensor < raised, 3000, np.where(fleet.sensor < 14, np.nan, 12))
+    fleet.run(20, level)
+    assert fleet.summary.suspects.row.tolist() == suspects and ("opened" in fleet.story()) == (raised > 1)
+
+
 def test_one_crackling_microphone_is_suspect_and_opens_nothing():
     fleet = Fleet(Rule("loud", "noise", 65, average_s=60), each=25)
     fleet.run(8, 55)

@@ -157,10 +157,12 @@ class BuddyCheck:
         echoes, skirt = lift > SKIRT[0] * gap, lift < SKIRT[1] * gap
         spread[wild[(3 * echoes.sum(axis=1) <= count[wild]) & ~(echoes & skirt).any(axis=1)]] = 0
         score = np.maximum(above, below) / np.maximum(margin, ECHO * spread)
-        if len(x) <= 2 * QUORUM:
-            # With too few witnesses for a median, it must stand twice as far from every one of them.
-            beyond = np.maximum(own - ranked[start + count - 1], ranked[start] - own) / (2 * margin)
-            score = np.where((count >= 2) & (count < QUORUM), beyond, score)
+        # With too few witnesses for a median, it must stand twice as far from each of the nearest live ones.
+        few = np.flatnonzero((count < QUORUM) & (own == own))
+        if len(few):
+            live = x[self.neighbours.among(sensors[few], np.flatnonzero(x == x))]
+            beyond = np.maximum(own[few] - live.max(axis=1), live.min(axis=1) - own[few]) / (2 * margin)
+            score[few] = beyond if len(x) <= 2 * QUORUM else np.where(beyond > 1, beyond, np.nan)
         return np.asarray(score)
 
     def _echoed(self, around: Floats, middle: Floats, spread: Floats) -> Floats:

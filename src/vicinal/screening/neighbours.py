@@ -27,10 +27,19 @@ class Neighbours:
         """(sensors, width), nearest first."""
         if len(new := sensors[self._nearest[sensors, 0] < 0]):
             found = self._tree.query(self._xy_m[new], self.width + 1)[1]
-            itself = found == new[:, None]  # Not always the first, if sensors share a pole.
-            itself[:, -1] |= ~itself.any(axis=1)
-            self._nearest[new] = found[~itself].reshape(len(new), self.width)
+            self._nearest[new] = _others(found, new)
         return self._nearest.take(sensors, axis=0)
+
+    def among(self, sensors: Ints, heard: Ints) -> Ints:
+        """Their nearest others of the `heard`, which include them and at least two more."""
+        found = KDTree(self._xy_m[heard]).query(self._xy_m[sensors], min(WITNESSES + 1, len(heard)))[1]
+        return _others(heard[found], sensors)
+
+
+def _others(nearest: Ints, sensors: Ints) -> Ints:
+    itself = nearest == sensors[:, None]  # Not always the first, if sensors share a pole.
+    itself[:, -1] |= ~itself.any(axis=1)
+    return np.asarray(nearest[~itself].reshape(len(sensors), -1))
 
 
 class GatewayNeighbours:
