@@ -146,3 +146,14 @@ def test_a_sites_first_builders_give_an_alert_one_id_unless_a_whole_one_fits_bet
         ids.append(open_alerts(decode(cell.build(window, cell.replica(), mean=36).alerts))[NORTH].id)
     assert sum(one != other for one, other in itertools.pairwise(ids)) <= 10
     assert all(one != other for one, other in zip(ids, ids[7:], strict=False))
+
+
+def test_a_warning_from_the_gap_gives_way_to_an_alert_that_was_told_since(tmp_path):
+    site, cells = make_site(tmp_path, rules=(edit(AT_ONCE, warn=True),))
+    [cell] = cells.values()
+    cell.run(5)
+    warned = [cell.build(cell.window + step, mean=36, sd=9, observed=0.5) for step in range(2)]
+    cell.evaluator, cell.window = cell.replica(), cell.window + 5
+    alert = open_alerts(cell.run(1, mean=36))[NORTH]
+    cell.commit(warned[1])
+    assert Reader(site, cells).read(just_after(cell)).open == [alert]

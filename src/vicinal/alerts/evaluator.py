@@ -74,7 +74,7 @@ class Evaluator:
         self._life = 1 + windows_in(layout, min([RECEDE_S, *(rule.clear_s for rule in rules)]))
         """The fewest windows in which an alert can come and go."""
         self._gaps = Gaps(history) if history else None
-        self._merger = merge.Merger(self._settle, merge.LIVE_S // layout.timing.window_s)
+        self._merger = merge.Merger(self._settle, windows_in(layout, merge.LIVE_S))
         self._tracks = self._merger.tracks
         self._proposed: dict[int, _Proposal] = {}
         """What this replica has built, for live windows that it has not seen decided."""

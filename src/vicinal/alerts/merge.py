@@ -92,6 +92,8 @@ def _followed(ours: Track | None, later: Track, our_epoch: int, epoch: int) -> T
             ours = lifecycle.raised(ours, replace(later.trigger, epoch=our_epoch))
     track = max(ours, later, key=lambda each: (each.progress, -each.alert.raised_at if each.alert else 0))
     warning = ours.alert if ours.level == Level.WARNING and later.closings == ours.closings else None
+    if warning and later.alert and warning.steps[0].window < epoch and later.alert.id != warning.id:
+        warning = None  # The later alert may have been told under its own id, so the warning gives way.
     if warning and later.alert and later.alert.opening and later.alert.simulated == warning.simulated:
         track = replace(later, alert=lifecycle.opened(warning, later.alert.terms, later.alert.opening))
     phase = later.phase if later.progress == track.progress else track.phase
@@ -109,7 +111,7 @@ class Merger:
     """A builder's tracks. Unlike a reader, it also takes up what a checkpoint's builder never saw."""
 
     def __init__(self, settle: int, live: int) -> None:
-        """`settle` and `live` are `SETTLE_S` and `LIVE_S` in whole windows."""
+        """`settle` and `live` are `SETTLE_S` and `LIVE_S` in windows."""
         self.tracks: dict[Key, Track] = {}
         self.chain: list[State] = []
         """The cell's own states that still count."""
@@ -168,7 +170,7 @@ class Merger:
             return carried if chain[0].window <= carried[0] else None
         first, seen = chain[0].window + 1, {*proposed, *(state.window for state in chain)}
         end = next((at for at in range(first + 1, window) if at not in seen), None)
-        return None if end is None or window - first <= self._live else (first, end)
+        return None if end is None or window - first < self._live else (first, end)
 
     def _extended(self, chain: list[State], state: State) -> list[State]:
         for told in filter(is_lasting, state.tracks):
