@@ -53,8 +53,8 @@ clock, under the history check's rules. A seed has five faults, most aimed at th
 
 | Failure | Now |
 |---|---|
-| After a stall, several windows are live at once, and different replicas built them within milliseconds | A window waits up to 2 s for those before it. This was the commonest cause of a moving `opened` |
-| A block that an outage cut short was decided before the first new checkpoint | Blocks after an outage name those windows `void` |
+| After a stall, several windows are live at once, and different replicas built them within milliseconds | A window waits up to 2 s for those before it, and longer while they keep being decided. This was the commonest cause of a moving `opened` |
+| A block that an outage cut short was decided before the first new checkpoint | Blocks after an outage name those windows `void`, if they are at least 15 s old |
 | A builder lacked the block that ended an alert, and the district was over again | A block that is no checkpoint stores its *trigger*, from which any reader makes the successor at once |
 | One builder opened an alert in each window of a stall | If it is still surely over, it reuses the opening of its own undecided block. I first did so only if half of the district was heard, and three of four moved times were then on estimates |
 | One block ended a warning while the next made it an alert | The alert stands, and a late `warning_ended` waits for the next checkpoint |

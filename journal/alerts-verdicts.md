@@ -66,6 +66,26 @@ On fresh seeds (3000-3023) smoke gave 178 / 47 against 367 / 72, a ratio of 0.49
 A second set of fresh seeds (4000-4023, heat only) then gave 10 / 22 against 98 / 28, a ratio of 0.10. The live sensors'
 missed minutes range from 37 to 98 between sets of 24 seeds, so one set settles little.
 
+### Back to an even chance
+
+With all of the clear time at 99% again, the lower chances bought little. The aim became no more missed or false minutes
+than 0.2.0, so I ran 0.2.0 itself on the same seeds, and went back to its 0.5. Nothing was tuned on seeds 2000-2005. These
+are missed / false minutes, and in brackets the false ones in which an alert was held open. None had a false all-clear.
+
+| Seeds | Release | Heat | Smoke from outside | Fires inside |
+|---|---|---|---|---|
+| 1000-1003 | 0.2.0 | 0 / 13 (12) | 18 / 5 (3) | 30 / 0 |
+| 1000-1003 | 0.3.0 | 0 / 26 (14) | 14 / 11 (7) | 26 / 0 |
+| 1000-1003 | 0.3.0 at 0.5 | 0.5 / 14.5 (13.5) | 18.5 / 9 (7) | 30 / 0 |
+| 2000-2005 | 0.2.0 | 0 / 11 (9) | 8 / 32 (6) | 42 / 0 |
+| 2000-2005 | 0.3.1 | 0 / 13 (11) | 8 / 35 (9) | 42 / 0 |
+
+The missed minutes and the false warnings are as they were. **The aim is missed by five false minutes**, all of them alerts
+that are held open. In those that I looked at, the means are those of 0.2.0, and only the upper bound is higher, by the room
+for a fire that no live sensor sees. Without that room the bounds break their promise of coverage, and an all-clear that
+ignored it would break the promise of 99%. No `chance` helps: for smoke on seeds 1000-1003, the held minutes alone are more
+than all of 0.2.0's false ones.
+
 ## Fleets that do not report each second
 
 | Fleet | What failed | Now |
