@@ -47,6 +47,15 @@ def test_a_district_is_unknown_if_a_quarter_of_it_is_a_silent_island(windows):
     assert all_unknown(last_of(layout, weather(layout, windows), remote, windows - 5))
 
 
+@pytest.mark.parametrize("never", [[7], [7, 9, 11]])
+def test_a_week_old_small_networks_district_allows_for_sensors_that_were_never_heard(never):
+    layout, dark = monitors(), np.isin(np.arange(20), never)
+    values = 20 + 0.1 * weather(layout, 205) + 2 * dark
+    estimates = last_of(layout, values, dark, 0)
+    assert estimates.reason.all() and bool(estimates.holes[0].reason) == (len(never) > 1)
+    assert len(never) > 1 or judge(layout, estimates, values[-1]).district_held.all()
+
+
 @pytest.mark.parametrize("live", [[0], [0, 20], [0, 1, 20, 21]])
 def test_a_pole_or_two_do_not_vouch_for_sensors_that_were_never_heard(live):
     layout = monitors(np.r_[GRID_M, GRID_M[:2] + 1])
