@@ -6,5 +6,6 @@
 - **Cause:** `apply` passed on only what some node had, and released the node unless a recut was missing.
 - **Fix:** It sends every configuration of the folder first, since the folder holds only decided ones, and fails if no
   node takes them.
+  `--dry-run` says so too.
 - **Test:** `test_it_sends_the_edits_that_every_node_has_lost`
 - **Script:** `apply-releases-restored-node-without-its-edits.py`

@@ -147,6 +147,8 @@ def test_a_change_is_not_called_undone_if_the_nodes_die_just_after_it_is_made(ru
 def test_it_sends_the_edits_that_every_node_has_lost(run):
     async def story(site):
         decide(site.site, 9, grid_city(17))
+        await apply._dry_run(site, Request(dry_run=True), (said := []).append)
+        assert said[0].startswith("The nodes have lost plan 2") and not site.holders()
         await apply._apply(site, Request(), print)
         assert site.holders() == site.nodes.keys()
 

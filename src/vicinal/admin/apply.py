@@ -86,6 +86,8 @@ async def _dry_run(client: AdminClient, request: Request, say: Say) -> None:
     with tempfile.TemporaryDirectory() as scratch:
         _check_one_chain(site, news := await _news(client, list(notes)))
         await _fetch(client, notes, Path(scratch))
+        if notes and all(each.attempt[0] < site.newest.number for each in notes.values()):
+            say(f"The nodes have lost {_title(site.newest).lower()}, and would be sent it from this folder.")
         change = _describe(site, request, news, say)
     if change is None:
         return
