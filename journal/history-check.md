@@ -430,9 +430,11 @@ Each run below had `--gateways 120 --minutes 8` and four cores, mostly shared wi
 | 832 | `c18089a` | `--cells 2 --recuts`, with no second run | 19 | Passed |
 | 835 | `c3b1265` | | 18 | Passed |
 | 834 | `c3b1265` | `--cells 3` | 22 | Passed |
+| 4010 | `6711c66` | `--nodes 4 --cells 4`, with no second run | 22 | Passed |
 
 None lost a report, sent a version back or gave a wrong exact value. Five nodes need more cores than half of four: their
-read processes run at a low priority, and starve first. In 12 cases a fault struck before publishing had resumed.
+read processes run at a low priority, and starve first. In 17 cases a fault struck before publishing had resumed.
+The three live tests that use the check each passed ten times of ten at `85e057c`, four at a time on four cores.
 
 Seed 4006 blamed the broken sensors for a true alert, which had cleared eight minutes before they broke. Only what ends
 after that counts now. A second reader checked this change.
