@@ -49,5 +49,7 @@ that is finite, and fails then.
 | A leap's readings, in `test_proof.py` | The old test had readings count twice. A property test now forbids that |
 | `test_it_leaves_a_paused_and_a_dead_replica…` | It waits for reports that are on their way, and owes every window in which its sensors sent |
 | Alerts that another replaces, in `test_forks.py` and `test_status.py` | They are now listed as withdrawn, where they vanished. The open alert must still not change |
+| Late data after a recut, in `test_worker.py` | It now goes through the real handover, and still demands exactly one correction |
+| A claimed warning, in `test_delivery.py`; the clock in `test_apply.py` | Only the key's form and the fake clock changed |
 
 The replay's scorer and verdict were only moved and renamed.
