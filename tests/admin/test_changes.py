@@ -7,8 +7,9 @@ from msgspec.structs import replace
 from tests.admin.editing import decide, proposed
 from tests.node.changing import city_of, rows_of
 from tests.site.cities import files_in, grid_city, vicinal
-from vicinal.admin.apply import _founding, _header, _work_out
+from vicinal.admin.apply import _founding
 from vicinal.admin.changes import Request
+from vicinal.admin.dating import dated_header, work_out_in_time
 from vicinal.core.configuration import Correction, District
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.kinds import Kind
@@ -177,7 +178,7 @@ def test_a_correction_that_begins_while_a_change_waits_goes_on(site):
     decide(site, 1, city, corrections=(early,), now_s=1000)
     for lead_s, kept in (100, (later,)), (900, (early, later)):
         request = Request(lambda _: Contents(city, corrections=(later,)), lead_s=lead_s)
-        assert _work_out(site, request, site.shared, site.shared, 1500).contents.corrections == kept
+        assert work_out_in_time(site, request, site.shared, site.shared, 1500).contents.corrections == kept
 
 
 def test_a_change_that_is_held_up_until_such_a_correction_has_begun_is_not_made(site):
@@ -185,9 +186,9 @@ def test_a_change_that_is_held_up_until_such_a_correction_has_begun_is_not_made(
     early, later = (Correction("s1", Kind.PM25, at, 2 + at) for at in (2000, 9000))
     decide(site, 1, city, corrections=(early,), now_s=1000)
     change = proposed(site, city, (later,), now_s=1980)
-    assert _header(site, change, 0, 1990).first_window == 199
+    assert dated_header(site, change, 0, 1990).first_window == 199
     with pytest.raises(Unavailable, match="a calibration that it drops had begun"):
-        _header(site, change, 0, 2030)
+        dated_header(site, change, 0, 2030)
 
 
 def test_nodes_that_are_being_added_have_no_vote_on_the_first_settings(site):

@@ -7,7 +7,7 @@ from tests.admin import editing
 from tests.admin.editing import proposed
 from tests.node.changing import city_of, rows_of
 from tests.site.cities import grid_city
-from vicinal.admin.apply import _dated_mutes
+from vicinal.admin.dating import _dated_mutes
 from vicinal.admin.mutes import added
 from vicinal.core.configuration import Mute
 from vicinal.core.errors import InputError

@@ -1,0 +1,147 @@
+"""Fetches the nodes' configurations, sends them what they lack, and proposes the next."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from pathlib import Path
+
+from vicinal.admin.client import AdminClient
+from vicinal.admin.differences import some
+from vicinal.aio import monotonic_s
+from vicinal.core.errors import InputError, Unavailable
+from vicinal.node.messages.cluster import AskNews, Learn, News, Propose
+from vicinal.replication.reconfiguration.messages import AskNotes, AskPlan, Attempt, Notes, Packed
+from vicinal.replication.reconfiguration.protocol import TRANSFER_S
+from vicinal.replication.store import FOREVER
+from vicinal.site.plan import (
+    Configuration,
+    checked_header,
+    write_packed,
+)
+from vicinal.site.provisioning import enrolment
+from vicinal.site.site import Site
+
+DECISION_S = 45.0
+
+Say = Callable[[str], None]
+
+
+class Overtaken(Unavailable):
+    """An earlier change was finished in place of this one."""
+
+
+async def catch_up(client: AdminClient, say: Say, names: list[str] | None = None) -> dict[str, Notes]:
+    """Brings the folder and the nodes up to each other. Returns the notes of those that answer."""
+    site = client.site
+    answered = await client.fetch_credentials(names)
+    notes: dict[str, Notes] = await client.call_all(AskNotes(False), answered)
+    for name in client.strangers() if names is None else ():
+        say(f"The certificate of {name} is revoked or unknown, so it counts as down.")
+    if not notes:
+        raise Unavailable("no node answers, and changes are made through running nodes; see `vicinal status`")
+    check_one_chain(site, await ask_news(client, list(notes)))
+    await fetch(client, notes, site.path)
+    newest = max((site.newest.number, 0), *(each.attempt for each in notes.values()))
+    await asyncio.gather(*(_pass_on(client, name, each.attempt, newest) for name, each in notes.items()))
+    if all(each.attempt[0] < newest[0] for each in notes.values()):
+        say(f"The nodes had lost {title(site.newest).lower()}, and are sent it from this folder.")
+        notes = await client.call_all(AskNotes(False), list(notes))
+        if all(each.attempt[0] < newest[0] for each in notes.values()):
+            raise Unavailable("no node took it; see `vicinal status`, or restart one with a fresh bundle")
+    if issued := enrolment.update_gateways(site):
+        say(f"New gateways need their files: {some(issued)}. See `vicinal bundle SITE --gateway ID`.")
+    await client.send_credentials(answered)
+    return notes
+
+
+def check_one_chain(site: Site, news: dict[str, News]) -> None:
+    """Nodes that have lost a change can be given another of its number, from a copy that lacks it too."""
+    for name, theirs in news.items():
+        for ours, its in zip(site.configurations, theirs.chain, strict=False):
+            if ours.name != its:
+                raise InputError(
+                    f"{name} has lost this folder's {title(ours).lower()}, and has taken another from an "
+                    f"older copy; move {ours.path.stem}.* and later files out of {ours.path.parent}, and "
+                    "then make those changes again"
+                )
+
+
+async def fetch(client: AdminClient, notes: dict[str, Notes], folder: Path) -> None:
+    """Adds to the site the configurations that only the nodes have, and keeps their files in `folder`."""
+    site = client.site
+    for name in notes:
+        while site.newest.number < notes[name].attempt[0]:
+            packed: Packed = await client.call(name, AskPlan(site.newest.number + 1), TRANSFER_S)
+            try:
+                checked_header(packed.plan, site.newest, site.path)
+            except InputError as error:
+                raise InputError(
+                    f"node {name} cannot be trusted: {error}; revoke and replace that node"
+                ) from None
+            site.extend([Configuration.read(write_packed(folder, packed.plan), site.newest)])
+
+
+async def _pass_on(client: AdminClient, name: str, held: Attempt, newest: Attempt) -> None:
+    """Tells a node what was decided, since it may be cut off from the others, or have been restored."""
+    with suppress(Unavailable):
+        for each in client.site.configurations[held[0] : newest[0]]:
+            await client.call(name, Learn((each.number, 0), each.packed()), TRANSFER_S)
+        await client.call(name, Learn(newest, b""))
+
+
+async def ask_news(client: AdminClient, names: list[str]) -> dict[str, News]:
+    return await client.call_all(AskNews(client.access.revision), names)
+
+
+def agreed_now_s(news: dict[str, News]) -> float:
+    times = sorted(each.now_s for each in news.values() if each.now_s is not None)
+    if not times:
+        raise Unavailable("the nodes do not yet agree on the time; see `vicinal status`")
+    return times[len(times) // 2]
+
+
+async def propose(
+    client: AdminClient, dated: Callable[[], Awaitable[bytes]], notes: dict[str, Notes], say: Say
+) -> Configuration:
+    """Dates the change anew for each registrar, since the one before may have taken long to fail."""
+    site, reasons, offered = client.site, [], []
+    attempt = max(each.attempt for each in notes.values())
+    for registrar in [name for name in site.newest.cells[0].replicas if name in notes]:
+        try:
+            offered.append(await dated())
+            await client.call(registrar, Propose(attempt, offered[-1]), DECISION_S)
+        except Unavailable as error:
+            if not offered:
+                raise
+            reasons.append(str(error))
+        if (following := await _decided(client, attempt, list(notes))) > attempt:
+            await catch_up(client, say, list(notes))
+            if site.newest.number < following[0]:
+                raise Unavailable(
+                    "a change was made, but its nodes no longer answer. Running this again is safe"
+                )
+            if site.newest.number == attempt[0]:
+                raise Unavailable(f"the change was not made: {'; '.join(reasons) or 'it was undone'}")
+            if site.configurations[attempt[0]].packed() not in offered:
+                raise Overtaken("the change was not made: another came first")
+            return site.configurations[attempt[0]]
+    raise Unavailable(f"the change is not confirmed: {'; '.join(reasons)}. Running this again is safe")
+
+
+async def _decided(client: AdminClient, attempt: Attempt, names: list[str]) -> Attempt:
+    """The attempt that is open now. It waits while any node is fenced, as the nodes then finish this one."""
+    deadline_s = monotonic_s() + DECISION_S
+    while True:
+        notes: dict[str, Notes] = await client.call_all(AskNotes(False), names)
+        newest = max([attempt, *(each.attempt for each in notes.values())])
+        if (
+            newest > attempt
+            or all(each.fence == FOREVER for each in notes.values())
+            or monotonic_s() > deadline_s
+        ):
+            return newest
+        await asyncio.sleep(0.5)
+
+
+def title(configuration: Configuration) -> str:
+    return f"{'Edit' if configuration.edit else 'Plan'} {configuration.number}"
