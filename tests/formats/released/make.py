@@ -1,4 +1,4 @@
-"""Wrote `f1a5c4b.tar.xz` and `d22ccaa.tar.xz`, each with nothing but that commit's programs.
+"""Wrote each later release's fixture, with nothing but that commit's programs.
 
 From this repository's root: `CHECKOUT/.venv/bin/python -m tests.formats.released.make COMMIT`.
 It takes about four minutes. A released fixture is never written again.
