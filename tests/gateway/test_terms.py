@@ -1,6 +1,7 @@
 """A reading is filed under the configuration of its own window, whenever the gateway learns of that."""
 
 import asyncio
+import contextlib
 import json
 import random
 from types import SimpleNamespace
@@ -13,6 +14,7 @@ from tests.admin.editing import decide
 from tests.node.changing import city_of, rows_of
 from tests.site.cities import grid_city
 from vicinal.aio import Background
+from vicinal.core.errors import Unavailable
 from vicinal.core.kinds import Kind
 from vicinal.core.report import FORMAT, Batch, Outcome, Receipt, decode_report
 from vicinal.core.timing import DAY_S
@@ -30,7 +32,7 @@ from vicinal.gateway.inputs.strangers import Strangers
 from vicinal.gateway.intake import Intake
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool.spool import Spool, read_spool
-from vicinal.node.ingest.routing_table import Routes
+from vicinal.node.ingest.routing_table import Routes, routes_of
 from vicinal.site import paths
 from vicinal.site.auth.tokens import Role
 from vicinal.site.gateway_file import GatewayFile
@@ -74,7 +76,7 @@ class Pole:
     def schedule(self, now_s, has):
         async def ask():
             async with Background() as background, asyncio.timeout(60):
-                routes = self.routes = Routes(self.site, background)
+                routes = self.routes = Routes(self.site, background, lambda: now_s)
                 batch = Batch("g0", now_s, [], plan=self.core.plan, format=FORMAT, schedule=has)
                 while not (schedule := routes.schedule(batch, now_s)) and routes._loading:
                     await asyncio.sleep(0.002)
@@ -402,3 +404,30 @@ def test_a_message_with_a_kind_that_its_device_may_have_been_given_is_marked_to_
         Message(json.dumps(sent | {own: 20} | rest).encode(), START + 21) for rest in ({}, {"no2": 9})
     )
     assert [receiver.parse(each).unlisted_kind for each in (plain, more)] == [False, True]
+
+
+@pytest.mark.parametrize("scheduled", [0, 1])
+def test_a_backlog_under_many_lists_leaves_live_reports_their_routes(pole, scheduled):
+    for window in range(1, 7 + scheduled):
+        pole.change(10 * window, add=[f"new{window}"])
+
+    def report_of(window):
+        roster = routes_of(pole.site.due(WINDOW + window))["g0"].facts.digest
+        return SimpleNamespace(window=WINDOW + window, roster=roster)
+
+    async def story():
+        async with Background() as background, asyncio.timeout(60):
+            batch = Batch("g0", START + 650, [])
+            routes = Routes(pole.site, background, lambda: batch.sent_s)
+            for report in map(report_of, (64, 0, 10, 20, 30, 40, 50)):
+                while True:
+                    with contextlib.suppress(Unavailable):
+                        routes.of(batch, report)
+                        break
+                    await asyncio.sleep(0.002)
+            for report in map(report_of, (65, 75)):
+                assert routes.of(batch, report).facts.digest == report.roster
+            with pytest.raises(Unavailable):  # Not every list stays in memory.
+                routes.of(batch, report_of(0))
+
+    asyncio.run(story())

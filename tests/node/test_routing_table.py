@@ -19,7 +19,7 @@ def test_only_an_old_gateway_with_a_new_kind_is_told_to_upgrade_and_is_not_sent_
     site = create_site(tmp_path / "site", grid_city())
     listed, ozone = rows_of(site.newest.city), proposed(site).settings.kinds.named("ozone").code
     decide(site, 1, city_of(listed | {"new": ["g0", listed["s0"][1], ozone, 50.0, 4.0]}))
-    routes = Routes(site, Background())
+    routes = Routes(site, Background(), time.time)
     old, upgraded, other = (
         Batch(gateway, 0.0, [], plan=1, format=version)
         for gateway, version in (("g0", 1), ("g0", FORMAT), ("g1", 1))
@@ -31,7 +31,7 @@ def test_only_an_old_gateway_with_a_new_kind_is_told_to_upgrade_and_is_not_sent_
 
 def test_a_route_says_if_the_list_has_no_cell_for_one_of_the_reports_sensors(tmp_path):
     site = create_site(tmp_path / "site", grid_city())
-    routes, listed = Routes(site, Background()), rows_of(site.newest.city)
+    routes, listed = Routes(site, Background(), time.time), rows_of(site.newest.city)
     report = Report(FORMAT, "g0", 5, site.newest.city.roster(0).digest(), b"", b"", b"")
     del listed[site.newest.city.roster(0).sensors[0]]
     decide(site, 5, city_of(listed), recut=True)
@@ -44,7 +44,7 @@ def test_gateways_keep_the_present_nodes_until_a_recut_is_near(tmp_path):
     site = create_site(tmp_path / "site", grid_city(), [f"c{at}.invalid:8400" for at in range(6)])
     present, first = site.plans[0].cells[0].replicas, int(time.time()) // 10 + 8640
     decide(site, first, retire_nodes=present)
-    routes, batch = Routes(site, Background()), Batch("g0", 0.0, [], plan=1, format=FORMAT)
+    routes, batch = Routes(site, Background(), time.time), Batch("g0", 0.0, [], plan=1, format=FORMAT)
     before, after = (routes.assignment(batch, 10 * window).links for window in (first - 13, first - 12))
     assert before[:3] == after and tuple(name for name, _, _ in before[3:]) == present
     update_gateways(site)

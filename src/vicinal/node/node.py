@@ -77,7 +77,7 @@ class Node:
             cells=lambda: sum(name in cell.replicas for cell in site.plans[-1].cells),
             calm_s=lambda: min((cell.calm_s() for cell in self._cells.values()), default=math.inf),
         )
-        self._routes = Routes(site, background)
+        self._routes = Routes(site, background, self._now_s)
         self._mender = ConfigRepair(site, name, data_dir, mesh, background)
         self._config_state = config_state = ConfigState(
             site, name, data_dir, access, mesh, self._clock, background, self._cells, self._take_up

@@ -19,6 +19,7 @@ from vicinal.core.roster import Roster
 from vicinal.core.schedule import Schedule
 from vicinal.core.timing import FOREVER
 from vicinal.node.ingest.schedules import Changes, schedule_of
+from vicinal.replication.scheduling.watermark import LIVE_S
 from vicinal.site.cells import gateway_replicas
 from vicinal.site.gateway_file import links_to
 from vicinal.site.plan import Configuration
@@ -26,7 +27,8 @@ from vicinal.site.rosters import Rosters
 from vicinal.site.site import Site
 
 log = logging.getLogger(__name__)
-LISTS_KEPT = 4
+PAST_LISTS_KEPT = 3
+"""For backlogs. The lists that live reports need, now or later, are kept besides."""
 SEARCHES_KEPT = 4096
 RETRY_S = 10.0
 K = TypeVar("K")
@@ -81,10 +83,12 @@ def _sharing(packed: dict[str, bytes], others: dict[str, bytes]) -> dict[str, by
 class Routes:
     """Lists other than the newest at the boot are read in the background. Until then, it is `Unavailable`."""
 
-    def __init__(self, site: Site, background: Background) -> None:
+    def __init__(self, site: Site, background: Background, now_s: Callable[[], float]) -> None:
         self._site = site
         self._background = background
-        self._routes: LRUCache[int, dict[str, Route]] = LRUCache(LISTS_KEPT)
+        self._now_s = now_s
+        self._routes: dict[int, dict[str, Route]] = {}
+        """By the list's number, in the order of reading."""
         self._last: tuple[tuple[int, int], dict[str, Route]] = (0, 0), {}
         """The routes of the last window that was asked for, with the number of configurations then."""
         self._loading: set[object] = set()
@@ -214,10 +218,16 @@ class Routes:
     def _list_of(self, configuration: Configuration) -> Configuration:
         return self._site.configurations[configuration.listed_in - 1]
 
+    def _forget_past_lists(self) -> None:
+        live = self._site.due(self._site.settings.timing.window_at(self._now_s() - LIVE_S) - 1).listed_in
+        for number in [number for number in self._routes if number < live][:-PAST_LISTS_KEPT]:
+            del self._routes[number]
+
     def _load(self, cache: MutableMapping[K, V], key: K, read: Callable[[], V]) -> None:
         async def load() -> None:
             try:
                 cache[key] = await asyncio.to_thread(read)
+                self._forget_past_lists()
             except (OSError, VicinalError) as error:
                 log.error("cannot read a sensor list: %s", error)
                 await asyncio.sleep(RETRY_S)
