@@ -11,12 +11,9 @@ run seed 0. Most changes keep the MessagePack well formed, since random bytes se
 | `gateway_files` | The gateway starts, reports and misdates nothing | 1,400 | [Two crashes](bugs/spoiled-file-of-rhythms-stops-gateway.md) |
 | `cursors` | Understood or refused | 5,000 | [An internal error](bugs/nested-cursor-raises-an-internal-error.md) |
 
-Two things were seen and left alone.
+One thing was seen and left alone.
 
 - **Blocks and alert states trust their row's checksum.** Given spoiled bytes directly, their decoders can raise
   `TypeError`, or `MemoryError` for a frame that claims a huge size. The target `rows` shows that no such bytes get past
   the store. Calling every such error damage would let a bug, or a machine that is short of memory, set sound files
   aside on all three nodes.
-- **`clocks.json` has no checksum.** With digits lost from one of its times, a gateway withheld live readings as
-  doubtful, in 2 cases of 1,400. They wait for `vicinal release`. Dropping a file that fails a checksum would instead
-  believe the stamps of a wrong clock.

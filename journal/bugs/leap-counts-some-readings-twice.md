@@ -6,6 +6,5 @@
 - **Cause:** The gateway judged whole reports. A later, undelivered report of a window also holds what an earlier one had
   delivered. And the nodes do publish a report of a past window, where it is fuller than what they have.
 - **Fix:** A sensor's readings are not moved if a delivered report that still stands has them.
-- **What is left:** They stay misdated, as an exact result never changes. A report that the nodes stored, but whose
-  receipt was lost as the leap ended, looks undelivered.
+- **What is left:** They stay misdated, as an exact result never changes.
 - **Test:** `tests/gateway/test_exactly_once.py::test_over_a_leap_that_the_nodes_share_no_reading_counts_twice`.

@@ -138,10 +138,7 @@ def _spoil_a_row(path, rng):
 
 
 def gateway_files(rng):
-    """With any of its files spoiled, a gateway starts, misdates nothing, and reports what it hears.
-
-    A spoiled list of wrong clocks may make it withhold that instead.
-    """
+    """With any of its files spoiled, a gateway starts, misdates nothing, and reports what it hears."""
     while True:
         with tempfile.TemporaryDirectory() as folder, pytest.MonkeyPatch.context() as patch:
             pole = Pole(Path(folder), patch, Timing(10, 1))
@@ -158,9 +155,8 @@ def gateway_files(rng):
             pole.run(1)
             for (_, window), (_, mean) in pole.published.items():
                 assert abs(mean - _level(10 * window + 5)) < 0.1, (path.name, window, mean)
-            reported = pole.result("s000", pole.true_s - 20)
-            assert reported or (path.name == "clocks.json" and pole.core.withheld()), path.name
-            yield "taken" if reported else "refused"
+            assert pole.result("s000", pole.true_s - 20), path.name
+            yield "taken"
 
 
 def _level(time_s):

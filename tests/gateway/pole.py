@@ -28,7 +28,7 @@ class Pole:
     def __init__(self, folder, monkeypatch, timing):
         self.folder, self.file = folder, make_file(ROSTER, timing)
         self.true_s, self.error_s, self._booted_s, self._boots = float(START), 0.0, START - 50.0, 0
-        self.disk_full, self.syncs = False, 0
+        self.disk_full, self.receipts_lost, self.syncs = False, False, 0
         self.published = {}
         """By sensor and window: the count and the mean of the fullest report that the centre has."""
         self._durable, open_file = {}, Path.open
@@ -112,12 +112,15 @@ class Pole:
 
     def _deliver(self):
         while self.core.clock_verified and (entries := self.core.due(64, time.time(), set())):
+            self.core.note_sending(entries, time.time())
             for report in (decode_report(entry.report) for entry in entries):
                 [roster] = {t.roster for t in self.file.terms if t.roster.digest() == report.roster}
                 counts, means = np.frombuffer(report.counts, "<u2"), np.frombuffer(report.means, "<f4")
                 for sensor, count, mean in zip(roster.sensors, counts.tolist(), means.tolist(), strict=True):
                     if count > self.published.get((sensor, report.window), (0,))[0]:
                         self.published[sensor, report.window] = count, mean
+            if self.receipts_lost:
+                return
             self.core.spool.settle([(entry, Outcome.STORED) for entry in entries], self.true_s)
 
     def result(self, sensor, time_s):

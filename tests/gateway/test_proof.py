@@ -1,5 +1,6 @@
 """No clock makes a gateway drop a reading, and a proof lasts only while the clock is right."""
 
+import itertools
 import time
 
 import pytest
@@ -208,6 +209,32 @@ def test_a_reading_that_the_nodes_still_publish_under_a_leaps_date_is_not_sent_a
     assert len(means) == len(set(means)) >= 12
 
 
+@pytest.mark.parametrize("doubt", ["no receipt", "and a crash", "and a full disk", "an order to resend"])
+@pytest.mark.parametrize(("leap_s", "retracts"), [(50, False), (-20, False), (3600, True)])
+def test_a_leaps_report_that_the_nodes_may_have_stored_counts_once(pole, leap_s, retracts, doubt):
+    live(pole, 20, 0)
+    pole.error_s = leap_s
+    for second in range(100):
+        pole.receipts_lost = second > 20 and doubt != "an order to resend"
+        pole.disk_full = second > 20 and doubt == "and a full disk"
+        live(pole, 1, leap_s)
+        pole.run(0.01)
+    if doubt == "an order to resend":
+        pole.core.settle([], Receipt(time.time(), [], resend=(0, 2 * START)))
+    elif doubt == "and a crash":
+        pole.start()
+    pole.error_s, pole.receipts_lost, pole.disk_full = 0, False, False
+    if retracts:
+        retract(pole, leap_s)
+        settle(pole)  # Reports that were in memory are placed once they have been saved.
+        assert errors_s(pole, 40, 110) == dict.fromkeys(range(40, 110, 10), 0)
+    else:
+        exchange(pole)  # The first notices the jump.
+        settle(pole)
+    means = [mean for count, mean in pole.published.values() if count == 10]
+    assert len(means) == len(set(means)) >= 8
+
+
 def test_two_small_steps_that_nearly_cancel_are_no_leap(pole):
     pole.error_s, pole._booted_s = -6, pole._booted_s + 6
     pole.run(1, online=False)
@@ -246,6 +273,28 @@ def test_a_clock_that_ran_ahead_yesterday_hides_no_reading_that_is_a_little_late
         pole.run(1)
     pole.run(15)
     assert pole.result("s001", START + DAY_S + 100) == (10, 20)
+
+
+def spoil_each_way(pole, name):
+    """Yields with a digit changed in one of the files of this name, and then with that file emptied."""
+    sound = {path: path.read_bytes() for path in pole.folder.glob(f"{name}*")}
+    for path, data in sound.items():
+        for spoiled in (data.replace(b"18", b"19").replace(b"17", b"16"), b""):
+            for each in sound:
+                each.write_bytes(spoiled if each == path else sound[each])
+            yield
+
+
+def test_no_damage_to_a_file_of_wrong_clocks_lets_their_stamps_pass(pole):
+    pole.cut_power(error_s=-3600)
+    live(pole, 40, 0)
+    pole.error_s = 0
+    settle(pole)
+    for _ in spoil_each_way(pole, "clocks"):
+        pole.start()
+        pole.post([("s004", START - 3570 + second + 0.3, 20) for second in range(10)])
+        live(pole, 12, 0)
+        assert not pole.result("s004", START - 3570) and "damage" in str(pole.core.notices.current())
 
 
 def test_one_wrong_node_ends_no_proof_but_two_do(pole):
@@ -395,6 +444,18 @@ def test_what_a_clock_stamped_after_it_had_drifted_offline_is_withheld(pole, dri
     pole.core.release()
     settle(pole)
     assert all(pole.result("s001", START + at_s) for at_s in range(0, 390, 10))
+
+
+@pytest.mark.parametrize("way", range(2))
+def test_no_damage_to_a_file_of_the_stamping_clock_hides_its_drift(pole, way):
+    drift_offline(pole, 0.05)
+    pole.error_s = 0
+    live(pole, 2)
+    next(itertools.islice(spoil_each_way(pole, "stamper"), way, None))
+    pole.start()
+    exchange(pole)
+    settle(pole)
+    assert max(map(abs, errors_s(pole, 0, 400).values())) <= 3
 
 
 @pytest.mark.parametrize("drift", [0.05, -0.05])

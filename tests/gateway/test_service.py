@@ -263,6 +263,44 @@ def test_what_a_wrong_clock_filed_is_sent_only_under_the_right_time(play, monkey
     play(story)
 
 
+def test_a_report_whose_receipt_is_late_as_a_leap_ends_is_not_filed_again(play, monkeypatch):
+    monkeypatch.setattr(service, "CHORES_S", 0.05)
+
+    def leap(centre, by_s):
+        monkeypatch.setattr(time, "time", lambda: true_time() + by_s)
+        for replica in centre.replicas:
+            replica.skew_s = by_s
+
+    async def story(centre):
+        def sent():
+            batches = (batch for replica in centre.replicas for _, batch in replica.batches)
+            reports = (decode_report(body) for batch in batches for body in batch.reports)
+            return {(report.window, report.means) for report in reports if any(report.counts)}
+
+        async with gateway_of(centre):
+            await until(centre.windows)
+            leap(centre, 50)
+            await until(lambda: sum(window > true_time() for window, _ in sent()) > 3)
+            for replica in centre.replicas:
+                replica.awake.clear()
+            before = sent()
+            await until(lambda: sent() - before)
+            unanswered = max(sent() - before)[1]
+            leap(centre, 0)
+            ended_s = true_time()
+            await asyncio.sleep(1.1)
+            for replica in centre.replicas:
+                replica.outcome = Outcome.RETRY
+                replica.awake.set()
+            await asyncio.sleep(0.1)
+            for replica in centre.replicas:
+                replica.outcome = Outcome.STORED
+            await until(lambda: any(ended_s + 6 < window < true_time() for window in centre.windows()))
+        assert [means for _, means in sent()].count(unanswered) == 1
+
+    play(story)
+
+
 @pytest.mark.parametrize("wrong_s", [86_400, 40 * 86_400, 3650 * 86_400])
 @pytest.mark.parametrize("wrong", ["ahead", "ahead with the centre", "behind at the last write"])
 def test_no_clock_makes_it_delete_an_acknowledged_report_early(play, monkeypatch, wrong, wrong_s):

@@ -48,7 +48,7 @@ class GatewayCore:
         self.schedule_number = file.schedule.number if file.schedule and file.schedule.number > 1 else 0
         """The first is asked for at each start, since it has the settings that the nodes started with."""
         self._nodes_plan = 0
-        self._quarantine = Quarantine(spool, self._lists_under, now_s)
+        self._quarantine = Quarantine(spool, notices, self._lists_under, now_s)
         self.clock = self._quarantine.present
         self.clock_changes = 0
         """Rises whenever withheld reports may have become placeable."""
@@ -56,7 +56,7 @@ class GatewayCore:
         """One that a node has answered too slowly to judge."""
         self.rightly_dated: set[int] = set()
         """The origins of clocks that were ended for a drift which turned out to be the nodes'."""
-        self._leaps, self._drifts = Leaps(spool, notices, self.timing), Drifts(spool, self.timing)
+        self._leaps, self._drifts = Leaps(spool, notices, self.timing), Drifts(spool, notices, self.timing)
         self.lists: list[OpenWindows] = []
         """One for each run of terms with the same sensors and ranges, oldest first."""
         self._queue = FairQueue(self._file_piece)
@@ -339,6 +339,11 @@ class GatewayCore:
 
     def due(self, count: int, now_s: float, busy: set[tuple[int, int]]) -> list[Entry]:
         return self.spool.due(count, self.timing.window_at(now_s), busy)
+
+    def note_sending(self, entries: list[Entry], now_s: float) -> None:
+        """Call it before reports leave. Should the clock have leapt, they must not be filed again."""
+        if self.clock.basis.on_trial(now_s):
+            self.spool.note_sending(entries, now_s)
 
     def settle(self, entries: list[Entry], receipt: Receipt) -> list[Entry]:
         """Records the outcomes, and returns the entries that were stored."""

@@ -3,25 +3,20 @@
 The readings of complete windows are gone, and the drift need not have been even, so they cannot be moved.
 """
 
-from contextlib import suppress
-
-import msgspec
-
 from vicinal.core.arrays import Floats
 from vicinal.core.timing import Timing
 from vicinal.gateway.clock import PROMPT_S, SLEW_MAX, TOLERANCE_S, Basis, Clock
+from vicinal.gateway.memo import Memo
+from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool.spool import Spool
-
-NAME = "stamper.json"
 
 
 class Drifts:
-    def __init__(self, spool: Spool, timing: Timing) -> None:
-        self._spool, self._timing, self._path = spool, timing, spool.data_dir / NAME
-        self._stamper: Basis | None = None
+    def __init__(self, spool: Spool, notices: Notices, timing: Timing) -> None:
+        self._spool, self._timing = spool, timing
+        self._memo: Memo[Basis | None] = Memo(spool.data_dir / "stamper", Basis | None, notices)
+        self._stamper = self._memo.read()
         """The last proved clock until its error is known, unless the sensors had clocks of their own."""
-        with suppress(OSError, msgspec.DecodeError):
-            self._stamper = msgspec.json.decode(self._path.read_bytes(), type=Basis | None)
         self._agreed_s: float | None = None
         """When a node last agreed with that clock, in this process."""
         self._aside: int | None = None
@@ -62,5 +57,4 @@ class Drifts:
         """It needs no sync, as it says nothing of a clock after a reboot."""
         if stamper != self._stamper:
             self._stamper = stamper
-            with suppress(OSError):  # A full disk is reported by the spool.
-                self._path.write_bytes(msgspec.json.encode(stamper))
+            self._memo.write(stamper)

@@ -25,11 +25,15 @@ class Leaps:
         self._told: object = None
 
     def follow_return(self, clock: Clock, leaps: list[Basis]) -> bool:
-        """Marks what those clocks have not delivered, and what they filed for windows that were past."""
+        """Marks what those clocks have not delivered, and what they filed for windows that were past.
+
+        A report that was sent and never answered counts as delivered.
+        """
         if self._swept_under is clock:
             return False
         self._swept_under, marked = clock, False
         for leap in leaps:
+            self._spool.presume_stored(leap.name)
             marked |= self._mark(range(self._first_window(leap)), _named(leap))
             marked |= self._mark(range(sys.maxsize), _named(leap), delivered=False)
         return marked

@@ -28,7 +28,10 @@ class ReportRecord(msgspec.Struct, array_like=True, frozen=True, tag=0):
 
 
 class OutcomeRecord(msgspec.Struct, array_like=True, frozen=True, tag=1):
-    """The central tier's last word on the report at `offset` of the same file."""
+    """The central tier's last word on the report at `offset` of the same file.
+
+    `RETRY` with a time says that the nodes may have the report all the same.
+    """
 
     offset: int
     outcome: Outcome

@@ -81,6 +81,8 @@ class Spool:
         self._unsaved: dict[int, ReportRecord] = {}
         self._answered: dict[int, tuple[Outcome, float]] = {}
         """Those of the unsaved that have been settled. They stay, so that late readings can join them."""
+        self._sent_s: dict[int, float] = {}
+        """Those of the unsaved that the nodes may have all the same."""
         self.losses = 0
         """Undelivered reports that a failing disk has cost."""
         self._unsaved_serial = self._lost = 0
@@ -137,6 +139,7 @@ class Spool:
         while sum(len(held.report) + len(held.sheet) for held in self._unsaved.values()) > UNSAVED_BYTES_MAX:
             offset = max(self._answered or self._unsaved)
             del self._unsaved[offset]
+            self._sent_s.pop(offset, None)
             if not self._answered.pop(offset, None):
                 self.losses += 1
                 self._notices.tell(
@@ -225,6 +228,25 @@ class Spool:
                 entries.append(entry)
         return entries
 
+    def note_sending(self, entries: list[Entry], now_s: float) -> None:
+        """Remembers that the nodes may have these reports, even if no receipt says so."""
+        for entry in entries:
+            if entry.offset < 0:
+                self._sent_s[entry.offset] = now_s
+            elif (number := entry.window // SEGMENT_WINDOWS) in self._segments:
+                segment = self._segment(number)
+                if (item := segment.items.get(entry.offset)) and not item.settled_s:
+                    segment.mark([OutcomeRecord(item.offset, item.outcome, now_s)])
+
+    def presume_stored(self, origin: int) -> None:
+        """Settles those of this clock's undelivered reports that the nodes may have."""
+        for segment, item in self._waiting_under(origin):
+            if item.settled_s:
+                segment.mark([OutcomeRecord(item.offset, Outcome.STORED, item.settled_s)])
+        for offset, record in self._unanswered():
+            if offset in self._sent_s and abs(record.origin - origin) <= 1:
+                self._answered[offset] = Outcome.STORED, self._sent_s[offset]
+
     def settle(self, outcomes: list[tuple[Entry, Outcome]], now_s: float) -> None:
         marks = defaultdict(list)
         for entry, outcome in outcomes:
@@ -246,7 +268,7 @@ class Spool:
             segment = self._segment(number)
             stored = [item for item in segment.items.values() if item.outcome is Outcome.STORED]
             if marks := [
-                OutcomeRecord(i.offset, Outcome.RETRY, 0.0)
+                OutcomeRecord(i.offset, Outcome.RETRY, i.settled_s)
                 for i in stored
                 if after_s <= i.settled_s < before_s
             ]:
@@ -260,7 +282,7 @@ class Spool:
         if marks := [
             RefiledRecord(item.offset)
             for item in segment.items.values()
-            if (item.window, item.outcome) == (entry.window, Outcome.RETRY)
+            if (item.window, item.outcome, item.settled_s) == (entry.window, Outcome.RETRY, 0.0)
             and item.offset < entry.offset
             and (item.origin == entry.origin or self.trusts(entry.origin))
             and (record := segment.read(item))
@@ -416,7 +438,8 @@ class Spool:
         for offset, record in list(self._unsaved.items()):
             saved = self._write(record)
             del self._unsaved[offset]
-            if answer := self._answered.pop(offset, None):
+            sent_s = self._sent_s.pop(offset, 0.0)
+            if answer := self._answered.pop(offset, (Outcome.RETRY, sent_s) if sent_s else None):
                 self._segment(record.window // SEGMENT_WINDOWS).mark([OutcomeRecord(saved, *answer)])
 
     def _pending(self, busy: Collection[tuple[int, int]]) -> Iterator[Entry]:

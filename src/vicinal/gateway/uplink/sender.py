@@ -207,6 +207,7 @@ class Uplink:
             await link.connect(replica)
             if self._held() or (entries and not core.clock_verified):  # A proof can end within a race.
                 return False
+            core.note_sending(entries, time.time())
             clock, notices = core.clock, core.notices.current()
             backlog, reports = max(core.spool.backlog() - len(entries), 0), [e.report for e in entries]
             texts = list(notices.values())

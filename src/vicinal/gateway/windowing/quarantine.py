@@ -1,21 +1,20 @@
 """Withholds the readings that an earlier, wrong or unverified clock may have stamped."""
 
-import contextlib
 import math
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
-import msgspec
 import numpy as np
 
 from vicinal.gateway.clock import DELAY_S, EARLY_S, PROMPT_S, RETRACTED_S_MIN, Basis, Clock, is_prompt
 from vicinal.gateway.datagram import Datagram
+from vicinal.gateway.memo import Memo
+from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool.spool import Spool
 from vicinal.gateway.windowing.open_windows import OpenWindows
 
-CLOCKS = "clocks.json"
 CLOCKS_MAX = 64
 NO_ORIGIN = -(10**12)
 """Origins from here down are of no clock, so only the operator can release them."""
@@ -54,14 +53,15 @@ class Quarantine:
     it still, so they are sent only if `recovery` can place them or the operator releases them.
     """
 
-    def __init__(self, spool: Spool, lists_under: Callable[[Clock], list[OpenWindows]], now_s: float) -> None:
-        self._spool, self._lists_under, self._path = spool, lists_under, spool.data_dir / CLOCKS
+    def __init__(
+        self, spool: Spool, notices: Notices, lists_under: Callable[[Clock], list[OpenWindows]], now_s: float
+    ) -> None:
+        self._spool, self._lists_under = spool, lists_under
+        self._memo: Memo[list[_Span]] = Memo(spool.data_dir / "clocks", list[_Span], notices)
         self._open: dict[Basis, list[OpenWindows]] = {}
         self._ended: list[_Ended] = []
         self._saved_s = -math.inf
-        basis, same_boot, spans = Clock().basis, False, []
-        with contextlib.suppress(OSError, msgspec.DecodeError):
-            spans = msgspec.json.decode(self._path.read_bytes(), type=list[_Span])
+        basis, same_boot, spans = Clock().basis, False, self._memo.read() or []
         self._rebooted = any(span.rebooted or span.basis.boot != basis.boot for span in spans)
         for span in spans:
             same_boot = span.basis.boot == basis.boot
@@ -188,10 +188,7 @@ class Quarantine:
         spans = [_Span(each.clock.basis, each.until_s, 0, trusts(each.clock.origin)) for each in self._ended]
         spans.append(_Span(present.basis, None, now_s, not present.error_s, self._rebooted))
         self._saved_s = time.monotonic() if present.error_s else -math.inf
-        with contextlib.suppress(OSError):  # a full disk is reported by the spool
-            draft = self._path.with_suffix(".new")
-            draft.write_bytes(msgspec.json.encode(spans))
-            draft.replace(self._path)
+        self._memo.write(spans)
 
     def _may_have_stamped(self, ended: _Ended, piece: Datagram, now_s: float) -> bool:
         basis, present, trusts = ended.clock.basis, self.present.basis, self._spool.trusts

@@ -1,0 +1,46 @@
+"""Small records that must be neither lost nor believed when a file is damaged."""
+
+from contextlib import suppress
+from pathlib import Path
+from typing import Any, Generic, TypeVar
+
+import msgspec
+
+from vicinal.core.errors import Damaged
+from vicinal.gateway.notices import Notices
+from vicinal.site.files import unwrap, wrap
+
+FORMAT, _MAGIC = 1, b"VICIMEMO"
+T = TypeVar("T")
+
+
+class Memo(Generic[T]):
+    """It is kept in two files, each with a checksum. Releases up to 0.3.1 kept one, of plain JSON."""
+
+    def __init__(self, path: Path, value_type: Any, notices: Notices) -> None:
+        self._copies, self._plain = (path, path.with_suffix(".copy")), path.with_suffix(".json")
+        self._decode, self._notices = msgspec.json.Decoder(value_type).decode, notices
+
+    def read(self) -> T | None:
+        """None if it was never written, or if both files are damaged."""
+        values: list[T] = []
+        for path in (self._plain, *self._copies):
+            try:
+                data = path.read_bytes()
+                values.append(
+                    self._decode(data if path == self._plain else unwrap(_MAGIC, FORMAT, data, path))
+                )
+            except FileNotFoundError:
+                continue
+            except (OSError, Damaged, msgspec.DecodeError, UnicodeDecodeError):
+                self._notices.tell("memo", f"{path} is damaged: check the disk")
+        return values[0] if values else None
+
+    def write(self, value: T) -> None:
+        data = wrap(_MAGIC, FORMAT, msgspec.json.encode(value))
+        with suppress(OSError):  # A full disk is reported by the spool.
+            for path in self._copies:
+                draft = path.with_suffix(".new")
+                draft.write_bytes(data)
+                draft.replace(path)
+                self._plain.unlink(missing_ok=True)
