@@ -261,8 +261,8 @@ def test_an_added_sensors_messages_wait_until_the_nodes_have_been_heard(pole, mo
     if source == "mqtt":
         pack = [{"n": name, "t": START + 20.4 + k, "v": 20} for name in ("s0", "new") for k in range(10)]
         message = Message(json.dumps(pack).encode(), START + 40)
-        receiver.take(receiver.parse(message), START + 40, kept=False)
-        receiver.hold(message)
+        receiver.take(parsed := receiver.parse(message), START + 40, kept=False)
+        receiver.hold(message, parsed)
         asyncio.run(receiver.strangers.save())
     else:
         receiver.intake.hear(datagram.encode(["s0", "new"], START + 20.4, np.full((2, 10), 20.0)), START + 40)
@@ -431,3 +431,17 @@ def test_a_backlog_under_many_lists_leaves_live_reports_their_routes(pole, sched
                 routes.of(batch, report_of(0))
 
     asyncio.run(story())
+
+
+def test_messages_with_a_batterys_voltage_crowd_out_no_added_sensor(pole, monkeypatch):
+    monkeypatch.setattr("vicinal.gateway.inputs.strangers.BYTES_MAX", 2000)
+    receiver = Receiver(Intake(pole.core, lambda: None), PayloadSettings(format="json"))
+    own = pole.core.file.kind_table[pole.rows["s0"][2]].name
+    for sent in [{"id": "new", "pm25": 9}, *[{"id": "s0", own: 20, "battery": 3}] * 50]:
+        message = Message(json.dumps(sent | {"time": START + 20.4}).encode(), START + 21)
+        receiver.hold(message, receiver.parse(message))
+    pole.change(1, add=["new"])
+    pole.ask(START + 100)
+    while receiver.take_held(START + 100):
+        pass
+    assert pole.counts(START + 110) == {("new", 2): 1}

@@ -25,7 +25,7 @@ LEQ = 3
 Transform = Literal["linear", "root"]
 Averaging = Literal["plain", "energy"]
 
-_NAME = re.compile(r"[a-z][a-z0-9_]{0,31}")
+KIND_NAME = re.compile(r"[a-z][a-z0-9_]{0,31}")
 
 
 class Kind(IntEnum):
@@ -66,7 +66,7 @@ class KindSpec(msgspec.Struct, frozen=True):
     """The standard deviation of its profile, where it starts."""
 
     def __post_init__(self) -> None:
-        if not _NAME.fullmatch(self.name):
+        if not KIND_NAME.fullmatch(self.name):
             raise InputError(f"a kind's name has small letters, digits and underscores, unlike {self.name!r}")
         if not (math.isfinite(self.low) and math.isfinite(self.high) and self.low < self.high):
             raise InputError(f"the range of {self.name} must rise, but goes from {self.low} to {self.high}")

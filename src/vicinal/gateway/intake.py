@@ -11,7 +11,7 @@ import errno
 import time
 from collections.abc import Awaitable, Callable, Hashable, Sequence
 from dataclasses import dataclass, field
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from vicinal.core.errors import VicinalError
 from vicinal.gateway import datagram, draft
@@ -58,6 +58,8 @@ class Intake:
         self.core, self._nudge = core, nudge
         self.frames = Frames(core.spool.data_dir)
         self._strangers: Strangers[GatewayFile] = Strangers(core, "udp")
+        self.held: list[Strangers[Any]] = [self._strangers]
+        """Those that `save` saves."""
         self._log = MessageLog(core.spool.data_dir, core.site, core.notices)
         self._unread = list(self._log.found)
         self._files: dict[LogFile, _Progress] = {}
@@ -306,4 +308,5 @@ class Intake:
         if unlogged or self.frames.unsaved or self._written > self._synced:
             with contextlib.suppress(OSError):
                 await self.confirm(unlogged)
-        await self._strangers.save()
+        for strangers in self.held:
+            await strangers.save()

@@ -143,7 +143,7 @@ class Gateway(asyncio.DatagramProtocol):
         if inputs.http:
             from vicinal.gateway.inputs.http import serving
 
-            await stack.enter_async_context(serving(inputs.http, Receiver(intake, inputs.http)))
+            await stack.enter_async_context(serving(inputs.http, Receiver(intake, inputs.http, "http")))
 
     def _held(self) -> bool:
         return control.is_held(self._data_dir)

@@ -51,7 +51,8 @@ class _Endpoint:
             body = _inflated(await request.read(), request.headers.get("Content-Encoding", "identity"))
         except InputError as error:
             return _refusal(400, str(error), {})
-        parsed = receiver.parse(Message(body, time.time() - (elapsed_s() - began_s), replayed=waited))
+        message = Message(body, time.time() - (elapsed_s() - began_s), replayed=waited)
+        parsed = receiver.parse(message)
         problems = parsed.problems + [f"{name!r} is not on this gateway's list" for name in parsed.unknown]
         if parsed.undated:
             problems.append(
@@ -69,6 +70,7 @@ class _Endpoint:
                 )
             except OSError as error:
                 return _refusal(503, f"the gateway's disk fails ({error.strerror}); send this again", later)
+            receiver.hold(message, parsed, told=True)
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(FILING_WAIT_S):
                     while not taken.job.done:
@@ -119,6 +121,7 @@ async def serving(settings: HttpSettings, receiver: Receiver) -> AsyncIterator[N
             raise InputError(f"cannot serve HTTP on {authority(settings.host, port)}: {error}") from None
         async with Background() as background:
             background.spawn(endpoint.beat())
+            background.spawn(receiver.keep_taking_held())
             yield
     finally:
         await runner.cleanup()

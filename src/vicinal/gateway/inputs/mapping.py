@@ -7,7 +7,7 @@ from datetime import datetime
 from typing import Any
 
 from vicinal.core.errors import InputError
-from vicinal.core.kinds import Kinds, KindSpec
+from vicinal.core.kinds import KIND_NAME, Kinds, KindSpec
 from vicinal.core.timing import TIME_S_MAX
 from vicinal.gateway.inputs.frames import Frames
 from vicinal.gateway.inputs.readings import Message, Parsed, Reading, Sensors, is_number
@@ -133,6 +133,7 @@ class MappedParser:
                 field.kind not in kinds and _at(entry, path) is not None
                 for path, field in self._all_fields.items()
             )
+            parsed.other_field |= self._has_other_field(entry, kinds, time_path)
             for path, field in self._fields_for(kinds).items():
                 if field.kind not in kinds or (value := _at(entry, path)) is None:
                     continue
@@ -159,6 +160,13 @@ class MappedParser:
             raise InputError(
                 f"{device!r} sent none of its kinds ({', '.join(listed)}), only {list(values)!r:.80}"
             )
+
+    def _has_other_field(self, entry: Any, kinds: dict[str, KindSpec], time_path: str) -> bool:
+        """Without `fields` in the settings, a field is read as the kind of its name."""
+        if self._fields or not isinstance(entry, dict):
+            return False
+        others = entry.keys() - kinds.keys() - self._all_fields.keys() - {time_path, *self._paths.ids}
+        return any(KIND_NAME.fullmatch(name) and _number(entry[name]) is not None for name in others)
 
     def _fields_for(self, kinds: dict[str, KindSpec]) -> dict[str, Field]:
         return self._fields or {

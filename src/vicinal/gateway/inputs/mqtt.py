@@ -159,7 +159,7 @@ class Subscriber:
         loops = [
             self._handle_events(),
             self._acknowledge(),
-            self._take_held(),
+            self._receiver.keep_taking_held(),
             self._widen(),
             *([self._keep_probing()] if self._probes else []),
         ]
@@ -202,18 +202,12 @@ class Subscriber:
         replayed = bool(message.retain or message.dup) or not fresh
         content = Message(bytes(message.payload), received_s, message.topic, replayed)
         parsed = self._receiver.parse(content, bool(self._settings.shared))
-        if parsed.unknown or parsed.unlisted_kind:
-            self._receiver.hold(content)
+        self._receiver.hold(content, parsed)
         taken = self._receiver.take(parsed, now_s, kept=message.qos > 0) if parsed.readings else None
         if message.qos:
             self._owed.put_nowait(_Owed(connection, message.mid, taken))
             self._unacknowledged, self._newest = self._unacknowledged + 1, taken
         self._room.release()
-
-    async def _take_held(self) -> None:
-        while True:
-            await asyncio.sleep(HEAVY_S if self._receiver.take_held(time.time()) else 1.0)
-            await self._receiver.strangers.save()
 
     async def _acknowledge(self) -> None:
         saver = Saver(

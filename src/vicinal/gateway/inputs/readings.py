@@ -50,6 +50,8 @@ class Parsed:
     """Names that are not on the gateway's list."""
     unlisted_kind: bool = False
     """Whether a device sent a value of a kind that the list does not give it."""
+    other_field: bool = False
+    """Whether it sent any other number, under a name that a new kind could have."""
     undated: int = 0
     """Readings that were left out because they are replays of unknown age."""
     received_s: float = 0.0
@@ -73,6 +75,10 @@ class Sensors:
     def kinds_at(self, sensor: str, time_s: float) -> dict[str, KindSpec]:
         """By name. Empty if the gateway did not have the sensor then."""
         return self._kinds[place_of(self._timing.window_at(time_s), self._terms)].get(sensor, {})
+
+    def has_gained(self, sensor: str, kind: str) -> bool:
+        """Whether some term lists the sensor without this kind."""
+        return any(sensor in each and kind not in each[sensor] for each in self._kinds)
 
     def named(self, name: str, time_s: float) -> tuple[str, KindSpec] | None:
         """The sensor that `ID` or `ID/KIND` names."""

@@ -1,7 +1,7 @@
 """Parses the messages of one input, hands their readings to the gateway, and accounts for the rest."""
 
+import asyncio
 import time
-from functools import cached_property
 
 from vicinal.core.errors import InputError
 from vicinal.gateway.inputs.mapping import MappedParser
@@ -15,10 +15,11 @@ from vicinal.gateway.spool.message_log import Readings
 
 AGE_S_MAX = 2.5
 """A message that is known to have waited no longer than this may be dated by its arrival."""
+HELD_GAP_S = 0.005
 
 
 class Receiver:
-    def __init__(self, intake: Intake, settings: PayloadSettings) -> None:
+    def __init__(self, intake: Intake, settings: PayloadSettings, source: str = "mqtt") -> None:
         self.intake, self.core = intake, intake.core
         self._file, self._sensors = self.core.file, Sensors(self.core.file)
         self._parse = (
@@ -27,11 +28,11 @@ class Receiver:
             else MappedParser(settings, self._file.kind_table, intake.frames)
         )
         self._heard_own = False
-
-    @cached_property
-    def strangers(self) -> Strangers[Sensors]:
-        """Only for MQTT, whose senders are not told of an unknown name."""
-        return Strangers(self.core, "mqtt")
+        self.strangers: Strangers[Sensors] = Strangers(self.core, source)
+        """Messages with unknown sensors or unlisted kinds, whose senders are not told of those."""
+        self._unread: Strangers[Sensors] = Strangers(self.core, f"{source}-fields")
+        """Messages with other fields. Most only have a battery's voltage, and must not crowd out the rest."""
+        intake.held += [self.strangers, self._unread]
 
     def parse(self, message: Message, shared: bool = False) -> Parsed:
         """Parses a message, and counts what is wrong with it.
@@ -65,20 +66,33 @@ class Receiver:
         if self.core.file is not self._file:
             self._file, self._sensors = self.core.file, Sensors(self.core.file)
 
-    def hold(self, message: Message) -> None:
-        """Keeps a message that named unknown sensors."""
-        self.strangers.hold(message, self._sensors)
+    def hold(self, message: Message, parsed: Parsed, told: bool = False) -> None:
+        """Keeps a message that a change of sensors may make more of.
+
+        A sender that is `told` of unknown sensors may send their readings again, so those are left out.
+        """
+        if not told and (parsed.unknown or parsed.unlisted_kind):
+            self.strangers.hold(message, self._sensors)
+        elif parsed.unlisted_kind or parsed.other_field:
+            self._unread.hold(message, self._sensors)
+
+    async def keep_taking_held(self) -> None:
+        while True:
+            await asyncio.sleep(HELD_GAP_S if self.take_held(time.time()) else 1.0)
+            await self.strangers.save()
 
     def take_held(self, now_s: float) -> bool:
         """Files what a change of sensors has made known of one held message. False if none waits for that."""
         self._follow_file()
-        if (held := self.strangers.take(self._sensors, now_s)) is None:
+        stranger = self.strangers.take(self._sensors, now_s)
+        if (held := stranger or self._unread.take(self._sensors, now_s)) is None:
             return False
         message, known = held
         try:
             readings = self._parse(message, self._sensors).readings
         except InputError:  # A saved message may be in a format that `inputs.toml` no longer names.
             return True
+        readings = [r for r in readings if stranger or self._sensors.has_gained(r.sensor, r.kind)]
         if readings := [r for r in readings if not (known and r.kind in known.kinds_at(r.sensor, r.time_s))]:
             self.intake.take(Readings.of(message.received_s, readings), now_s, kept=False)
             self.core.tally.retract("unknown_sensor", self.core.notices)
