@@ -6,11 +6,13 @@
 - **Cause:** Only a running node could see the jump by which the clocks returned.
 - **Fix:** While such a retraction is the last, a node saves its offset from its machine's monotonic clock, with the
   boot's id. A start in the same boot sees the jump, and the windows are restored.
-- **What is left:** If all three machines were rebooted, their disks and clocks are exactly those of a site that booted
+  Since 0.3.2 each gateway also says how far its clock has gained on the nodes' last time, so the jump is seen after a
+  reboot of all the nodes too.
+- **What is left:** If the gateways restarted as well, every disk and clock is exactly that of a site that booted
   ahead, was rightly corrected, and was then shut down for as long as the leap. There, restoring would put misdated
-  windows over real ones. No rule is right in both, so `status` now names the folder until it is deleted.
-- **Attempts that failed:** On paper: restoring after any gap of the same length. A leap at a boot is far more common
-  than a lasting step back, and a leap of five minutes would make every later reboot of five minutes erase real windows.
-- **Test:**
-  `tests/replication/test_clock_simulation.py::test_wrongly_retracted_windows_are_restored_when_the_clocks_return_during_a_restart`,
-  and an expected failure beside it for a reboot.
+  windows over real ones. No rule is right in both, so `status` names the folder until it is deleted.
+- **Attempts that failed:** Restoring after any gap that is long enough. In the simulation it mends this case, and leaves
+  acknowledged reports unpublished in the other: `test_taking_every_long_gap_for_a_return_would_hide_real_windows`.
+- **Test:** In `tests/replication/test_clock_simulation.py`,
+  `test_wrongly_retracted_windows_are_restored_when_the_clocks_return_during_a_restart`, the one beside it in which only
+  gateways see that, and an expected failure for a reboot of all.

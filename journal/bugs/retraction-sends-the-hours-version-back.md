@@ -1,14 +1,20 @@
-# A retraction sends its hour's version back (open)
+# A retraction sent its hour's version back
 
 - **Found by:** A model tester, on 0.3.0.
 - **How it showed:** After two shared leaps in one hour, each corrected, its version fell from 91174 to 39071. After one
-  leap it falls only until the next window is published.
+  leap it fell only until the next window was published.
 - **Cause:** An hour's version is the sum of its windows' versions, and retracted windows are absent until they are
   published again.
-- **Fix:** None. While the version is that sum, as the manual promises, it must fall when a window goes.
-- **Attempts that failed:** On paper: adding each retraction's serial for every window of the hour. Replicas confirm a
-  read by their blocks alone, and each makes its own retraction with its own range, so two nodes could then serve one
-  hour under two versions, and a retraction that is dropped would send it back too.
-- **Test:** `tests/results/test_rollup.py::test_an_hour_keeps_its_version_when_some_of_its_windows_are_retracted`, an
-  expected failure.
+- **Fix:** A retraction's serial is above twice the sum of the serials that it takes back, so one window that is
+  published again makes up for them all. No replica confirms a sum over the first or last retracted window until it has
+  that window again. A restoration now raises a window to its own serial, and no longer by it, which doubled serials.
+- **Cost:** After a correction, reads of such an hour or day get 503 until that window is published: a window's length,
+  or the time to fill in a long leap's past.
+- **Attempts that failed:** Waiting only for the first window. In 20 of 120 schedules of the simulation, a period then
+  fell that held the last one and later windows.
+- **What is left:** While the version is that sum, each retraction of windows that were retracted before must multiply
+  their versions by their number, and versions have 32 bits. So the serial stops doing so at 2^30: at the fourth leap
+  of an hour into the same windows, or the sixth of 90 s.
+- **Test:** `tests/replication/test_clock_simulation.py::test_a_period_keeps_its_version_when_some_of_its_windows_are_retracted`,
+  and an expected failure beside it for nine leaps. Every schedule of clocks now reads periods.
 - **Script:** `retraction-sends-the-hours-version-back.py`

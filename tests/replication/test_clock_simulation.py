@@ -1,12 +1,15 @@
 """Clocks that go wrong together lose no acknowledged report."""
 
 import asyncio
+import math
 
 import pytest
 
 from verification.simulation import clock_mutants, clocks
 from verification.simulation.clocks import Episodes
-from vicinal.replication.clock import INSIST_S
+from verification.simulation.world import true_s
+from vicinal.replication import timeline
+from vicinal.replication.clock import INSIST_S, AgreedClock
 
 
 async def lasting_step_back(faults):
@@ -66,9 +69,35 @@ def test_wrongly_retracted_windows_are_restored_when_the_clocks_return_during_a_
     assert clocks.run(seed, Episodes.step_back_until_a_restart).violations == ()
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_wrongly_retracted_windows_are_restored_when_only_gateways_see_the_clocks_return(seed):
+    assert clocks.run(seed, Episodes.step_back_until_a_reboot).violations == ()
+
+
 @pytest.mark.xfail(strict=True, reason="a return while all machines are off looks just like a shutdown")
 def test_wrongly_retracted_windows_are_restored_when_the_clocks_return_during_a_reboot():
     assert clocks.run(0, lambda faults: faults.step_back_until_a_restart(reboot=True)).violations == ()
+
+
+async def boot_ahead_and_rest(faults):
+    """The nodes are rightly corrected, and are then off for about as long as the leap."""
+    await faults.shutdown(5, 900)
+    await asyncio.sleep(60)
+    faults.world.set_clocks(0)
+    await asyncio.sleep(INSIST_S + 90)
+    await faults.shutdown(905)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_shutdown_as_long_as_a_corrected_leap_restores_nothing(seed, caplog):
+    assert clocks.run(seed, boot_ahead_and_rest).violations == ()
+    assert "wrong clocks" in caplog.text and "are restored" not in caplog.text
+
+
+def test_taking_every_long_gap_for_a_return_would_hide_real_windows(monkeypatch):
+    monkeypatch.setattr(AgreedClock, "_returned_while_down", lambda clock, _: bool(clock.timeline.in_doubt()))
+    assert clocks.run(0, lambda faults: faults.step_back_until_a_restart(reboot=True)).violations == ()
+    assert "ended unpublished" in clocks.run(0, boot_ahead_and_rest).violations[0]
 
 
 @pytest.mark.parametrize("reboot", [False, True])
@@ -83,7 +112,55 @@ def test_the_nodes_know_when_a_reboot_may_have_hidden_the_clocks_return(reboot):
     assert doubts == [reboot] * 3
 
 
+@pytest.mark.parametrize(("limit_s", "kept"), [(200, True), (math.inf, False)])
+def test_a_leap_too_long_for_gateways_to_mend_keeps_its_past_and_is_reported(monkeypatch, limit_s, kept):
+    """Without the limit, acknowledged readings that nobody can send again are in no window."""
+
+    async def story(faults):
+        world, began_s = faults.world, true_s()
+        world.set_clocks(90)
+        await asyncio.sleep(400)
+        world.set_clocks(0)
+        await asyncio.sleep(100)
+        published = {one for value in faults.hosts[0].platter.values.values() for one in value.used_ids()}
+        assert (min(world.misdated.values(), key=lambda report: report.window).id in published) == kept
+        assert bool(world.told_misdated) == kept
+        for told in world.told_misdated:
+            assert told == pytest.approx((began_s + 90, began_s + 400, 90), abs=25)
+
+    monkeypatch.setattr(timeline, "LEAP_RUN_S_MAX", limit_s)
+    assert clocks.run(0, story).violations == ()
+
+
+async def leaps_within_a_leap(faults, leaps=3):
+    for _ in range(leaps):
+        faults.world.set_clocks(900)
+        await asyncio.sleep(200)
+        faults.world.set_clocks(0)
+        await asyncio.sleep(80)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_period_keeps_its_version_when_some_of_its_windows_are_retracted(seed, caplog):
+    assert clocks.run(seed, leaps_within_a_leap).violations == ()
+    assert "wrong clocks" in caplog.text
+
+
+@pytest.mark.xfail(strict=True, reason="each multiplies the windows' versions, which have 32 bits")
+def test_a_period_keeps_its_version_however_often_the_same_windows_are_retracted():
+    assert clocks.run(0, lambda faults: leaps_within_a_leap(faults, 9)).violations == ()
+
+
+CAUGHT_SOONEST_BY = {
+    "a retraction that no majority had is applied late": Episodes.late_retraction,
+    "a leap keeps the windows that have passed": Episodes.long_leap,
+    "a return while the nodes are stopped goes unseen": Episodes.step_back_until_a_restart,
+    "a return that only gateways saw goes unseen": Episodes.step_back_until_a_reboot,
+}
+
+
 @pytest.mark.parametrize("name", clock_mutants.MUTANTS)
 def test_the_removal_of_a_rule_is_caught(name):
+    episodes = [CAUGHT_SOONEST_BY[name]] if name in CAUGHT_SOONEST_BY else []
     with clock_mutants.MUTANTS[name]():
-        assert any(clocks.run(seed).violations for seed in range(200))
+        assert any(clocks.run(seed, *episodes).violations for seed in range(200))

@@ -54,12 +54,6 @@ def test_exact_windows_make_an_exact_hour_whose_version_is_their_sum():
     assert (hour.version[0], hour.observed[0], hour.readings[0]) == (361, 1, 360 * 4 * 10)
 
 
-@pytest.mark.xfail(strict=True, reason="a retracted window drops out of the sum until it is published again")
-def test_an_hour_keeps_its_version_when_some_of_its_windows_are_retracted():
-    windows = [rows(LAYOUT, 20.0) for _ in range(30)]
-    assert rolled(windows[:20]).version[0] >= rolled(windows).version[0]
-
-
 def test_noise_is_averaged_as_energy_only_for_leq():
     result = rolled([rows(LAYOUT, 50.0)] * 9 + [rows(LAYOUT, 80.0)])
     assert result.mean[NOISE] == pytest.approx(53)

@@ -22,7 +22,7 @@ from tests.storage.contract import BASE, report_of, value_of
 from tests.storage.writer import CELL
 from vicinal.core.errors import Damaged, InputError, Unavailable
 from vicinal.replication.store import FOREVER, SPAN, Mended, StoredReport, Vote, digest_of
-from vicinal.replication.timeline import Retraction
+from vicinal.replication.timeline import Retraction, Timeline
 from vicinal.site import locks, paths
 from vicinal.site.auth import credentials
 from vicinal.site.auth.tokens import Access, Role
@@ -407,7 +407,12 @@ def test_what_a_retraction_set_aside_is_restored_above_what_was_published_meanwh
     undoing = Retraction(wrong.first, wrong.end, 2000, restores=1000)
     for _ in range(2):
         retract(files, [undoing], [wrong])
-        reinstate(files, undoing, lambda summary, detail, by: (summary, b"%d" % by + detail))
+        reinstate(
+            files,
+            Timeline((), (wrong, undoing)),
+            undoing,
+            lambda summary, detail, by: (summary, b"%d" % by + detail),
+        )
 
     async def look(store):
         raised = [type(v)(v.window, v.serial + 2000, v.used, v.summary, b"2000" + v.detail) for v in real[1:]]
@@ -415,6 +420,35 @@ def test_what_a_retraction_set_aside_is_restored_above_what_was_published_meanwh
         assert await store.reports(BASE + 2) == [StoredReport.of(BASE + 2, b"real")]
 
     use(tmp_path, look)
+
+
+def test_a_second_leap_within_a_retraction_keeps_no_report_of_the_future(tmp_path):
+    files, first = CellFiles(tmp_path, CELL), Retraction(BASE, BASE + SPAN, 1000)
+    late, early = StoredReport.of(BASE + 1, b"late"), StoredReport.of(BASE + 9, b"early")
+    use(tmp_path, lambda store: store.commit([value_of(BASE)]))
+    retract(files, [first])
+    use(tmp_path, lambda store: store.add_reports([late, early]))
+    retract(files, [Retraction(BASE + 5, BASE + 20, 2000)], [first])
+
+    async def look(store):
+        assert await store.pending() == {late.window: 1}
+
+    use(tmp_path, look)
+
+
+def test_serials_do_not_double_with_each_restoration(tmp_path):
+    files, made = CellFiles(tmp_path, CELL), []
+    use(tmp_path, lambda store: store.commit([value_of(BASE, 2)]))
+    for serial in range(1 << 30, (1 << 30) + 10_000, 2000):
+        made += [
+            Retraction(BASE, BASE + 1, serial),
+            Retraction(BASE, BASE + 1, serial + 1000, restores=serial),
+        ]
+        retract(files, made[-2:-1], made[:-2])
+        retract(files, made[-1:], made[:-1])
+        reinstate(files, Timeline((), tuple(made)), made[-1], lambda summary, detail, _: (summary, detail))
+    with closing(Archive(tmp_path, CELL)) as archive:
+        assert archive.serials(0, FOREVER) == {BASE: made[-1].serial + 2}
 
 
 def test_an_old_sqlite_is_refused_by_name(tmp_path, monkeypatch):

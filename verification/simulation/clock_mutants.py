@@ -2,7 +2,10 @@
 
 from unittest.mock import patch
 
+from vicinal.replication import retractor
 from vicinal.replication.clock import AgreedClock
+from vicinal.replication.gateway_clocks import GatewayClocks
+from vicinal.replication.replica import Replica
 from vicinal.replication.retractor import Retractor
 from vicinal.replication.timeline import Timeline
 
@@ -25,5 +28,14 @@ MUTANTS = {
     "a return while the nodes are stopped goes unseen": lambda: patch.object(
         AgreedClock, "_returned_while_down", lambda *_: False
     ),
+    "a return that only gateways saw goes unseen": lambda: patch.object(
+        GatewayClocks, "gained_s", lambda *_: 0
+    ),
     "reports are taken just before a retraction": lambda: patch.object(AgreedClock, "retracting", False),
+    "a retraction's serial does not outweigh its windows": lambda: patch.object(
+        retractor, "OUTWEIGHED_MAX", 0
+    ),
+    "a period is read before a retracted window is back": lambda: patch.object(
+        Replica, "_awaits_republishing", lambda *_: False
+    ),
 }

@@ -1,7 +1,8 @@
 """Schedules in which clocks go wrong together, and the nodes retract and restore windows.
 
 The invariant: once the clocks are right again, every acknowledged report that a right clock dated is in
-its window's value on every disk, the present is published, and nothing of the future is.
+its window's value on every disk, the present is published, and nothing of the future is. At all times,
+the summed version of a period that is read never falls, and has one value.
 """
 
 import asyncio
@@ -17,12 +18,14 @@ from vicinal.core.errors import Unavailable
 from vicinal.core.timing import Timing
 from vicinal.replication.clock import AGREEMENT_S, INSIST_S
 from vicinal.replication.retractor import Retractor
-from vicinal.replication.store import StoredReport, Value
+from vicinal.replication.store import Claim, StoredReport, Value, digest_of
 from vicinal.replication.timeline import Timeline
 
 TIMING = Timing(20, 1)
 GATEWAYS = ("g1", "g2")
 RESTART_S = 2.0
+PERIOD = 30
+"""Windows that are read together, as an hour's are."""
 SETTLE_S = 2 * INSIST_S + 300
 
 
@@ -88,8 +91,9 @@ class KeepingHost(Host):
             values, reports = self.set_aside.get(each.restores, ([], []))
             for one in sorted(values, key=lambda one: one.serial):
                 held = platter.values.get(one.window)
-                if each.covers(one.window) and not (held and held.serial >= one.serial + serial):
-                    value = Value(one.window, one.serial + serial, one.used, one.summary, one.detail)
+                raised = one.serial + serial - self.saved.restored_from(each, one.window, "cell")
+                if each.covers(one.window) and raised > max(serial, held.serial if held else 0):
+                    value = Value(one.window, raised, one.used, one.summary, one.detail)
                     platter.values[one.window] = value
                     self.world.judge.commit(value, true_s())
             for report in reports:
@@ -97,7 +101,12 @@ class KeepingHost(Host):
                     platter.reports.setdefault(report.window, {})[report.id] = report
 
     async def _keep_time(self):
-        retractor = Retractor(self.clock, TIMING, lambda: [self.replica.state] if self.replica else [])
+        retractor = Retractor(
+            self.clock,
+            TIMING,
+            lambda: [self.replica.state] if self.replica else [],
+            on_misdated=lambda *told: self.world.told_misdated.append(told),
+        )
         while not self.clock.restart_due:
             await asyncio.sleep(1 + self.thaw_s())
             await retractor.look()
@@ -119,6 +128,10 @@ class ClockWorld(World):
         self.error_s = 0.0
         """Of every gateway's clock."""
         self.restorations, self.misdated = 0, {}
+        self.told_misdated = []
+        """The periods that nodes have named to the operator, with their errors."""
+        self.told_error_s = {}
+        """Of the time that the nodes last gave each gateway, since its boot."""
 
     def on_commit(self, value):
         self.judge.commit(value, true_s())
@@ -154,8 +167,10 @@ class ClockWorld(World):
         host = self.any_host()
 
         async def post(replica):
-            host.clock.hear_gateway(name, true_s() + self.error_s, monotonic_s())
-            now_s = host.clock.vouched_s(monotonic_s())
+            gained_s = round(self.error_s - self.told_error_s.get(name, self.error_s))
+            host.clock.hear_gateway(name, true_s() + self.error_s, monotonic_s(), gained_s)
+            if now_s := host.clock.vouched_s(monotonic_s()):
+                self.told_error_s[name] = now_s - true_s()
             if now_s is None or abs(true_s() + self.error_s - now_s) > AGREEMENT_S:
                 raise Unavailable("the clocks disagree")
             if reports:
@@ -164,6 +179,23 @@ class ClockWorld(World):
         if self.cut[name, host.name]:
             raise Unavailable("no route")
         await on(host, post)
+
+    async def reader(self):
+        """Reads the period of each time that the clocks have shown."""
+        seen, shown = {}, set()
+        while True:
+            await asyncio.sleep(7)
+            shown.add(self.error_s)
+            for first in {TIMING.window_at(true_s() + error_s) // PERIOD * PERIOD for error_s in shown}:
+                host, before = self.any_host(), seen.get(first, {})
+                values = host.platter.values
+                serials = {w: values[w].serial for w in range(first, first + PERIOD) if w in values}
+                claim = Claim("cell", first, first + PERIOD, digest_of(serials.items()), summed=True)
+                with suppress(Unavailable):
+                    if serials and await on(host, lambda replica, c=claim: replica.confirm([c])) == [True]:
+                        seen[first], old, new = serials, sum(before.values()), sum(serials.values())
+                        if new <= old and serials != before:
+                            self.judge.fail(f"a period changed, and its version went from {old} to {new}")
 
     def complaint(self):
         current = TIMING.window_at(true_s())
@@ -205,12 +237,17 @@ class Episodes:
         await asyncio.sleep(60)
         await self._wrong(-self.gap_s - 20, seconds or self.random.choice([25, 300, INSIST_S + 90]))
 
-    async def step_back_until_a_restart(self, reboot=False):
+    async def step_back_until_a_restart(self, reboot=False, gateways_stay_on=False):
         await self.shutdown(900)
         await asyncio.sleep(60)
         self.world.set_clocks(-920)
         await asyncio.sleep(INSIST_S + 90)
         await self.shutdown(self.random.choice([5, 5, 400]), reboot=reboot)
+        if not gateways_stay_on:
+            self.world.told_error_s.clear()
+
+    async def step_back_until_a_reboot(self):
+        await self.step_back_until_a_restart(reboot=True, gateways_stay_on=True)
 
     async def long_leap(self):
         """Most of the windows that it dates have passed when it ends."""
@@ -302,6 +339,7 @@ EPISODES = (
     Episodes.late_retraction,
     Episodes.long_leap,
     Episodes.step_back_until_a_restart,
+    Episodes.step_back_until_a_reboot,
 )
 
 
@@ -321,6 +359,7 @@ async def _play(world, episodes):
         host.boot()
     for name in GATEWAYS:
         world.tasks.spawn(world.gateway(name))
+    world.tasks.spawn(world.reader())
     faults = Episodes(world)
     await asyncio.sleep(100)
     for episode in episodes:

@@ -134,6 +134,8 @@ class Batch(msgspec.Struct, frozen=True, omit_defaults=True):
     """`digest_of_serials` of the revoked certificates that it knows."""
     disk: str = ""
     """The last `Receipt.disk` that it was given."""
+    gained_s: int = 0
+    """How far `sent_s` is ahead of the last `Receipt.now_s`, run on by a monotonic clock. Only a long way."""
 
 
 class Outcome(StrEnum):

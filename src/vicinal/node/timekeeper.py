@@ -10,7 +10,6 @@ import msgspec
 
 from vicinal.aio import monotonic_s, until_tick_s
 from vicinal.core.errors import Damaged, VicinalError
-from vicinal.core.process import boot_id, suspended_s
 from vicinal.core.timing import time_text
 from vicinal.replication.clock import AGREEMENT_S, FOLLOWS_ON_S, SILENCE_S, AgreedClock
 from vicinal.replication.durable_state import DurableState
@@ -19,6 +18,7 @@ from vicinal.replication.timeline import STEP_S, Retraction, Stretch, Timeline
 from vicinal.results.versions import raised
 from vicinal.site.files import unwrap, wrap, write_atomic
 from vicinal.site.site import Site
+from vicinal.storage import damage, uptime
 from vicinal.storage.archive import Archive
 from vicinal.storage.datadir import TIMELINE
 from vicinal.storage.files import CellFiles
@@ -28,8 +28,7 @@ FORMAT = 2
 """Format 1 lacks the last fields of the timeline, its stretches and its retractions."""
 LOOK_S = 1.0
 SAVE_S = 30.0
-UPTIME = "uptime"
-_MAGIC, _UPTIME_MAGIC = b"VICITIME", b"VICIUPTM"
+_MAGIC = b"VICITIME"
 
 
 class Restart(VicinalError):
@@ -43,18 +42,12 @@ class _Saved(msgspec.Struct, frozen=True):
     """Those whose windows have been taken out of this node's files."""
 
 
-class _Uptime(msgspec.Struct, frozen=True):
-    boot: str
-    booted_s: float
-    """When the machine was booted, by the time that the node last ran with."""
-
-
 class Timekeeper:
     def __init__(
         self, site: Site, node: str, data_dir: Path, states: Callable[[], Iterable[DurableState]]
     ) -> None:
         """Make it before any cell is opened, since it finishes the retractions that are due."""
-        self._site, self._path = site, data_dir / TIMELINE
+        self._site, self._node, self._path = site, node, data_dir / TIMELINE
         self._timing = timing = site.settings.timing
         self._saved = saved = self._load()
         cells = [cell.id for cell in site.cells_of(node)]
@@ -67,12 +60,14 @@ class Timekeeper:
             made_s=site.plans[0].path.stat().st_mtime,
             silence_s=min(timing.window_s + AGREEMENT_S, SILENCE_S),
         )
-        self.clock.left_offset_s = self._left_offset_s()
+        self.clock.left_offset_s = uptime.read_offset_s(data_dir)
         turn = max(
             (cell.replicas.index(node) for cell in site.cells_of(node)[:1] if node in cell.replicas),
             default=0,
         )
-        self._retractor = Retractor(self.clock, timing, states, turn, lambda: cells_apart(site, node))
+        self._retractor = Retractor(
+            self.clock, timing, states, turn, lambda: cells_apart(site, node), self._note_misdated
+        )
         self.resend: tuple[float, float] | None = None
         """What was acknowledged in this period has just made way for restored windows."""
         self._cells = [files for cell in cells if (files := CellFiles(data_dir, cell)).folder.exists()]
@@ -91,7 +86,7 @@ class Timekeeper:
                 with suppress(OSError):
                     await asyncio.to_thread(self._save, self._saved.applied)
                     if now_s is not None and timeline.in_doubt():
-                        await asyncio.to_thread(self._save_uptime, now_s - at_s)
+                        await asyncio.to_thread(uptime.save_offset, self._path.parent, now_s - at_s)
                     saved_s = monotonic_s()
                     if restart:
                         raise Restart
@@ -127,18 +122,6 @@ class Timekeeper:
             if folder.exists()
         ]
 
-    def _left_offset_s(self) -> float | None:
-        path = self._path.with_name(UPTIME)
-        try:
-            left = msgspec.json.decode(unwrap(_UPTIME_MAGIC, 1, path.read_bytes(), path), type=_Uptime)
-        except (OSError, Damaged):
-            return None
-        return left.booted_s + suspended_s() if left.boot == boot_id() else None
-
-    def _save_uptime(self, offset_s: float) -> None:
-        uptime = msgspec.json.encode(_Uptime(boot_id(), offset_s - suspended_s()))
-        write_atomic(self._path.with_name(UPTIME), wrap(_UPTIME_MAGIC, 1, uptime))
-
     def _record_earlier_runs(self, now_s: float) -> None:
         """History from before this node kept a timeline counts as run through, as far as it is past."""
         extents, self._unrecorded = self._unrecorded, []
@@ -155,12 +138,22 @@ class Timekeeper:
                 if ours := [each for each in due if files.cell not in each.spared]:
                     retract(files, ours, applied)
                 for each in filter(ours.__contains__, restoring):
-                    reinstate(files, each, raised)
+                    reinstate(files, self._saved.timeline, each, raised)
             for each in restoring:
                 self.resend = self._timing.start_s(each.first), each.at_s + STEP_S
             self._save((*applied, *due))
         if self._saved.applied != retractions:
             self._save(retractions)
+
+    def _note_misdated(self, from_s: float, until_s: float, by_s: float) -> None:
+        """Like damage, it is a problem until the operator deletes the note."""
+        reason = (
+            f"results from {time_text(from_s)} to {time_text(until_s)} are dated {by_s:.0f} s too late, "
+            "unless the clocks are wrong now; they stay, as gateways no longer have the readings"
+        )
+        for cell in self._site.cells_of(self._node)[-1:]:
+            with suppress(OSError):
+                damage.set_aside(CellFiles(self._path.parent, cell.id).folder, [], reason)
 
     def _load(self) -> _Saved:
         """One that is lost comes back from the peers."""

@@ -194,8 +194,8 @@ class AgreedClock:
             self._timelines[peer] = timeline
             self.timeline = self.timeline.merged(timeline)
 
-    def hear_gateway(self, gateway: str, sent_s: float, monotonic_s: float) -> None:
-        self._gateways.hear(gateway, sent_s, monotonic_s)
+    def hear_gateway(self, gateway: str, sent_s: float, monotonic_s: float, gained_s: int = 0) -> None:
+        self._gateways.hear(gateway, sent_s, monotonic_s, gained_s)
         if not self.witnessed and sent_s >= EARLIEST_S:
             self._decide(monotonic_s)
 
@@ -366,9 +366,15 @@ class AgreedClock:
         self._state, self._insisting = _Witnessed(offset_s, monotonic_s, leapt_after_s), None
 
     def _returned_while_down(self, offset_s: float) -> bool:
-        """The machine's monotonic clock shows such a jump as well as a running node's would."""
-        left_s = self.left_offset_s
-        return left_s is not None and offset_s - left_s > STEP_S and self.timeline.in_doubt() is not None
+        """The machine's monotonic clock shows such a jump as well as a running node's would.
+
+        After a reboot the gateways' can. Few may have been heard, so the jump must then be the very one.
+        """
+        if (doubted := self.timeline.in_doubt()) is None:
+            return False
+        if self.left_offset_s is not None:
+            return offset_s - self.left_offset_s > STEP_S
+        return doubted.is_undone_by(self._gateways.gained_s(offset_s))
 
     def _shares_timeline(self) -> bool:
         """A node that holds no cell hears the time, but nothing of retractions."""

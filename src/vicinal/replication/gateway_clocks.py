@@ -35,15 +35,23 @@ class Offsets(list[float]):
 
 class GatewayClocks:
     def __init__(self) -> None:
-        self._heard: dict[str, tuple[float, float]] = {}
+        self._heard: dict[str, tuple[float, float, int]] = {}
         self._recent = -math.inf, Offsets()
 
-    def hear(self, gateway: str, sent_s: float, monotonic_s: float) -> None:
+    def hear(self, gateway: str, sent_s: float, monotonic_s: float, gained_s: int = 0) -> None:
         if sent_s >= EARLIEST_S:
-            self._heard[gateway] = (monotonic_s, sent_s - monotonic_s)
+            self._heard[gateway] = (monotonic_s, sent_s - monotonic_s, gained_s)
 
     def since(self, monotonic_s: float) -> Offsets:
-        return Offsets(sorted(offset_s for at_s, offset_s in self._heard.values() if at_s > monotonic_s))
+        return Offsets(sorted(offset_s for at_s, offset_s, _ in self._heard.values() if at_s > monotonic_s))
+
+    def gained_s(self, offset_s: float) -> float:
+        """The median `Batch.gained_s` of those that have this time."""
+        heard = self._heard.values()
+        return (
+            Offsets(sorted(by_s for _, at_s, by_s in heard if abs(at_s - offset_s) <= AGREEMENT_S)).median_s
+            or 0
+        )
 
     def recent(self, monotonic_s: float) -> Offsets:
         """Worked out at most once a second, unless there are few."""

@@ -312,7 +312,18 @@ class Replica:
             self._can_serve(claim)
             and claim.digest == self.state.digest(claim.first, claim.end)
             and not self.state.has_lost(claim.first, claim.end)
+            and not (claim.summed and self._awaits_republishing(claim))
         )
+
+    def _awaits_republishing(self, claim: Claim) -> bool:
+        """Whether it has windows beside retracted ones, but not yet one whose version makes up for those."""
+        state, config = self.state, self.config
+        edges = self._clock.timeline.edges(config.cell, state.newest_window)
+        filled_from = max(
+            config.first_window, state.oldest_window, state.newest_window - config.lateness_windows
+        )
+        first, end = max(claim.first, filled_from), min(claim.end, config.end_window)
+        return any(first <= window < end and not state.digest(window, window + 1) for window in edges)
 
     def _can_serve(self, claim: Claim) -> bool:
         return max(claim.first, self.config.first_window) >= self.voting.first

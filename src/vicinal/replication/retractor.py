@@ -23,6 +23,8 @@ from vicinal.replication.timeline import MATCH_S, STEP_S, Retraction
 
 log = logging.getLogger(__name__)
 TURN_S = 1.5
+OUTWEIGHED_MAX = 1 << 30
+"""Serials have 32 bits, and each retraction of windows that were retracted before multiplies them."""
 
 
 class Retractor:
@@ -33,10 +35,14 @@ class Retractor:
         states: Callable[[], Iterable[DurableState]],
         turn: int = 0,
         spared: Callable[[], tuple[str, ...]] = tuple,
+        on_misdated: Callable[[float, float, float], None] = lambda *_: None,
     ) -> None:
-        """Nodes take turns, so that they seldom each make a retraction and each restart for the others'."""
+        """Nodes take turns, so that they seldom each make a retraction and each restart for the others'.
+
+        `on_misdated` is told from when to when, and by how much, if a leap has lasted too long to retract.
+        """
         self._clock, self._timing, self._states, self._turn = clock, timing, states, turn
-        self._spared = spared
+        self._spared, self._on_misdated = spared, on_misdated
         self._due_s: float | None = None
         """Since when there has been something to do."""
 
@@ -60,11 +66,14 @@ class Retractor:
         undone = self._mistaken_restorations() if correction else clock.timeline.latest
         from_s = now_s - (correction.waited_s if correction else 0.0)
         first = self._first_misdated(from_s)
-        held = await self._highest_serial(min([first, *(each.first for each in undone)]))
+        held = await self._outweighing_serial(min([first, *(each.first for each in undone)]))
         if clock.restart_due or clock.stood_s(monotonic_s()) < monotonic_s() - at_s:
             return
         serial = clock.timeline.next_serial(held)
         if correction:
+            leap = clock.correction and clock.timeline.leap(correction.step_s, correction.seen)
+            if leap and leap[0] < (until_s := self._timing.start_s(first)):
+                self._on_misdated(leap[0], until_s, correction.step_s)
             made = [
                 self._future(correction, first, now_s, serial),
                 *self._undoing(undone, from_s, now_s, serial),
@@ -133,9 +142,14 @@ class Retractor:
         fits = beyond_s >= -MATCH_S and (beyond_s <= STEP_S + last.step_s / 10 or not last.seen)
         return fits and self._clock.stood_s(at_s) >= INSIST_S
 
-    async def _highest_serial(self, first: int) -> int:
+    async def _outweighing_serial(self, first: int) -> int:
+        """One window of this serial makes up for all from `first` on, in the version of an hour or a day.
+
+        It is twice their sum, since other nodes' cells may have been revised more often.
+        """
         serial = 0
         for state in self._states():
             with suppress(Unavailable):
-                serial = max([serial, *(await state.read(state.store.serials(first, FOREVER))).values()])
+                held = (await state.read(state.store.serials(first, FOREVER))).values()
+                serial = max([serial, *held, min(2 * sum(held), OUTWEIGHED_MAX)])
         return serial

@@ -66,6 +66,8 @@ class Claim(msgspec.Struct, array_like=True, frozen=True):
     first: int
     end: int
     digest: int
+    summed: bool = False
+    """Whether the windows' versions are to be added up, so that a retraction must not lower their sum."""
 
 
 def digest_of(serials: Iterable[tuple[int, int]]) -> int:

@@ -77,6 +77,10 @@ class Retraction(msgspec.Struct, array_like=True, frozen=True, order=True):
     def voids(self, window: int, serial: int) -> bool:
         return self.covers(window) and serial <= self.serial
 
+    def is_undone_by(self, jump_s: float) -> bool:
+        """Whether a jump ahead is as long as its step, which a restart may have made seem shorter."""
+        return _undoes(self.step_s, jump_s, restarted=True)
+
 
 class Timeline(msgspec.Struct, array_like=True, frozen=True):
     """Every node keeps one on disk, and takes in its peers'."""
@@ -149,7 +153,7 @@ class Timeline(msgspec.Struct, array_like=True, frozen=True):
         return empty.extended(*(one for each in informed for one in each.stretches))
 
     def next_serial(self, held: int) -> int:
-        """For a new retraction. `held` is the highest serial among its windows."""
+        """For a new retraction. It is above `held`, and above all earlier ones."""
         highest = max([held, *(each.serial for each in self.retractions)])
         return (highest // SERIALS_PER_RETRACTION + 1) * SERIALS_PER_RETRACTION
 
@@ -172,6 +176,20 @@ class Timeline(msgspec.Struct, array_like=True, frozen=True):
         voiding = (each for each in self.retractions if each.covers(window) and cell not in each.spared)
         return max((each.serial for each in voiding), default=0)
 
+    def restored_from(self, restoration: Retraction, window: int, cell: str) -> int:
+        """The serial on which the window's values were built before the retraction that is taken back."""
+        earlier = tuple(each for each in self.retractions if each.serial < restoration.restores)
+        return Timeline((), earlier).void_serials(window, cell)
+
+    def edges(self, cell: str, newest_window: int) -> list[int]:
+        """The first window of each retraction, and its last once that is past, unless a later one has it."""
+        return [
+            window
+            for each in self.retractions
+            for window in (each.first, each.end - 1)[: 1 + (each.end <= newest_window)]
+            if self.void_serials(window, cell) == each.serial
+        ]
+
     def undoes_leaps(self, step_s: float, restarted: bool) -> bool:
         """Whether a step back is as long as the last few leaps that were seen, however long ago they were.
 
@@ -189,12 +207,17 @@ class Timeline(msgspec.Struct, array_like=True, frozen=True):
 
     def leap_start_s(self, step_s: float, seen: bool) -> int | None:
         """The first time that was shown by the leaps which this step back undoes, unless that is long ago."""
+        start_s, since_s = self.leap(step_s, seen) or (None, 0)
+        return start_s if since_s <= LEAP_RUN_S_MAX else None
+
+    def leap(self, step_s: float, seen: bool) -> tuple[int, int] | None:
+        """That time however long ago it is, and for how long the site has run since."""
         leaps_s = since_s = 0
         for later, one in pairwise(reversed(self.stretches)):
             since_s += later.run_s
             leaps_s += (later.start_s - one.end_s) * (later.leapt or not seen)
             if _undoes(step_s, leaps_s, restarted=True):
-                return later.start_s if since_s <= LEAP_RUN_S_MAX else None
+                return later.start_s, since_s
             if not seen:
                 break
         return None

@@ -115,8 +115,8 @@ class LocalReplica:
         with contextlib.suppress(Unavailable):
             await self._upstream.damaged(self.cell, window)
 
-    async def confirm(self, first: int, end: int, digest: int) -> bool:
-        if (holds := await self._claims.join(Claim(self.cell, first, end, digest))) is None:
+    async def confirm(self, first: int, end: int, digest: int, summed: bool = False) -> bool:
+        if (holds := await self._claims.join(Claim(self.cell, first, end, digest, summed))) is None:
             raise Unavailable("those windows cannot be confirmed until more replicas have caught up")
         return holds
 
@@ -310,7 +310,7 @@ class LocalReplica:
 
         def confirm(pieces: list[Piece]) -> Awaitable[bool]:
             digest = reduce(xor, (held[piece][0] for piece in pieces))
-            return self.confirm(pieces[0][0], pieces[-1][1], digest)
+            return self.confirm(pieces[0][0], pieces[-1][1], digest, summed=True)
 
         groups = request.groups
         every = [piece for group in groups for piece in group]

@@ -4,11 +4,11 @@ import shutil
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, suppress
 from dataclasses import replace
-from itertools import islice
+from itertools import chain, islice
 
 from vicinal.core.errors import Damaged
 from vicinal.replication.store import SPAN, Value
-from vicinal.replication.timeline import Retraction
+from vicinal.replication.timeline import Retraction, Timeline
 from vicinal.storage import damage, hot
 from vicinal.storage.database import Database, File, Row
 from vicinal.storage.disk import Disk
@@ -50,13 +50,20 @@ def retract(files: CellFiles, retractions: Sequence[Retraction], applied: Sequen
         pass
 
 
-def reinstate(files: CellFiles, retraction: Retraction, raise_versions: RaiseVersions) -> None:
+def reinstate(
+    files: CellFiles, timeline: Timeline, retraction: Retraction, raise_versions: RaiseVersions
+) -> None:
     """Puts back what the retractions that it `restores` set aside, with serials and versions above its own.
 
     Every replica raises a block by the same amount, so one serial still has one value. Whatever is missing or
     damaged here comes from the peers.
     """
-    by = retraction.serial
+
+    def raised(one: Value) -> Iterator[Value]:
+        if one.serial > (base := timeline.restored_from(retraction, one.window, files.cell)):
+            by = retraction.serial - base
+            yield Value(one.window, one.serial + by, one.used, *raise_versions(one.summary, one.detail, by))
+
     with closing(Disk(files)) as disk:
         for folder in sorted((files.folder / FOLDER / str(retraction.restores)).glob("*/")):
             for path in sorted(folder.glob("*.db")):
@@ -66,15 +73,7 @@ def reinstate(files: CellFiles, retraction: Retraction, raise_versions: RaiseVer
                     if is_hot:
                         _restore_reports(disk, file, retraction)
                         continue
-                    values = (
-                        Value(
-                            one.window,
-                            one.serial + by,
-                            one.used,
-                            *raise_versions(one.summary, one.detail, by),
-                        )
-                        for one in _values(file, retraction)
-                    )
+                    values = chain.from_iterable(map(raised, _values(file, retraction)))
                     while page := list(islice(values, VALUES_AT_ONCE)):
                         disk.commit(page)
 

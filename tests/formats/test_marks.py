@@ -1,0 +1,38 @@
+"""The files that a node writes only after a retraction or a lost disk, as 0.3.1's own code wrote them."""
+
+import asyncio
+import shutil
+from pathlib import Path
+
+import pytest
+
+from tests.site.cities import grid_city
+from vicinal.node.node import Node
+from vicinal.site.provisioning.create import create_site
+from vicinal.storage import uptime
+
+SAMPLE = Path(__file__).parent / "released" / "a3f2484-marks.tar.xz"
+BOOT, BOOTED_S = "0123456789abc", 1_798_761_600.5
+
+
+@pytest.mark.parametrize("boot", [BOOT, "a later boot"])
+def test_the_uptime_is_read(tmp_path, monkeypatch, boot):
+    shutil.unpack_archive(SAMPLE, tmp_path)
+    monkeypatch.setattr(uptime, "boot_id", lambda: boot)
+    monkeypatch.setattr(uptime, "suspended_s", lambda: 0.0)
+    assert uptime.read_offset_s(tmp_path) == (BOOTED_S if boot == BOOT else None)
+
+
+@pytest.mark.parametrize("marked", [False, True])
+def test_a_replica_that_was_marked_blank_starts_as_one(tmp_path, marked):
+    site, data = create_site(tmp_path / "site", grid_city(4)), tmp_path / "data"
+    data.mkdir()
+    if marked:
+        shutil.unpack_archive(SAMPLE, data)
+
+    async def configuration():
+        node = Node(site, "n1", data)
+        node._server = None
+        return node._config("p1-c1")
+
+    assert asyncio.run(configuration()).blank == marked
