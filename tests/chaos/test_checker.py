@@ -349,6 +349,20 @@ def moves_a_provisional_opening(record):
     record.answers.append(Answer(Ask.ALERTS, "n3", START_S + 20.5, page))
 
 
+def moves_a_settled_opening_that_was_once_provisional(record):
+    early, late = alerts(START_S + 20, open_ids=["a"]), alerts(START_S + 20, open_ids=["a"])
+    early["open"][0] |= {"provisional": True}
+    late["open"][0] |= {"opened": stamp(START_S + 10)}
+    record.answers.append(Answer(Ask.ALERTS, "n3", START_S + 20.5, early))
+    record.answers.append(Answer(Ask.ALERTS, "n3", START_S + 22, late))
+
+
+def gives_a_provisional_alerts_id_to_another_district(record):
+    page = alerts(START_S + 20, open_ids=["a"])
+    page["open"][0] |= {"provisional": True, "district": "e"}
+    record.answers.append(Answer(Ask.ALERTS, "n3", START_S + 20.5, page))
+
+
 def dates_an_opening_back_after_telling_it(record):
     record.measure_noise([50, 70, 70, 70, 50])
     record.revise_noise([50, 70, 70, 70, 50])
@@ -496,6 +510,8 @@ SPOILERS = {
         ends_an_alert_twice,
         repeats_an_opening_under_another_key,
         never_settles_an_opening,
+        moves_a_settled_opening_that_was_once_provisional,
+        gives_a_provisional_alerts_id_to_another_district,
         renames_an_alert,
         forgets_an_alert,
         leaves_an_open_alert_off_a_page,

@@ -57,7 +57,7 @@ class _Known:
 def alerts_tell_one_story(answers: Iterable[tuple[Read, bytes]], findings: Findings) -> None:
     """The answers come in the order in which they were asked for."""
     known, running = _Known(), list[tuple[float, int, _Answer]]()
-    firsts: dict[object, Alert] = {}
+    firsts: dict[tuple[Promise, object], Alert] = {}
     for number, (read, body) in enumerate(answers):
         try:
             answer = msgspec.json.decode(body, type=_Answer)
@@ -74,16 +74,30 @@ def alerts_tell_one_story(answers: Iterable[tuple[Read, bytes]], findings: Findi
     findings.evidence["alerts"] = len({alert.id for alert in firsts.values()})
 
 
-def _contradictions(answer: _Answer, firsts: dict[object, Alert]) -> Iterator[tuple[Promise, str]]:
-    """An id stands for one opening, and an opening has one id and one end."""
+def _contradictions(
+    answer: _Answer, firsts: dict[tuple[Promise, object], Alert]
+) -> Iterator[tuple[Promise, str]]:
+    """An id stands for one opening, and an opening has one id and one end.
+
+    Settled alerts are also compared among themselves, so that having once been provisional excuses nothing.
+    """
     yield from ((Promise.ALERTS, f"{a} has ended, yet is provisional") for a in answer.past if a.provisional)
-    for alert in answer.open + answer.past:
+    for alert in (alert for alert in answer.open + answer.past if alert.type == "alert"):
         opening = (alert.rule, alert.district, alert.opened)
         for key in (alert.id, opening, *([(alert.id, "closed")] if alert.closed else [])):
-            first = firsts.setdefault(key, alert) if alert.type == "alert" else alert
-            ends_differ = first.closed and alert.closed and first.closed != alert.closed
-            if (first.id, first.rule, first.district, first.opened) != (alert.id, *opening) or ends_differ:
-                promise = Promise.PROVISIONAL if first.provisional or alert.provisional else Promise.ALERTS
-                yield promise, f"{alert} contradicts {first}"
+            first = firsts.setdefault((Promise.PROVISIONAL, key), alert)
+            settled = alert if alert.provisional else firsts.setdefault((Promise.ALERTS, key), alert)
+            if _differ(settled, alert):
+                yield Promise.ALERTS, f"{alert} contradicts {settled}"
+            elif _differ(first, alert):
+                moved = (first.rule, first.district) == (alert.rule, alert.district)
+                yield Promise.PROVISIONAL if moved else Promise.ALERTS, f"{alert} contradicts {first}"
     if len({(alert.rule, alert.district) for alert in answer.open}) < len(answer.open):
         yield Promise.ALERTS, "one rule has two open alerts in a district"
+
+
+def _differ(one: Alert, other: Alert) -> bool:
+    ends_differ = bool(one.closed and other.closed and one.closed != other.closed)
+    return ends_differ or any(
+        getattr(one, name) != getattr(other, name) for name in ("id", "rule", "district", "opened")
+    )
