@@ -227,3 +227,34 @@ def test_unix_times_that_look_like_dates_by_chance_are_taken(step_s):
 def test_it_refuses_ids_that_replay_would_take_for_two_spellings_of_a_gateway(tmp_path):
     with pytest.raises(InputError, match="--gateway"):
         import_times(tmp_path, ["2025-06-16 10:00"] * 2, "csv", ids=["aB3x", "Ab3x"])
+
+
+def noted(notes, last):
+    """Forty readings, with a note as the last column or the third. `notes` has some of them, by place."""
+    rows = [["time", "sensor_id", "lat", "lon", "pm"]] + [
+        [str(1750032000 + 60 * at), "a", "40", "-74", "12"] for at in range(40)
+    ]
+    for at, row in enumerate(rows, -1):
+        row.insert(5 if last else 2, notes.get(at, "note"))
+    return {"a.csv": "".join(",".join(row) + "\r\n" for row in rows)}
+
+
+@pytest.mark.parametrize(
+    ("notes", "last"),
+    [
+        ({9: '"moved to 5th St'}, True),
+        ({38: '"moved to 5th St'}, True),
+        ({9: '"', 10: '"'}, True),
+        ({9: '"', 10: '"'}, False),
+        ({9: '"moved', 20: 'raised by 6"'}, False),
+    ],
+)
+def test_a_quote_that_takes_in_later_rows_is_refused(tmp_path, notes, last):
+    with pytest.raises(InputError, match=f"row {min(notes) + 2}: .* quote left open"):
+        run(tmp_path, noted(notes, last), "--pm25 pm")
+
+
+@pytest.mark.parametrize("last", [True, False])
+def test_a_note_may_have_several_lines(tmp_path, last):
+    run(tmp_path, noted({9: '"moved, at last,\nto ""5th St"",\n\nby Ann"'}, last), "--pm25 pm")
+    assert pq.read_metadata(tmp_path / "out/readings.parquet").num_rows == 40

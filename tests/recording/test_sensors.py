@@ -79,6 +79,10 @@ def test_a_gateway_holds_2000_sensors(tmp_path):
         (HEADER.encode(), "lists no sensors"),
         (SENSORS.replace("kind", "type").encode(), "no column 'kind'"),
         (SENSORS.replace("b,", '"b,').encode(), "quote left open"),
+        (
+            (HEADER.replace("\n", ",note\n") + 'a,1,d,pm25,45,-8,"\nb,1,d,pm25,45,-8,"\n').encode(),
+            "row 2: .*quote",
+        ),
     ],
 )
 def test_an_unusable_file_says_why(tmp_path, content, message):

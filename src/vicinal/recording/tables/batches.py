@@ -16,7 +16,7 @@ import pyarrow.parquet as pq
 
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.errors import InputError
-from vicinal.recording.tables.table import TableHeader, column_name, not_utf8, read_header
+from vicinal.recording.tables.table import OPEN_QUOTE, TableHeader, column_name, not_utf8, read_header
 from vicinal.recording.tables.times import (
     YEAR_2255_S,
     UnclearTime,
@@ -236,7 +236,7 @@ def _csv_batches(path: Path, header: TableHeader, positions: dict[str, int]) -> 
         return "error" if row.text.strip(header.separator + ' "') else "skip"
 
     names = [str(position) for position in range(len(header.names))]
-    wanted = sorted({names[position] for position in positions.values()})
+    types = dict.fromkeys(names, pa.binary()) | {names[at]: pa.string() for at in positions.values()}
     first = header.lines + 1
     try:
         with pv.open_csv(
@@ -250,13 +250,15 @@ def _csv_batches(path: Path, header: TableHeader, positions: dict[str, int]) -> 
                 ignore_empty_lines=False,
                 invalid_row_handler=on_ragged,
             ),
-            pv.ConvertOptions(column_types=dict.fromkeys(wanted, pa.string()), include_columns=wanted),
+            pv.ConvertOptions(column_types=types),
         ) as reader:
             for batch in reader:
                 cells = {name: pc.utf8_trim_whitespace(batch[names[at]]) for name, at in positions.items()}
                 rows = np.arange(first, first + len(batch) + len(ragged))
                 rows = np.setdiff1d(rows, [row.number for row in ragged], assume_unique=True)[: len(batch)]
                 first = int(rows[-1]) + 1 if len(rows) else first
+                if swallowing := _holding_rows(batch, header):
+                    raise InputError(f"{path} row {rows[min(swallowing)]}: {OPEN_QUOTE}")
                 filled = sum(pc.binary_length(column).to_numpy() for column in cells.values()) > 0
                 if not np.all(filled):
                     cells, rows = (
@@ -274,6 +276,17 @@ def _csv_batches(path: Path, header: TableHeader, positions: dict[str, int]) -> 
             ) from None
         if "Empty CSV" not in str(error) and "Could not skip initial" not in str(error):
             raise
+
+
+def _holding_rows(batch: pa.RecordBatch, header: TableHeader) -> list[int]:
+    """The places of the rows in which some cell, wanted or not, has taken in later rows."""
+    return [
+        at
+        for column in batch.columns
+        for end in "\r\n"
+        for at in pc.indices_nonzero(pc.match_substring(column, end)).to_pylist()
+        if header.holds_rows(column[at].as_buffer().to_pybytes().decode("latin-1"))
+    ]
 
 
 def _try_cast(column: pa.Array, kind: pa.DataType) -> pa.Array | None:

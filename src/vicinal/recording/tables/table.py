@@ -3,6 +3,7 @@
 import codecs
 import csv
 import math
+import re
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from itertools import islice
@@ -14,6 +15,7 @@ from vicinal.core.errors import InputError
 SEPARATORS = ",;\t|"
 TITLE_ROWS_MAX = 30
 MISTAKES_SHOWN = 20
+OPEN_QUOTE = "a cell runs on over the next rows; remove its line breaks, or close the quote left open"
 
 
 class TableHeader(NamedTuple):
@@ -28,6 +30,11 @@ class TableHeader(NamedTuple):
             problem = "more than one" if wanted in self.names else "no"
             raise InputError(f"{path} has {problem} column {name!r}; its columns are {', '.join(self.names)}")
         return self.names.index(wanted)
+
+    def holds_rows(self, cell: str) -> bool:
+        """Whether a cell has the shape of rows that a stray quote took in, and not of a long note."""
+        first, *rest = (line.count(self.separator) for line in re.split("[\r\n]", cell))
+        return bool(rest) and len(self.names) - 1 in (*rest, first + rest[-1])
 
 
 class Mistakes:
@@ -121,7 +128,9 @@ def read_rows(
             next(lines)
         reader = csv.reader(lines, delimiter=header.separator, skipinitialspace=True, strict=True)
         for row, cells in enumerate(reader, header.lines + 1):
-            if len(cells) > width and "".join(cells[width:]).strip():
+            if any(map(header.holds_rows, cells)):
+                mistakes.add(row, OPEN_QUOTE)
+            elif len(cells) > width and "".join(cells[width:]).strip():
                 mistakes.add(row, f"it has {len(cells)} cells, but the header names {width}")
             elif "".join(cells).strip():
                 cells += [""] * (width - len(cells))
