@@ -1,5 +1,6 @@
 """How the read port treats connections, and that the fast path answers just as aiohttp does."""
 
+import asyncio
 import contextlib
 import gzip
 import io
@@ -9,6 +10,7 @@ import ssl
 import threading
 import time
 from http.client import parse_headers
+from types import SimpleNamespace
 from urllib.parse import quote
 
 import pytest
@@ -248,6 +250,38 @@ def test_a_reader_that_pipelines_and_takes_nothing_holds_little_and_is_dropped(
                 held.append(port.buffered)
         assert max(held) < 1 << 20
         until(lambda: not port.open)
+
+
+def test_a_slow_reader_is_stalled_only_once_it_takes_nothing(monkeypatch):
+    clock = SimpleNamespace(now_s=0.0, monotonic=lambda: clock.now_s)
+    monkeypatch.setattr(connections, "time", clock)
+    port = SimpleNamespace(add=lambda _: None, stalled={}, open={}, buffered=0)
+
+    async def run(accepted, reader):
+        loop = asyncio.get_running_loop()
+        transport, served = await loop.connect_accepted_socket(lambda: connections.Connection(port), accepted)
+        served.busy = True
+        transport.write(bytes(32 << 20))
+        for _ in range(10):
+            unsent, taken = transport.get_write_buffer_size(), 0
+            while transport.get_write_buffer_size() == unsent:
+                taken += len(await loop.sock_recv(reader, 4096))
+                await asyncio.sleep(0.001)
+            assert taken < 512 << 10
+            clock.now_s += admission.STALL_S_MAX - 1
+            served.note_progress()
+            assert not served.overdue(clock.now_s)
+        clock.now_s += admission.STALL_S_MAX + 1
+        served.note_progress()
+        assert served.overdue(clock.now_s)
+        served.hang_up()
+        await asyncio.sleep(0)
+
+    with socket.create_server(("127.0.0.1", 0)) as listener, socket.socket() as reader:
+        reader.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 64 << 10)
+        reader.connect(listener.getsockname())
+        reader.setblocking(False)
+        asyncio.run(run(listener.accept()[0], reader))
 
 
 @pytest.mark.parametrize("start", [b"GET /v1/dis", request("/v1/districts", "Content-Length: 9\r\n")])

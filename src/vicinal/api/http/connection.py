@@ -7,8 +7,10 @@ answers the rest. A request whose end is not plain to see is the connection's la
 import asyncio
 import itertools
 import re
+import socket
 import time
 from collections import OrderedDict
+from contextlib import suppress
 from functools import partial
 from typing import Any, cast
 
@@ -24,7 +26,10 @@ from vicinal.rpc.tls import TlsLayer
 
 SWEEP_S = 2.0
 WRITE_BYTES = 64 << 10
-"""With this much unsent, a connection is stalled, and takes no further request."""
+"""With this much unsent, a connection is stalled, and takes no further request.
+
+The kernel holds no more unsent than this either, or a slow reader's progress would not show.
+"""
 READ_AHEAD_BYTES = 4 << 10
 HALF_CLOSE_S = 0.5
 """A reader that stops sending this soon after its request may still be listening. A later one has gone."""
@@ -51,6 +56,8 @@ class Connections:
         while True:
             await asyncio.sleep(SWEEP_S)
             now_s = time.monotonic()
+            for connection in list(self.stalled):
+                connection.note_progress()
             for connection in [each for each in self.open if each.overdue(now_s)]:
                 connection.hang_up()
 
@@ -87,12 +94,18 @@ class Connection(asyncio.Protocol):
         self._body_left = 0
         self._polled: int | None = None
         """The socket's descriptor, while the `Poller` reads it in place of the transport."""
+        self._unsent = 0
+        """How much there was when the stall was dated."""
         self._last = self._ended = self._paused = False
         self._heard_s = self._answered_s = self._began_s = time.monotonic()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         self._transport.set_write_buffer_limits(WRITE_BYTES)
+        with suppress(OSError):  # The reader has gone.
+            transport.get_extra_info("socket").setsockopt(
+                socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, WRITE_BYTES
+            )
         self._remote = str((transport.get_extra_info("peername") or ("",))[0])
         self._port.add(self)
 
@@ -106,7 +119,7 @@ class Connection(asyncio.Protocol):
 
     def pause_writing(self) -> None:
         stalled = self._port.stalled
-        stalled[self] = time.monotonic()
+        stalled[self], self._unsent = time.monotonic(), self._transport.get_write_buffer_size()
         if self._aiohttp:
             self._aiohttp.pause_writing()
         if len(stalled) > admission.STALLED_MAX:
@@ -149,6 +162,13 @@ class Connection(asyncio.Protocol):
         elif self._buffer or self._ended or self._paused:
             self._began_s = self._answered_s
             self._take_next()
+
+    def note_progress(self) -> None:
+        """Dates a stall anew if the reader has taken some of what waits."""
+        if (unsent := self._transport.get_write_buffer_size()) < self._unsent:
+            del self._port.stalled[self]
+            self._port.stalled[self] = time.monotonic()
+        self._unsent = unsent
 
     def overdue(self, now_s: float) -> bool:
         if now_s - self._port.stalled.get(self, now_s) > admission.STALL_S_MAX:
