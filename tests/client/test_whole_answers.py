@@ -2,6 +2,7 @@
 
 import socket
 from collections import Counter
+from http.client import HTTPResponse, IncompleteRead
 from urllib.parse import urlsplit
 
 import numpy as np
@@ -14,7 +15,7 @@ from tests.api.test_degraded import FRESH, at, degrade
 from tests.node.changing import city_of, rows_of
 from tests.site.cities import vicinal
 from vicinal.api.history import pages
-from vicinal.api.http import middleware
+from vicinal.api.http import admission, middleware
 from vicinal.api.query import coordinator
 from vicinal.api.routes import history
 from vicinal.client.export import Choice, Export
@@ -175,25 +176,43 @@ def test_new_windows_are_exported_and_paged_while_old_ones_cannot_be_confirmed(r
     assert len(exported(rig, tmp_path, "--from", at(FRESH), "--id", "s9")[0]) == 2
 
 
-@pytest.mark.parametrize("breaks", [False, True])
-def test_csv_that_breaks_off_resets_a_connection_whose_close_would_end_it_well(rig, monkeypatch, breaks):
+def csv_of_two_pages(rig, version, monkeypatch=None):
+    """The status, the length that it announced, and the body. With `monkeypatch`, the second page fails."""
+
     async def page(node, query):
-        if breaks and query.start_s > START_S:
+        if query.start_s > START_S:
             raise Unavailable("no majority")
         return await pages.page(node, query)
 
     rig.publish([W, W + 400])
-    monkeypatch.setattr(history, "page", page)
+    if monkeypatch:
+        monkeypatch.setattr(history, "page", page)
     with socket.create_connection(("127.0.0.1", urlsplit(rig.url("n1")).port), 60) as connection:
-        connection.sendall(
-            b"GET /v1/sensors/s9/history?format=csv&stat=avg&from=%d HTTP/1.0\r\n\r\n" % START_S
-        )
-        with connection.makefile("rb") as answer:
-            if breaks:
-                with pytest.raises(ConnectionResetError):
-                    answer.read()
-            else:
-                assert answer.read().count(b'"s9"') == 2
+        target = f"/v1/sensors/s9/history?format=csv&stat=avg&from={START_S}"
+        connection.sendall(f"GET {target} HTTP/{version}\r\nHost: n1\r\n\r\n".encode())
+        with HTTPResponse(connection) as answer:
+            answer.begin()
+            return answer.status, answer.length, answer.read()
+
+
+@pytest.mark.parametrize("version", ["1.0", "1.1"])
+def test_csv_of_several_pages_has_a_length_or_chunks(rig, version):
+    status, length, body = csv_of_two_pages(rig, version)
+    assert (status, body.count(b'"s9"')) == (200, 2)
+    assert length == (len(body) if version == "1.0" else None)
+
+
+def test_csv_that_breaks_off_is_an_error_with_or_without_chunks(rig, monkeypatch):
+    assert csv_of_two_pages(rig, "1.0", monkeypatch)[0] == 503
+    with pytest.raises((IncompleteRead, ConnectionError)):
+        csv_of_two_pages(rig, "1.1", monkeypatch)
+
+
+def test_csv_that_is_too_long_to_make_whole_first_needs_chunks(rig, monkeypatch):
+    monkeypatch.setattr(admission, "GATHERED_BYTES_MAX", 100)
+    status, _, body = csv_of_two_pages(rig, "1.0")
+    assert status == 400 and b"proxy_http_version" in body
+    assert csv_of_two_pages(rig, "1.1")[0] == 200
 
 
 def test_latest_leaves_a_window_that_has_been_retracted(rig):

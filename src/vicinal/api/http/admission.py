@@ -30,6 +30,8 @@ PIECES_A_TURN = 4
 RENDERS_MAX = 24
 LOADS_MAX = 48
 SENDING_BYTES_MAX = 128 << 20
+GATHERED_BYTES_MAX = 64 << 20
+"""For an answer that must be whole before any of it is sent."""
 WAITERS_MAX = 1000
 SUBSCRIBERS_MAX = 500
 STALL_S_MAX = 10.0

@@ -1,14 +1,13 @@
 """Sends large answers in pieces, so that neither their size nor a slow reader holds up anyone else."""
 
 import asyncio
-import socket
-import struct
-from collections.abc import Iterator, Mapping, Sequence
-from contextlib import contextmanager, suppress
+from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
+from contextlib import ExitStack
 
-from aiohttp import web
+from aiohttp import HttpVersion11, web
 
 from vicinal.api.http import admission
+from vicinal.core.errors import InputError
 
 PIECE_BYTES = 128 << 10
 LIMITS = web.AppKey("limits", admission.Limits)
@@ -46,21 +45,33 @@ async def write(request: web.Request, response: web.StreamResponse, parts: Seque
     return None
 
 
-@contextmanager
-def reset_unless_finished(request: web.Request) -> Iterator[None]:
-    """Makes a failure, or the death of this process, reset the connection and not close it.
+async def stream(request: web.Request, media: str, pages: AsyncIterator[bytes]) -> web.StreamResponse:
+    """Sends an answer of no known length, in such a way that the reader can tell if it breaks off.
 
-    Over HTTP/1.0, which nginx speaks by default, a close is how an answer of no known length ends well.
+    HTTP/1.0, which nginx speaks by default, has no chunks. So there the answer is made whole first.
     """
+    response = web.StreamResponse(headers={"Content-Type": content_type(media)})
+    if request.method == "HEAD":
+        return response
+    if request.version < HttpVersion11:
+        return await send(request, media, await _gathered(request.app[LIMITS], pages))
+    async for page in pages:
+        await write(request, response, [page])
+    return response
 
-    def linger(abortive: bool) -> None:
-        if request.transport and (connection := request.transport.get_extra_info("socket")):
-            with suppress(OSError):  # The reader has gone.
-                connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", abortive, 0))
 
-    linger(abortive=True)
-    yield
-    linger(abortive=False)
+async def _gathered(shared: admission.Limits, pages: AsyncIterator[bytes]) -> list[bytes]:
+    parts: list[bytes] = []
+    with ExitStack() as held:
+        async for page in pages:
+            parts.append(page)
+            if sum(map(len, parts)) > admission.GATHERED_BYTES_MAX:
+                raise InputError(
+                    f"an answer of over {admission.GATHERED_BYTES_MAX >> 20} MiB needs HTTP/1.1; ask for "
+                    "less, or give nginx `proxy_http_version 1.1`"
+                )
+            held.enter_context(shared.sending([page]))
+    return parts
 
 
 def _pieces(parts: Sequence[bytes]) -> Iterator[bytes | memoryview]:

@@ -1,6 +1,7 @@
 """The past of sensors and districts: by window, hour or day."""
 
 import math
+from collections.abc import AsyncIterator
 from dataclasses import replace
 from functools import partial
 from urllib.parse import urlencode
@@ -11,7 +12,7 @@ from aiohttp import web
 from vicinal.api.history.pages import Query, page, periods_from, published_until, subject_of
 from vicinal.api.http.params import SELECTION, flag_of, format_of, selection_of
 from vicinal.api.http.routing import ARROW, CSV, JSON, Param, Route, choice
-from vicinal.api.http.streaming import content_type, reset_unless_finished, send, write
+from vicinal.api.http.streaming import send, stream
 from vicinal.api.node import ReadNode
 from vicinal.api.query.catalog import Catalog
 from vicinal.api.rollups.periods import HOUR_S, check_length
@@ -49,8 +50,8 @@ async def history(scope: str | None, node: ReadNode, request: web.Request) -> we
             f"until more replicas have caught up, this can begin no earlier than {final_before}"
         )
     rows, rest_s = await page(node, query)
-    if form == "csv":
-        return await _stream_csv(node, request, query, rows, rest_s)
+    if form == "csv" and rest_s is not None:
+        return await stream(request, CSV, _csv_pages(node, query, rows, rest_s))
     headers = {FINAL_BEFORE: final_before} if final_before else {}
     bounds = {"from": rest_s or 0, "to": math.ceil(query.end_s)}
     rest = None if rest_s is None else request.rel_url.update_query(bounds).raw_path_qs
@@ -93,21 +94,12 @@ async def _query_of(node: ReadNode, request: web.Request, scope: str | None, for
     return Query(subject, step, zone, max(start_s, 0), end_s, published_s, floor_s, raw, arrow)
 
 
-async def _stream_csv(
-    node: ReadNode, request: web.Request, query: Query, rows: bytes, rest_s: int | None
-) -> web.StreamResponse:
-    """A spreadsheet follows no link, so every page goes into one answer. A failure breaks it off."""
-    lines = [FORMS["csv"].head, await _in_form(node, query, rows, "csv")]
-    if rest_s is None:
-        return await send(request, CSV, lines)
-    response = web.StreamResponse(headers={"Content-Type": content_type(CSV)})
-    if request.method != "HEAD":
-        with reset_unless_finished(request):
-            await write(request, response, lines)
-            while rest_s is not None:
-                rows, rest_s = await page(node, replace(query, start_s=rest_s))
-                await write(request, response, [await _in_form(node, query, rows, "csv")])
-    return response
+async def _csv_pages(node: ReadNode, query: Query, rows: bytes, rest_s: int | None) -> AsyncIterator[bytes]:
+    """A spreadsheet follows no link, so every page goes into one answer."""
+    yield FORMS["csv"].head + await _in_form(node, query, rows, "csv")
+    while rest_s is not None:
+        rows, rest_s = await page(node, replace(query, start_s=rest_s))
+        yield await _in_form(node, query, rows, "csv")
 
 
 async def _in_form(node: ReadNode, query: Query, rows: bytes, form: str) -> bytes:
