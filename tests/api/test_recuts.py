@@ -144,3 +144,16 @@ def test_a_stale_time_does_not_hide_a_plan_that_has_published(tmp_path):
         rig.publish(first - 1)
         rig.publish(first)
         assert rig.get("/v1/sensors/s9")["results"][0]["window_start"] == at(first)
+
+
+def test_the_rolling_hour_of_a_sensor_that_a_recut_dropped_can_end_after_that(tmp_path):
+    rig = Rig(tmp_path / "site")
+    decide(rig.site, RECUT, WITHOUT_S9, recut=True)
+    with rig:
+        rig.publish([W, RECUT - 1])
+        rig.publish([RECUT, FRESH])
+        path = "/v1/sensors/s9/rolling?stat=avg"
+        assert [row["window_end"] for row in rig.get(path)["results"]] == [at(RECUT)]
+        (row,) = rig.get(f"{path}&at={at(FRESH + 1)}")["results"]
+        assert (row["window_end"], row["version"]) == (at(FRESH + 1), 2)
+        assert rig.get(f"{path}&at={at(FRESH + 2)}", expect=404)["error"] == "not_published"

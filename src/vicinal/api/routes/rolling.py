@@ -19,7 +19,7 @@ from vicinal.api.rollups.periods import HOUR_S, Period, Subject
 from vicinal.api.routes.excerpts import assemble, format_param
 from vicinal.api.routes.history import converted
 from vicinal.api.rows import Results
-from vicinal.core.timing import DAY_S, time_text
+from vicinal.core.timing import DAY_S, FOREVER, time_text
 from vicinal.results.block import View
 from vicinal.results.rollup import Tally
 from vicinal.results.rollup_aqi import NOWCAST_HOURS, PM25, aqi, nowcast
@@ -114,6 +114,10 @@ def _nowcast(
 async def _end_of(node: ReadNode, request: web.Request, subject: Subject, step_s: int) -> int:
     at_s = time_s(request.query["at"], "at") if "at" in request.query else None
     published_s = await published_until(node, subject)
+    ended = node.site.span(next(iter(subject.homes)))[1]
+    if at_s is not None and at_s > published_s and ended != FOREVER:  # A recut may have dropped it.
+        newest = max((entry.window for entry, _ in await node.reads.newest_entries()), default=-1)
+        published_s = node.site.settings.timing.close_s(newest) if newest >= ended else published_s
     end_s = int((published_s if at_s is None else at_s) // step_s) * step_s
     if not 0 < end_s <= published_s:
         raise NotPublished("the last window of this period has not been published")
