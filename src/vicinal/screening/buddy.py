@@ -115,7 +115,7 @@ class BuddyCheck:
         reviewed[far[touched]] = reviewed[doubted[wanted[self.neighbours.of(doubted)].any(axis=1)]] = True
         reviewed, wanted = reviewed & ~wanted, reviewed | wanted
         singles = np.flatnonzero(near_raised & wanted)
-        score[singles] = self._single_scores(x, singles, usual, margin)
+        score[singles] = self._single_scores(x, singles, suspect, usual, margin)
         if len(heard) > QUORUM and touched.any():
             judged = touched & ~believed & (np.bincount(patch)[patch] > 1)
             for why, (members, label) in (
@@ -142,7 +142,7 @@ class BuddyCheck:
             return max(2 * rough, self.margin)
         return min(max(rough, self.margin), 2 * self.margin)
 
-    def _single_scores(self, x: Floats, sensors: Ints, usual: float, margin: float) -> Floats:
+    def _single_scores(self, x: Floats, sensors: Ints, suspect: Bools, usual: float, margin: float) -> Floats:
         own, around = x[sensors], x.take(self.neighbours.of(sensors))
         ranked, start, count = _ranked_rows(around)
         middle, spread = _testimony(ranked, start, count)
@@ -157,13 +157,22 @@ class BuddyCheck:
         echoes, skirt = lift > SKIRT[0] * gap, lift < SKIRT[1] * gap
         spread[wild[(3 * echoes.sum(axis=1) <= count[wild]) & ~(echoes & skirt).any(axis=1)]] = 0
         score = np.maximum(above, below) / np.maximum(margin, ECHO * spread)
-        # With too few witnesses for a median, it must stand twice as far from each of the nearest live ones.
-        few = np.flatnonzero((count < QUORUM) & (own == own))
-        if len(few):
-            live = x[self.neighbours.among(sensors[few], np.flatnonzero(x == x))]
-            beyond = np.maximum(own[few] - live.max(axis=1), live.min(axis=1) - own[few]) / (2 * margin)
-            score[few] = beyond if len(x) <= 2 * QUORUM else np.where(beyond > 1, beyond, np.nan)
+        if len(few := np.flatnonzero((count < QUORUM) & (own == own))):
+            score[few] = self._lone_scores(x, sensors[few], suspect, margin)
         return np.asarray(score)
+
+    def _lone_scores(self, x: Floats, sensors: Ints, suspect: Bools, margin: float) -> Floats:
+        """Amid silent sensors the nearest live ones are the witnesses, and any one of them can vouch."""
+        near = self.neighbours.among(sensors, np.flatnonzero(x == x))
+        own, live = x[sensors], x[near]
+        middle, top = np.median(live, axis=1), live.max(axis=1)
+        distance_m = np.median(np.linalg.norm(self._xy_m[near] - self._xy_m[sensors, None], axis=2), axis=1)
+        least = margin * (distance_m / max(self.neighbours.distance_m, DENSE_M)).clip(1) ** SPARSE_POWER
+        tolerance = np.maximum(ECHO * (top - middle), least) if near.shape[1] >= QUORUM else np.inf
+        beyond = np.maximum(own - top, live.min(axis=1) - own) / np.minimum(tolerance, 2 * margin)
+        # An outage frees no suspect: it must come back, or a sound witness must rise.
+        met = ((live > middle[:, None] + margin) & ~suspect[near]).any(axis=1)
+        return np.where(suspect[sensors] & ~met, np.abs(own - middle) / margin, beyond)
 
     def _echoed(self, around: Floats, middle: Floats, spread: Floats) -> Floats:
         """The witnesses' spread. In a small network all are witnesses, but only the closest can echo."""
