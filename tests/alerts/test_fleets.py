@@ -89,6 +89,39 @@ def test_sensors_that_send_every_five_minutes_are_not_dark_and_smoke_is_told(tog
     assert fleet.story() == ["warned", "opened", "cleared"] and not fleet.story(rule="dark")
 
 
+def thermometers(every_s, together=False):
+    """Four in each district, once each has sent twice, and their beat."""
+    fleet = Fleet(DEFAULT_RULES[0], gateways=2, each=4)
+    turn = 0 if together else (2 * fleet.sensor % 8 + fleet.district) * every_s // 8
+    beat = {"every_s": every_s, "phase_s": 10 * fleet.window + turn}
+    fleet.run(2 * every_s // 10, 32, **beat)
+    return fleet, beat
+
+
+@pytest.mark.parametrize("together", [True, False])
+def test_a_few_sensors_that_send_every_half_hour_open_and_clear_an_alert(together):
+    fleet, beat = thermometers(1800, together)
+    states = fleet.run(250, 38, **beat)
+    assert "under" not in verdicts(states[90:]) and fleet.story() == ["warned", "opened"]
+    states += fleet.run(400, 31, **beat)
+    assert fleet.story() == ["warned", "opened", "cleared"] and not any(lacking(states))
+    assert "under" not in verdicts(fleet.run(230, np.nan)[-10:])
+    assert fleet.story(rule="dark")[-1] == "opened"
+
+
+@pytest.mark.xfail(strict=True, reason="most of their readings are too old to stand in")
+def test_a_few_sensors_that_send_hourly_open_an_alert():
+    fleet, beat = thermometers(3600)
+    fleet.run(430, 38, **beat)
+    assert "opened" in fleet.story()
+
+
+def test_a_slow_sensors_made_up_reading_stays_made_up_for_as_long_as_it_stands_in():
+    fleet = Fleet(gateways=2, each=4)
+    fleet.run(180 + 120, 200, every_s=1800, phase_s=10 * fleet.window, made_up=True)
+    assert verdicts(fleet.states)[-1] == "over" and all(alert.simulated for alert in fleet.alerts())
+
+
 def test_slow_sensors_that_met_the_smoke_first_are_suspect_only_until_their_next_reading():
     fleet = Fleet(SMOKE)
     beat = {"every_s": 300, "phase_s": fleet.rng.permutation(32) * 300 // 32}
@@ -123,6 +156,40 @@ def test_a_sensor_amid_silent_ones_is_judged_by_the_nearest_that_are_live(raised
     level = np.where(fleet.sensor < raised, 3000, np.where(fleet.sensor < 14, np.nan, 12))
     fleet.run(20, level)
     assert fleet.summary.suspects.row.tolist() == suspects and ("opened" in fleet.story()) == (raised > 1)
+
+
+def amid_silence(fleet, others, *first):
+    """The levels of a town whose first sensors read these, and whose next are silent."""
+    level = np.where(fleet.sensor < 14, np.nan, others)
+    level[: len(first)] = first
+    return level
+
+
+def test_the_first_sensor_of_a_fire_amid_silent_ones_is_freed_when_a_live_one_rises_to_meet_it():
+    fleet = Fleet(gateways=48, each=1)
+    fleet.run(15, 12)
+    fleet.run(9, amid_silence(fleet, 12, 1000, 12))
+    assert fleet.summary.suspects.row.tolist() == [0]
+    fleet.run(1, amid_silence(fleet, 12, 1000, 1000))
+    assert not len(fleet.summary.suspects.row)
+
+
+@pytest.mark.parametrize("broken", [[3000, 3000], [50]])
+def test_suspects_stay_so_when_their_neighbours_fall_silent(broken):
+    fleet = Fleet(gateways=48, each=1)
+    others = np.where(fleet.sensor == 16, 20, 12)
+    fleet.run(15, others)
+    fleet.run(9, np.nan_to_num(amid_silence(fleet, others, *broken), nan=12))
+    fleet.run(9, amid_silence(fleet, others, *broken))
+    assert fleet.summary.suspects.row.tolist() == list(range(len(broken)))
+
+
+def test_a_microphone_that_is_30_db_high_amid_silent_ones_is_suspect_and_opens_nothing():
+    fleet = Fleet(Rule("loud", "noise", 65, duration_s=120), gateways=48, each=1)
+    town = 55 + 3 * (fleet.sensor % 3 - 1)
+    fleet.run(15, town)
+    fleet.run(40, amid_silence(fleet, town, 85))
+    assert 0 in fleet.summary.suspects.row and "opened" not in fleet.story()
 
 
 def test_one_crackling_microphone_is_suspect_and_opens_nothing():

@@ -10,15 +10,22 @@ from vicinal.publisher.observations import Received, sums
 from vicinal.results.block import CADENCE_S_MAX, Block, Cause, Heard
 from vicinal.screening.memory import Memory
 
+STANDS_S_MAX = 2400
+"""A slow sensor's reading stands in until its next is overdue, if that is within this long.
+
+Older ones lag so far behind a rise that they would call a district under when it is over.
+"""
+
 
 def heard_in(block: Block, received: Received, memory: Memory, trial: bool) -> Heard:
     """`memory` has the sensors' earlier readings. In a `trial` the whole site is simulated."""
     indices, window, before = received.indices, block.summary.window, block.summary.heard
     layout, rows = indices.layout, block.sensors
-    sensor, patience = layout.row_sensor, CADENCE_S_MAX // layout.timing.window_s
-    read, age = received.count > 0, window - memory.window
-    recent = read | (age > 0) & (age <= patience)
-    awaited = ~read & recent & (memory.pace > 1) & (age <= memory.pace + memory.pace // 4)
+    sensor, window_s = layout.row_sensor, layout.timing.window_s
+    read, age, due = received.count > 0, window - memory.window, memory.pace + memory.pace // 4
+    slow_due = np.where((memory.pace > 1) & (due <= STANDS_S_MAX // window_s), due, 0)
+    recent = read | (age > 0) & (age <= np.maximum(slow_due, CADENCE_S_MAX // window_s))
+    awaited = ~read & recent & (memory.pace > 1) & (age <= due)
     gateways = received.made_up | trial
     made_up = np.where(read, gateways[layout.city.gateway], memory.made_up & recent)
     simulated = _simulated(indices, read | awaited, recent, made_up) | trial

@@ -9,7 +9,7 @@ from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.estimates import DistrictError, Evidence, Observations
 
 CADENCE_S_MAX = 900
-"""Slow sensors may be this long between readings."""
+"""Slow sensors may be this long between readings, unless they are known to take longer."""
 
 
 class View(StrEnum):
