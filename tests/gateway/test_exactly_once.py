@@ -201,7 +201,7 @@ def test_over_a_leap_that_the_nodes_share_no_reading_counts_twice(tmp_path, monk
 @pytest.mark.parametrize("online", [99, 12, 3])
 @pytest.mark.parametrize("leap_s", [90, 125, 3600])
 def test_all_that_a_retracted_leap_dated_gets_its_true_time(
-    tmp_path, monkeypatch, request, leap_s, online, told_after, reboots
+    tmp_path, monkeypatch, leap_s, online, told_after, reboots
 ):
     """The leap lasts 200 s. The nodes retract from 30 s before its first date, a while after it ends."""
     pole = Pole(tmp_path, monkeypatch, Timing(10, 10))
@@ -233,9 +233,6 @@ def test_all_that_a_retracted_leap_dated_gets_its_true_time(
         leap.window()
     windows = range(START // 10, int(pole.true_s) // 10 - 1)
     for sensor in ("s001", "s004"):
-        if (sensor, reboots) == ("s004", "within it") and leap_s < 200:
-            reason = "its readings have joined reports of the last boot, which keep no times of arrival"
-            request.applymarker(pytest.mark.xfail(strict=True, reason=reason))
         found = {w: mean for (name, w), (_, mean) in pole.published.items() if name == sensor}
         wrong = {w - START // 10: found.get(w) for w in windows if found.get(w) != w - START // 10}
         assert not wrong, f"{sensor} {wrong}"

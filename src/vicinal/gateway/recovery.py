@@ -51,7 +51,7 @@ def place_withheld(core: GatewayCore) -> Iterator[Entry | None]:
         for window in sorted(core.refile(windows, entry.window, found.sheet, shifts_s, now_s)):
             if window in (each := core.windows_at(window)).buffer.changed:
                 each.report(window, now_s)
-        yield entry if len(shifts_s) == len(found.runs) else None
+        yield entry if len(shifts_s) == len(found.runs) and not found.joined else None
 
 
 def _shifts_s(
@@ -79,7 +79,7 @@ def _is_ruled_out(core: GatewayCore, found: "_Found") -> bool:
     runs, timing = found.runs.values(), core.timing
     days = core.file.term_at(timing.window_at(time.time())).lateness_days
     early = all(run.most_s < -timing.window_s for run in runs)
-    if not (found.aside and all(abs(run.ahead_s) <= TOLERANCE_S for run in runs)):
+    if found.joined or not (found.aside and all(abs(run.ahead_s) <= TOLERANCE_S for run in runs)):
         return False
     if not (early or all(run.least_s > days * DAY_S for run in runs)):
         return False
@@ -157,6 +157,8 @@ class _Found(NamedTuple):
     runs: dict[int, _Run]
     """For each sensor that was heard."""
     aside: bool
+    joined: bool
+    """Whether it also has sensors that another clock heard. They have no runs."""
 
 
 def _withheld(core: GatewayCore) -> Iterator[tuple[Entry, _Found | None]]:
@@ -171,8 +173,9 @@ def _withheld(core: GatewayCore) -> Iterator[tuple[Entry, _Found | None]]:
         if windows and record.sheet and basis and ahead_s is not None:
             sheet, start_s = Sheet.from_bytes(record.sheet, windows.shape), core.timing.start_s(entry.window)
             if (lags_s := sheet.lags_s) is not None:
-                found = _Found(windows, sheet, {}, basis.epoch < 0)
-                for row in np.flatnonzero(np.isfinite(sheet.values).any(axis=1)).tolist():
+                joined = np.isinf(lags_s).any(axis=1)
+                found = _Found(windows, sheet, {}, basis.epoch < 0, joined.any())
+                for row in np.flatnonzero(np.isfinite(sheet.values).any(axis=1) & ~joined).tolist():
                     readings, (least_s, most_s) = sheet.readings(row), lags_s[row].tolist()
                     first_s, last_s = (start_s + readings[end][0] / 1000 for end in (0, -1))
                     found.runs[row] = _Run(first_s, last_s, least_s, most_s, ahead_s, basis.since_s)

@@ -197,6 +197,9 @@ class OpenWindows:
             sheet.early_report = record.report
         if self._clock.error_s == math.inf and not self._spool.trusts(origin):
             sheet.final = None  # It is withheld, so the centre has called nothing exact.
-        if verified or abs(record.origin - origin) > 1:
+        if verified:
             sheet.lags_s = None
+        elif abs(record.origin - origin) > 1:  # Only the rows that this clock begins can be timed by it.
+            begun = np.isfinite(sheet.values).any(axis=1) | sheet.spent
+            sheet.lags_s = np.where(begun[:, None], [-np.inf, np.inf], np.nan)
         return sheet if report.roster == self.digest else sheet.moved(roster, self.roster)
