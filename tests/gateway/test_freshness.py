@@ -50,7 +50,7 @@ def play(window, gap_ticks, link_ticks, queued, stall, ack_ticks=1):
                 down.append((tick + link_ticks, packet))
         while tick not in stall and down and down[0][0] <= tick:
             if not isinstance(packet := down.popleft()[1], float):
-                freshness.answered(packet)
+                freshness.answered(packet, tick * TICK_S)
                 continue
             freshness.received()
             heard.append((packet, tick * TICK_S, freshness.published_after_s))
@@ -91,8 +91,29 @@ def test_a_broker_that_sends_more_than_is_acknowledged_has_not_shown_its_queue_e
     freshness.probed(1, 1.0)
     for _ in range(20):
         freshness.received()
-    freshness.answered(1)
+    freshness.answered(1, 1.1)
     freshness.acknowledged()
     for _ in range(19):
         freshness.received()
     assert freshness.published_after_s == -math.inf
+
+
+@pytest.mark.parametrize("wide", [False, True])
+def test_what_a_stalled_broker_reads_after_the_probes_is_not_taken_for_new(wide):
+    freshness, bounds_s = Freshness(0.0, resumed=False, wide=wide), {}
+    answers = [(5, 5.01), *((sent_s, 14.6) for sent_s in range(6, 15)), (14.65, 14.66), (15.2, 15.21)]
+    for sent_s, answered_s in answers:
+        freshness.probed(sent_s, sent_s)
+        freshness.answered(sent_s, answered_s)
+        freshness.received()
+        freshness.acknowledged()
+        bounds_s[sent_s] = freshness.published_after_s
+    assert bounds_s.pop(15.2) == 15.2 and max(bounds_s.values()) < 5.1
+
+
+def test_on_a_link_that_is_always_slow_the_bound_keeps_up():
+    freshness = Freshness(0.0, resumed=False)
+    for sent_s in range(100):
+        freshness.probed(sent_s, sent_s)
+        freshness.answered(sent_s, sent_s + 3)
+    assert freshness.published_after_s >= 95

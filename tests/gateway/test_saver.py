@@ -1,6 +1,7 @@
 """No MQTT message is acknowledged before a disk or the nodes have it. The clocks are virtual."""
 
 import asyncio
+import math
 import time
 from types import SimpleNamespace
 
@@ -21,39 +22,48 @@ async def no_strangers():
 
 class Disk:
     def __init__(self, sync_s):
-        self.sync_s, self.synced = sync_s, 0
+        self.sync_s, self.synced, self.stall_s = sync_s, 0, math.inf
         self.core = SimpleNamespace(spool=SimpleNamespace(losses=0))
 
     async def confirm(self, messages):
-        await asyncio.sleep(self.sync_s)
+        stalls = self.stall_s <= monotonic_s()
+        self.stall_s = math.inf if stalls else self.stall_s
+        await asyncio.sleep(self.sync_s if self.sync_s != "one stall" else 8 if stalls else 0.001)
         self.synced += len(messages)
 
 
 @pytest.mark.parametrize(
-    ("rate", "sync_s", "widened"),
+    ("limit", "rate", "sync_s", "widened"),
     [
-        (50, 0.1, False),
-        (300, 8, True),
-        (1500, 0.015, True),
-        (1000, 0.005, False),
-        (300, 0.1, True),
-        (700, 0.3, True),
+        (20, 50, 0.1, False),
+        (20, 300, 8, True),
+        (20, 1500, 0.015, True),
+        (20, 1000, 0.005, False),
+        (20, 300, 0.1, True),
+        (20, 700, 0.3, True),
+        (20, 1, 0.1, False),
+        (20, 1, "one stall", False),
+        (10, 300, "one stall", True),
+        (1, 100, "one stall", True),
+        (10, 300, 0.1, True),
+        (1, 100, 0.015, True),
     ],
 )
 def test_it_always_waits_for_the_sync_and_asks_for_room_before_the_brokers_queue_overflows(
-    rate, sync_s, widened
+    limit, rate, sync_s, widened
 ):
-    disk, limits, queued = Disk(sync_s), [20], []
+    disk, limits, queued = Disk(sync_s), [limit], []
 
     async def story():
         began_s, acknowledged = monotonic_s(), 0
+        disk.stall_s = began_s + 20
 
         def at_broker():
             return int(rate * (monotonic_s() - began_s)) - acknowledged
 
         def widen():
             if len(limits) == 1:
-                queued.append(at_broker() - 20)
+                queued.append(at_broker() - limit)
             limits.append(16_384)
 
         saving = Saver(disk, no_strangers, lambda: min(at_broker(), limits[-1]), widen)

@@ -7,11 +7,16 @@ the window had room then, what follows was not yet published either. It had room
 or less than at the probe before. Under steady traffic, a probe on each side of an acknowledgement shows that.
 With a wide window, so does a message that follows an answer while nothing has been acknowledged since the
 probe left. An acknowledgement spoils that, as Mosquitto may send several queued messages for one.
+
+A broker that has stalled may answer the probes before it reads what was published meanwhile. So for a moment
+after a slow answer, the length of the stall is taken off each probe's time.
 """
 
 import math
 
 PROBES_OPEN_MAX = 16
+SLOW_S = 2.0
+CATCH_UP_S = 0.5
 
 
 class Freshness:
@@ -26,6 +31,8 @@ class Freshness:
         self._wide, self._last = wide, (self.published_after_s, 0)
         """When that one left, and how many had then been acknowledged."""
         self._probes: dict[int, tuple[float, int]] = {}
+        self._awake_s, self._stall_s, self._caught_up_s = opened_s, 0.0, -math.inf
+        """When the last answered probe left, and the length and the end of the broker's last stall."""
 
     def received(self) -> None:
         """Call it before judging the message."""
@@ -42,12 +49,20 @@ class Freshness:
     def probed(self, probe: int, now_s: float) -> None:
         self._probes[probe] = now_s, self._acknowledged
 
-    def answered(self, probe: int) -> bool:
+    def answered(self, probe: int, now_s: float) -> bool:
         """Returns whether the broker's queue is known to have been empty."""
         if probe not in self._probes:
             return False
-        sent_s, acknowledged = self._last = self._probes.pop(probe)
+        sent_s, acknowledged = self._probes.pop(probe)
+        if sent_s >= self._caught_up_s:
+            self._stall_s = 0.0
+        if now_s - sent_s > SLOW_S:
+            self._stall_s, self._caught_up_s = max(self._stall_s, now_s - self._awake_s), now_s + CATCH_UP_S
+        self._awake_s, self._last = (
+            sent_s,
+            (max(sent_s - self._stall_s, self.published_after_s), acknowledged),
+        )
         window, self._in_flight = max(self._in_flight, 1), self._received - acknowledged
         if self._in_flight < window:
-            self.published_after_s = sent_s
-        return self._in_flight < window
+            self.published_after_s = self._last[0]
+        return self._in_flight < window and not self._stall_s

@@ -259,8 +259,8 @@ class Subscriber:
         connection.subscribed = True
         self._probe()
 
-    def _answered(self, connection: _Connection, packet: int) -> None:
-        self._in_doubt = not connection.freshness.answered(packet)
+    def _answered(self, connection: _Connection, packet: int, came_s: float) -> None:
+        self._in_doubt = not connection.freshness.answered(packet, came_s)
 
     def _pass(self, event: Callable[[], None]) -> None:
         if not self._closed:
@@ -300,7 +300,7 @@ class Subscriber:
         self._pass(partial(self._subscribed, self._connection))
 
     def _on_answer(self, _client: Client, _data: Any, packet: int, *_: Any) -> None:
-        self._pass(partial(self._answered, self._connection, packet))
+        self._pass(partial(self._answered, self._connection, packet, elapsed_s()))
 
     def _on_disconnect(self, *_: Any) -> None:
         connection, refused, self._refused = self._connection, self._refused, False

@@ -3,6 +3,7 @@
 import asyncio
 import math
 import time
+from collections import deque
 from collections.abc import Awaitable, Callable, Hashable, Sequence
 
 from vicinal.aio import monotonic_s
@@ -14,6 +15,8 @@ CROWD = 16
 BEHIND_S = 1.0
 """If that lasts this long, the disk is too slow."""
 RETRY_S = 0.7
+RATE_S = 10.0
+"""The rate of messages is averaged over about this long."""
 
 
 class Saver:
@@ -32,11 +35,14 @@ class Saver:
     ) -> None:
         self._intake, self._save_strangers = intake, save_strangers
         self._waiting, self._fall_behind = waiting, fall_behind
-        self._crowded_since_s = math.inf
+        self._crowded_since_s, self._ended_s = math.inf, -math.inf
+        self._rate = 0.0
+        self._waited: deque[int] = deque(maxlen=100)
+        """After each of the last syncs. If the most of these keeps coming, it is the broker's limit."""
 
     async def save(self, messages: Sequence[Taken]) -> None:
         """Returns once no crash or power cut can lose them."""
-        began_s = monotonic_s()
+        began_s, count = monotonic_s(), self._waiting()
         stall = asyncio.create_task(self._watch_stall())
         try:
             await self._save_own(messages)
@@ -45,15 +51,26 @@ class Saver:
                 await asyncio.sleep(RETRY_S)
         finally:
             stall.cancel()
-        now_s = monotonic_s()
-        crowded = now_s - began_s >= SLOW_SYNC_S and self._waiting() >= CROWD
-        self._crowded_since_s = min(self._crowded_since_s, began_s) if crowded else math.inf
+        self._judge(began_s, monotonic_s(), count)
+
+    def _judge(self, began_s: float, now_s: float, count: int) -> None:
+        took_s, idle_s, waiting = now_s - began_s, began_s - self._ended_s, self._waiting()
+        self._rate = self._rate * math.exp(-(idle_s + took_s) / RATE_S) + count / RATE_S
+        self._ended_s = now_s
+        self._waited.append(waiting)
+        at_a_limit = waiting == max(self._waited) and idle_s < took_s
+        if took_s >= SLOW_SYNC_S and (waiting >= CROWD or at_a_limit):
+            self._crowded_since_s = min(self._crowded_since_s, began_s if waiting >= CROWD else now_s)
+        else:
+            self._crowded_since_s = math.inf
         if now_s - self._crowded_since_s >= BEHIND_S:
             self._fall_behind()
 
     async def _watch_stall(self) -> None:
+        """Past a low limit nothing more comes, so the crowd is also reckoned from the usual rate."""
+        began_s = monotonic_s()
         await asyncio.sleep(BEHIND_S)
-        while self._waiting() < CROWD:
+        while max(self._waiting(), self._rate * (monotonic_s() - began_s)) < CROWD:
             await asyncio.sleep(BEHIND_S / 10)
         self._fall_behind()
 
