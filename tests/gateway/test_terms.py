@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import json
 import random
+from functools import partial
 from types import SimpleNamespace
 
 import msgspec
@@ -31,6 +32,7 @@ from vicinal.gateway.inputs.settings import PayloadSettings
 from vicinal.gateway.inputs.strangers import Strangers
 from vicinal.gateway.intake import Intake
 from vicinal.gateway.notices import Notices
+from vicinal.gateway.service import Gateway
 from vicinal.gateway.spool.spool import Spool, read_spool
 from vicinal.node.ingest.routing_table import Routes, routes_of
 from vicinal.site import paths
@@ -445,3 +447,27 @@ def test_messages_with_a_batterys_voltage_crowd_out_no_added_sensor(pole, monkey
     while receiver.take_held(START + 100):
         pass
     assert pole.counts(START + 110) == {("new", 2): 1}
+
+
+@pytest.mark.parametrize("restart", [False, True])
+@pytest.mark.parametrize("heard_nodes", [False, True])
+@pytest.mark.parametrize("second", [{"add": ["newer"]}, {"retire": ["new"]}])
+def test_a_list_that_came_with_no_schedule_is_not_forgotten_at_the_next(pole, second, heard_nodes, restart):
+    def start():
+        reload = partial(GatewayFile.load, pole.site.path, "g0")
+        return Gateway(reload(), pole.data, reload=reload)
+
+    if heard_nodes:
+        pole.ask(START)
+    gateway = start()
+    for begun, window, change in ((0, 1, {"add": ["new"]}), (2, 5, second)):
+        pole.send("s0", begun, START + 29, range(5))
+        pole.core.flush(START + 29)
+        pole.change(window, **change)
+        enrolment.update_gateways(pole.site)
+        gateway = start() if restart else gateway
+        asyncio.run(gateway._follow_changes(pole.core))
+        pole.core.follow(gateway._file, START + 29)
+    for begun in (0, 2):
+        pole.send("s0", begun, START + 50, range(5, 10))
+    assert pole.counts(START + 60) == {("s0", 0): 10, ("s0", 2): 10}

@@ -45,6 +45,13 @@ class Kept(msgspec.Struct, frozen=True, omit_defaults=True):
         schedule = Schedule(schedule.number, (*past[-PAST_TERMS:], *schedule.terms))
         return msgspec.structs.replace(self, format=FORMAT, schedule=schedule)
 
+    def remembering(self, file: GatewayFile) -> "Kept":
+        """A copy whose schedule has every term in use. A file names only its own list and the one before."""
+        if len(terms := self.over(file).terms) == 1 or self.format == 1 or not self.is_for(file):
+            return self
+        schedule = Schedule(self.schedule.number if self.schedule else 0, terms)
+        return msgspec.structs.replace(self, format=FORMAT, schedule=schedule)
+
     def is_for(self, file: GatewayFile) -> bool:
         given = self.assignment or (self.schedule.terms[-1] if self.schedule else None)
         return self.site == file.site and (given is None or given.roster.gateway == file.roster.gateway)

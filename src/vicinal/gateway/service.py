@@ -66,6 +66,8 @@ class Gateway(asyncio.DatagramProtocol):
             self._kept = read_kept(data_dir) or self._kept
         except Damaged as error:
             self._notices.tell("plan", f"{error}; the centre will send the plan again")
+        self._saved = self._kept
+        self._kept = self._kept.remembering(file)
         self._file = self._kept.over(file)
         self._on_stored, self._listen, self._reload = on_stored, listen, reload
         self._inputs = inputs or Inputs()
@@ -207,8 +209,7 @@ class Gateway(asyncio.DatagramProtocol):
         await asyncio.sleep(1 + 2 * chance())
         while True:
             await asyncio.sleep(until_quiet_s(time.time(), core.timing, chance()))
-            await self._take_assignment(core)
-            self._follow_file(core)
+            await self._follow_changes(core)
             self._uplink.warm()
             await self._keep_house(core)
             await asyncio.sleep(CHORES_S * (0.5 + chance()))
@@ -231,24 +232,23 @@ class Gateway(asyncio.DatagramProtocol):
         except OSError as error:
             core.notices.tell("disk", f"cannot write the spool: {error.strerror}")
 
-    async def _take_assignment(self, core: GatewayCore) -> None:
+    async def _follow_changes(self, core: GatewayCore) -> None:
+        self._take_assignment(core)
+        self._follow_file(core)
+        if self._kept != self._saved:
+            self._saved = self._kept
+            with contextlib.suppress(OSError):  # after a restart the centre sends it again
+                await asyncio.to_thread(self._kept.save, self._data_dir)
+
+    def _take_assignment(self, core: GatewayCore) -> None:
         kept, file = self._kept, self._file
         # Format 1 has no checksum, and may be the cause. The centre sends the plan again.
         if not kept.is_for(file) or (kept.format == 1 and core.counters["refused"]):
-            kept = self._kept = Kept(FORMAT, file.site)
+            kept = Kept(FORMAT, file.site)
         given, schedule, core.assignment, core.schedule = core.assignment, core.schedule, None, None
         if given and given.plan > file.plan:
             kept = kept.assigned(given, file)
-        if schedule:
-            kept = kept.scheduled(schedule, file)
-        if kept != self._kept:
-            self._kept = kept
-            self._follow_file(core)
-            await self._save_kept()
-
-    async def _save_kept(self) -> None:
-        with contextlib.suppress(OSError):  # after a restart the centre sends it again
-            await asyncio.to_thread(self._kept.save, self._data_dir)
+        self._kept = kept.scheduled(schedule, file) if schedule else kept
 
     def _follow_file(self, core: GatewayCore) -> None:
         try:
@@ -258,6 +258,7 @@ class Gateway(asyncio.DatagramProtocol):
             core.notices.withdraw("file")
         except (VicinalError, OSError) as error:
             core.notices.tell("file", f"carrying on with the old settings: {error}")
+        self._kept = self._kept.remembering(self._given)
         file = self._kept.over(self._given)
         old, self._file = self._file, file
         if file != old:
