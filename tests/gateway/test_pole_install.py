@@ -40,3 +40,16 @@ def test_its_files_run_without_the_other_libraries(tmp_path):
         [sys.executable, "-c", script, "--help"], env=environment, capture_output=True, text=True
     )
     assert done.returncode == 0 and "gateway" in done.stdout, done.stderr
+
+
+def test_filling_gaps_loads_no_more_of_numpy():
+    """Some of its functions load a module of 2 MB on their first call."""
+    script = (
+        "import sys, numpy\n"
+        "from vicinal.gateway.imputation.model import learn\n"
+        "series, before = numpy.sin(numpy.arange(1800) ** 2).reshape(9, 200), set(sys.modules)\n"
+        "learn(series, numpy.ones((9, 9)), 30, 1.0, 0.01)\n"
+        "assert set(sys.modules) == before, set(sys.modules) - before"
+    )
+    done = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True)
+    assert done.returncode == 0, done.stderr

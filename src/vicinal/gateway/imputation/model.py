@@ -6,6 +6,7 @@ own correlation between sensors.
 """
 
 from dataclasses import dataclass
+from statistics import median
 from typing import NamedTuple
 
 import numpy as np
@@ -53,7 +54,7 @@ def learn(series: Floats, distance_m: Floats, span: int, scale_prior: float, sca
     quick = series[:, 2:] - 2 * series[:, 1:-1] + series[:, :-2]
     correlation = np.stack([_correlation(changes, distance_m) for changes in (slow, quick)])
     variogram = _variogram(series, span)
-    lively = scale > LIVELY_SCALES * np.median(scale)
+    lively = scale > LIVELY_SCALES * median(scale.tolist())  # NumPy's own takes 2 MB to load.
     correlation *= lively == lively[:, None]
     caution = np.where(lively, LIVELY_CAUTION * _slow_excess(series, variogram), 0.0)
     return Model(scale, variogram, correlation, _unexplained(steps, usual * variogram, scale_prior), caution)
