@@ -24,6 +24,7 @@ from vicinal.admin.exchange import (
     propose,
     title,
 )
+from vicinal.admin.stragglers import advice_on
 from vicinal.core.configuration import SharedSettings
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.node.messages.cluster import News
@@ -126,9 +127,9 @@ async def _apply(client: AdminClient, request: Request, say: Say) -> None:
             f"{request.hand_over} had the only copy of some history, which two more nodes now fetch. "
             "Keep it running, and run this command again once `vicinal status` is healthy."
         )
-    elif change.handed_over:
+    elif request.hand_over and change.handed_over:
         say(
-            f"{request.hand_over} can now be switched off, and its credentials revoked. "
+            f"{await asyncio.to_thread(advice_on, site, request.hand_over)} "
             "Keep its disk until `vicinal status` shows that every node has caught up."
         )
     notes = await client.call_all(AskNotes(False), list(notes))
