@@ -11,7 +11,11 @@
   showed both, with `restart-forgets-an-offline-drift.py` and `live-reports-escape-the-drift-check.py`.
 - **Cost:** A round trip before the first report after such a silence. The withheld reports wait for
   `vicinal release`, with any rightly stamped readings that they also hold.
-- **Still open:** A reboot, or a correction without a step, before any node answers leaves no trace of the error. To
-  withhold on suspicion would strand the backlog of every outage that ends in a power cut.
+- **Still open:** A reboot, or a correction without a step, before any node answers leaves no trace of the error.
+- **Why no fix is possible:** A clock that gained 25 s before a power cut of 85 s, a right one with a cut of 60 s, and one
+  that lost 25 s with a cut of 35 s leave the same files, byte for byte, and meet the nodes at the same moment. Any rule
+  treats the three alike. To withhold would strand the right backlog of every outage that ends in a power cut, which is
+  the usual case and is promised.
 - **Test:** `tests/gateway/test_proof.py::test_what_a_clock_stamped_after_it_had_drifted_offline_is_withheld`. The open
-  case is `test_a_drift_offline_that_ends_in_a_reboot_misdates_nothing`, an expected failure.
+  case is `test_a_drift_offline_that_ends_in_a_reboot_misdates_nothing`, an expected failure, and the proof is
+  `test_a_drift_that_ends_in_a_reboot_leaves_the_same_files_as_a_right_clock`.

@@ -9,10 +9,4 @@
   jump that it saw, if that was its only one and came after an hour's uptime. A jump soon after a boot is more likely
   the setting of a clock that is slow at every boot, and moving by it would misdate right readings.
 - **Cost:** About 10 MB more of spool after each reboot, for 50 sensors.
-- **Still open:** A boot that both began and ended within the leap saw no jump. Nothing at the gateway gives the leap's
-  size, and the nodes' figure is off by however long the restart took. Its reports are kept, with a notice. So are
-  those of a sensor with its own clock, after a reboot within a leap that outlasts its size, where they have joined the
-  last boot's reports. Not joining those would split the late windows of every reboot that follows a correction.
-- **Test:** `tests/gateway/test_proof.py::test_the_readings_of_a_shared_leap_get_their_true_time_across_a_reboot`. The open
-  case is `test_the_readings_of_a_boot_that_lay_wholly_within_a_shared_leap_get_their_true_time`, an expected failure, as
-  are some cases of `tests/gateway/test_exactly_once.py::test_all_that_a_retracted_leap_dated_gets_its_true_time`.
+- **Test:** `tests/gateway/test_proof.py::test_the_readings_of_a_shared_leap_get_their_true_time_across_a_reboot`.

@@ -379,13 +379,43 @@ def test_after_two_leaps_and_a_reboot_no_reading_is_moved_by_the_wrong_one(pole)
     assert set(errors_s(pole, -450, 200).values()) == {0}
 
 
-@pytest.mark.xfail(strict=True, reason="no clock of the gateway's has seen how large the leap was")
-def test_the_readings_of_a_boot_that_lay_wholly_within_a_shared_leap_get_their_true_time(pole):
-    pole.cut_power(10, 3600)
-    live(pole, 50, 3600)
+def receipt_from(pole, machine, **orders):
+    exchange(pole, pole.error_s)
+    pole.core.settle([], Receipt(time.time(), [], uptime=(machine, pole.true_s - START + 500), **orders))
+
+
+NO_WITNESS = pytest.mark.xfail(strict=True, reason="no clock anywhere ran through the leap and its end")
+
+
+@pytest.mark.parametrize("machine", ["stays on", pytest.param("reboots too", marks=NO_WITNESS)])
+@pytest.mark.parametrize("leaps_s", [[3600], [95], [3600, DAY_S], [DAY_S, 3600]])
+def test_the_readings_of_a_boot_that_lay_wholly_within_a_shared_leap_get_their_true_time(
+    pole, leaps_s, machine
+):
+    receipt_from(pole, "stays on")
+    for leap_s in leaps_s:
+        pole.cut_power(10, leap_s)
+        receipt_from(pole, "stays on")
+        live(pole, 140, leap_s)
     pole.cut_power(10)
-    retract(pole, 3600)
-    assert errors_s(pole, 20, 50) == {20: 0, 30: 0, 40: 0}
+    first = (START + min(leaps_s) - 30) // 10
+    pole.published = {key: each for key, each in pole.published.items() if key[1] < first}
+    for _ in range(2):
+        receipt_from(pole, machine, retracted=(first, int(pole.true_s + max(leaps_s)) // 10 + 4))
+        settle(pole)
+    errors = errors_s(pole, 0, 150 * len(leaps_s) - 10)
+    assert set(errors.values()) == {0} and len(errors) >= 12 * len(leaps_s)
+
+
+def test_a_step_back_to_a_time_that_the_nodes_never_kept_moves_no_earlier_boots_reading(pole):
+    pole.cut_power()
+    receipt_from(pole, "stays on")
+    live(pole, 50, 0)
+    pole.cut_power(10, -3600)
+    receipt_from(pole, "stays on", retracted=(START // 10 - 350, START // 10 + 10))
+    pole.place_withheld()
+    pole.run(5)
+    assert not errors_s(pole, -3600, -3500)
 
 
 def test_only_the_first_hours_after_a_reboot_keep_the_readings_of_complete_windows(pole):
@@ -482,6 +512,27 @@ def test_a_drift_offline_that_ends_in_a_reboot_misdates_nothing(pole):
     pole.cut_power()
     settle(pole)
     assert max(map(abs, errors_s(pole, 0, 400).values())) <= 3
+
+
+def test_a_drift_that_ends_in_a_reboot_leaves_the_same_files_as_a_right_clock(tmp_path, monkeypatch):
+    """Only the length of the power cut differs. So no rule can withhold one backlog, and send the other."""
+
+    def files_after(drift):
+        with monkeypatch.context() as patch:
+            pole = Pole(folder := tmp_path / str(drift), patch, Timing(10, 1))
+            pole.prove()
+            for second in range(400):
+                pole.error_s, pole.true_s = drift * second, START + (1 - drift) * second + 0.25
+                pole._booted_s = START - 50 - pole.error_s
+                pole.send("s001", time.time(), [20])
+                pole.core.step(time.time())
+            pole.stop()
+            pole.cut_power(60 + pole.error_s)
+            pole.prove()
+            files = (path for path in folder.rglob("*") if path.is_file())
+            return pole.true_s, {path.relative_to(folder): path.read_bytes() for path in files}
+
+    assert files_after(1 / 16) == files_after(0.0) == files_after(-1 / 16)
 
 
 @pytest.mark.parametrize(("verdicts", "sent"), [([None], True), ([], False), ([40.0, None], False)])

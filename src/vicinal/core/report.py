@@ -209,6 +209,8 @@ class Receipt(msgspec.Struct, frozen=True):
     """Names the data folder of a site's only node. If that is lost, the node may have lost a plan too."""
     gateways_s: float = 0.0
     """The time of most gateways, if the node hears several and they agree."""
+    uptime: tuple[str, float] | None = None
+    """The boot of the node's machine, and the seconds since then. Gateways measure leaps by it."""
 
 
 def content_type(answer: bytes) -> str:

@@ -177,7 +177,9 @@ class GatewayCore:
         if origin in self.rightly_dated:
             return 0.0
         if is_misdated(origin) and basis.boot != self.clock.basis.boot:
-            return basis.origin_s - (basis.left_s or 0.0) if basis in self._quarantine.lone_leaps() else None
+            if basis in self._quarantine.lone_leaps():
+                return basis.origin_s - (basis.left_s or 0.0)
+            return self._leaps.measured_s(basis)
         return basis.ahead_of(self.clock.basis)
 
     def has_room(self, sender: str) -> bool:

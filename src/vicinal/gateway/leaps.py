@@ -4,6 +4,7 @@ A report that the nodes still publish under the leap's date is left alone, or it
 """
 
 import sys
+import time
 from collections.abc import Callable
 
 import numpy as np
@@ -14,6 +15,7 @@ from vicinal.gateway.clock import TOLERANCE_S, Basis, Clock
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool.segment import MISDATED, is_misdated
 from vicinal.gateway.spool.spool import Entry, Spool
+from vicinal.gateway.uptimes import Uptimes
 
 
 class Leaps:
@@ -23,6 +25,13 @@ class Leaps:
         self._spool, self._notices, self._timing = spool, notices, timing
         self._swept_under: Clock | None = None
         self._told: object = None
+        self._uptimes = Uptimes(spool.data_dir, notices)
+        self._measured_s: dict[int, float] = {}
+
+    def measured_s(self, basis: Basis) -> float | None:
+        """The size of the leap that an earlier boot's clock was in, if the nodes' uptimes have shown it."""
+        name = basis.name
+        return next((by_s for origin, by_s in self._measured_s.items() if abs(origin - name) <= 1), None)
 
     def follow_return(self, clock: Clock, leaps: list[Basis]) -> bool:
         """Marks what those clocks have not delivered, and what they filed for windows that were past.
@@ -40,7 +49,9 @@ class Leaps:
 
     def follow_receipt(self, clock: Clock, leaps: list[Basis], receipt: Receipt) -> bool:
         """What any other clock filed for retracted windows that are still to come is of the leap too."""
-        if self._told == (told := (clock, receipt.retracted, receipt.restored)):
+        self._uptimes.hear(clock.basis, receipt, time.time())
+        self._measured_s = self._uptimes.leaps_s(clock.basis) if receipt.retracted else {}
+        if self._told == (told := (clock, receipt.retracted, receipt.restored, self._measured_s)):
             return False
         self._told, marked = told, False
         if receipt.restored:
@@ -51,6 +62,8 @@ class Leaps:
                 marked |= first >= self._first_window(leap) and self._mark(range(first, end), _named(leap))
             for ahead in clock.overtaken if end > self._timing.window_at(clock.began_s) else ():
                 marked |= self._mark(range(first, end), _named(ahead))
+            for origin in self._measured_s:
+                marked |= self._mark(range(first, end), _of(origin))
             first = max(first, self._timing.window_at(clock.began_s + 2 * TOLERANCE_S) + 1)
             marked |= self._mark(range(first, end), lambda origin: abs(origin - clock.origin) > 1)
         return marked
@@ -89,5 +102,8 @@ def published_rows(spool: Spool, entry: Entry, past: bool) -> set[int]:
 
 
 def _named(basis: Basis) -> Callable[[int], bool]:
-    name = basis.name
+    return _of(basis.name)
+
+
+def _of(name: int) -> Callable[[int], bool]:
     return lambda origin: abs(origin - name) <= 1

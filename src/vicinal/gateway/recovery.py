@@ -174,7 +174,7 @@ def _withheld(core: GatewayCore) -> Iterator[tuple[Entry, _Found | None]]:
             sheet, start_s = Sheet.from_bytes(record.sheet, windows.shape), core.timing.start_s(entry.window)
             if (lags_s := sheet.lags_s) is not None:
                 joined = np.isinf(lags_s).any(axis=1)
-                found = _Found(windows, sheet, {}, basis.epoch < 0, joined.any())
+                found = _Found(windows, sheet, {}, basis.epoch < 0, bool(joined.any()))
                 for row in np.flatnonzero(np.isfinite(sheet.values).any(axis=1) & ~joined).tolist():
                     readings, (least_s, most_s) = sheet.readings(row), lags_s[row].tolist()
                     first_s, last_s = (start_s + readings[end][0] / 1000 for end in (0, -1))

@@ -6,6 +6,7 @@ Batches that come at about the same time go through each step together, since th
 import asyncio
 import logging
 import math
+import time
 from collections import Counter, defaultdict
 from collections.abc import Callable
 from functools import partial
@@ -16,6 +17,7 @@ import msgspec
 
 from vicinal.aio import monotonic_s
 from vicinal.core.errors import InputError, Unavailable
+from vicinal.core.process import boot_id, suspended_s
 from vicinal.core.report import (
     BATCH_REPORTS_MAX,
     SKEW_S_MAX,
@@ -313,6 +315,7 @@ class Ingest:
         held = (cell for cell in self._site.newest.cells if self._forwarder.node in cell.replicas)
         patience_s = PATIENCE_S_A_GATEWAY * sum(len(cell.gateways) for cell in held)
         gateways_s = self._clock.gateways_agreed_s(monotonic_s()) or 0.0
+        uptime = boot_id(), time.monotonic() + suspended_s()
         retracted, restored = map(self._clock.timeline.latest_windows, (False, True))
         answers, crowded_s, disk = [], CROWDED_RETRY_S * self._crowded(), self._config_state.vouched_disk()
         for submission in submissions:
@@ -341,6 +344,7 @@ class Ingest:
                 revocations=self._access.revocations(batch.revoked) if batch.format > 2 else (),
                 disk=disk,
                 gateways_s=gateways_s,
+                uptime=uptime,
             )
             answers.append((status, _encode(receipt)))
         self._outcomes.update(chain.from_iterable(submission.outcomes for submission in submissions))
