@@ -10,6 +10,7 @@
 - **Tried and failed:** A second model tester broke the first fix twice. Nodes that were being added, on edited files,
   outvoted a site's only node (`added-nodes-outvote-the-first-settings.py`), so now only those that held cells vote. And a
   running worker kept its guess until a restart (`recorded-first-settings-wait-for-a-restart.py`).
+  Leaving out votes for the folder's guess let [one odd node win](one-odd-node-sets-the-first-settings.md).
 - **Test:** `test_a_replaced_node_knows_the_settings_that_held_before_the_first_apply`,
   `test_a_restored_node_has_the_settings_that_it_first_started_with`
 - **Script:** `restored-node-drops-acknowledged-readings.py`, `restored-node-applies-scheduled-rules-at-once.py`

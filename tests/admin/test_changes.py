@@ -196,6 +196,15 @@ def test_nodes_that_are_being_added_have_no_vote_on_the_first_settings(site):
     assert _founding(site, {"n1": first, "n8": edited, "n9": edited}) == first
 
 
+def test_after_an_earlier_releases_apply_most_nodes_give_the_first_settings(site):
+    decide(site, 1)
+    guess, other = site.founding, replace(site.founding, lateness_days=2)
+    assert _founding(site, {"n1": other, "n2": guess, "n3": guess}) == guess
+    assert _founding(site, {"n1": guess, "n2": other, "n3": other}) == other
+    assert _founding(site, {"n1": guess, "n2": other}) == other
+    assert _founding(site, {"n1": guess, "n2": guess, "n3": guess}) is None
+
+
 def test_boundaries_must_name_the_lists_districts(site):
     with pytest.raises(InputError, match="--district-id-property"):
         proposed(site, districts={"7": District("Docks")})

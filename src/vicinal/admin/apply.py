@@ -181,12 +181,15 @@ def _describe(site: Site, request: Request, news: dict[str, News], say: Say) -> 
 def _founding(site: Site, held: dict[str, SharedSettings]) -> SharedSettings | None:
     """The settings of most nodes that published before the first `apply`, unless they go without saying.
 
-    A node that first started after it has only the guess that this folder makes too.
+    A node that first started after it has only the guess that this folder makes too, so that loses a tie.
     """
     last = [each for each in site.configurations if not each.signed_settings][-1:]
     names = sorted(held.keys() & {name for each in last for cell in each.cells for name in cell.replicas})
-    votes = [held[name] for name in names if not site.newest.signed_settings or held[name] != site.founding]
-    return max(votes, key=votes.count, default=None)
+    votes = [held[name] for name in names]
+    guess = site.founding if site.newest.signed_settings else None
+    if all(vote == guess for vote in votes):
+        return None
+    return max(votes, key=lambda vote: (votes.count(vote), vote != guess))
 
 
 def _concerned(site: Site, change: Change) -> list[Cell]:
