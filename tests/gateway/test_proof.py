@@ -365,6 +365,21 @@ def test_the_readings_of_a_shared_leap_get_their_true_time_across_a_reboot(pole,
     assert set(errors.values()) == {0} and errors.keys() >= {30, 40, 50, 90, 100}
 
 
+@pytest.mark.parametrize("leaps", [False, True])
+def test_rightly_dated_reports_are_sent_again_if_their_windows_are_retracted(pole, leaps):
+    """The gateway takes the leap later than the nodes, or never."""
+    live(pole, 60, 0)
+    if leaps:
+        pole.error_s = 3600
+        live(pole, 20, 3600)
+        pole.error_s = 0
+    live(pole, 2, 0)
+    pole.published = {key: each for key, each in pole.published.items() if key[1] < START // 10 + 3}
+    pole.core.settle([], Receipt(time.time(), [], retracted=(START // 10 + 3, START // 10 + 400)))
+    settle(pole)
+    assert errors_s(pole, 0, 80) == dict.fromkeys(range(0, 80, 10), 0)
+
+
 def test_after_two_leaps_and_a_reboot_no_reading_is_moved_by_the_wrong_one(pole):
     """The first was the correction of clocks that had all been behind."""
     pole.cut_power(10, -500)

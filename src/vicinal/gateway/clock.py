@@ -27,6 +27,7 @@ EARLY_S = JUMP_S - PROMPT_S[0]
 """No stamp is this far outside the times that its clock showed, even after a step too small to notice."""
 DELAY_S = 60.0
 """The longest delay that is common enough to be confused with a clock's error."""
+_ORIGINS = 1 << 36
 
 
 class Basis(NamedTuple):
@@ -50,7 +51,7 @@ class Basis(NamedTuple):
     def name(self) -> int:
         """Origins are rounded, so the names of one clock can differ by one."""
         digest = hashlib.blake2b(f"{self.boot} {self.epoch}".encode(), digest_size=3).digest()
-        return round(self.origin_s) + (int.from_bytes(digest) << 36 if self.epoch else 0)
+        return round(self.origin_s) + (int.from_bytes(digest) * _ORIGINS if self.epoch else 0)
 
     @property
     def aside(self) -> "Basis":
@@ -65,6 +66,10 @@ class Basis(NamedTuple):
 
     def is_back_at(self, origin_s: float | None) -> bool:
         return origin_s is not None and abs(self.origin_s - origin_s) <= 2 * TOLERANCE_S
+
+    def keeps_time_with(self, name: int) -> bool:
+        """Whether the clock of that name has the same origin, and so showed the same time."""
+        return self.is_back_at((name + _ORIGINS // 2) % _ORIGINS - _ORIGINS // 2)
 
     def on_trial(self, time_s: float) -> bool:
         """Whether it has lately jumped from a proved clock. If the nodes jumped too, both are proved.

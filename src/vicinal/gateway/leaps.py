@@ -64,6 +64,8 @@ class Leaps:
                 marked |= self._mark(range(first, end), _named(ahead))
             for origin in self._measured_s:
                 marked |= self._mark(range(first, end), _of(origin))
+            # The nodes took back whatever these windows held, and not every gateway leapt when they did.
+            marked |= self._spool.resend_windows(range(first, end), clock.basis.keeps_time_with)
             first = max(first, self._timing.window_at(clock.began_s + 2 * TOLERANCE_S) + 1)
             marked |= self._mark(range(first, end), lambda origin: abs(origin - clock.origin) > 1)
         return marked

@@ -264,15 +264,23 @@ class Spool:
     def resend(self, after_s: float, before_s: float) -> None:
         """Takes back the acknowledgements that were given between these times, by the central clock."""
         self._answered.clear()
-        for number in list(self._segments):
-            segment = self._segment(number)
-            stored = [item for item in segment.items.values() if item.outcome is Outcome.STORED]
-            if marks := [
-                OutcomeRecord(i.offset, Outcome.RETRY, i.settled_s)
-                for i in stored
-                if after_s <= i.settled_s < before_s
-            ]:
-                segment.mark(marks)
+        self._take_back(list(self._segments), lambda item: after_s <= item.settled_s < before_s)
+
+    def resend_windows(self, windows: range, of_clock: Callable[[int], bool]) -> bool:
+        """Takes back those of these windows and origins. Returns whether there were any."""
+        for offset in list(self._answered):
+            if (record := self._unsaved[offset]).window in windows and of_clock(record.origin):
+                del self._answered[offset]
+        numbers = _numbers_of(windows, self._segments)
+        return self._take_back(numbers, lambda item: item.window in windows and of_clock(item.origin))
+
+    def _take_back(self, numbers: list[int], chosen: Callable[[Item], bool]) -> bool:
+        found = False
+        for segment in map(self._segment, numbers):
+            if items := [i for i in segment.items.values() if i.outcome is Outcome.STORED and chosen(i)]:
+                segment.mark([OutcomeRecord(item.offset, Outcome.RETRY, item.settled_s) for item in items])
+                found = True
+        return found
 
     def supersede(self, report: bytes, entry: Entry) -> None:
         """Drops an undelivered `report` whose readings are all in `entry`, unless that would wait longer."""
@@ -345,14 +353,12 @@ class Spool:
         self, windows: range, of_clock: Callable[[int], bool], misdated: bool, delivered: bool
     ) -> int:
         count = 0
-        for number in {*self._segments, *self._shelf.sizes}:
-            if windows.start // SEGMENT_WINDOWS <= number <= windows.stop // SEGMENT_WINDOWS:
-                segment = self._segment(number)
-                items = [i for i in segment.items.values() if i.window in windows and of_clock(i.origin)]
-                if items := [item for item in items if delivered or item.outcome is not Outcome.STORED]:
-                    segment.mark([MisdatedRecord(item.offset, misdated) for item in items])
-                    self._unsynced.add(segment.path)
-                    count += len(items)
+        for segment in map(self._segment, _numbers_of(windows, {*self._segments, *self._shelf.sizes})):
+            items = [i for i in segment.items.values() if i.window in windows and of_clock(i.origin)]
+            if items := [item for item in items if delivered or item.outcome is not Outcome.STORED]:
+                segment.mark([MisdatedRecord(item.offset, misdated) for item in items])
+                self._unsynced.add(segment.path)
+                count += len(items)
         for offset, record in list(self._unsaved.items()):
             chosen = record.window in windows and of_clock(record.origin)
             if misdated and chosen and record.basis and (delivered or offset not in self._answered):
@@ -504,6 +510,10 @@ class Spool:
             self._notices.tell("unreadable", f"cannot read spool file {name}: {segment.error}")
         elif size := segment.damaged_bytes:
             self._notices.tell("damage", f"spool file {name} has {size} damaged bytes; the rest is delivered")
+
+
+def _numbers_of(windows: range, numbers: Iterable[int]) -> list[int]:
+    return [n for n in numbers if windows.start // SEGMENT_WINDOWS <= n <= windows.stop // SEGMENT_WINDOWS]
 
 
 def _is_done(segment: Segment) -> bool:

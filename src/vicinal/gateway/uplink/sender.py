@@ -44,8 +44,8 @@ class Uplink:
         self._batch_size = BATCH_REPORTS_MAX
         self._backlog = BacklogOrder()
         self._live_failed, self._recovered = False, Signal()
-        self._returning = False
-        """It has been long without an answer, and those since have left its clock in doubt."""
+        self._returning = True
+        """It has just started or long had no answer, and those since have left its clock in doubt."""
         self._turning_away: set[int] = set()
         self._random = random.SystemRandom()  # forked gateways must not share their jitter
 
