@@ -1,6 +1,7 @@
 """The files that a node writes only after a retraction or a lost disk, as 0.3.1's own code wrote them."""
 
 import asyncio
+import math
 import shutil
 from pathlib import Path
 
@@ -10,9 +11,12 @@ from tests.site.cities import grid_city
 from vicinal.node.node import Node
 from vicinal.site.provisioning.create import create_site
 from vicinal.storage import uptime
+from vicinal.storage.files import CellFiles
+from vicinal.storage.maintenance.restoration import blank_s, mark_blank
 
 SAMPLE = Path(__file__).parent / "released" / "a3f2484-marks.tar.xz"
 BOOT, BOOTED_S = "0123456789abc", 1_798_761_600.5
+MARK = "56494349424c4e4b020000002e5edd9a313739383736313630302e35"
 
 
 @pytest.mark.parametrize("boot", [BOOT, "a later boot"])
@@ -35,4 +39,13 @@ def test_a_replica_that_was_marked_blank_starts_as_one(tmp_path, marked):
         node._server = None
         return node._config("p1-c1")
 
-    assert asyncio.run(configuration()).blank == marked
+    assert asyncio.run(configuration()).blank_s == (math.inf if marked else None)
+
+
+def test_the_mark_of_0_3_2_is_read_and_written(tmp_path):
+    files = CellFiles(tmp_path, "p1-c1")
+    files.folder.mkdir(parents=True)
+    mark_blank(files, BOOTED_S)
+    assert ((files.folder / "blank").read_bytes().hex(), blank_s(files)) == (MARK, BOOTED_S)
+    mark_blank(files, None)
+    assert blank_s(files) is None

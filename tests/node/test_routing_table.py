@@ -49,3 +49,12 @@ def test_gateways_keep_the_present_nodes_until_a_recut_is_near(tmp_path):
     assert before[:3] == after and tuple(name for name, _, _ in before[3:]) == present
     update_gateways(site)
     assert [link.name for link in GatewayFile.read(site.path, "g0").links] == [name for name, _, _ in before]
+
+
+def test_a_gateway_that_has_left_a_cell_on_other_nodes_is_still_told_of_their_outages(tmp_path):
+    site = create_site(tmp_path / "site", grid_city(), [f"c{at}.invalid:8400" for at in range(6)])
+    former, routes = site.plans[0].cells[0].replicas, Routes(site, Background(), time.time)
+    decide(site, int(time.time()) // 10 - 100, retire_nodes=former)
+    node = site.newest.cells[0].replicas[0]
+    assert routes.holders_apart("g0", node) == set(former)
+    assert not Routes(site, Background(), lambda: time.time() + 40 * 86_400).holders_apart("g0", node)

@@ -154,6 +154,13 @@ def test_a_timeline_of_format_1_is_read():
     assert found == Timeline((Stretch(5, 900),), (Retraction(1, 9, 1000),))
 
 
+def test_a_timeline_of_format_2_is_read():
+    stored = [[[5, 900, 7, True, 60]], [[1, 9, 1000, 20, 90, True, 0, ["c"]]], 3, 1000]
+    stretch, retraction = Stretch(5, 900, 7, True, 60), Retraction(1, 9, 1000, 20, 90, True, 0, ("c",))
+    found = msgspec.msgpack.decode(msgspec.msgpack.encode(stored), type=Timeline)
+    assert found == Timeline((stretch,), (retraction,), 3, 1000)
+
+
 def test_a_later_term_drops_a_retraction_unless_a_majority_had_it():
     went_on, retracting = Timeline(term=5), Timeline(term=2).retracting(0, Retraction(1, 9, 1000))
     assert went_on.merged(retracting).retractions == retracting.merged(went_on).retractions == ()

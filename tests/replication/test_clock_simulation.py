@@ -151,7 +151,15 @@ def test_a_period_keeps_its_version_however_often_the_same_windows_are_retracted
     assert clocks.run(0, lambda faults: leaps_within_a_leap(faults, 9)).violations == ()
 
 
+@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("episode", [Episodes.gateways_leap_first, Episodes.leap_with_a_power_cut])
+def test_all_that_a_leap_dated_is_retracted_however_it_began_and_ended(episode, seed):
+    assert clocks.run(seed, episode).violations == ()
+
+
 CAUGHT_SOONEST_BY = {
+    "a leap begins with the nodes'": Episodes.gateways_leap_first,
+    "a leap at a boot is as long as its gap": Episodes.leap_with_a_power_cut,
     "a retraction that no majority had is applied late": Episodes.late_retraction,
     "a leap keeps the windows that have passed": Episodes.long_leap,
     "a return while the nodes are stopped goes unseen": Episodes.step_back_until_a_restart,

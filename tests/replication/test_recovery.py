@@ -397,12 +397,82 @@ def test_a_lost_disk_still_counts_after_a_restart_before_it_has_caught_up():
         first.boot()
         await asyncio.sleep(20)
         assert newest_is_recent(first)
-        world.settings = {"blank": first.replica.losses.lacks_past()}
+        world.settings = {"blank_s": first.replica.losses.next_blank_s()}
         first.crash()
         first.boot()
         world.settings = {}
         second.boot()
         await asyncio.sleep(20)
         assert ["a", "b"] in (host.replica.losses.take() for host in (first, second))
+
+    play(story)
+
+
+def restart_marked(world, host):
+    world.settings = {"blank_s": host.replica.losses.next_blank_s()}
+    host.crash()
+    host.boot()
+    world.settings = {}
+
+
+@pytest.mark.parametrize("had_published", [False, True])
+def test_two_empty_disks_that_restart_before_the_third_is_heard_are_a_loss_only_if_it_has_a_past(
+    had_published,
+):
+    async def main():
+        world = World(0)
+        world.on_commit = lambda _: None
+        first, second, third = hosts = world.hosts.values()
+        for host in hosts if had_published else ():
+            host.boot()
+        await asyncio.sleep(30)
+        for host in hosts:
+            host.crash()
+        await asyncio.sleep(10)
+        for host in (first, second):
+            host.platter = Platter()
+            host.boot()
+        for host in (first, second, first):
+            await asyncio.sleep(30)
+            assert newest_is_recent(host)
+            restart_marked(world, host)
+        await asyncio.sleep(30)
+        third.boot()
+        await asyncio.sleep(30)
+        assert {tuple(host.replica.losses.take()) for host in hosts} - {()} == (
+            {("a", "b")} if had_published else set()
+        )
+
+    with asyncio.Runner(loop_factory=VirtualLoop) as runner:
+        runner.run(main())
+
+
+@pytest.mark.parametrize("whole", [False, True])
+def test_backups_of_a_cell_that_has_ended_are_a_loss_unless_they_have_its_last_window(whole):
+    async def story(world, *hosts):
+        await asyncio.sleep(10)
+        world.on_commit = lambda _: None
+        for host in hosts:
+            host.crash()
+        end = max(window for host in hosts for window in host.platter.values) + (1 if whole else 5)
+        await asyncio.sleep(30)
+        world.settings = {"restored_s": true_s(), "end_window": end}
+        for host in hosts:
+            host.boot()
+        await asyncio.sleep(30)
+        assert any(host.replica.losses.take() for host in hosts) != whole
+
+    play(story)
+
+
+def test_a_restarted_replica_of_a_handed_over_cell_is_trusted_from_its_end_while_a_third_is_down():
+    async def story(world, running, restarted, down):
+        end = TIMING.window_at(true_s()) + 1
+        world.settings = {"handed_over": True, "end_window": end}
+        down.crash()
+        restarted.crash()
+        restarted.boot()
+        await asyncio.sleep(20)
+        assert restarted.replica.voting.first == end == running.replica.peers.trusted_from()
 
     play(story)

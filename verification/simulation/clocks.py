@@ -64,6 +64,8 @@ class KeepingHost(Host):
     def make_clock(self):
         for due in self.saved.due(self.applied):
             self._apply(due)
+            if not any(each.restores for each in due):
+                self.world.resend_orders += filter(None, [self.saved.acknowledged_in(due, TIMING.start_s)])
         self.applied = self.saved.retractions
         clock = super().make_clock(self.saved)
         clock.left_offset_s = self.left_offset_s
@@ -128,6 +130,8 @@ class ClockWorld(World):
         self.error_s = 0.0
         """Of every gateway's clock."""
         self.restorations, self.misdated = 0, {}
+        self.resend_orders = []
+        """Periods whose acknowledged reports gateways are to send again, since a retraction."""
         self.told_misdated = []
         """The periods that nodes have named to the operator, with their errors."""
         self.told_error_s = {}
@@ -147,8 +151,12 @@ class ClockWorld(World):
         When windows are restored, it is ordered to send again what was acknowledged under the wrong time.
         """
         waiting, last, serial, in_doubt, restorations = [], None, count(), [], 0
+        acknowledged, orders = [], 0
         while True:
             await asyncio.sleep(2)
+            for from_s, until_s in self.resend_orders[orders:]:
+                waiting += [each for at_s, each in acknowledged if from_s <= at_s <= until_s]
+            orders = len(self.resend_orders)
             error_s, window = self.error_s, TIMING.window_at(true_s() + self.error_s)
             if last == (error_s, window - 1):
                 waiting.append((error_s, StoredReport.of(window - 1, f"{name} {next(serial)}".encode())))
@@ -159,6 +167,7 @@ class ClockWorld(World):
             with suppress(Unavailable):
                 await self._post(name, [report for _, report in due])
                 waiting = [each for each in waiting if each not in due]
+                acknowledged += [(true_s() + error_s, each) for each in due]
                 self.misdated |= {report.id: report for wrong_s, report in due if wrong_s}
                 in_doubt += [each for each in due if error_s and not each[0]]
                 self.judge.acknowledged |= {report.id: report for wrong_s, report in due if not wrong_s}
@@ -253,6 +262,25 @@ class Episodes:
         """Most of the windows that it dates have passed when it ends."""
         before = set(self.world.misdated)
         await self._wrong(self.random.choice([90, 200]), 400)
+        await self._check_retracted(before)
+
+    async def gateways_leap_first(self):
+        """By less than the leap's size, or by more, so that they date windows that are published."""
+        before, self.world.error_s = set(self.world.misdated), 90
+        await asyncio.sleep(self.random.choice([70, 200]))
+        await self._wrong(90, 200)
+        await self._check_retracted(before)
+
+    async def leap_with_a_power_cut(self):
+        """It is corrected while the nodes run, or by another reboot."""
+        before = set(self.world.misdated)
+        await self.shutdown(self.random.choice([5, 200]), 150)
+        await asyncio.sleep(self.random.choice([100, 300]))
+        await self.shutdown(5) if self.random.random() < 0.5 else self.world.set_clocks(0)
+        await asyncio.sleep(INSIST_S)
+        await self._check_retracted(before)
+
+    async def _check_retracted(self, before):
         await asyncio.sleep(100)
         values = [value for host in self.hosts for value in host.platter.values.values()]
         if any(value.used_ids() & (self.world.misdated.keys() - before) for value in values):
@@ -340,6 +368,8 @@ EPISODES = (
     Episodes.long_leap,
     Episodes.step_back_until_a_restart,
     Episodes.step_back_until_a_reboot,
+    Episodes.gateways_leap_first,
+    Episodes.leap_with_a_power_cut,
 )
 
 

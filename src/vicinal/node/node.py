@@ -47,7 +47,7 @@ from vicinal.site.site import Site
 from vicinal.storage import datadir
 from vicinal.storage.files import CellFiles
 from vicinal.storage.maintenance.labelling import label_files
-from vicinal.storage.maintenance.restoration import blank_mark, note_loss, restored_s
+from vicinal.storage.maintenance.restoration import blank_s, mark_blank, note_loss, restored_s
 
 log = logging.getLogger(__name__)
 GC_THRESHOLDS = 50_000, 20, 100
@@ -164,7 +164,7 @@ class Node:
     def _config(self, cell: str) -> ReplicaConfig:
         config = replica_config(self._site, cell, self._name)
         config.admit, config.retention = self._config_state.admit, self._config_state.retention
-        config.blank = blank_mark(CellFiles(self._data_dir, cell)).exists()
+        config.blank_s = blank_s(CellFiles(self._data_dir, cell))
         config.restored_s = restored_s(self._data_dir)
         config.intake = CellIntake(
             self._site, config, self._server, self._ingest, self._forwarder, self._mesh
@@ -196,10 +196,9 @@ class Node:
 
     async def _note_loss(self, cell: str, replica: Replica) -> None:
         config, losses = replica.config, replica.losses
-        if (blank := losses.blank and (config.blank or losses.lacks_past())) != config.blank:
-            mark = blank_mark(CellFiles(self._data_dir, cell))
-            await asyncio.to_thread(mark.touch if blank else partial(mark.unlink, missing_ok=True))
-            config.blank = blank
+        if ((since_s := losses.next_blank_s()) is None) != (config.blank_s is None):
+            await asyncio.to_thread(mark_blank, CellFiles(self._data_dir, cell), since_s)
+            config.blank_s = since_s
         first = self._site.named(cell, None).cells[0].replicas
         # Heirs of a one-node site's history both start with nothing.
         if (lost := losses.take()) and (len(first) > 1 or first[0] in lost):

@@ -159,12 +159,12 @@ class ReadProcess:
         return asks.Confirmed(holds)
 
     def _trusted_from(self) -> dict[str, list[int]]:
-        """A resting cell hears no peers, but it rests only once it has caught up with them."""
+        """A resting cell hears no peers, and so knows nothing of them."""
         found = {}
         for name, cell in self._cells.items():
             with suppress(Unavailable):
                 own, heard = cell.replica.voting.first, cell.replica.peers.heard().values()
-                found[name] = [own, *([own] if cell.resting else (peer.trusted_from for peer in heard))]
+                found[name] = [own, *(peer.trusted_from for peer in heard)]
         return found
 
     def _cell(self, cell: str) -> HeldCell:

@@ -14,7 +14,7 @@ from vicinal.core.timing import time_text
 from vicinal.replication.clock import AGREEMENT_S, FOLLOWS_ON_S, SILENCE_S, AgreedClock
 from vicinal.replication.durable_state import DurableState
 from vicinal.replication.retractor import Retractor
-from vicinal.replication.timeline import STEP_S, Retraction, Stretch, Timeline
+from vicinal.replication.timeline import Retraction, Stretch, Timeline
 from vicinal.results.versions import raised
 from vicinal.site.files import unwrap, wrap, write_atomic
 from vicinal.site.site import Site
@@ -24,8 +24,8 @@ from vicinal.storage.datadir import TIMELINE
 from vicinal.storage.files import CellFiles
 from vicinal.storage.maintenance.retraction import FOLDER, reinstate, retract
 
-FORMAT = 2
-"""Format 1 lacks the last fields of the timeline, its stretches and its retractions."""
+FORMAT = 3
+"""Earlier ones lack the last fields of stretches, and format 1 those of the timeline and retractions too."""
 LOOK_S = 1.0
 SAVE_S = 30.0
 _MAGIC = b"VICITIME"
@@ -69,7 +69,7 @@ class Timekeeper:
             self.clock, timing, states, turn, lambda: cells_apart(site, node), self._note_misdated
         )
         self.resend: tuple[float, float] | None = None
-        """What was acknowledged in this period has just made way for restored windows."""
+        """What was acknowledged in this period has just been set aside, though it was rightly dated."""
         self._cells = [files for cell in cells if (files := CellFiles(data_dir, cell)).folder.exists()]
         self._apply(self._cells)
 
@@ -139,8 +139,7 @@ class Timekeeper:
                     retract(files, ours, applied)
                 for each in filter(ours.__contains__, restoring):
                     reinstate(files, self._saved.timeline, each, raised)
-            for each in restoring:
-                self.resend = self._timing.start_s(each.first), each.at_s + STEP_S
+            self.resend = self._saved.timeline.acknowledged_in(due, self._timing.start_s) or self.resend
             self._save((*applied, *due))
         if self._saved.applied != retractions:
             self._save(retractions)

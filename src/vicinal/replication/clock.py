@@ -357,7 +357,8 @@ class AgreedClock:
         elif self._undoes_leaps(offset_s, monotonic_s):
             self.correction = Correction(step_s, seen=True)
         elif insisting and insisting.corrects and monotonic_s - insisting.since_s >= INSIST_S - STEP_S:
-            self.correction = Correction(step_s, False, monotonic_s - insisting.since_s)
+            waited_s = monotonic_s - insisting.since_s  # With no time to go on by, the timeline stood still.
+            self.correction = Correction(step_s + waited_s * (not self.witnessed), False, waited_s)
         else:
             self.correction = None
         leapt_after_s = self.stood_s(monotonic_s) if self.witnessed and step_s < -STEP_S else None
@@ -394,7 +395,11 @@ class AgreedClock:
         if monotonic_s - noted_s >= every_s:
             stretch = Stretch(int(min(since_s, now_s)), int(now_s))
             if state.leapt_after_s is not None and not state.noted:
-                stretch = stretch._replace(leapt=True, stood_s=int(state.leapt_after_s))
+                stretch = stretch._replace(
+                    leapt=True,
+                    stood_s=int(state.leapt_after_s),
+                    led_s=int(self._gateways.jumped_s(state.offset_s, monotonic_s)),
+                )
             self.timeline = self.timeline.extended(stretch)
             state.noted = monotonic_s, now_s
 

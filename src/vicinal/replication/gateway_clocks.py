@@ -3,11 +3,15 @@
 import math
 from bisect import bisect_left, bisect_right
 
+from vicinal.replication.timeline import STEP_S
+
 AGREEMENT_S = 2.0
 """Two clocks this close agree."""
 GATEWAY_MEMORY_S = 30.0
 GATEWAY_SHARE_MIN = 0.3
 """Of the gateways with a possible time, this share must agree with a time to witness it."""
+POLL_S_MAX = 2048.0
+"""NTP's clients all take a step of their source within two of their longest intervals."""
 EARLIEST_S = 1_577_836_800
 """2020. A clock that says less has not been set."""
 
@@ -36,10 +40,14 @@ class Offsets(list[float]):
 class GatewayClocks:
     def __init__(self) -> None:
         self._heard: dict[str, tuple[float, float, int]] = {}
+        self._jumps: dict[str, tuple[float, float]] = {}
+        """When each was last heard to have jumped ahead, and to what offset."""
         self._recent = -math.inf, Offsets()
 
     def hear(self, gateway: str, sent_s: float, monotonic_s: float, gained_s: int = 0) -> None:
         if sent_s >= EARLIEST_S:
+            if gateway in self._heard and sent_s - monotonic_s > self._heard[gateway][1] + STEP_S:
+                self._jumps[gateway] = monotonic_s, sent_s - monotonic_s
             self._heard[gateway] = (monotonic_s, sent_s - monotonic_s, gained_s)
 
     def since(self, monotonic_s: float) -> Offsets:
@@ -52,6 +60,13 @@ class GatewayClocks:
             Offsets(sorted(by_s for _, at_s, by_s in heard if abs(at_s - offset_s) <= AGREEMENT_S)).median_s
             or 0
         )
+
+    def jumped_s(self, offset_s: float, monotonic_s: float) -> float:
+        """How long ago the first of them jumped to this time, or zero if none has lately."""
+        ages_s = (
+            monotonic_s - at_s for at_s, to_s in self._jumps.values() if abs(to_s - offset_s) <= AGREEMENT_S
+        )
+        return max((age_s for age_s in ages_s if age_s < POLL_S_MAX), default=0.0)
 
     def recent(self, monotonic_s: float) -> Offsets:
         """Worked out at most once a second, unless there are few."""

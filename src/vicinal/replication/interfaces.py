@@ -77,8 +77,8 @@ class ReplicaConfig:
     retention: KeepsAll = field(default_factory=KeepsAll)
     handed_over: bool = False
     """Whether its replicas have changed, so that others may have voted in this node's place."""
-    blank: bool = False
-    """Whether an earlier boot found that its disk lacked the cell's past, and never caught up."""
+    blank_s: float | None = None
+    """When an earlier boot started on an empty or restored disk, if it never caught up."""
     restored_s: float = 0.0
     """When the node's files were restored from a backup, if they were."""
 

@@ -56,8 +56,8 @@ class Heartbeat(Message, frozen=True, tag="Standing"):
     """`AgreedClock.gateway_time`"""
     oldest_window: int = FOREVER
     """The oldest that this replica has had a value of since it started."""
-    blank: bool = False
-    """See `LossFinder`."""
+    blank_s: float | None = None
+    """`LossFinder.blank_s`"""
 
 
 class Share(Message, frozen=True, tag="Share"):

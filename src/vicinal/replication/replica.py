@@ -244,7 +244,7 @@ class Replica:
             running_s=at_s - self._started_s,
             gateways=clock.gateway_time(at_s),
             oldest_window=self.state.oldest_window,
-            blank=self.losses.blank,
+            blank_s=self.losses.blank_s,
         )
 
     def _check_retractions(self) -> None:

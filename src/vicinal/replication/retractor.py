@@ -84,7 +84,7 @@ class Retractor:
         clock.timeline = clock.timeline.retracting(from_s, *made)
 
     def _first_misdated(self, from_s: float) -> int:
-        """Gateways may have leapt a little before the nodes."""
+        """A gateway may have leapt a little before it was heard to."""
         correction = self._clock.correction
         leap_s = self._clock.timeline.leap_start_s(correction.step_s, correction.seen) if correction else None
         return self._timing.window_at(from_s if leap_s is None else min(from_s, leap_s - MATCH_S))

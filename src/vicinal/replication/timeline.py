@@ -6,7 +6,7 @@ may be a correction, and what was published after it is then *retracted*. Only a
 its time leap over is sure to be a leap: any other may be a shutdown.
 """
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from itertools import groupby, pairwise
 from operator import attrgetter
 from typing import NamedTuple
@@ -35,6 +35,8 @@ class Stretch(NamedTuple):
     """Whether it began with a jump, which a running node saw against its monotonic clock."""
     stood_s: int = 0
     """For how long that node had then kept its time."""
+    led_s: int = 0
+    """How long before it the first gateway had made the same jump."""
 
     @property
     def run_s(self) -> int:
@@ -48,7 +50,8 @@ class Stretch(NamedTuple):
             idle_s = self.idle_s + later.idle_s + max(later.start_s - self.end_s, 0)
         alike = (self, later) if later.start_s - self.start_s <= MATCH_S else (self,)
         leapt, stood_s = any(each.leapt for each in alike), max(each.stood_s for each in alike)
-        return Stretch(self.start_s, max(self.end_s, later.end_s), idle_s, leapt, stood_s)
+        led_s = max(each.led_s for each in alike)
+        return Stretch(self.start_s, max(self.end_s, later.end_s), idle_s, leapt, stood_s, led_s)
 
 
 class Retraction(msgspec.Struct, array_like=True, frozen=True, order=True):
@@ -216,8 +219,8 @@ class Timeline(msgspec.Struct, array_like=True, frozen=True):
         for later, one in pairwise(reversed(self.stretches)):
             since_s += later.run_s
             leaps_s += (later.start_s - one.end_s) * (later.leapt or not seen)
-            if _undoes(step_s, leaps_s, restarted=True):
-                return later.start_s, since_s
+            if _undoes(step_s, leaps_s, restarted=True) or (not seen and _may_end(step_s, leaps_s, since_s)):
+                return later.start_s - later.led_s, since_s
             if not seen:
                 break
         return None
@@ -239,15 +242,31 @@ class Timeline(msgspec.Struct, array_like=True, frozen=True):
     def may_undo_a_gap(self, time_s: float, made_s: float) -> bool:
         """Whether a step back to this time is a correction, if the gaps were leaps and not shutdowns.
 
-        It is, if it is as long as the newest gap, or ends in one that is longer than all that was run since.
+        It is, if the newest gap could hold it, or it ends in one that is longer than all that was run since.
         """
         later = [each for each in self.stretches if each.end_s > time_s + STEP_S]
         if not later or time_s < made_s - STEP_S:
             return False
         before, last = [Stretch(0, int(made_s)), *self.stretches][-2:]
         gap_s = last.start_s - before.end_s
-        undone = gap_s > STEP_S and _undoes(last.end_s - time_s, gap_s, restarted=True)
+        step_s = last.end_s - time_s
+        undone = gap_s > STEP_S and (
+            _undoes(step_s, gap_s, restarted=True) or _may_end(step_s, gap_s, last.run_s)
+        )
         return undone or sum(each.run_s for each in later) < later[0].start_s - time_s
+
+    def acknowledged_in(
+        self, made: list[Retraction], start_s: Callable[[int], int]
+    ) -> tuple[float, float] | None:
+        """When rightly dated reports were taken that these retractions set aside.
+
+        They make way for restored windows, or are of windows into which gateways leapt before the nodes.
+        """
+        if restoring := [each for each in made if each.restores]:
+            return start_s(restoring[-1].first), restoring[-1].at_s + STEP_S
+        from_s, until_s = start_s(min(each.first for each in made)), min(each.at_s for each in made)
+        ends_s = (each.end_s for each in self.stretches if each.start_s <= from_s < each.end_s - MATCH_S / 2)
+        return next(((from_s, min(end_s, until_s)) for end_s in ends_s), None)
 
     def run_back_s(self, now_s: float, duration_s: float) -> float | None:
         """A time since which the site has run for this long, or None if it has not yet."""
@@ -261,3 +280,8 @@ class Timeline(msgspec.Struct, array_like=True, frozen=True):
 
 def _undoes(step_s: float, gap_s: float, restarted: bool) -> bool:
     return step_s > MATCH_S and -MATCH_S <= gap_s - step_s <= (STEP_S + step_s / 10 if restarted else MATCH_S)
+
+
+def _may_end(step_s: float, gap_s: float, since_s: float) -> bool:
+    """Whether the step may end a recent leap that came with a shutdown, and so is only part of its gap."""
+    return MATCH_S < step_s <= gap_s and since_s <= LEAP_RUN_S_MAX

@@ -182,10 +182,18 @@ class LocalReplica:
         return await self.read(load)
 
     async def _floor(self, _: Floor) -> int:
-        trusted_from = (await self._upstream.trusted_from()).get(self.cell, [])
-        if (floor := floor_of(self._catalog, self.cell, trusted_from)) is None:
+        async def floor() -> int | None:
+            return floor_of(
+                self._catalog, self.cell, (await self._upstream.trusted_from()).get(self.cell, [])
+            )
+
+        if (found := await floor()) is None:
+            with contextlib.suppress(Unavailable):
+                await self.confirm(0, 1, 0)  # It wakes a resting cell, which then hears its peers.
+            found = await floor()
+        if found is None:
             raise Unavailable(f"no majority of cell {self.cell} has caught up with any window")
-        return floor
+        return found
 
     async def _witness(self, request: Witness) -> list[bool]:
         def judge(archive: Archive) -> list[bool]:

@@ -17,7 +17,7 @@ from vicinal.core.report import FORMAT, Assignment, Batch, Report
 from vicinal.core.reportcheck import RosterFacts, check_origin
 from vicinal.core.roster import Roster
 from vicinal.core.schedule import Schedule
-from vicinal.core.timing import FOREVER
+from vicinal.core.timing import DAY_S, FOREVER
 from vicinal.node.ingest.schedules import Changes, schedule_of
 from vicinal.replication.scheduling.watermark import LIVE_S
 from vicinal.site.cells import gateway_replicas
@@ -96,6 +96,8 @@ class Routes:
         self._searched: LRUCache[tuple[str, int, int], Roster | None] = LRUCache(SEARCHES_KEPT)
         self._changes = 0, Changes(0, [])
         """With the number of configurations that they were found in."""
+        self._holders: tuple[int, dict[str, set[str]]] = 0, {}
+        """Likewise."""
         self._packed: dict[tuple[int], dict[str, bytes]] = {}
         """Each gateway's roster, in each list that schedules need. Equal rosters share their bytes."""
         with suppress(Damaged, OSError):  # The node must run, so that its `ConfigRepair` can.
@@ -137,10 +139,20 @@ class Routes:
         return None
 
     def holders_apart(self, gateway: str, node: str) -> set[str]:
-        """The replicas of those of the gateway's cells that are not on this node."""
-        route = self._last[1].get(gateway)
-        cells = (self._site.cell(owner).replicas for owner in (route.owners if route else ()))
-        return set[str]().union(*(replicas for replicas in cells if node not in replicas))
+        """The replicas of those cells that are not on this node, and that have or had the gateway."""
+        site = self._site
+        if self._holders[0] != len(site.configurations):
+            holders: dict[str, set[str]] = {}
+            oldest = site.due(
+                site.settings.timing.window_at(self._now_s() - site.longest_lateness_days * DAY_S)
+            )
+            for each in {each.listed_in: each for each in site.configurations[oldest.number - 1 :]}.values():
+                for cell in each.cells:
+                    if node not in (replicas := site.cell(cell.id).replicas):
+                        for name in cell.gateways:
+                            holders.setdefault(name, set()).update(replicas)
+            self._holders = len(site.configurations), holders
+        return self._holders[1].get(gateway, set())
 
     def _retired(self, gateway: str) -> Route | None:
         """A gateway that has lost its sensors may have late data still, so it must learn of new nodes."""

@@ -3,6 +3,8 @@
 Nothing can bring back what only those held. A plain copy of an old disk looks like any other.
 """
 
+import math
+
 from vicinal.aio import monotonic_s
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.interfaces import ReplicaConfig
@@ -20,40 +22,47 @@ class LossFinder:
         self._oldest = FOREVER
         """The oldest window that any replica had when it was first heard."""
         self._heard: set[str] = set()
-        self._blank_since_s: dict[str, float] = {}
-        """When each started, of the replicas that were blank together with this one."""
+        self._blanks: dict[str, tuple[float, float]] = {}
+        """Of those that were blank together with this one: each one's monotonic start, and its `blank_s`."""
 
     @property
-    def blank(self) -> bool:
-        return self._started_blank and not self._voting.caught_up
+    def blank_s(self) -> float | None:
+        """None unless it is blank. Then the time of an earlier start that was so too, or else infinity."""
+        if not self._started_blank or self._voting.caught_up:
+            return None
+        return math.inf if self._config.blank_s is None else self._config.blank_s
 
     def load(self, oldest_window: int, newest_window: int) -> None:
-        config, close_s = self._config, self._config.timing.close_s
-        restored = close_s(newest_window) < config.restored_s < close_s(config.end_window - 1)
-        self._oldest, self._started_blank = oldest_window, newest_window < 0 or restored or config.blank
+        config, self._oldest = self._config, oldest_window
+        restored = (
+            config.timing.close_s(newest_window) < config.restored_s and newest_window + 1 < config.end_window
+        )
+        self._started_blank = newest_window < 0 or restored or config.blank_s is not None
         if self._started_blank:
-            self._blank_since_s[config.node] = monotonic_s()
+            self._blanks[config.node] = monotonic_s(), config.blank_s or math.inf
 
     def hear(self, peer: str, heartbeat: Heartbeat) -> None:
-        if self.blank and peer not in self._heard:
+        if self.blank_s is not None and peer not in self._heard:
             self._heard.add(peer)
             self._oldest = min(self._oldest, heartbeat.oldest_window)
-            if heartbeat.blank:
-                self._blank_since_s[peer] = monotonic_s() - heartbeat.running_s
+            if heartbeat.blank_s is not None:
+                self._blanks[peer] = monotonic_s() - heartbeat.running_s, heartbeat.blank_s
 
     def take(self) -> list[str]:
         """Once, a majority that were blank although the cell had published before they started."""
-        if 2 * len(lost := self._lost()) <= len(self._config.replicas):
+        published_s = self._config.timing.close_s(self._oldest)
+        lost = sorted(node for node, since_s in self._since_s().items() if published_s < since_s)
+        if 2 * len(lost) <= len(self._config.replicas):
             return []
-        self._blank_since_s.clear()
+        self._blanks.clear()
         return lost
 
-    def lacks_past(self) -> bool:
-        """Whether its next boot must count as blank too, although its disk will then have windows."""
-        return self.blank and self._config.node in self._lost()
+    def next_blank_s(self) -> float | None:
+        """The `ReplicaConfig.blank_s` of its next boot, when its disk will have windows."""
+        return None if self.blank_s is None else self._since_s().get(self._config.node, self._config.blank_s)
 
-    def _lost(self) -> list[str]:
+    def _since_s(self) -> dict[str, float]:
         if (now_s := self._clock.witnessed_s(monotonic_s())) is None:
-            return []
-        published_s = self._config.timing.close_s(self._oldest) - now_s + monotonic_s()
-        return sorted(node for node, since_s in self._blank_since_s.items() if published_s < since_s)
+            return {}
+        offset_s = now_s - monotonic_s()
+        return {node: min(at_s + offset_s, earlier_s) for node, (at_s, earlier_s) in self._blanks.items()}

@@ -41,7 +41,7 @@ class VotingFloor:
         A time that two nodes once agreed on stands in for the two clocks, of which one may now be ahead.
         The gateways must be heard too, since that time stands still while the peer's machine is suspended.
         """
-        if self.caught_up or self._config.handed_over or monotonic_s - self._booted_s < GATEWAY_WAIT_S:
+        if self.caught_up or monotonic_s - self._booted_s < GATEWAY_WAIT_S:
             return
         offsets = [self._clock.wall_s() - monotonic_s, peer.wall_s - asked_s]
         if (gateways_s := self._clock.gateways_offset_s(monotonic_s)) is not None:
@@ -50,7 +50,7 @@ class VotingFloor:
             offsets.append(gateways_s)
         boot_s = self._booted_s + max(offsets)
         fresh = max(self._config.timing.window_at(boot_s + MARGIN_S), newest_window + 1)
-        self.first = min(self.first, fresh)
+        self.first = min(self.first, self._config.end_window if self._config.handed_over else fresh)
 
     def check_vote(self, window: int, monotonic_s: float) -> None:
         now_s = self._clock.witnessed_s(monotonic_s)

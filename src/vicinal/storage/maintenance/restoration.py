@@ -1,5 +1,6 @@
 """Notes in a restored data folder which acknowledgements its backup may lack, and if no peer has them."""
 
+import math
 import time
 from pathlib import Path
 
@@ -14,7 +15,8 @@ FORMAT = 1
 NAME = "restored"
 SLACK_S = 60.0
 """For the clocks of the machines that took the backup and restored it."""
-_MAGIC = b"VICIREST"
+BLANK, BLANK_FORMAT = "blank", 2
+_MAGIC, _BLANK_MAGIC = b"VICIREST", b"VICIBLNK"
 
 
 def note_restoration(data_dir: Path, backup_taken_s: float) -> None:
@@ -39,9 +41,23 @@ def restored_s(data_dir: Path) -> float:
     return span_s[1] - SLACK_S if span_s else 0.0
 
 
-def blank_mark(files: CellFiles) -> Path:
-    """An empty file, which exists from when a replica finds that it lacks the past until it has caught up."""
-    return files.folder / "blank"
+def mark_blank(files: CellFiles, since_s: float | None) -> None:
+    """The mark exists from when a replica starts on an empty or restored disk until it has caught up."""
+    if since_s is None:
+        (files.folder / BLANK).unlink(missing_ok=True)
+    else:
+        write_atomic(files.folder / BLANK, wrap(_BLANK_MAGIC, BLANK_FORMAT, msgspec.json.encode(since_s)))
+
+
+def blank_s(files: CellFiles) -> float | None:
+    """The time in the mark, if there is one. It is infinite if that is damaged, or empty as 0.3.1's are."""
+    path = files.folder / BLANK
+    try:
+        return msgspec.json.decode(unwrap(_BLANK_MAGIC, BLANK_FORMAT, path.read_bytes(), path), type=float)
+    except FileNotFoundError:
+        return None
+    except (Damaged, OSError):
+        return math.inf
 
 
 def note_loss(files: CellFiles, nodes: list[str]) -> None:
