@@ -28,6 +28,8 @@ RECONNECT_S = 3.5
 """A gateway that could not deliver, or has had no answer, tries again or elsewhere within this."""
 RECONNECT_UNTIL_S = 12.0
 """After a close. The rest of the time is for a build without estimates."""
+LAST_CALL_S = 14.0
+"""After a close. A break that ended before this delays the window no further, if the gateways seem all back."""
 PRESSED_UNTIL_S = 7.0
 """The same under overload, when breaks keep coming, and building, voting and reading take seconds."""
 SLOW_PEER_S = 1.5
@@ -249,7 +251,10 @@ class Gatherer:
         A gateway's replica has nothing to do with its place, so an outage strikes all paths alike.
         Gateways on a slow link have learned to wait long, and no replica can see what is still on it.
         """
-        until_s = self.age_s(window) - self.taking_s() + RECONNECT_S
+        resumed_s = self.age_s(window) - self.taking_s()
+        until_s = resumed_s + RECONNECT_S
+        if resumed_s < LAST_CALL_S:
+            until_s = min(until_s, max(LAST_CALL_S, self.arrivals.all_back_s(window, resumed_s)))
         missing, paths = self.arrivals.missing(window), self._via.get(window - 1, {})
         broken = self._peers.has_slow_link() or stands_out(
             missing, paths, suspects=paths.keys() - self._healthy()

@@ -23,6 +23,7 @@ STRAGGLER_SHARE = 0.0015
 """The grace allows for all but about this share of recent reports, and then adds a margin."""
 MARGIN_S_MAX = 0.45
 """A long delay is mostly time in the nodes' own sockets, which are drained before a gateway is given up."""
+LAST_FEW_SHARE = 0.1
 HABIT_WINDOWS = 5
 PATIENCE = 6.0
 """Times a link's usual delay: enough for a lost packet to be sent again, twice."""
@@ -116,6 +117,13 @@ class Arrivals:
         """When, after the close, the window's reports are usually all in, and have stopped coming."""
         usual_s = median_low([each[-1] for each in self._slowest_s] or [self.grace_s])
         return min(max(usual_s, self._last_delay_s.get(window, 0.0)) + LULL_S / 2, self._limit_s)
+
+    def all_back_s(self, window: int, resumed_s: float) -> float:
+        """When, after the close, the last few seem not to be coming, if a break ended at `resumed_s`."""
+        if len(self.missing(window)) > LAST_FEW_SHARE * len(self.expected):
+            return math.inf
+        last_s = max(self._last_delay_s.get(window, 0.0), resumed_s)
+        return last_s + max(GRACE_S_MIN, (last_s - resumed_s) / 2)
 
     def due_s(self, window: int, failing_over: bool) -> float:
         """When, after the close, to stop waiting for the missing gateways."""
