@@ -7,11 +7,11 @@ from tests.admin import editing
 from tests.admin.editing import proposed
 from tests.node.changing import city_of, rows_of
 from tests.site.cities import grid_city
-from vicinal.admin.dating import _dated_mutes
+from vicinal.admin.dating import _dated_mutes, dated_header
 from vicinal.admin.mutes import added
 from vicinal.core.configuration import Mute
 from vicinal.core.errors import InputError
-from vicinal.core.timing import DAY_S
+from vicinal.core.timing import DAY_S, FOREVER
 from vicinal.site.auth.ca import Authority
 from vicinal.site.plan import checked_header, pack_configuration, write_packed
 from vicinal.site.provisioning.create import create_site
@@ -27,9 +27,9 @@ def site(tmp_path):
     return Site.open(create_site(tmp_path / "site", grid_city(4)).path, tmp_path / "data")
 
 
-def decide(site, first_window, made_s, recut=False, **settings):
+def decide(site, first_window, made_s, recut=False, mute=None, **settings):
     newest = Site.open(site.path, data := site.path.with_name("data"))
-    change = proposed(newest, recut=recut, sensors_max=12 if recut else None)
+    change = proposed(newest, now_s=made_s, mute=mute, recut=recut, sensors_max=12 if recut else None)
     header = replace(change.header(newest, first_window, made_s), settings=replace(newest.shared, **settings))
     packed = pack_configuration(header, change.contents, Authority.load(site.path).sign)
     checked_header(packed, newest.newest, site.path)
@@ -88,7 +88,36 @@ def test_a_sensor_can_be_muted_until_its_scheduled_retirement(site):
         added(replace(mute, start_s=NOW_S + DAY_S, end_s=NOW_S + 2 * DAY_S), site, ())
 
 
-@pytest.mark.xfail(strict=True, reason="the old cells are fenced only from the recut's own first window")
-def test_a_recut_made_in_a_leap_holds_up_no_change_after_the_correction(site):
+def next_header(site, **asked):
+    return dated_header(site, proposed(site, now_s=NOW_S, **asked), None, NOW_S)
+
+
+@pytest.mark.parametrize("muted_since", [False, True])
+def test_a_recut_made_in_a_leap_holds_up_no_change_after_the_correction(site, muted_since):
     leap_s = NOW_S + 365 * DAY_S
-    assert decide(site, leap_s // 10 + 6, leap_s, recut=True).earliest_change(NOW_S) <= NOW + 6
+    leapt = decide(site, leap_s // 10 + 6, leap_s, recut=True)
+    if muted_since:
+        mute = next_header(leapt, mute=lambda *_: ())
+        assert (mute.edit, mute.first_window) == (True, leap_s // 10 + 6)
+        leapt = decide(site, mute.first_window, NOW_S, mute=lambda *_: ())
+    header = next_header(leapt)
+    assert (header.edit, header.first_window) == (False, NOW + 6)
+    later = decide(site, NOW + 6, NOW_S, recut=True)
+    spans = [later.span(plan.cells[0].id) for plan in later.plans]
+    assert spans == [(0, NOW + 6), (NOW + 6, NOW + 6), (NOW + 6, FOREVER)]
+    assert [later.due(NOW + at).number for at in (5, 6, 365 * 8640 + 9)] == [1, *[later.newest.number] * 2]
+    assert next_header(later).edit
+
+
+def test_a_recut_that_was_scheduled_in_a_leap_keeps_its_delay(site):
+    leap_s = NOW_S + 365 * DAY_S
+    assert next_header(decide(site, (leap_s + DAY_S) // 10, leap_s, recut=True)).first_window == TOMORROW
+
+
+def test_no_edit_brings_a_recut_forward(site):
+    leap_s = NOW_S + 365 * DAY_S
+    decide(site, leap_s // 10 + 6, leap_s, recut=True)
+    with pytest.raises(InputError, match="begins before"):
+        decide(site, NOW + 6, NOW_S, mute=lambda *_: ())
+    decide(site, leap_s // 10 + 6, leap_s, simulated=True)
+    assert decide(site, NOW + 6, NOW_S, mute=lambda *_: ()).plans[1].first_window == leap_s // 10 + 6

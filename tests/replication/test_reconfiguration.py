@@ -42,6 +42,9 @@ class Node:
     def quorums(self):
         return PLACEMENTS[self.disk[0][-1][1]]
 
+    def holders(self, window):
+        return {node for cell in self.quorums() for node in cell}
+
     def until_s(self, window):
         return window - monotonic_s()
 

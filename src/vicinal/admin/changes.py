@@ -111,6 +111,8 @@ def work_out(
     cut = partial(cut_cells, city, names, old.number + 1, sensors_max)
     if nodes != site.placed_on():
         because = "the nodes change"
+    elif not request.mute and site.plans[-1].made_in_a_leap(now_s):
+        because = f"plan {site.plans[-1].number} was dated by clocks that have since been set back"
     elif request.sensors_max and [cell.districts for cell in cut()] != [cell.districts for cell in cells]:
         because = "the size of the cells changes"
     elif request.recut and (lines or old.edit or not old.signed_settings or _placed(cut()) != _placed(cells)):

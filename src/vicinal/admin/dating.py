@@ -37,7 +37,10 @@ def work_out_in_time(
     """A calibration that begins while the change waits for its first window counts as begun."""
     request = replace(request, sensors=request.sensors and cache(request.sensors))
     change = work_out(site, request, old, new, now_s)
-    first = max(_asked_window(site, change, request.lead_s, now_s), site.earliest_change(now_s))
+    first = max(
+        _asked_window(site, change, request.lead_s, now_s),
+        site.earliest_change(now_s, bool(change.recut_because)),
+    )
     last_s = site.settings.timing.start_s(first - 1)
     if any(now_s < each.from_s <= last_s for each in site.newest.corrections):
         return work_out(site, request, old, new, last_s)
@@ -46,12 +49,17 @@ def work_out_in_time(
 
 def dated_header(site: Site, change: Change, lead_s: int | None, now_s: float) -> Header:
     timing, plan = site.settings.timing, site.plans[-1]
-    if change.recut_because and plan.first_window > timing.window_at(now_s):
+    if (
+        change.recut_because
+        and plan.first_window > timing.window_at(now_s)
+        and not plan.made_in_a_leap(now_s)
+    ):
         raise InputError(
             f"plan {plan.number} only begins at {start_text(site, plan)}; recut again after that"
         )
     first_window = _asked_window(site, change, lead_s, now_s)
-    header = change.header(site, max(first_window, site.earliest_change(now_s)), now_s)
+    earliest = site.earliest_change(now_s, bool(change.recut_because))
+    header = change.header(site, max(first_window, earliest), now_s)
     if change.stale_s <= timing.start_s(header.first_window - 1):
         raise Unavailable(
             "the change was held up until a calibration that it drops had begun; run this again"

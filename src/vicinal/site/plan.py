@@ -157,8 +157,8 @@ class Configuration:
         return cls(**fields, name=(header.number, hashlib.sha256(data).digest()[:NAME_BYTES]), path=path)
 
     def made_in_a_leap(self, now_s: float) -> bool:
-        """Whether it is an edit that was dated by clocks which have since been set back."""
-        return self.edit and self.made_s > now_s + LEAP_S
+        """Whether it was dated by clocks which have since been set back."""
+        return self.made_s > now_s + LEAP_S
 
     def packed(self) -> bytes:
         """Its header and its own parts as one message, to send to another machine."""
@@ -273,7 +273,9 @@ def checked_header(packed: bytes, previous: Configuration, site_path: Path) -> H
         raise InputError(f"{source} cannot be read: {error}") from None
     if (header.site, header.number) != (previous.site, previous.number + 1):
         raise InputError("the plan does not follow this site's")
-    if header.first_window < previous.first_window and not previous.made_in_a_leap(header.made_s):
+    # A recut is fenced from its own first window, so it alone may begin before another.
+    passes = previous.edit and previous.made_in_a_leap(header.made_s) if header.edit else header.made_s > 0
+    if header.first_window < previous.first_window and not passes:
         raise InputError("the plan begins before the one that it follows")
     whole = header.proof.startswith(_digest(unwrap(_PLAN_MAGIC, FORMAT, wrapped, source), parts))
     if not (whole and proves(header.proof, header.number, site_path)):

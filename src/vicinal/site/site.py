@@ -143,7 +143,12 @@ class Site:
             self.settings = msgspec.structs.replace(
                 self.settings, nodes=[*self.settings.nodes, *added.values()]
             )
-        self.configurations, self.plans, self._cells = _in_order(self.configurations + later), plans, cells
+        chain = _in_order(self.configurations + later)
+        self.configurations, self.plans, self._cells = (
+            chain,
+            [chain[each.number - 1] for each in plans],
+            cells,
+        )
         for derived in ("listing", "longest_lateness_days"):
             vars(self).pop(derived, None)
 
@@ -238,16 +243,24 @@ class Site:
         chain = self.configurations
         return chain[bisect_right(chain, window, lo=1, key=lambda each: each.first_window) - 1]
 
-    def earliest_change(self, now_s: float) -> int:
-        """The first window that a new configuration may have. An edit made in a leap keeps only its delay."""
-        timing, earliest = self.settings.timing, 0
+    def earliest_change(self, now_s: float, recut: bool = False) -> int:
+        """The first window that a new configuration may have. One made in a leap keeps only its delay.
+
+        Only a `recut` can pass such a plan, and the edits that wait for it.
+        """
+        timing, earliest, plan = self.settings.timing, 0, self.plans[-1]
+        waiting = plan.first_window if recut and plan.made_in_a_leap(now_s) else None
         for each in reversed(self.configurations):
-            if not each.made_in_a_leap(now_s):
+            if each.made_in_a_leap(now_s) and (each.edit or recut):
+                delay = each.first_window - timing.window_at(each.made_s)
+                earliest = max(earliest, timing.window_at(now_s) + delay)
+            elif each.first_window != waiting:
                 return max(earliest, each.first_window)
-            earliest = max(
-                earliest, each.first_window - timing.window_at(each.made_s) + timing.window_at(now_s)
-            )
         return earliest
+
+    def cells_from(self, window: int) -> list[Cell]:
+        """Those that have this window or a later one, or are to have."""
+        return [cell for _, cell in self._cells.values() if self.span(cell.id)[1] > window]
 
     def last_of(self, plan: Plan) -> Configuration:
         """The plan's newest edit, or the plan itself."""
@@ -375,8 +388,14 @@ class Site:
 
 
 def _in_order(chain: list[Configuration]) -> list[Configuration]:
-    """Brings forward the edits that a later one begins before, since wrong clocks dated them."""
+    """Brings forward what a later one begins before, since wrong clocks dated it.
+
+    Only a plan does that to a plan, which is then left with no window.
+    """
+    recut = FOREVER
     for at in range(len(chain) - 2, 0, -1):
-        if chain[at].edit and chain[at].first_window > chain[at + 1].first_window:
-            chain[at] = dataclasses.replace(chain[at], first_window=chain[at + 1].first_window)
+        each, following = chain[at], chain[at + 1]
+        recut = recut if following.edit else following.first_window
+        if (first := following.first_window if each.edit else recut) < each.first_window:
+            chain[at] = dataclasses.replace(each, first_window=first)
     return chain

@@ -33,6 +33,7 @@ START_S = 6.0
 STORM_S = 45.0
 SETTLE_S = 150.0
 BLACKOUT_RECOVERY_S = 30.0
+LEAP_S = 86_400
 BLACKOUT_EVERY = 4
 """One seed in this many has no storm, but a blackout in the middle of an edit."""
 
@@ -99,14 +100,14 @@ class ChangingWorld(World):
                 elif theirs.name != operator.configurations[theirs.number - 1].name:
                     self.fail(f"there are two configurations of number {theirs.number}")
 
-    async def propose(self, request, lead_windows):
+    async def propose(self, request, lead_windows, leap_s=0):
+        """With a `leap_s`, it is dated as by clocks that were so far ahead, and have been corrected."""
         self.learn_the_chain()
-        site = self.operator
-        change = work_out(site, request, site.shared, site.shared, 0.0)
-        first_window = max(TIMING.window_at(true_s()) + lead_windows, site.newest.first_window)
-        packed = pack_configuration(
-            change.header(site, first_window), change.contents, Authority.load(site.path).sign
-        )
+        site, now_s = self.operator, true_s() + leap_s
+        change = work_out(site, request, site.shared, site.shared, now_s)
+        earliest = site.earliest_change(now_s, bool(change.recut_because))
+        header = change.header(site, max(TIMING.window_at(now_s) + lead_windows, earliest), now_s)
+        packed = pack_configuration(header, change.contents, Authority.load(site.path).sign)
         host = self.hosts[self.random.choice(site.newest.cells[0].replicas)]
         if host.tasks and (attempt := host.registry._reconfiguration.notes.attempt)[0] == site.newest.number:
             await asyncio.wait([host.tasks.spawn(host.registry.handle(Propose(attempt, packed)))], timeout=5)
@@ -259,7 +260,7 @@ async def _operate(world):
             else:
                 back = tuple(f"{node.host}:{node.port}" for node in retired)
                 request = Request(add_nodes=back, retire_nodes=(random.choice(NAMES),), recut=True)
-                await world.propose(request, random.randrange(1, 4))
+                await world.propose(request, random.randrange(1, 4), random.choice([0, 0, LEAP_S]))
 
 
 async def _hand_over(world, name):

@@ -291,12 +291,15 @@ class ConfigState:
     def quorums(self) -> Sequence[tuple[str, ...]]:
         return [cell.replicas for cell in self._site.plans[-1].cells]
 
+    def holders(self, window: int) -> set[str]:
+        return {node for cell in self._site.cells_from(window) for node in cell.replicas}
+
     def until_s(self, window: int) -> float:
         return self._site.settings.timing.start_s(window) - self._now_s()
 
     def check_untouched(self, window: int) -> None:
-        plan = self._site.plans[-1]
-        replicas = [self._cells[cell.id].replica for cell in plan.cells if self._name in cell.replicas]
+        plan, cells = self._site.plan_at(window), self._site.cells_from(window)
+        replicas = [self._cells[cell.id].replica for cell in cells if self._name in cell.replicas]
         if any(replica.voting.first > window for replica in replicas):
             raise Unavailable(f"{self._name} is still catching up")
         states = [replica.state for replica in replicas]

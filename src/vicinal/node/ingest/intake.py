@@ -28,7 +28,7 @@ class CellIntake(Intake):
         self._gateways: tuple[Set[str], Set[str]] = frozenset(), frozenset()
         self._others: list[tuple[str, ...]] = []
         """The replicas of each cell that shares gateways with this one, and is on other nodes."""
-        self.cells = sum(site.span(cell.id)[0] == config.first_window for cell in site.cells_of(config.node))
+        self.cells = sum(site.span(cell.id) == site.span(config.cell) for cell in site.cells_of(config.node))
 
     def gateways(self, window: int) -> tuple[Set[str], Set[str]]:
         cells = self._site.due(window).cells

@@ -15,7 +15,7 @@ open attempt is undecided, it cannot have voted in a later one, and need not hea
 """
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from contextlib import suppress
 from functools import partial
 from random import Random
@@ -68,6 +68,9 @@ class Host(Protocol):
 
     def quorums(self) -> Sequence[tuple[str, ...]]:
         """The replicas of each of that plan's cells."""
+
+    def holders(self, window: int) -> Collection[str]:
+        """The replicas of the cells that have this window or a later one. A plan may have yet to begin."""
 
     def until_s(self, window: int) -> float:
         """How long until the window begins. Only speed depends on it."""
@@ -253,7 +256,7 @@ class Reconfiguration:
         A node that answers both times in one boot and then loses its disk finds the fence again on a peer's,
         because every fence that counts was on disk before its second answer.
         """
-        nodes = sorted({node for cell in self._host.quorums() for node in cell})
+        nodes = sorted(self._host.holders(asked.window))
         once, twice = await self._ask_for(asked, nodes), await self._ask_for(asked, nodes)
         if restarted := [node for node in nodes if once[node] != twice[node]]:
             raise Unavailable(f"{' and '.join(restarted)} restarted during the change")

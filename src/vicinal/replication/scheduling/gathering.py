@@ -29,7 +29,7 @@ RECONNECT_S = 3.5
 RECONNECT_UNTIL_S = 12.0
 """After a close. The rest of the time is for a build without estimates."""
 LAST_CALL_S = 14.0
-"""After a close. A break that ended before this delays the window no further, if the gateways seem all back."""
+"""After a close. A break that ended before this delays the window no further, if nearly all are back."""
 PRESSED_UNTIL_S = 7.0
 """The same under overload, when breaks keep coming, and building, voting and reading take seconds."""
 SLOW_PEER_S = 1.5
