@@ -1,11 +1,15 @@
-# After a stall of the majority, a window can take 18.5 s (open)
+# After a stall of the majority, a window came late (partly open)
 
 - **Found by:** A model, reading the fix of [stall-estimates-live-sensors.md](stall-estimates-live-sensors.md).
-- **How it showed:** If the nodes return 11.5 to 15 s after a close and an expected gateway is dead, the window is
-  published 3.5 s later. That is within the 30 s after a majority returns, but not within 15 s of the close.
+- **How it showed:** If the nodes returned 11.5 to 15 s after a close and an expected gateway was dead, the window was
+  published 3.5 s later.
 - **Cause:** A gateway that was turned away tries again within 3.5 s, and until then looks just like a dead one.
-- **Fix:** None. Alerts are decided on first versions, so the readings go before the deadline.
-- **Attempts that failed:** Ending the wait at 14.3 s. In four of the six stalls of the test beside this one, most live
-  gateways were then estimated in some window.
+- **Fix:** The wait ends 14 s after the close if nine in ten gateways are back, and none has come for half as long again
+  as those took.
+- **Attempts that failed:** Ending it then in any case. In four of six simulated stalls, most live gateways were
+  estimated in some window.
+- **What is left:** If the gateways are still coming at the deadline, their readings go first, since alerts are decided
+  on first versions. A window whose 15 s are over when the replicas hear each other is filled in like any missed one,
+  which took 22 s from its close in the simulation.
 - **Test:** `tests/replication/test_stalls.py::test_a_window_keeps_its_deadline_after_a_stall_in_which_a_gateway_died`,
-  an expected failure.
+  of which the longest stall is an expected failure.

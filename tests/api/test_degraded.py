@@ -6,7 +6,7 @@ from urllib.parse import quote
 import pyarrow as pa
 import pytest
 
-from tests.api.rig import DARK, ODD_IDS, START_S, Rig, Stream, W, until
+from tests.api.rig import DARK, ODD_IDS, START_S, Protocol, Rig, Stream, W, until
 from vicinal.api.query import coordinator, remote
 from vicinal.api.query.requests import Serials
 from vicinal.api.routes import history
@@ -195,3 +195,20 @@ def test_history_that_is_made_as_arrow_equals_what_is_made_as_json(rig, monkeypa
     rows, sheets = answers(1)
     assert (rows, sheets) == answers(1000)
     assert rows[0] and rows[1] and (degraded or {status for status, _ in sheets} == {200})
+
+
+def test_a_resting_cell_is_woken_to_find_its_floor(rig, monkeypatch):
+    awake, confirm, trusted_from = set(), Protocol.confirm, Protocol.trusted_from
+
+    async def waking(upstream, claims):
+        awake.add(upstream.node)
+        return await confirm(upstream, claims)
+
+    async def resting(upstream):
+        found = await trusted_from(upstream)
+        return found if upstream.node in awake else {cell: each[:1] for cell, each in found.items()}
+
+    degrade(rig)
+    monkeypatch.setattr(Protocol, "confirm", waking)
+    monkeypatch.setattr(Protocol, "trusted_from", resting)
+    assert seen(rig.get(f"/v1/sensors/s9?stat=avg&at={START_S}")) == [(at(W), "exact")]

@@ -34,6 +34,7 @@ class Process:
             jobs.Open: jobs.Opened(360),
             jobs.Restore: jobs.Restored(IN_MODEL),
             jobs.Absorb: jobs.Health({}, []),
+            jobs.Build: jobs.Built(b"", b""),
             jobs.Learn: jobs.Learned(False),
         }
         return answers.get(type(routed.job), Done())
@@ -129,3 +130,21 @@ def test_cells_take_turns_to_write_checkpoints_and_standbys_write_few(leads, sav
             return Counter(each.cell for each in process.done)
 
     assert list(run_virtual(story()).values()) == [saves] * 9
+
+
+@pytest.mark.parametrize("refused", [False, True])
+def test_a_window_that_is_late_because_its_votes_were_refused_is_not_blamed_on_the_cores(refused):
+    async def unpublished(_):
+        return 0
+
+    async def story():
+        async with loading(1, leads=False) as (process, [builder]):
+            await until_ready([builder])
+            replica = builder._replica
+            replica.scheduler.live, replica.state.serial = {1000: not refused}, unpublished
+            replica.gatherer = SimpleNamespace(age_s=lambda _: 12.0, taking_s=lambda: 3600.0)
+            await builder.build(1000, None, [])
+            assert [each.job.overloaded for each in process.jobs_of(jobs.Build)] == [True]
+            return builder.problem()
+
+    assert ("overloaded" in run_virtual(story())) != refused

@@ -97,3 +97,9 @@ def test_a_lasting_answer_ends_before_the_store_can_vouch_for_anything_newer(tmp
 
     with mock.patch("vicinal.node.reader.LASTING_S", 3600):
         asyncio.run(scene())
+
+
+def test_a_resting_cell_does_not_speak_for_its_peers():
+    replica = SimpleNamespace(voting=SimpleNamespace(first=0), peers=SimpleNamespace(heard=dict))
+    cells = {"c": SimpleNamespace(replica=replica, resting=True)}
+    assert ReadProcess([], cells, None, None, None, None, None, None)._trusted_from() == {"c": [0]}

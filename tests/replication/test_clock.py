@@ -53,6 +53,28 @@ def test_one_wrong_clock_of_three_changes_nothing(seed):
     assert running().hear(*errors, seconds=40) == 0
 
 
+@pytest.mark.parametrize(
+    "errors",
+    [
+        (600, 600, 0),
+        (0, 600, 600),
+        pytest.param(
+            (600, 600, 600), marks=pytest.mark.xfail(strict=True, reason="it looks like a shutdown")
+        ),
+    ],
+)
+def test_nodes_that_start_a_little_ahead_wait_for_a_gateway(errors):
+    node = Node((-DAY_S, -5))
+    assert node.hear(*errors, seconds=25) is None
+    assert node.hear(*errors, gateways=[0.3], seconds=2) == 0
+
+
+def test_the_wait_for_a_retraction_is_no_shutdown_in_which_the_clocks_may_have_returned():
+    made = (Retraction(100, 200, 1000, at_s=1600, step_s=90),)
+    assert not Timeline((Stretch(0, 1000), Stretch(1605, 1700)), made).may_have_returned()
+    assert Timeline((Stretch(0, 1000), Stretch(1700, 1800)), made).may_have_returned()
+
+
 def test_a_lone_clock_is_not_believed():
     node = Node((-DAY_S, 0))
     assert node.hear(0, gateways=[0], seconds=20) is None

@@ -30,20 +30,24 @@ def test_reports_that_waited_through_a_stall_of_all_replicas_are_in_the_first_bl
     play(story)
 
 
-@pytest.mark.xfail(strict=True, reason="a dead gateway looks like one that has yet to reconnect")
-def test_a_window_keeps_its_deadline_after_a_stall_in_which_a_gateway_died():
+TOO_LATE = pytest.mark.xfail(strict=True, reason="the replicas hear each other only after the deadline")
+
+
+@pytest.mark.parametrize("stall_s", [10, 11.6, 12, pytest.param(13, marks=TOO_LATE)])
+def test_a_window_keeps_its_deadline_after_a_stall_in_which_a_gateway_died(stall_s):
     async def story(world, *hosts):
         fleet = Fleet(world, 12)
         await asyncio.sleep(30)
         await asyncio.sleep(TIMING.close_s(TIMING.window_at(true_s())) - true_s() + 1.9)
         watching, fleet.silent = world.tasks.spawn(fleet.watch(4)), {"g0"}
         for host in hosts:
-            host.frozen_until_s = monotonic_s() + 13
+            host.frozen_until_s = monotonic_s() + stall_s
         links = [(one, other) for one in NAMES for other in NAMES]
         world.cut.update(links)
-        await asyncio.sleep(13)
+        await asyncio.sleep(stall_s)
         world.cut.subtract(links)
-        assert (await watching)[0] <= 15
+        wait_s, lacking = await watching
+        assert wait_s <= 15 and lacking == 0
 
     play(story)
 

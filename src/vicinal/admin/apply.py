@@ -27,6 +27,7 @@ from vicinal.admin.exchange import (
 from vicinal.admin.stragglers import advice_on
 from vicinal.core.configuration import SharedSettings
 from vicinal.core.errors import InputError, Unavailable
+from vicinal.core.timing import FOREVER
 from vicinal.node.messages.cluster import News
 from vicinal.replication.reconfiguration.messages import AskNotes, Notes
 from vicinal.site import paths
@@ -85,7 +86,7 @@ async def _dry_run(client: AdminClient, request: Request, say: Say) -> None:
         needed = sorted({name for replicas in change.handed_over.values() for name in replicas})
         say(f"It needs {', '.join(needed)} to run, and to have caught up.")
     elif change.recut_because:
-        needed = sorted({name for cell in site.newest.cells for name in cell.replicas})
+        needed = sorted(_holders(site, news))
         say(f"It needs every node that holds a cell: {', '.join(needed)}.")
     else:
         groups = list(dict.fromkeys(tuple(sorted(cell.replicas)) for cell in _concerned(site, change)))
@@ -108,7 +109,7 @@ async def _apply(client: AdminClient, request: Request, say: Say) -> None:
         return
     concerned = [] if change.recut_because else _concerned(site, change)
     if change.recut_because:
-        notes = await _prepare_recut(client, change, notes, say)
+        notes = await _prepare_recut(client, change, notes, news, say)
     else:
         _check_majorities(concerned, notes)
         _check_heirs(site, change, news)
@@ -205,11 +206,17 @@ def _concerned(site: Site, change: Change) -> list[Cell]:
     return [change.cells[0], *(cell for cell in change.cells[1:] if districts.intersection(cell.districts))]
 
 
+def _holders(site: Site, news: dict[str, News]) -> set[str]:
+    """The nodes that a recut needs."""
+    now_s = max((each.now_s for each in news.values() if each.now_s), default=FOREVER)
+    return site.holders(min(site.settings.timing.window_at(now_s), site.plans[-1].first_window))
+
+
 async def _prepare_recut(
-    client: AdminClient, change: Change, notes: dict[str, Notes], say: Say
+    client: AdminClient, change: Change, notes: dict[str, Notes], news: dict[str, News], say: Say
 ) -> dict[str, Notes]:
     site = client.site
-    if absent := sorted({name for cell in site.newest.cells for name in cell.replicas} - notes.keys()):
+    if absent := sorted(_holders(site, news) - notes.keys()):
         raise Unavailable(
             f"the plan is unchanged, because every node that holds a cell must know of a recut, and there "
             f"is no answer from {' or '.join(absent)}; start or replace it, and run this command again"

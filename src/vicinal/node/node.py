@@ -260,7 +260,9 @@ class Node:
         now_s = agreed_s or wall_s
         problems = [problem for cell in self._cells.values() for problem in cell.problems()]
         problems += [*self._config_state.problems(), *self._mender.problems.values()]
-        awake = [cell for cell in self._cells.values() if not cell.resting]
+        awake = [
+            cell for name, cell in self._cells.items() if range(*self._site.span(name)) and not cell.resting
+        ]
         problems += [*self._timekeeper.problems(), *self._server.problems(), *self._notifier.problems()]
         peers = {peer: False for cell in awake for peer in cell.config.peers}
         for cell in awake:

@@ -286,6 +286,7 @@ class AgreedClock:
         if middle is None or monotonic_s - self._listening_s < self._silence_s:
             return None
         contradicted = possible.at_least(last_s - monotonic_s).have_a_time()
+        contradicted |= any(last_s - monotonic_s <= voice < middle - STEP_S for voice in voices)
         follows_on = -STEP_S <= monotonic_s + middle - last_s <= FOLLOWS_ON_S
         insisting = self._insisted(middle, monotonic_s)
         return middle if follows_on and not contradicted and not (insisting and insisting.corrects) else None

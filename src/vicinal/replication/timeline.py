@@ -235,7 +235,7 @@ class Timeline(msgspec.Struct, array_like=True, frozen=True):
         return last is not None and any(
             later.start_s > last.at_s
             and not later.leapt
-            and later.start_s - one.end_s >= last.step_s - MATCH_S
+            and later.start_s - max(one.end_s, last.at_s) >= last.step_s - MATCH_S
             for one, later in pairwise(self.stretches)
         )
 

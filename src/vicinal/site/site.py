@@ -262,6 +262,10 @@ class Site:
         """Those that have this window or a later one, or are to have."""
         return [cell for _, cell in self._cells.values() if self.span(cell.id)[1] > window]
 
+    def holders(self, window: int) -> set[str]:
+        """Their replicas."""
+        return {node for cell in self.cells_from(window) for node in cell.replicas}
+
     def last_of(self, plan: Plan) -> Configuration:
         """The plan's newest edit, or the plan itself."""
         later = [each.number for each in self.plans if each.number > plan.number]

@@ -292,7 +292,7 @@ class ConfigState:
         return [cell.replicas for cell in self._site.plans[-1].cells]
 
     def holders(self, window: int) -> set[str]:
-        return {node for cell in self._site.cells_from(window) for node in cell.replicas}
+        return self._site.holders(window)
 
     def until_s(self, window: int) -> float:
         return self._site.settings.timing.start_s(window) - self._now_s()

@@ -113,7 +113,8 @@ class WorkerBuilder:
                 await self._absorb(window - 1)
             built = await self._call(jobs.Build(window, None, reports, self._halo_of(window), overloaded))
         self._build_s = self._build_s / 2 if overloaded else monotonic_s() - began_s
-        if late and live and gatherer.taking_s() > gatherer.age_s(window):  # Or else a break made it late.
+        unhindered = self._replica.scheduler.live.get(window) and gatherer.taking_s() > gatherer.age_s(window)
+        if late and unhindered:  # Or else a break, or a refusal to vote, made it late.
             self._overloaded_s = began_s
         return built.summary, built.detail
 

@@ -1,0 +1,14 @@
+# Nodes that booted fast published the future (partly open)
+
+- **Found by:** A model tester, on 0.3.1.
+- **How it showed:** Two nodes booted ten minutes ahead, and the gateways came up 25 s later. The nodes published by
+  that time, and turned every report away.
+- **Cause:** With no gateway heard, the nodes' median was believed if it was within 20 minutes of when the site last
+  ran.
+- **Fix:** Not if one node's clock is a possible time, and over a minute earlier. The nodes then wait for a gateway.
+- **What is left:** If all three are fast, they see just what they would after a shutdown of that length with every
+  gateway dead, in which they must publish. Gateways keep their reports, and the future is retracted ten minutes after
+  the clocks are set.
+- **Test:** `tests/replication/test_clock.py::test_nodes_that_start_a_little_ahead_wait_for_a_gateway`, with an expected
+  failure for all three.
+- **Script:** `fast-boot-clocks-publish-the-future-unconfirmed.py`
