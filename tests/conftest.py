@@ -13,6 +13,8 @@ WORKERS_MAX = 8
 """It divides LINK_OFFSET, so a link port is in the same worker's share as its reader port."""
 COMPUTING = [Path(__file__).with_name(name) for name in ("estimator", "replay")]
 """Their tests wait for nothing but a core."""
+WAITING = [Path(__file__).parent / "gateway" / f"test_{name}.py" for name in ("service", "inputs")]
+"""They run a gateway on the real clock with windows of a second, so they are scheduled as live tests are."""
 
 # As the `vicinal` command does, and before NumPy loads: idle BLAS threads spin on every core.
 for variable in ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS"):
@@ -36,10 +38,14 @@ def own_ports():
         yield
 
 
+def in_real_time(item):
+    return item.path in WAITING or bool(item.get_closest_marker("live"))
+
+
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items):
     """Tests that run in real time go first, so that no worker is left with one at the end."""
-    items.sort(key=lambda item: not item.get_closest_marker("live"))
+    items.sort(key=lambda item: not in_real_time(item))
     for item in items:
         if CORES < WORKERS_MAX and item.get_closest_marker("loaded"):
             item.add_marker(pytest.mark.xdist_group("loaded"))
@@ -49,7 +55,7 @@ def pytest_collection_modifyitems(items):
 def pytest_runtest_protocol(item):
     """With under four cores, no other live test runs beside a loaded one. The wait is outside its timeout."""
     with Path(__file__).open("rb") as lock:
-        if CORES < 4 and item.get_closest_marker("live"):
+        if CORES < 4 and in_real_time(item):
             fcntl.flock(lock, fcntl.LOCK_EX if item.get_closest_marker("loaded") else fcntl.LOCK_SH)
         return (yield)
 
@@ -59,7 +65,7 @@ def pytest_runtest_setup(item):
 
     A node lowers the priority of its own children, so tests that only compute would starve them.
     """
-    if CORES < WORKERS_MAX and not any(map(item.get_closest_marker, ("live", "xdist_group"))):
+    if CORES < WORKERS_MAX and not (in_real_time(item) or item.get_closest_marker("xdist_group")):
         os.nice(19)
 
 

@@ -114,9 +114,11 @@ def test_a_disk_keeps_which_spans_were_reviewed(tmp_path):
     assert LocalHistory(site, cell.id, tmp_path).reviewed() == {7: 1 << 63}
 
 
-def test_a_new_cells_worker_asks_again_for_a_window_that_its_forebear_decides_late(tmp_path):
+@pytest.mark.parametrize("age", [8, 38])
+def test_a_new_cells_worker_asks_again_for_a_window_that_its_forebear_decides_late(tmp_path, age):
+    """In a site's first half minute no block is whole, since it lacks the windows from before the site."""
     site = create_site(tmp_path / "site", town().city, timing=Timing(1, 1))
-    [old], begins, late = site.plans[0].cells, WINDOW + 38, WINDOW + 35
+    [old], begins, late = site.plans[0].cells, WINDOW + age, WINDOW + age - 3
     site = add_plan(site, ("north", "south"), begins)
     [new] = site.plans[1].cells
     publisher, summaries = Publisher(site.layout(old.id, None), DEFAULT_RULES), {}
@@ -130,7 +132,10 @@ def test_a_new_cells_worker_asks_again_for_a_window_that_its_forebear_decides_la
         held = [summaries[window] for window in sorted(decided) if asked.first <= window < asked.end]
         return Inheritance(held, None, begins - 1, True)
 
+    inherited = set()
+
     async def do(job):
+        inherited.update(job.summaries if isinstance(job, jobs.Inherit) else ())
         return worker.handle(job)
 
     async def whole():
@@ -149,7 +154,7 @@ def test_a_new_cells_worker_asks_again_for_a_window_that_its_forebear_decides_la
         assert not await whole()
         decided.add(late)
         async with asyncio.timeout(60):
-            while not await whole():
+            while not (await whole() or age == 8) or summaries[late] not in inherited:
                 assert not running.done()
         running.cancel()
 

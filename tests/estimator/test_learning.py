@@ -27,13 +27,16 @@ def widths(layout, estimator, window, values, dark):
     return judge(layout, estimator.estimate(window, seen(values[window], dark)), values[window]).width
 
 
-def test_a_step_fits_at_most_one_kind_and_the_steps_end(fits):
+@pytest.mark.parametrize("step_s", [engine.STEP_S, np.inf])
+def test_a_step_fits_at_most_one_kind_and_the_steps_end(fits, monkeypatch, step_s):
+    """Unless time cuts them short, each kind takes two."""
+    monkeypatch.setattr(engine, "STEP_S", step_s)
     layout = town(kind=np.arange(800) % 3)
     estimator, steps, more = taught(layout, weather(layout, 20), learn_every=0), 0, True
     while more:
         before, more, steps = len(fits), estimator.learn_step(), steps + 1
         assert len(fits) - before <= 1
-    assert steps >= 6
+    assert steps == 6 if step_s == np.inf else steps >= 6
     assert len(fits) == 3
     assert not estimator.learn_step()
     assert len(fits) == 3

@@ -95,8 +95,10 @@ class ChangingTier(Tier):
         self.root, self.rows = root, rows_of(self.site.plans[0].city)
         self.radio = {name: list(file.roster.sensors) for name, file in self.files.items()}
         """The sensors that each gateway hears."""
+        self.deaf_from = {}
+        """By gateway: the first window in which it hears nothing."""
         self.gateways, self.seen, self.refusals = {}, [], []
-        self._stopped = threading.Event()
+        self._stopped, self._next_window = threading.Event(), now() + 1
         self._loop = asyncio.new_event_loop()
         self._threads = [threading.Thread(target=self._loop.run_until_complete, args=[self._broadcast()])]
         self._threads[0].start()
@@ -114,6 +116,17 @@ class ChangingTier(Tier):
             file = GatewayFile.load(self.site.path, name)
             self.gateways[name] = gateway = Gateway(file, self.root / "gateways" / name, listen=False)
             asyncio.run_coroutine_threadsafe(gateway.run(), self._loop)
+
+    def tune(self, gateway, sensors, first):
+        """It hears these too. If a slow machine is past the window `first`, the missed readings come late."""
+
+        async def catch_up():
+            self.radio[gateway] = [*self.radio.get(gateway, ()), *sensors]
+            for window in range(first, self._next_window):
+                self._send(gateway, sensors, window)
+
+        until(lambda: self.gateways[gateway]._core)
+        asyncio.run_coroutine_threadsafe(catch_up(), self._loop).result()
 
     def client(self, *names):
         site = Site.open(self.site.path)
@@ -212,15 +225,20 @@ class ChangingTier(Tier):
             thread.join()
         self._loop.close()
 
+    def _send(self, gateway, sensors, window):
+        readings = [level(sensor, window) for sensor in sensors]
+        self.gateways[gateway].hear(datagram.encode(sensors, window + 0.3, readings))
+
     async def _broadcast(self):
         """Every sensor reads once in every window. If this thread is held up, its readings come late."""
-        for window in itertools.count(now() + 1):
+        for window in itertools.count(self._next_window):
             await asyncio.sleep(window + 0.3 - time.time())
             if self._stopped.is_set():
                 break
-            for name, gateway in list(self.gateways.items()):
-                if sensors := self.radio.get(name):
-                    gateway.hear(datagram.encode(sensors, window + 0.3, [level(s, window) for s in sensors]))
+            self._next_window = window + 1
+            for name in list(self.gateways):
+                if (sensors := self.radio.get(name)) and window < self.deaf_from.get(name, math.inf):
+                    self._send(name, sensors, window)
         others = asyncio.all_tasks() - {asyncio.current_task()}
         for task in others:
             task.cancel()

@@ -55,8 +55,9 @@ def test_sensors_are_added_moved_and_retired_with_a_node_down(tier):
     assert "This is an edit" in tier.apply(rows, "--dry-run")
     assert "Not yet on n1" in tier.apply(rows)
     switch = tier.site.newest.first_window
-    tier.radio |= {first: [*tier.radio[first], moved, "added"], "new gateway": ["lone"]}
     tier.start_gateways(["new gateway"])
+    tier.tune(first, [moved, "added"], switch)
+    tier.tune("new gateway", ["lone"], switch)
     sleep_until(end := switch + 6)
     assert (len(tier.site.plans), children(tier)) == (1, processes)
 
@@ -157,26 +158,28 @@ def test_a_mute_is_listed_and_marks_its_sensor_until_it_is_removed(tier):
 
 def test_a_gain_and_offset_apply_from_their_date_and_can_be_undone(tier):
     client, began, sensor = tier.client(), now() + 1, tier.temperature_sensor(next(iter(tier.files)))
+    date, end = began + 20, began + 23
     write_sensors(city_of(tier.rows), path := tier.root / "list.csv")
     header, *lines = path.read_text().splitlines()
-    lines = [line + (f",0.5,2,{began + 8}" if line.startswith(f"{sensor},") else ",,,") for line in lines]
+    lines = [line + (f",0.5,2,{date}" if line.startswith(f"{sensor},") else ",,,") for line in lines]
     path.write_text("\n".join([f"{header},gain,offset,calibrated_from", *lines]))
     assert "Gains and offsets added: 1" in vicinal("apply", tier.site.path, "--sensors", path)
-    exact_throughout(client, sensor, began, began + 8)
-    rows = until(lambda: len(found := history(client, sensor, began + 8, began + 11)) == 3 and found)
-    read = [level(sensor, window) for window in range(began, began + 11)]
-    assert [row["mean"] for row in rows.values()] == pytest.approx([v / 2 + 2 for v in read[8:]], 1e-4)
-    asked = {"from": began, "to": began + 11, "stat": "avg", "raw": "true"}
+    exact_throughout(client, sensor, began, date)
+    rows = until(lambda: len(found := history(client, sensor, date, end)) == 3 and found)
+    read = [level(sensor, window) for window in range(began, end)]
+    assert [row["mean"] for row in rows.values()] == pytest.approx([v / 2 + 2 for v in read[-3:]], 1e-4)
+    asked = {"from": began, "to": end, "stat": "avg", "raw": "true"}
     raw = client.get(f"/v1/sensors/{sensor}/history", **asked)["results"]
     assert [row["mean"] for row in raw] == pytest.approx(read, 1e-4)
     for only in ([], ["--id", sensor]):  # A few ids come as history, and the rest as blocks.
-        span = ["--from", began, "--to", began + 11, "--stat", "avg", *only]
+        span = ["--from", began, "--to", end, "--stat", "avg", *only]
         vicinal("export", tier.site.path, "--out", tier.root / "raw.csv", "--raw", *span)
         with (tier.root / "raw.csv").open() as file:
             means = [float(row["mean"]) for row in csv.DictReader(file) if row["id"] == sensor]
         assert means == pytest.approx(read, 1e-4)
 
 
+@pytest.mark.loaded
 def test_two_nodes_publish_after_a_blackout_although_only_the_third_has_the_edit(tier):
     began, kept = now() + 1, tier.temperature_sensor(list(tier.files)[-1])
     for node in ("n2", "n3"):

@@ -47,14 +47,14 @@ def test_sensors_and_gateways_change_while_publishing_goes_on(make_tier):
     assert "Sensors added" in tier.apply(rows, "--dry-run")
     printed = tier.apply(rows)
     switch = tier.site.plans[1].first_window
+    tier.deaf_from[dark] = switch - 1
     assert "Sensors added: 3 (added, lone, unheard)" in printed
     assert f"Gateways retired: 1 ({leaving})" in printed
     assert f"Sensors on another gateway: 1 ({moved})" in printed
     assert "only begins at" in tier.apply(tier.rows, code=2)
-    tier.radio |= {first: [*tier.radio[first], moved, "added"], "new gateway": ["lone"]}
     tier.start_gateways(["new gateway"])
-    sleep_until(switch - 1)
-    tier.radio[dark] = []
+    tier.tune(first, [moved, "added"], switch)
+    tier.tune("new gateway", ["lone"], switch)
     sleep_until(end := switch + 6)
 
     for sensor in ("added", "lone"):
