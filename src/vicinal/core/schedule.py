@@ -22,7 +22,7 @@ class Schedule(msgspec.Struct, frozen=True):
     """The terms that can still get readings, oldest first. The last ones may not have begun."""
 
     number: int
-    """The newest configuration that changed any gateway's terms."""
+    """The newest configuration that changed any gateway's terms, or a calibration."""
     terms: tuple[Term, ...]
 
 

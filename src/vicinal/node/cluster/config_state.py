@@ -212,8 +212,9 @@ class ConfigState:
         unfenced = self._reconfiguration.notes.fence == FOREVER
         return unfenced and plan >= len(self._site.plans) and not self._site.is_alone(self._name)
 
-    def hear_gateway(self, plan: int, proof: bytes, disk: str = "") -> None:
+    def hear_gateway(self, plan: int, proof: bytes, disk: str = "", schedule: int = 0) -> None:
         self._plan_check.hear_gateway(plan, proof, disk)
+        self._plan_check.hear_of(max(plan, schedule), monotonic_s() - self.booted_s)
 
     def vouched_disk(self) -> str:
         return self._plan_check.vouched_disk()

@@ -19,12 +19,15 @@ class Changes(NamedTuple):
     """The configurations that change what gateways go by. It is the same on all nodes with one chain."""
 
     number: int
-    """The newest that added, moved or superseded any."""
+    """The newest that added, moved or superseded any, or that calibrates.
+
+    Gateways keep it, so a restored node can tell from them that it lacks an edit on which results depend.
+    """
     configurations: list[Configuration]
 
     @classmethod
     def of(cls, site: Site) -> "Changes":
-        changes = cls(0, [])
+        changes, corrections = cls(0, []), None
         for each in site.configurations:
             kept = [old for old in changes.configurations if old.first_window < each.first_window]
             if not kept or _read_by_gateways(kept[-1]) != _read_by_gateways(each):
@@ -32,6 +35,8 @@ class Changes(NamedTuple):
             before = changes.configurations
             if kept != before and list(map(_dated, kept)) != list(map(_dated, before)):
                 changes = cls(each.number, kept)
+            if corrections is not (corrections := each.parts.get("corrections")):
+                changes = changes._replace(number=each.number)
         return changes
 
     def within_lateness(self, site: Site, now_s: float) -> list[Configuration]:
