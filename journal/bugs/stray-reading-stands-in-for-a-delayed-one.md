@@ -1,13 +1,36 @@
 # A stray reading can stand in for a delayed one
 
 - **Found by:** A model, while it tested the fix for faster sensors.
-- **How it showed:** In simulated streams with 4% of readings delayed past the close, a few windows in a hundred were
-  exact without one. That took an extra reading in the same period, a rate within a tenth of the period's, or jitter
-  across the boundary where the window is one period.
-- **Cause:** The stamps that have come are just those of a sensor that missed nothing, and an exact result never
-  changes. The delayed reading is dropped when it comes.
-- **Fix:** None; it is open. Only a sensor that numbers its readings, or an exact result that may be revised, could
-  settle it.
-- **Tried first:** Calling any gap of 1.7 periods a hole left whole windows partial for good, after one late stamp.
-- **Test:** `tests/gateway/test_completeness.py::test_an_extra_reading_does_not_stand_in_for_a_delayed_one`, an expected
-  failure.
+- **How it showed:** A window was exact without a reading that had been delayed past its close, and that reading was
+  dropped when it came. It took an extra reading, a rate within a tenth of the period's, or jitter across the boundary
+  where the window is one period.
+- **Cause:** The stamps that had come passed for those of a sensor that missed nothing, and an exact result never changes.
+  Until 0.3.2 the stray could be anywhere in the window. The test for a hole skipped sensors that tick within 0.4 periods
+  of a boundary, and saw no hole at a window's ends.
+- **Fix, in part:** That test now runs for every sensor with two readings in a period, and looks at the ends. Of 1,050
+  placings of a stray and a delayed reading, at seven phases, 814 ended wrong or partial, and now 281 end wrong. No more
+  windows stay partial after one late stamp.
+- **Still open:** A stray beside the delayed reading, one that is itself delayed, and the other two cases.
+- **Why no fix is complete:** Until the delayed reading comes, the gateway has heard just what a sensor sends that lost
+  nothing. A rule must treat the two alike, and a delay may be as long as `lateness_days`. So it either calls that window
+  exact too soon, or leaves a sound sensor partial for 35 days. Only numbered readings could tell them apart.
+- **Attempts that failed:** Calling any gap of 1.7 periods a hole left windows partial for good, after one late stamp. Then
+  [three rules](../../experiments/holding) held a complete window back for a minute. Each cell is the share of 1,000
+  windows that were exact and wrong, and then the share whose first version was partial.
+
+  | One sensor at 1 Hz | 0.3.1 | No hold (0.3.2) | If off its beat | If lately delayed | Always |
+  |---|---|---|---|---|---|
+  | Steady | 0, 0 | 0, 0 | 0, 0 | 0, 0 | 0, 100% |
+  | Jitter of 150 ms | 0, 0 | 0, 0 | 0, 64% | 0, 0 | 0, 100% |
+  | Dated by arrival, 2% held up for 0.4 s | 0, 0 | 0, 0 | 0, 18% | 0, 0 | 0, 100% |
+  | 4% delayed up to 50 s | 0, 32% | 0, 32% | 0, 32% | 0, 100% | 0, 100% |
+  | The same, with 2% strays | 4.0%, 32% | 2.3%, 34% | 0.8%, 44% | 0.2%, 99% | 0.2%, 100% |
+  | The same, delayed up to 10 minutes | 4.1%, 32% | 2.7%, 34% | 2.6%, 45% | 2.6%, 98% | 2.6%, 100% |
+
+  Each helps only with delays shorter than its hold, and each estimates live sensors whose readings are all in, which the
+  guarantees rule out. The first would keep a district of jittery sensors from ever being exact on time. The second would
+  do that for ten minutes after every backlog. To hold only sensors that have lost a reading this way, the gateway would
+  have to tell such a reading from a repeat, and so keep complete windows' stamps: ten times the spool.
+- **Test:** `tests/gateway/test_completeness.py::test_a_stray_reading_does_not_stand_in_for_one_that_is_delayed_elsewhere`
+  and `test_a_stray_reading_does_not_stand_in_for_a_windows_last`. The open case is
+  `test_an_extra_reading_does_not_stand_in_for_a_delayed_one`, an expected failure.

@@ -136,6 +136,26 @@ def test_a_conflict_that_comes_late_is_not_forgotten(tmp_path, rest_s):
     assert (street.exact, street.partial) == ({}, {0: 20})
 
 
+@pytest.mark.parametrize("phase_s", [0.05, 0.35, 0.5, 0.65, 0.8, 0.95])
+@pytest.mark.parametrize(("stray", "delayed"), [(2, 7), (6, 3), (4, 0), (8, 1), (0, 8)])
+def test_a_stray_reading_does_not_stand_in_for_one_that_is_delayed_elsewhere(
+    tmp_path, phase_s, stray, delayed
+):
+    street, late = Street(tmp_path), 20 + delayed
+    ticks = [(k + phase_s + 40 * (k == late), k + phase_s, 130 if k == late else 20) for k in range(40)]
+    street.play([*ticks, (stray_s := 20.45 + stray + phase_s, stray_s, 20)], 75)
+    assert street.exact == {0: 20, 1: 20, 2: 30, 3: 20}
+
+
+@pytest.mark.parametrize("phase_s", [0.05, 0.5, 0.65])
+@pytest.mark.parametrize("stray", [2, 5])
+def test_a_stray_reading_does_not_stand_in_for_a_windows_last(tmp_path, phase_s, stray):
+    street = Street(tmp_path)
+    ticks = [(k + phase_s + 40 * (k == 29), k + phase_s, 130 if k == 29 else 20) for k in range(40)]
+    street.play([*ticks, (stray_s := 20.2 + stray + phase_s, stray_s, 20)], 75)
+    assert street.exact == {0: 20, 1: 20, 2: 30, 3: 20}
+
+
 @pytest.mark.xfail(strict=True, reason="a reading off the sensor's beat looks like its tick, stamped late")
 def test_an_extra_reading_does_not_stand_in_for_a_delayed_one(tmp_path):
     street = Street(tmp_path)

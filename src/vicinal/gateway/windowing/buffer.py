@@ -113,7 +113,9 @@ class ReadingBuffer:
 
     def around(self, window: int) -> Around:
         get = self.sheets.get
-        return Around(window, get(window - 2), get(window - 1), self.sheets[window], get(window + 1))
+        return Around(
+            window, get(window - 2), get(window - 1), self.sheets[window], get(window + 1), self._recall
+        )
 
     def _hear_many(self, piece: Datagram, window: int, stamp: int, now_s: float) -> None:
         rows, values, given, distinct = self._screened(piece)

@@ -6,7 +6,7 @@ the window's start.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from itertools import dropwhile, pairwise
 from operator import not_
 from typing import NamedTuple
@@ -60,6 +60,8 @@ class Around(NamedTuple):
     before: Sheet | None
     sheet: Sheet
     after: Sheet | None
+    recall: Callable[[int], Sheet]
+    """Reads any other from the spool."""
 
 
 class Cadences:
@@ -162,20 +164,39 @@ class Cadences:
             ended = left_ms <= least_ms or after - stamps[-1] <= most_ms
         return not (begun and ended) or any(gap > most_ms for gap in _gaps(stamps))
 
+    def _has_hole(self, around: Around, row: int, stamps: list[int]) -> bool:
+        """Whether a tick is missing, for which a stray reading elsewhere would otherwise stand in.
+
+        A late stamp makes a long gap too, but then the next gap is short. No stamp is early by much.
+        """
+        period_ms, jitter_ms = self._period_ms, JITTER_SHARE * self._period_ms
+        if self._window_ms - stamps[-1] > period_ms + jitter_ms:
+            return True
+        begins_late = stamps[0] >= period_ms and stamps[1] >= 2 * period_ms
+        if begins_late and (stamps[0] > period_ms + jitter_ms or not self._began_before(around, row)):
+            return True
+        gaps = [period_ms, *_gaps(stamps), period_ms]
+        pairs = (
+            gap + min(max(before, period_ms - jitter_ms), after)
+            for before, gap, after in zip(gaps, gaps[1:], gaps[2:], strict=False)
+        )
+        return max(pairs) > (HOLE_GAPS + 1) * period_ms + jitter_ms / 2
+
     def _ticks_lack(self, around: Around, row: int, before: list[int], stamps: list[int]) -> bool:
         period_ms = self._period_ms
+        if row in around.sheet.extra and self._has_hole(around, row, stamps):
+            return True
         offsets = _offsets(before + stamps, period_ms)
         if (2 * max(map(abs, offsets)) / period_ms) ** len(offsets) >= CHANCE_MAX:
-            # One stamp that is far off makes a long gap too, but then the gap beside it is short.
-            gaps = [period_ms, *_gaps(stamps), period_ms]
-            pairs = (gap + min(a, b) for a, gap, b in zip(gaps, gaps[1:], gaps[2:], strict=False))
-            return row in around.sheet.extra and max(pairs) > (HOLE_GAPS + 1 + JITTER_SHARE / 2) * period_ms
+            return False
         ticks = {(stamp + period_ms // 2) // period_ms for stamp in stamps}
         if max(ticks) - min(ticks) >= len(stamps):
             return True
-        # The tick at its start may have been stamped in either window.
-        first_known = min(ticks) <= 0 or (around.before and around.before.endings(period_ms)[row])
-        return not first_known and max(offsets) >= 0
+        return min(ticks) > 0 and max(offsets) >= 0 and not self._began_before(around, row)
+
+    def _began_before(self, around: Around, row: int) -> bool:
+        """Whether the tick at the window's start may have been stamped in the window before."""
+        return bool((around.before or around.recall(around.window - 1)).endings(self._period_ms)[row])
 
 
 def is_next_tick(known: list[int], stamp: int, period_ms: int) -> bool:
