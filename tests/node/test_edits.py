@@ -97,6 +97,7 @@ def test_sensors_are_added_moved_and_retired_with_a_node_down(tier):
         assert means == pytest.approx([level(sensor, window) for window in windows], 1e-4)
 
 
+@pytest.mark.loaded
 def test_in_several_cells_a_sensor_keeps_its_row_when_a_gateway_of_another_cell_takes_it(make_tier):
     tier = make_tier(gateways=24, sensors_max=700)
     tier.always, client, began = (), tier.client(), now() + 1
