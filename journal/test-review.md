@@ -26,10 +26,9 @@ that is finite, and fails then.
 
 | Test | Why |
 |---|---|
-| `test_every_node_tells_one_story_or_refuses` | It shows no block before one that overtakes it, and lets a provisional opening move. Both are [one open bug](bugs/opening-moves-in-a-race.md), with tests that are expected to fail. It also needs 4 sure reads under faults, not 5 |
-| `test_a_new_cells_worker_asks_again…` | Its recut comes 38 windows into the site's life. With 8, endings wait longer than the test does, though within the 30 windows that are promised |
+| `test_every_node_tells_one_story_or_refuses` | It shows no block before one that overtakes it, and lets a provisional opening move. Both are [one open bug](bugs/opening-moves-in-a-race.md), with tests that are expected to fail. It also needs 4 sure reads under faults, not 5. One seed of 40 has 4, and the next has 10 |
+| `test_a_new_cells_worker_asks_again…` | It has its recut after 8 windows again, beside 38. With 8 it shows only that the late window is inherited, since endings then wait, within the 30 windows that are promised |
 | The map's policy, in `test_routes.py` | The page may reach any HTTPS address, so that it can [move to an added node](bugs/open-map-cannot-move-to-added-nodes.md). Every other directive is now pinned |
-| `test_a_step_fits_at_most_one_kind…` | At least six steps, not exactly six, as steps are now cut by time |
 
 ## As strict, or changed with the rule that they pin
 
@@ -53,3 +52,34 @@ that is finite, and fails then.
 | A claimed warning, in `test_delivery.py`; the clock in `test_apply.py` | Only the key's form and the fake clock changed |
 
 The replay's scorer and verdict were only moved and renamed.
+
+## A second reading, for 0.3.2
+
+Another model, which wrote no fix, read the changes that had had no second reader, and those made for 0.3.2.
+
+| Change | Finding |
+|---|---|
+| The history check, in `3f99372` | As strict as 0.2.0's in every check, and stricter in most. It times no resumption if the majority is lost again within its 30 s. A spell in missed windows may still wait for a third node, which is more than the promise allows, and is a known issue |
+| The history check, in `c42724e` | **Weaker, and restored.** Once an alert had been seen as provisional, every later contradiction counted as the known issue, which three tests excuse. 0.2.0 compared settled alerts among themselves. Restoring that showed two settled alerts with one opening, in schedule 26 |
+| The two live tests that excuse it | They skipped their last assertions when they did. They no longer do |
+| `test_saver.py` | Stricter: the same rates and limit, and no early acknowledgement. It fails if a stalled disk goes unnoticed |
+| The failed disk, in `test_inputs.py` | Stricter. It fails if messages are acknowledged unsaved, and if the gateway asks the broker for no more room |
+| The fixture `quick_disk` | It hides no sync that those tests had checked. Leaving the sync out fails `test_intake.py` |
+| The model in `test_freshness.py` | As strict. Its old form passes too |
+| An added sensor's messages, in `test_terms.py` | **Weaker, and restored.** It sets the time for which they are held to zero, so the file passed with none and with no end. `test_strangers.py` fails with either |
+| `test_a_step_fits_at_most_one_kind…` | **Restored.** Exactly six steps, unless time cuts them short |
+| CSV that breaks off, in `test_whole_answers.py` | Stricter: a 503 in place of a reset, and HTTP/1.1 too |
+| The fuzzing of a gateway's files; `test_stalls.py`; `test_scheduling.py`; `test_proof.py`; `test_exactly_once.py` | Stricter: expected failures now pass, in wider forms. The hour's version moved from `test_rollup.py` to the clock simulation |
+| The clock mutants | Four name the episode that catches them. Each must still be caught |
+
+## Tests that a slow machine could fail
+
+| Test | Cause | Change |
+|---|---|---|
+| `test_it_leaves_a_crowded_node…` timed out once | On fewer than eight cores it ran at the lowest priority, as tests that only compute do. Beside two busy loops on one core its two cases took 24 and 58 s, and 9 to 12 s together at the usual priority. The timeout itself did not come back, nor with a slow node or stalls of the loop | The gateway's tests on the real clock are scheduled as live tests are |
+| A test of edits timed out once. Its name was not kept | With five at once on two cores, `test_in_several_cells…` did. Its three cells fell 14 windows behind, and late reports wait for live windows. Started again on free cores, the nodes published them all | It runs alone on a small machine, as does the test of a blackout's 30 s |
+| Sensors that are added or moved, in `test_edits.py` and `test_recuts.py` | They began to send when `apply` returned. Delayed past the change, the first test waited 90 s for readings that were never sent | Missed readings are sent late. With the same delay it passes |
+| A gateway that falls silent at a recut | The test's own thread had to wake within a second | The window is set beforehand |
+| A calibration's date | It lay 8 s ahead, before `apply` had started | 20 s |
+
+Tests that allow no refused read, or hold nodes to a deadline, still fail on saturated cores. They are marked `loaded`.
