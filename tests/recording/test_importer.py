@@ -258,3 +258,10 @@ def test_a_quote_that_takes_in_later_rows_is_refused(tmp_path, notes, last):
 def test_a_note_may_have_several_lines(tmp_path, last):
     run(tmp_path, noted({9: '"moved, at last,\nto ""5th St"",\n\nby Ann"'}, last), "--pm25 pm")
     assert pq.read_metadata(tmp_path / "out/readings.parquet").num_rows == 40
+
+
+def test_an_id_that_was_saved_as_a_float_keeps_its_digits(tmp_path):
+    columns = {"time": [1750032000, 1750032060], "sensor_id": [12345678901.0, 7.0], "pm": [1.0, 2.0]}
+    pq.write_table(pa.table(columns | {"lat": [40.0] * 2, "lon": [-74.0] * 2}), tmp_path / "a.parquet")
+    run(tmp_path, {}, f"{tmp_path / 'a.parquet'} --pm25 pm")
+    assert read_sensors(tmp_path / "out/sensors.csv").sensor_ids == ["12345678901", "7"]

@@ -52,8 +52,10 @@ class TableBatch:
     def distinct(self, name: str) -> tuple[pa.Array, Ints]:
         """A column's different values as stripped text, and which of them each row has."""
         column = self.columns[name]
+        if pa.types.is_floating(column.type) and (whole := _try_cast(column, pa.int64())) is not None:
+            column = whole  # As pandas saves numbers with a gap among them.
         if not pa.types.is_dictionary(column.type) or column.null_count:
-            column = self._cast(name, pa.string()).fill_null("").dictionary_encode()
+            column = self._cast(name, column, pa.string()).fill_null("").dictionary_encode()
         return pc.utf8_trim_whitespace(column.dictionary.cast(pa.string())), column.indices.to_numpy()
 
     def times_us(
@@ -129,7 +131,7 @@ class TableBatch:
         column = self.columns[name]
         if pa.types.is_floating(column.type) or pa.types.is_integer(column.type):
             return np.asarray(column.to_numpy(zero_copy_only=False), np.float64)
-        text = self._cast(name, pa.string())
+        text = self._cast(name, column, pa.string())
         text = pc.if_else(pc.equal(text, ""), None, text)
         quick = _try_cast(pc.replace_substring(text, ",", ".") if self.decimal_comma else text, pa.float64())
         if quick is not None:
@@ -172,10 +174,10 @@ class TableBatch:
         if wrong.any():
             raise self.mistake(wrong.argmax(), problem)
 
-    def _cast(self, name: str, kind: pa.DataType) -> pa.Array:
-        if (column := _try_cast(self.columns[name], kind)) is None:
-            raise InputError(f"{self.path}: column {name} cannot be of type {self.columns[name].type}")
-        return column
+    def _cast(self, name: str, column: pa.Array, kind: pa.DataType) -> pa.Array:
+        if (cast := _try_cast(column, kind)) is None:
+            raise InputError(f"{self.path}: column {name} cannot be of type {column.type}")
+        return cast
 
 
 def header_of(path: Path, wanted: Sequence[str]) -> TableHeader:
