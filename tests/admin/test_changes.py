@@ -1,3 +1,4 @@
+import time
 from random import Random
 
 import numpy as np
@@ -222,6 +223,11 @@ def test_a_dry_run_writes_nothing_and_says_what_it_needs(site, tmp_path):
     printed = vicinal("apply", site.path, "--cell-sensors", 1000, "--dry-run")
     assert "This is a recut" in printed and "every node that holds a cell" in printed
     assert {path: path.stat().st_mtime_ns for path in site.path.rglob("*")} == before
+
+
+def test_a_dry_run_refuses_a_recut_that_must_wait_for_the_last(site):
+    decide(site, site.settings.timing.window_at(time.time()) + 8640, recut=True)
+    assert "only begins at" in vicinal("apply", site.path, "--cell-sensors", 1000, "--dry-run", code=2)
 
 
 def test_history_is_never_deleted_as_a_side_effect(site):

@@ -11,7 +11,7 @@ import msgspec
 
 from vicinal.admin.changes import Change, Request
 from vicinal.admin.client import AdminClient, connected
-from vicinal.admin.dating import dated_header, start_text, work_out_in_time
+from vicinal.admin.dating import check_plan_begun, dated_header, start_text, work_out_in_time
 from vicinal.admin.differences import describe_settings, districts_concerned
 from vicinal.admin.exchange import (
     Overtaken,
@@ -26,7 +26,7 @@ from vicinal.admin.exchange import (
 )
 from vicinal.admin.stragglers import advice_on
 from vicinal.core.configuration import SharedSettings
-from vicinal.core.errors import InputError, Unavailable
+from vicinal.core.errors import Unavailable
 from vicinal.core.timing import FOREVER
 from vicinal.node.messages.cluster import News
 from vicinal.replication.reconfiguration.messages import AskNotes, Notes
@@ -176,6 +176,7 @@ def _describe(site: Site, request: Request, news: dict[str, News], say: Say) -> 
         say(f"This is a recut, because {change.recut_because}. It makes new cells.")
     else:
         say("This is an edit. The cells stay as they are.")
+    check_plan_begun(site, change, now_s or time.time())
     return change
 
 
@@ -235,9 +236,6 @@ def _check_heirs(site: Site, change: Change, news: dict[str, News]) -> None:
 
     An heir starts like a node that has lost its disk, and a cell can bear only one of those at a time.
     """
-    plan = site.plans[-1]
-    if change.handed_over and plan.first_window > site.settings.timing.window_at(agreed_now_s(news)):
-        raise InputError(f"plan {plan.number} only begins at {start_text(site, plan)}; hand over after that")
     for cell, replicas in change.handed_over.items():
         for name in replicas:
             if name not in news or (name in site.cell(cell).replicas and cell not in news[name].caught_up):

@@ -47,16 +47,17 @@ def work_out_in_time(
     return change
 
 
+def check_plan_begun(site: Site, change: Change, now_s: float) -> None:
+    """A recut or a handover must wait for the last plan, unless it is a recut that passes a leap's."""
+    plan = site.plans[-1]
+    waits = not plan.made_in_a_leap(now_s) if change.recut_because else change.handed_over
+    if waits and plan.first_window > site.settings.timing.window_at(now_s):
+        raise InputError(f"plan {plan.number} only begins at {start_text(site, plan)}; run this after that")
+
+
 def dated_header(site: Site, change: Change, lead_s: int | None, now_s: float) -> Header:
-    timing, plan = site.settings.timing, site.plans[-1]
-    if (
-        change.recut_because
-        and plan.first_window > timing.window_at(now_s)
-        and not plan.made_in_a_leap(now_s)
-    ):
-        raise InputError(
-            f"plan {plan.number} only begins at {start_text(site, plan)}; recut again after that"
-        )
+    check_plan_begun(site, change, now_s)
+    timing = site.settings.timing
     first_window = _asked_window(site, change, lead_s, now_s)
     earliest = site.earliest_change(now_s, bool(change.recut_because))
     header = change.header(site, max(first_window, earliest), now_s)
