@@ -1,0 +1,54 @@
+"""A gateway takes up the small files of each release. `released/make_gateway.py` tells their story."""
+
+import json
+import shutil
+import time
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from tests.gateway.pole import ROSTER, START, Pole
+from tests.gateway.test_proof import errors_s, exchange, live, settle
+from vicinal.core.roster import Roster
+from vicinal.core.timing import Timing
+from vicinal.gateway.inputs.receiver import Receiver
+from vicinal.gateway.inputs.settings import PayloadSettings
+
+SAMPLES = Path(__file__).parent / "released"
+
+
+@pytest.fixture(params=["a3f2484", "0.3.2"])
+def pole(request, tmp_path, monkeypatch):
+    pole = Pole(tmp_path / "before", monkeypatch, Timing(10, 1))
+    pole.folder = tmp_path / "data"
+    shutil.unpack_archive(SAMPLES / f"{request.param}-gateway.tar.xz", pole.folder)
+    pole.true_s, pole._booted_s, pole._boots = json.loads((pole.folder / "machine.json").read_text())
+    pole.start()
+    pole.start()  # This one reads what the first has written.
+    exchange(pole)
+    assert "memo" not in pole.core.notices.current()
+    return pole
+
+
+def test_the_drifted_backlog_is_withheld(pole):
+    settle(pole)
+    errors = errors_s(pole, 100, 500)
+    assert errors and max(map(abs, errors.values())) <= 3 and pole.core.withheld() > 30
+
+
+def test_a_stamp_of_the_wrong_clock_is_withheld(pole):
+    pole.post([("s004", START - 3570.5, 20), ("s004", START - 3000.5, 20)])
+    live(pole, 12, 0)
+    assert pole.result("s004", START - 3000.5) and not pole.result("s004", START - 3570.5)
+
+
+def test_the_unknown_sensors_count_once_they_are_listed(pole):
+    roster = Roster("g", ("mqtt", "udp"), (0, 0), ROSTER.lat[:2], ROSTER.lon[:2])
+    pole.file = replace(pole.file, roster=roster, previous=ROSTER, first_window=START // 10 + 30)
+    pole.core.follow(pole.file, time.time())
+    receiver = Receiver(pole.intake, PayloadSettings())
+    while receiver.take_held(time.time()) or pole.intake.take_held(time.time()):
+        pass
+    pole.run(15)
+    assert [pole.result(name, START + 300) for name in ("udp", "mqtt")] == [(1, 21), (1, 22)]
