@@ -1,12 +1,13 @@
-# A step in a gap that a gateway's sensors all share exceeds their bounds (open)
+# A step in a gap that a gateway's sensors all shared exceeded their bounds
 
 - **Found by:** A model, following a tester's lead, on 0.3.0.
 - **How it showed:** Gateways lost the last 6 s of just those windows in which PM2.5 stepped by 25 µg/m³. No bound held.
-  With 20% of readings lost at random, runs with such a step held 99%.
 - **Cause:** A gateway imputes from its own sensors, and none of them saw the step.
-- **Why it stays:** A step near that gateway alone leaves no trace until the next window, so a bound that covers it must
-  be as wide in every shared gap. The centre could widen it when other gateways step too, which leaves that case. It
-  spoils one window of one gateway, and so a run only if nearly all its gaps fall on steps.
+- **Fix:** `publisher.steps` compares its move with that of the other gateways of its district and of its cell. If they
+  stepped, its errors are raised to cover the difference.
+- **Still open:** A step at that gateway alone, or in seconds that all gateways lost. The window's reports are then the same
+  bytes as without the step, and so is any bound, which would have to reach the kind's range in every shared gap.
+  A report that comes after its window was published is not compared, since the screen remembers only the newest readings.
 - **Test:**
-  `tests/replay/test_shared_gap.py::test_bounds_hold_through_a_step_in_a_gap_that_all_of_a_gateways_sensors_share`, an
-  expected failure.
+  `tests/replay/test_shared_gap.py::test_bounds_hold_through_a_step_in_a_gap_that_all_of_a_gateways_sensors_share`, whose
+  last case is an expected failure.

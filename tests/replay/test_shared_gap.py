@@ -6,11 +6,9 @@ import pytest
 from tests.replay.recordings import TIMING, Memory
 from tests.screening.town import Town
 from vicinal.replay.run import Replay
-from vicinal.results.table import sensor_values
+from vicinal.results.table import district_values, sensor_values
 
-UNSEEN = pytest.mark.xfail(
-    strict=True, reason="a gateway imputes from its own sensors, and none saw the step"
-)
+UNSEEN = pytest.mark.xfail(strict=True, reason="the reports are just those of a window with no step")
 
 
 class WithGap(Memory):
@@ -22,12 +20,31 @@ class WithGap(Memory):
         return iter([*earlier, last])
 
 
-@pytest.mark.parametrize("step", [0, pytest.param(25, marks=UNSEEN)])
-def test_bounds_hold_through_a_step_in_a_gap_that_all_of_a_gateways_sensors_share(step):
-    town = Town(side=3, each=8)
-    air = town.air()[:, None] + town.rng.normal(0, 0.3, (72, 200)) + step * (np.arange(200) >= 194)
+def with_step(step, where):
+    """The last window's rows and their truth, for sensors and then districts, at 95%."""
+    town = Town(side=4, each=8)
+    stepped = {"town": town.gateway >= 0, "district": town.district == 0, "gateway": town.gateway == 0}[where]
+    air = town.air(40)[:, None] + town.rng.normal(0, 0.3, (128, 200))
+    air[stepped, 194:] += step
     replay = Replay(WithGap(town.layout.city, air.astype(np.float32), []), TIMING)
     *_, last = replay
-    values, truth = sensor_values(replay.layouts[0], last.block.sensors, 0.99), air[:, 190:].mean(axis=1)
-    gappy = values.observed < 1
-    assert gappy.sum() == 8 and ((values.lo <= truth) & (truth <= values.hi))[gappy].all()
+    layout, truth = replay.layouts[0], air[:, 190:].mean(axis=1)
+    return [
+        (sensor_values(layout, last.block.sensors, 0.95), truth),
+        (district_values(layout, last.block.summary.districts, 0.95), truth.reshape(2, -1).mean(axis=1)),
+    ]
+
+
+@pytest.mark.parametrize(
+    ("step", "where"),
+    [(25, "town"), (-25, "town"), (25, "district"), pytest.param(25, "gateway", marks=UNSEEN)],
+)
+def test_bounds_hold_through_a_step_in_a_gap_that_all_of_a_gateways_sensors_share(step, where):
+    for (values, truth), rows in zip(with_step(step, where), (8, 1), strict=True):
+        gappy = values.observed < 1
+        assert gappy.sum() == rows and ((values.lo <= truth) & (truth <= values.hi))[gappy].all()
+
+
+def test_a_shared_gap_with_no_step_keeps_its_narrow_bounds():
+    (values, _), _ = with_step(0, "town")
+    assert 0 < (values.hi - values.lo).max() < 2

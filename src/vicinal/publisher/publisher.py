@@ -31,6 +31,7 @@ from vicinal.publisher.sensors import (
     silent_rows,
     with_received,
 )
+from vicinal.publisher.steps import allow_for_steps
 from vicinal.results import codec
 from vicinal.results.block import NO_STANDING, Block, Cause, SensorRows, Standing, Summary
 from vicinal.results.columns import Column
@@ -259,6 +260,7 @@ class Publisher:
                 received.overrule(part[absurd], sd[absurd])
                 city = self.layout.city
                 self._overruled |= {city.gateway_ids[each]: window for each in city.gateway[part[absurd]]}
+            allow_for_steps(received, self.screen.memory, window, part)
         return standing
 
     def _forget(self, window: int, standing: Standing) -> None:
