@@ -58,12 +58,18 @@ def test_bounds_hold_through_a_source_in_a_sparse_network(kind, peak):
     assert pooled(*with_source(kind, peak, 12, each=1)) >= 0.93
 
 
-@pytest.mark.xfail(strict=True, reason="the estimate blends both sides of the edge")
 def test_bounds_hold_when_a_sharp_edged_patch_steps_and_is_mostly_silent():
     layout = town(6, 8, kind=Kind.PM25)
     patch = layout.city.district == 0
     values = 38 + 0.1 * weather(layout, 52) - 25 * patch * (WINDOWS[:52] >= 45)
     assert pooled(layout, values, patch & ~np.isin(layout.city.gateway, (0, 1, 6))) >= 0.93
+
+
+@pytest.mark.xfail(strict=True, reason="the live sensors read just what they would if the patch had kept up")
+def test_bounds_hold_when_all_but_a_wholly_silent_patch_steps():
+    layout = town(6, 8, kind=Kind.PM25)
+    patch = layout.city.district == 0
+    assert pooled(layout, 13 + 0.1 * weather(layout, 52) + 25 * ~patch * (WINDOWS[:52] >= 45), patch) >= 0.93
 
 
 @pytest.mark.parametrize(("step", "each"), [(-5, 12), (5, 12), (-5, 1)])

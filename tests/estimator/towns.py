@@ -101,9 +101,11 @@ def judge(layout: Layout, estimates: Estimates, truth, confidence=0.95) -> Verdi
     return Verdict(error, down + up, (-down <= error) & (error <= up), np.array(district_held))
 
 
-def assert_run_holds(layout: Layout, values, dark, first: int) -> list[Verdict]:
+def assert_run_holds(
+    layout: Layout, values, dark, first: int, confidences=(0.8, 0.95, 0.99)
+) -> list[Verdict]:
     """Publishes each window from `first` on, and returns the verdicts at 95%."""
-    estimator, verdicts = taught(layout, values[:first]), {0.8: [], 0.95: [], 0.99: []}
+    estimator, verdicts = taught(layout, values[:first]), {confidence: [] for confidence in confidences}
     for window in range(first, len(values)):
         estimates = estimator.estimate(window, seen(values[window], dark))
         estimator.observe(window, seen(values[window], dark))

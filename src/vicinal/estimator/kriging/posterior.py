@@ -70,6 +70,8 @@ class PosteriorField:
     """How far its mean lies above what it last read."""
     common: Floats | float = 0.0
     """The deviation of a part of its error that all targets share, wherever they are."""
+    strayed: Floats | None = None
+    """What `intervals.witnesses` has found. A hold-out has none."""
 
     def widened(self, factor: float) -> "PosteriorField":
         """A copy with every variance times `factor`."""

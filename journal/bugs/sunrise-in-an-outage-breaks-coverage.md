@@ -1,0 +1,16 @@
+# Sensors that moved apart during an outage broke the promise about bounds
+
+- **Found by:** A model tester, on 0.3.1.
+- **How it showed:** The sun rose after four gateways had died, and warmed each thermometer by its own amount. 95% bounds
+  held 88%. Of 128 made-up towns of one kind, with windows of 10 s to 15 minutes and sensors or gateways that drift apart in
+  16 ways, 9 missed.
+- **Cause:** The kernel is stationary, and is fitted to the newest steps of each length, so a change that comes once
+  fades from it while its effect stays. Hold-outs see the error, but are pooled with hours of earlier ones.
+- **Fix:** `intervals.witnesses` measures how far live sensors have strayed from their neighbours over the outage's own
+  span, and no bound is narrower than that. It only widens bounds.
+- **Attempts that failed:** A floor on the variance cost 15% to 30% in interval score where nothing was wrong, since the
+  slack was then applied twice. So did a floor on the bound, until what sensors strayed before the outage was taken off.
+- **Limit:** Where only five or six sensors are silent, one of them is a sixth of the run. If it is the first to move, or
+  moves further than any live one, the run can still miss. That is an event that no live sensor sees.
+- **Test:** `tests/estimator/test_witnesses.py::test_bounds_hold_when_the_sun_rises_on_some_gateways_and_not_on_others`,
+  `tests/estimator/test_witnesses.py::test_any_silent_sensor_may_be_one_of_the_few_in_the_sun`.
