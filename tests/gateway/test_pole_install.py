@@ -6,7 +6,11 @@ import shutil
 import subprocess
 import sys
 import tomllib
+from importlib import metadata
 from pathlib import Path
+
+import pytest
+from packaging.requirements import Requirement
 
 import vicinal
 
@@ -53,3 +57,24 @@ def test_filling_gaps_loads_no_more_of_numpy():
     )
     done = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True)
     assert done.returncode == 0, done.stderr
+
+
+def test_it_starts_without_the_libraries_that_it_seldom_needs():
+    script = (
+        "import sys, vicinal.gateway.service, vicinal.gateway.__main__ as main; main._parser()\n"
+        "print(*{'aiohttp', 'cryptography', 'paho', 'scipy', 'shutil'} & set(sys.modules))"
+    )
+    assert subprocess.check_output([sys.executable, "-c", script], text=True).split() == []
+
+
+@pytest.mark.xfail(reason="checking the list of revoked nodes takes `cryptography`")
+def test_it_installs_in_130_mb():
+    """A new environment has 26 MB of pip and setuptools."""
+    wanted, sizes = list(POLE["project"]["dependencies"]), {}
+    while wanted:
+        each = Requirement(wanted.pop())
+        if each.name not in sizes and (not each.marker or each.marker.evaluate({"extra": ""})):
+            paths = (Path(file.locate()) for file in metadata.files(each.name))
+            sizes[each.name] = sum(512 * path.stat().st_blocks for path in paths if path.exists())
+            wanted += metadata.requires(each.name) or []
+    assert 26 + sum(sizes.values()) / 2**20 <= 130

@@ -3,6 +3,7 @@
 import argparse
 import os
 import sys
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -14,9 +15,12 @@ from vicinal.site import paths
 
 
 def _parser() -> argparse.ArgumentParser:
-    top = argparse.ArgumentParser(prog="vicinal", description="This install holds only the gateway.")
+    style = partial(argparse.HelpFormatter, width=78)  # To measure the terminal it would load `shutil`.
+    text = "This install holds only the gateway."
+    top = argparse.ArgumentParser(prog="vicinal", description=text, formatter_class=style)
     text = "Run one gateway, or steer one that is running."
-    parser = top.add_subparsers(required=True).add_parser("gateway", help=text, description=text)
+    commands = top.add_subparsers(required=True)
+    parser = commands.add_parser("gateway", help=text, description=text, formatter_class=style)
     add, sending = parser.add_argument, parser.add_mutually_exclusive_group()
     add("site", metavar="SITE", type=Path, help="The site's folder, or this gateway's bundle.")
     add("--id", required=True, help="The gateway's id in sensors.csv.")

@@ -5,7 +5,6 @@ import hashlib
 import os
 import re
 import secrets
-import shutil
 import struct
 import zlib
 from collections.abc import Iterator
@@ -72,6 +71,8 @@ def write_atomic(path: Path, data: bytes, mode: int = PUBLIC) -> None:
 @contextmanager
 def new_folder(path: Path) -> Iterator[Path]:
     """Yields a draft that becomes `path`, synced, only if the block ends well. Never overwrites."""
+    import shutil  # It loads three compressors, which a gateway has no memory to spare for.
+
     path = path.resolve()
     if path.exists() and (not path.is_dir() or any(part.name != "lost+found" for part in path.iterdir())):
         raise InputError(f"{path} already exists and is not an empty folder; move it or choose another")
