@@ -86,6 +86,19 @@ def test_a_restart_before_an_old_revision_is_noticed_loses_no_correction():
     assert spells(cell) == [(0, 0)]
 
 
+@pytest.mark.parametrize("before", [1, 3])
+def test_an_old_revision_that_comes_just_before_a_recut_is_corrected_by_the_heir(before):
+    old = Cell()
+    old.run(1, **VAGUE)
+    old.run(800)
+    new = Cell(window=old.window + before)
+    new.evaluator = new.replica(forebears=[old], first_window=new.window)
+    old.revise(START, mean=100)
+    old.run(before)
+    new.run(12)
+    assert spells(old) + spells(new) == [(0, 0)]
+
+
 @pytest.mark.parametrize("since", [5, 300])
 @pytest.mark.parametrize("rules", [[edit(HEAT, threshold=30)], [edit(HEAT, name="hot", average_s=60)], []])
 def test_a_spell_is_corrected_by_the_rule_that_it_was_judged_by(rules, since):

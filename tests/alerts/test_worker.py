@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from contextlib import closing
+from contextlib import asynccontextmanager, closing
 from dataclasses import replace
 from types import SimpleNamespace
 
@@ -12,6 +12,7 @@ from tests.alerts.site import add_plan, make_site, replan
 from tests.alerts.town import Disk, open_alerts, town
 from tests.publisher.town import WINDOW, make_publisher, make_readings, reports
 from tests.site.cities import grid_city
+from vicinal.aio import Background
 from vicinal.alerts.evaluator import Evaluator
 from vicinal.alerts.state import decode
 from vicinal.core.errors import Unavailable
@@ -105,6 +106,17 @@ def test_a_node_fetches_the_past_alerts_of_a_cell_that_it_never_held(tmp_path):
         assert asyncio.run(reads.window(cell.id, WINDOW)).summary.alerts == decode_summary(summary).alerts
 
 
+def test_a_worker_says_which_of_an_earlier_cells_windows_it_has_yet_to_review(tmp_path):
+    site = create_site(tmp_path / "site", town().city)
+    [old], site = site.plans[0].cells, add_plan(site, ("north", "south"), WINDOW + 1000)
+    worker = CellState(site, site.plans[1].cells[0].id, tmp_path / "data", Rosters(site))
+    summary, _ = Publisher(site.layout(old.id, None), DEFAULT_RULES).build(WINDOW, None, [], [])
+    worker.handle(jobs.Inherit(old.id, [summary], None, context=True))
+    assert worker.handle(jobs.Keep([WINDOW // SPAN])) == jobs.Owed([])
+    worker.handle(jobs.Inherit(old.id, [summary], None))
+    assert worker.handle(jobs.Keep([WINDOW // SPAN])) == jobs.Owed([(WINDOW, WINDOW)])
+
+
 def test_a_disk_keeps_which_spans_were_reviewed(tmp_path):
     site = create_site(tmp_path / "site", town().city)
     [cell] = site.plans[0].cells
@@ -129,12 +141,14 @@ def test_a_new_cells_worker_asks_again_for_a_window_that_its_forebear_decides_la
     decided, worker = set(summaries) - {late}, CellState(site, new.id, tmp_path / "data", Rosters(site))
 
     async def ask(node, cell, asked, timeout_s):
+        if isinstance(asked, AskSpans):
+            return Spans({})
         held = [summaries[window] for window in sorted(decided) if asked.first <= window < asked.end]
         return Inheritance(held, None, begins - 1, True)
 
     inherited = set()
 
-    async def do(job):
+    async def do(job, *_):
         inherited.update(job.summaries if isinstance(job, jobs.Inherit) else ())
         return worker.handle(job)
 
@@ -150,7 +164,7 @@ def test_a_new_cells_worker_asks_again_for_a_window_that_its_forebear_decides_la
             peers=SimpleNamespace(heard=dict),
         )
         link = SimpleNamespace(do=do, history_windows=SPAN, run=lambda _, beside: beside())
-        running = asyncio.create_task(InheritingBuilder(link, site, ask, lambda: False).run(replica))
+        running = asyncio.create_task(InheritingBuilder(link, site, tmp_path, ask, bool).run(replica))
         assert not await whole()
         decided.add(late)
         async with asyncio.timeout(60):
@@ -163,65 +177,148 @@ def test_a_new_cells_worker_asks_again_for_a_window_that_its_forebear_decides_la
     asyncio.run(story())
 
 
-@pytest.mark.parametrize(
-    ("before", "after", "followed"),
-    [
-        (3, 5, SPAN),
-        (800, 400, 3 * SPAN),
-        pytest.param(
-            800, 5, SPAN, marks=pytest.mark.xfail(strict=True, reason="a worker keeps only so many")
-        ),
-        pytest.param(800, 0, 3 * SPAN, marks=pytest.mark.xfail(strict=True, reason="it came before a start")),
-    ],
-)
-def test_late_data_for_an_earlier_cell_on_other_nodes_is_corrected_once(
-    tmp_path, monkeypatch, before, after, followed
-):
-    monkeypatch.setattr(handover, "LATE_POLL_S", 0)
-    monkeypatch.setattr(forebears, "FOLLOWED_WINDOWS", followed)
-    site, cells = make_site(tmp_path, start=180_000_000)
-    [(name, old)] = cells.items()
-    late = old.run(35, mean=30, sd=9, observed=0.5).window
-    old.run(before)
-    site, new = replan(site, cells, ("north", "south"))
-    heir, block, polled = list(cells)[1], Publisher(old.layout, ()).first(WINDOW, [], []), asyncio.Event()
-    history = LocalHistory(site, heir, tmp_path / "empty")
-    new.evaluator = Evaluator(new.layout, new.rules, history)
-    monkeypatch.setattr(LocalHistory, "summaries", with_blocks_of(new, LocalHistory.summaries))
+class Newcomer:
+    """A node that takes a cell's districts over from others, and the worker that it starts."""
 
-    async def ask(node, cell, asked, timeout_s):
+    def __init__(self, path, monkeypatch, site, cells):
+        monkeypatch.setattr(handover, "LATE_POLL_S", 0)
+        [(self.name, self.old)], self.path = cells.items(), path
+        self.site, self.new = replan(site, cells, ("north", "south"))
+        self.cell, self.polled = list(cells)[1], asyncio.Event()
+        self.block = Publisher(self.old.layout, ()).first(WINDOW, [], [])
+        self.state = SimpleNamespace(newest_window=-1)
+        CellFiles(path, self.cell).folder.mkdir(parents=True)
+        monkeypatch.setattr(LocalHistory, "summaries", with_blocks_of(self.new, LocalHistory.summaries))
+
+    async def ask(self, node, cell, asked, timeout_s):
+        disk = Disk(self.old)
         if isinstance(asked, AskSpans):
-            polled.set()
-            return Spans({span: (0, digest) for span, digest in Disk(old).digests().items()})
-        held = [summary for summary, _ in Disk(old).summaries(asked.first, asked.end)]
-        return Inheritance([encode(replace(block, summary=each))[0] for each in held], None, old.window, True)
+            self.polled.set()
+            return Spans({span: (0, digest) for span, digest in disk.digests().items()})
+        held = [replace(self.block, summary=each) for each, _ in disk.summaries(asked.first, asked.end)]
+        return Inheritance([encode(each)[0] for each in held], None, self.old.window, True)
 
-    async def do(job):
-        for summary in [history.hand_over(name, data) for data in job.summaries]:
+    async def do(self, job, *_):
+        if isinstance(job, jobs.Keep):
+            self.history.keep(job.spans)
+            return jobs.Owed(list(self.new.evaluator.unreviewed))
+        for summary in [self.history.hand_over(self.name, data) for data in job.summaries]:
             if not job.context:
-                new.evaluator.note(summary, old.layout)
+                self.new.evaluator.note(summary, self.old.layout)
+        return None
 
-    async def publish(windows):
-        for _ in range(2):
-            polled.clear()
-            await asyncio.wait_for(polled.wait(), 60)
-        replica.state.newest_window = new.run(windows).window
+    @asynccontextmanager
+    async def running(self):
+        new, self.history = self.new, LocalHistory(self.site, self.cell, self.path)
+        new.evaluator = Evaluator(new.layout, new.rules, self.history)
+        for summary in list(new.summaries.values()):
+            new.evaluator.note(summary)
+        config = SimpleNamespace(cell=self.cell, node="newcomer", first_window=self.old.window)
+        replica = SimpleNamespace(config=config, state=self.state, peers=SimpleNamespace(heard=dict))
+        link = SimpleNamespace(do=self.do, history_windows=SPAN, run=lambda _, beside: beside())
+        async with Background() as background:
+            background.spawn(InheritingBuilder(link, self.site, self.path, self.ask, bool).run(replica))
+            yield
+
+    async def publish(self, *runs):
+        """Each run of windows comes after a whole poll."""
+        for windows in runs:
+            for _ in range(2):
+                self.polled.clear()
+                await asyncio.wait_for(self.polled.wait(), 60)
+            self.state.newest_window = self.new.run(windows).window
+
+    def corrected(self):
+        return sorted((link.record.first, link.record.now.label) for link in self.new.records())
+
+
+def doubtful_windows(path, *apart):
+    """A site, its one cell, and windows that await late data. So many windows follow each."""
+    site, cells = make_site(path, start=180_000_000)
+    [old], late = cells.values(), []
+    for windows in apart:
+        old.run(4)
+        late.append(old.run(1, mean=30, sd=9, observed=0.5).window)
+        for step in [windows // 2] * 2 if windows > 30 else ():
+            for mean in (20, 40, 20):  # A review must read this alert's record.
+                old.run(4, mean=mean)
+            old.window += step
+        old.run(min(windows, 35))
+    return site, cells, late
+
+
+@pytest.mark.parametrize(
+    ("before", "after"), [(3, 1), (100, 1), (800, 1), (800, 400), (8000, 1), (20_000, 1)]
+)
+def test_late_data_for_an_earlier_cell_on_other_nodes_is_corrected_once(tmp_path, monkeypatch, before, after):
+    site, cells, [late] = doubtful_windows(tmp_path, before)
+    node = Newcomer(tmp_path / "data", monkeypatch, site, cells)
 
     async def story():
-        link = SimpleNamespace(do=do, history_windows=SPAN, run=lambda _, beside: beside())
-        running = asyncio.create_task(InheritingBuilder(link, site, ask, lambda: False).run(replica))
-        if after:
-            await publish(after)
-        for _ in range(2 if after else 1):
-            old.revise(late, mean=40)
-            await publish(8)
-        running.cancel()
+        async with node.running():
+            await node.publish(after)
+            for _ in range(2):
+                node.old.revise(late, mean=40)
+                await node.publish(8)
+                assert node.corrected() == [(late, "over")]
 
-    config = SimpleNamespace(cell=heir, node="newcomer", first_window=old.window)
-    state, peers = SimpleNamespace(newest_window=old.window + 30), SimpleNamespace(heard=dict)
-    replica = SimpleNamespace(config=config, state=state, peers=peers)
     asyncio.run(story())
-    assert [(link.record.first, link.record.now.label) for link in new.records()] == [(late, "over")]
+
+
+@pytest.mark.parametrize("seen", [False, True])
+def test_such_data_is_corrected_though_the_heir_restarts_before_it_is_reviewed(tmp_path, monkeypatch, seen):
+    site, cells, [late] = doubtful_windows(tmp_path, 4000)
+    node = Newcomer(tmp_path / "data", monkeypatch, site, cells)
+
+    async def story():
+        async with node.running():
+            await node.publish(4)
+            if seen:
+                node.old.revise(late, mean=40)
+                await node.publish(1)
+        if not seen:
+            node.old.revise(late, mean=40)
+        assert not node.corrected()
+        async with node.running():
+            await node.publish(8)
+
+    asyncio.run(story())
+    assert node.corrected() == [(late, "over")]
+
+
+def test_what_the_earlier_cell_left_unreviewed_is_corrected_by_its_heir(tmp_path, monkeypatch):
+    site, cells, [late] = doubtful_windows(tmp_path, 4000)
+    [old] = cells.values()
+    old.revise(late, mean=40)
+    while not old.run(1).unreviewed:
+        assert old.window < late + 5000
+    node = Newcomer(tmp_path / "data", monkeypatch, site, cells)
+
+    async def story():
+        async with node.running():
+            await node.publish(1, 8)
+
+    asyncio.run(story())
+    assert node.corrected() == [(late, "over")]
+
+
+def test_a_long_backlog_of_an_earlier_cell_is_held_a_few_spans_at_a_time(tmp_path, monkeypatch):
+    monkeypatch.setattr(forebears, "SPANS_MAX", 1)
+    site, cells, late = doubtful_windows(tmp_path, 4000, 4000, 4000)
+    node = Newcomer(tmp_path / "data", monkeypatch, site, cells)
+
+    async def story():
+        async with node.running():
+            await node.publish(1)
+            for window in late:
+                node.old.revise(window, mean=40)
+            for _ in range(6):
+                await node.publish(6)
+                assert sum(bool(node.history.serials(window, window + 1)) for window in late) <= 1
+
+    asyncio.run(story())
+    assert node.corrected() == [(window, "over") for window in late]
+    assert not node.history.serials(late[0], late[0] + 1)
 
 
 def with_blocks_of(cell, summaries):

@@ -96,6 +96,11 @@ class Evaluator:
         """Whether the longest averages still lack some of the history."""
         return bool(self._loader and self._loader.unread)
 
+    @property
+    def unreviewed(self) -> tuple[tuple[int, int], ...]:
+        """As `State.unreviewed`."""
+        return self._reviews.unreviewed if self._reviews else ()
+
     def note(self, summary: Summary, layout: Layout | None = None) -> None:
         """Takes committed summaries in any order. Pass the `layout` of one that has another."""
         self._note(summary, layout or self._layout, summary.window < self._newest)
@@ -119,6 +124,9 @@ class Evaluator:
             self._merger.add(state, self._inherited(state, layout))
         if self._reviews:
             self._reviews.note(state)
+            if is_new and self._history and 0 < self._history.first_window - window <= self._settle:
+                for first, last in state.unreviewed:  # The cell that has ended can announce no more.
+                    self._reviews.touch(first, last, max(window, self._newest))
             untold = overtaken and (state.judged["verdict"] == Verdict.OVER.value).any()
             if untold or may_differ(summary, state):
                 self._reviews.touch(window, window, max(window, self._newest), urgent=bool(untold))

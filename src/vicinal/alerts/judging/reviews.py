@@ -21,8 +21,9 @@ class Reviews:
         shares = (every[:long_s], every[long_s:]) if judge.span > LONG_WINDOWS else (every,)
         self._reviewers = [Reviewer(recent, history, tracks, share) for share in shares]
         self._settle, self._polled = windows_in(judge.layout, SETTLE_S), -1
-        self._digests = self._kept = history.reviewed()
-        """At the last look, and when the disk was last told that old spans owed nothing."""
+        self._kept = history.reviewed()
+        self._digests = (history.digests() or None) if self._kept is None else self._kept
+        """At the last look. `_kept` are those of when the disk was last told that old spans owed nothing."""
 
     @property
     def findings(self) -> list[Finding]:

@@ -1,12 +1,13 @@
 """This node's committed summaries, as the evaluator and the dispatcher read them."""
 
-from collections.abc import Awaitable, Callable, Iterator, Mapping
+from collections.abc import Awaitable, Callable, Collection, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
 
+from vicinal.alerts.state import decode
 from vicinal.alerts.tenure import since_by_district, tenures_by_cell
 from vicinal.core.errors import VicinalError
 from vicinal.core.layout import Layout
@@ -39,6 +40,9 @@ class LocalHistory:
         self._reviewed = CellFiles(data_dir, cell).folder / "reviewed.json"
         self._handed: dict[int, dict[str, tuple[int, bytes]]] = {}
         """By window and cell: the sum of a summary's versions, and the summary."""
+        self._kept: Collection[int] | None = None
+        self._issuing: set[int] = set()
+        """The windows of those in which a record was issued."""
         self._archives = {
             other: Archive(data_dir, other)
             for other, theirs in tenures.items()
@@ -56,9 +60,20 @@ class LocalHistory:
         window, edition = summary.window, (int(summary.districts.version.sum()), data)
         with suppress(VicinalError):
             if cell in self._archives and not self._archives[cell].serials(window, window + 1):
-                held = self._handed.setdefault(window, {})
-                held[cell] = max(held.get(cell, edition), edition)
+                if (state := decode(summary.alerts)) and state.records:
+                    self._issuing.add(window)
+                if self._keeps(window):
+                    held = self._handed.setdefault(window, {})
+                    held[cell] = max(held.get(cell, edition), edition)
         return summary
+
+    def keep(self, spans: Collection[int]) -> None:
+        """From now on it keeps only what is handed over of these spans, or has records."""
+        self._kept = set(spans)
+        self._handed = {window: held for window, held in self._handed.items() if self._keeps(window)}
+
+    def _keeps(self, window: int) -> bool:
+        return self._kept is None or window // SPAN in self._kept or window in self._issuing
 
     def summaries(self, first: int, end: int) -> Iterator[tuple[Summary, Layout]]:
         for start in range(max(first, 0), end, SPAN):

@@ -69,6 +69,17 @@ class Inherit(Message, frozen=True, tag="Inherit"):
     """Whether the summaries are only kept, for the review of others."""
 
 
+class Keep(Message, frozen=True, tag="Keep"):
+    """Keep only those inherited summaries that are in these spans or have records. Answered by `Owed`."""
+
+    spans: list[int]
+
+
+class Owed(Message, frozen=True, tag="Owed"):
+    runs: list[tuple[int, int]]
+    """The first and last of each run of windows whose corrections are still owed."""
+
+
 class Learn(Message, frozen=True, tag="Learn"):
     """Do one short job of learning. Answered by `Learned`."""
 
@@ -111,8 +122,8 @@ class Unreadable(Message, frozen=True, tag="Unreadable"):
     window: int
 
 
-Job = Open | Close | Restore | Build | Absorb | Inherit | Learn | AskFit | Fit | Save | Snapshot
-Answer = Opened | Restored | Built | Learned | Fit | Health | Snapped | Unreadable | Done
+Job = Open | Close | Restore | Build | Absorb | Inherit | Keep | Learn | AskFit | Fit | Save | Snapshot
+Answer = Opened | Restored | Built | Owed | Learned | Fit | Health | Snapped | Unreadable | Done
 
 
 class ForCell(msgspec.Struct, array_like=True, frozen=True):

@@ -1,18 +1,30 @@
-"""Follows the late data of ended cells on other nodes, since only their heir can announce its corrections."""
+"""Follows the late data of ended cells on other nodes, since only their heir can announce its corrections.
+
+The worker holds a few changed spans at a time, with those around them. A span's digest is saved once the
+worker owes nothing for it, so a restart loses no correction.
+"""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+import itertools
+from collections.abc import Awaitable, Callable, Iterable
 from contextlib import suppress
+from pathlib import Path
 from typing import Any
 
+import msgspec
+
 from vicinal.core.errors import Unavailable
+from vicinal.node.messages import worker as jobs
 from vicinal.replication.messages import AskSpans
 from vicinal.replication.store import SPAN
+from vicinal.site.files import write_atomic
 from vicinal.site.plan import Cell
 
-FOLLOWED_WINDOWS = 8640
-"""How many before the heir's first are followed. Its worker may have to keep them all in memory."""
+SPANS_MAX = 24
+"""How many are under review at a time."""
 
+Digests = dict[int, tuple[int, int]]
+"""By span."""
 Recall = Callable[[Cell, range, bool], Awaitable[bool]]
 """Hands a cell's windows to the worker, as revised or only as their context. False if some are owed."""
 
@@ -22,40 +34,92 @@ class Forebears:
         self,
         cells: list[Cell],
         recent: range,
+        file: Path,
         ask: Callable[[str, str, AskSpans], Awaitable[Any]],
+        do: Callable[[jobs.Keep], Awaitable[jobs.Owed]],
         recall: Recall,
     ) -> None:
-        """`recent` are the windows that the heir reads before its first. They are reviewed at every start."""
-        self._cells, self._recent, self._ask, self._recall = cells, recent, ask, recall
-        self._digests: dict[str, dict[int, tuple[int, int]]] = {}
-        self._held_from = recent.stop
+        """`recent` are the windows that the heir reads before its first."""
+        self._cells, self._recent, self._file = cells, recent, file
+        self._ask, self._do, self._recall = ask, do, recall
+        self._reviewed: dict[str, Digests] = {}
+        with suppress(OSError, msgspec.DecodeError):
+            self._reviewed = msgspec.json.decode(file.read_bytes(), type=dict[str, Digests])
+        self._saved = msgspec.json.encode(self._reviewed)
+        self._handed: dict[int, dict[str, tuple[int, int]]] = {}
+        """The spans that are under review, with each cell's digest."""
+        self._whole: set[int] = set()
+        """The spans of which the worker has every window."""
+        self._searched_from = (recent.stop - 1) // SPAN + 1
+        """From this span on, it has every window in which a record was issued."""
 
-    async def poll(self) -> None:
-        """Hands over the spans that have changed since the last poll."""
-        oldest = self._recent.stop - max(FOLLOWED_WINDOWS, len(self._recent))
+    async def poll(self, begun: bool) -> None:
+        """Hands over spans that have changed. Until the heir has `begun`, it only learns how they stand."""
+        present: dict[int, dict[str, tuple[int, int]]] = {}
         answers = await asyncio.gather(*map(self._spans, self._cells))
         for cell, spans in zip(self._cells, answers, strict=True):
-            if not spans:
-                continue
-            older = {span: each for span, each in spans.items() if (span + 1) * SPAN <= self._recent.start}
-            known = self._digests.setdefault(cell.id, older)
-            for span in sorted(span for span in spans if spans[span] != known.get(span)):
-                windows = range(max(span * SPAN, oldest), (span + 1) * SPAN)
-                if windows and not (
-                    await self._hold(windows.start) and await self._recall(cell, windows, True)
-                ):
-                    break
-                known[span] = spans[span]
+            if spans and cell.id not in self._reviewed:
+                older = self._recent.start // SPAN
+                self._reviewed[cell.id] = {span: each for span, each in spans.items() if span < older}
+            for span, digest in spans.items():
+                present.setdefault(span, {})[cell.id] = digest
+        owed = await self._keep(self._around(self._handed)) if begun else set()
+        for span in self._handed.keys() - owed:
+            for name, digest in self._handed.pop(span).items():
+                self._reviewed[name][span] = digest
+        await self._save()
+        due = [span for span in sorted(present, reverse=True) if self._is_due(span, present[span], owed)]
+        room = SPANS_MAX - len(self._handed)
+        chosen = {*self._handed.keys() & due, *[span for span in due if span not in self._handed][:room]}
+        if begun and chosen:
+            await self._hold(self._around(chosen | self._handed.keys()))
+            for span in sorted(chosen):
+                if self._around([span]) <= self._whole and await self._recall_span(span, revised=True):
+                    self._handed[span] = present[span]
 
-    async def _hold(self, first: int) -> bool:
-        """A review needs the windows that its averages span, and every record that was issued since."""
-        windows = range(first - len(self._recent), self._held_from)
-        if windows and not all([await self._recall(cell, windows, False) for cell in self._cells]):
-            return False
-        self._held_from = min(self._held_from, windows.start)
-        return True
+    def _is_due(self, span: int, digests: dict[str, tuple[int, int]], owed: set[int]) -> bool:
+        """The worker may also owe what the ended cell left unreviewed."""
+        if span in self._handed:
+            return not digests.items() <= self._handed[span].items()
+        return span in owed or any(self._reviewed[name].get(span) != each for name, each in digests.items())
 
-    async def _spans(self, cell: Cell) -> dict[int, tuple[int, int]]:
+    def _around(self, spans: Iterable[int]) -> set[int]:
+        """A review needs the windows that its averages and holds span. The recent ones are always kept."""
+        reach, last = -(-2 * len(self._recent) // SPAN), (self._recent.stop - 1) // SPAN
+        near = (range(span - reach, min(span + reach, last) + 1) for span in (*spans, last))
+        return set(itertools.chain(*near))
+
+    async def _keep(self, spans: set[int]) -> set[int]:
+        """Has the worker drop the others. Returns the spans for which it owes a review or a correction."""
+        self._whole &= spans
+        runs = (await self._do(jobs.Keep(sorted(spans)))).runs
+        return {
+            span
+            for first, last in runs
+            if first < self._recent.stop
+            for span in range(first // SPAN, last // SPAN + 1)
+        }
+
+    async def _hold(self, spans: set[int]) -> None:
+        """Gives the worker these spans whole, and every record between them, as far back as it can."""
+        await self._keep(spans)
+        for span in sorted({*spans - self._whole, *range(min(spans), self._searched_from)}, reverse=True):
+            if not await self._recall_span(span, revised=False):
+                return
+            self._whole |= spans & {span}
+            self._searched_from = min(self._searched_from, span)
+
+    async def _recall_span(self, span: int, revised: bool) -> bool:
+        windows = range(span * SPAN, (span + 1) * SPAN)
+        return all([await self._recall(cell, windows, revised) for cell in self._cells])
+
+    async def _save(self) -> None:
+        if (data := msgspec.json.encode(self._reviewed)) != self._saved:
+            with suppress(OSError):
+                await asyncio.to_thread(write_atomic, self._file, data)
+                self._saved = data
+
+    async def _spans(self, cell: Cell) -> Digests:
         for node in cell.replicas:
             with suppress(Unavailable):
                 return dict((await self._ask(node, cell.id, AskSpans(0, 0))).spans)

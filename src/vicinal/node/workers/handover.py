@@ -9,6 +9,7 @@ import itertools
 from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 from vicinal.aio import Background, Signal, first_good, monotonic_s, together
@@ -17,13 +18,15 @@ from vicinal.core.errors import Unavailable
 from vicinal.core.timing import DAY_S, FOREVER
 from vicinal.node.messages import worker as jobs
 from vicinal.node.rpc.peers import AskInheritance, Inheritance
-from vicinal.node.workers.forebears import FOLLOWED_WINDOWS, Forebears
+from vicinal.node.workers.forebears import Forebears
+from vicinal.node.workers.pool import Urgency
 from vicinal.node.workers.supervisor import MODEL_S, WorkerBuilder
 from vicinal.replication.messages import AskSpans
 from vicinal.replication.replica import Replica
 from vicinal.replication.store import SPAN, Value
 from vicinal.site.plan import Cell
 from vicinal.site.site import Site
+from vicinal.storage.files import CellFiles
 
 IDLE_WINDOWS = 6
 """An ended cell lets go of its worker, and then rests, when nothing has needed them for this long."""
@@ -42,9 +45,11 @@ Ask = Callable[[str, str, AskInheritance | AskSpans, float], Awaitable[Any]]
 class InheritingBuilder:
     """The replica's `Builder`. It starts and stops the worker, which does the building."""
 
-    def __init__(self, worker: WorkerBuilder, site: Site, ask: Ask, ended: Callable[[], bool]) -> None:
+    def __init__(
+        self, worker: WorkerBuilder, site: Site, data_dir: Path, ask: Ask, ended: Callable[[], bool]
+    ) -> None:
         self.worker = worker
-        self._site, self._ask, self._ended = site, ask, ended
+        self._site, self._data_dir, self._ask, self._ended = site, data_dir, ask, ended
         self._window_s = site.settings.timing.window_s
         self._inherited = asyncio.Event()
         self._background = Background()
@@ -91,14 +96,14 @@ class InheritingBuilder:
         Returns the work of fetching it.
         """
         self._inherited.clear()
-        return self._inherit(replica)
+        return together(self._inherit(replica), self._follow_late_data(replica))
 
     async def _inherit(self, replica: Replica) -> None:
         """Takes what there is at once, and the rest as the older cells publish their last windows."""
         site, begins = self._site, replica.config.first_window
         ours = site.cell(replica.config.cell)
         since = max(replica.state.newest_window, begins) - self.worker.history_windows
-        earlier = [site.cell(c.id) for plan in site.plans if plan.first_window < begins for c in plan.cells]
+        earlier = self._cells_before(begins)
         owed = {
             cell.id: max(since, site.span(cell.id)[0])
             for cell in earlier
@@ -121,8 +126,11 @@ class InheritingBuilder:
                 break
             await asyncio.sleep(self._window_s * (POLL_SHARE if replica.state.newest_window < 0 else 1))
         await self._follow_late_blocks(forebears, replica)
-        await self._follow_late_data(earlier, replica)
         await asyncio.Event().wait()
+
+    def _cells_before(self, window: int) -> list[Cell]:
+        site = self._site
+        return [site.cell(c.id) for plan in site.plans if plan.first_window < window for c in plan.cells]
 
     async def _follow_late_blocks(self, forebears: dict[str, int], replica: Replica) -> None:
         """`forebears` has the oldest window that is wanted of each."""
@@ -133,32 +141,42 @@ class InheritingBuilder:
             for cell, oldest in forebears.items():
                 await self._recall(site.cell(cell), max(begins - LOOK_BACK_WINDOWS, oldest), replica)
 
-    async def _follow_late_data(self, earlier: list[Cell], replica: Replica) -> None:
+    async def _follow_late_data(self, replica: Replica) -> None:
         """For as long as it may come to earlier cells on other nodes. The alerts read those on this disk."""
         site, config = self._site, replica.config
         recent = range(config.first_window - self.worker.history_windows, config.first_window)
         districts = set(site.cell(config.cell).districts)
+        lateness = site.longest_lateness_days * DAY_S // self._window_s + SPAN
         remote = [
             cell
-            for cell in earlier
+            for cell in self._cells_before(recent.stop)
             if config.node not in cell.replicas and not districts.isdisjoint(cell.districts)
-            if site.span(cell.id)[1] > recent.start - FOLLOWED_WINDOWS
+            if site.span(cell.id)[1] + lateness > recent.stop
         ]
 
         async def recall(cell: Cell, windows: range, revised: bool) -> bool:
             first, end = max(windows.start, site.span(cell.id)[0]), min(windows.stop, site.span(cell.id)[1])
-            return await self._recall(cell, first, replica, end, context=not revised) >= end
+            return await self._recall(cell, first, replica, end, not revised, Urgency.BACKLOG) >= end
 
-        forebears = Forebears(
-            remote, recent, lambda node, cell, asked: self._ask(node, cell, asked, PAGE_S), recall
-        )
-        lateness = site.longest_lateness_days * DAY_S // self._window_s
-        while remote and replica.state.newest_window < recent.stop + lateness + SPAN:
-            await forebears.poll()
-            await asyncio.sleep(LATE_POLL_S)
+        def ask(node: str, cell: str, asked: AskSpans) -> Awaitable[Any]:
+            return self._ask(node, cell, asked, PAGE_S)
+
+        if remote:
+            file = CellFiles(self._data_dir, config.cell).folder / "forebears.json"
+            forebears = Forebears(remote, recent, file, ask, self.worker.do, recall)
+            while replica.state.newest_window < recent.stop + lateness:
+                await forebears.poll(begun=replica.state.newest_window >= 0)
+                await asyncio.sleep(LATE_POLL_S)
+        await asyncio.Event().wait()
 
     async def _recall(
-        self, cell: Cell, first: int, replica: Replica, end: int = FOREVER, context: bool = False
+        self,
+        cell: Cell,
+        first: int,
+        replica: Replica,
+        end: int = FOREVER,
+        context: bool = False,
+        urgency: Urgency = Urgency.MISSED,
     ) -> int:
         """Returns the first window that the cell still owes."""
         end = min(end, self._site.span(cell.id)[1])
@@ -168,7 +186,9 @@ class InheritingBuilder:
             if inheritance is None:
                 break
             if inheritance.summaries:
-                await self.worker.do(jobs.Inherit(cell.id, inheritance.summaries, None, context=context))
+                await self.worker.do(
+                    jobs.Inherit(cell.id, inheritance.summaries, None, context=context), urgency
+                )
             if inheritance.newest_window + 1 < page_end:
                 return max(first, inheritance.newest_window + 1)
             first = page_end

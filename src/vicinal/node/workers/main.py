@@ -111,6 +111,9 @@ class CellState:
                 )
             case jobs.Inherit():
                 self._inherit(job)
+            case jobs.Keep(spans):
+                self._history.keep(spans)
+                return jobs.Owed(list(publisher.alerts.unreviewed))
             case _:
                 return self._tend_model(job)
         return Done()
