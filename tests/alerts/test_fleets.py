@@ -192,6 +192,43 @@ def test_a_microphone_that_is_30_db_high_amid_silent_ones_is_suspect_and_opens_n
     assert 0 in fleet.summary.suspects.row and "opened" not in fleet.story()
 
 
+def test_a_lone_thermometer_that_is_6_degrees_high_is_believed_since_heat_can_fill_an_outage():
+    fleet = Fleet(DEFAULT_RULES[0], gateways=48, each=4)
+    fleet.run(15, 32)
+    fleet.run(15, np.where(fleet.sensor == 0, 38, np.where(fleet.sensor < 16, np.nan, 32)))
+    assert not len(fleet.summary.suspects.row)
+
+
+@pytest.mark.parametrize("order", [(0, 24), (24, 0)])
+def test_a_sensor_that_its_own_neighbours_refute_vouches_for_none_amid_silent_ones(order):
+    fleet = Fleet(gateways=48, each=1)
+    fleet.run(15, 12)
+    level = amid_silence(fleet, 12, 12)
+    for sensor in order:
+        level[sensor] = 950
+        fleet.run(12, level)
+    assert fleet.summary.suspects.row.tolist() == [0, 24] and "opened" not in fleet.story()
+
+
+@pytest.mark.parametrize("gateways", [8, 2])
+def test_old_readings_do_not_outvote_the_sensors_that_are_heard(gateways):
+    """Smoke comes just after a round of the slow sensors. Two gateways are too few to be believed at once."""
+    fleet = Fleet(SMOKE, gateways, each=4)
+    beat = {"every_s": np.where(fleet.sensor % 4, 1800, 10), "phase_s": 10 * fleet.window}
+    fleet.run(190, 12, **beat)
+    states = fleet.run(160, 400, **beat)
+    assert "under" not in verdicts(states[3 if gateways == 8 else 100 :])
+    assert gateways < 8 or fleet.story() == ["warned", "opened"]
+
+
+def test_a_few_broken_slow_sensors_that_send_in_one_window_are_still_outvoted():
+    fleet = Fleet(SMOKE, gateways=8, each=4)
+    beat = {"every_s": 80, "phase_s": 10 * (fleet.sensor % 4 + 4 * (fleet.gateway % 2))}
+    fleet.run(20, 12, **beat)
+    fleet.run(20, np.where(np.isin(fleet.sensor, [0, 16, 24]), 3000, 12), **beat)
+    assert fleet.summary.suspects.row.tolist() == [0, 16, 24]
+
+
 def test_one_crackling_microphone_is_suspect_and_opens_nothing():
     fleet = Fleet(Rule("loud", "noise", 65, average_s=60), each=25)
     fleet.run(8, 55)

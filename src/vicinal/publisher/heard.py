@@ -34,9 +34,14 @@ def heard_in(block: Block, received: Received, memory: Memory, trial: bool) -> H
             sums(layout.row_total, read[sensor], indices.totals), simulated, before.simulated
         )
 
-    strikes, cause, _ = block.standing.spread(len(read))
+    strikes, cause, since = block.standing.spread(len(read))
     sound = ~rows.suspect & (cause[sensor] == 0) & (simulated[layout.row_total] | ~made_up[sensor])
     used, held = read[sensor] & sound, awaited[sensor] & sound
+    if (old := held & (age[sensor] > CADENCE_S_MAX // window_s)).any():
+        # A sensor that has turned suspect since may be the first to have met a hazard.
+        doubted = np.zeros(indices.totals, np.int64)
+        np.maximum.at(doubted, layout.row_total, (since * (cause > Cause.MUTED))[sensor])
+        held &= ~old | (memory.window[sensor] >= doubted[layout.row_total])
     linear = np.where(read[sensor], rows.mean, memory.value[sensor]).astype(np.float64)
     linear[layout.owned :] = energy(linear[layout.owned :])
     sensors, mean = _means(indices, used, linear)

@@ -45,6 +45,8 @@ WHOLE_GATEWAYS, WHOLE_LINKS = 4, 3
 """Or if it has most sensors of this many gateways, however small, and these nearest ones are mostly in it."""
 TIE = 0.45
 """A patch with this share of the network leaves no majority to judge it by."""
+MOVED = 0.75
+"""Once this share of a window's readings have moved away, earlier windows' are no witnesses."""
 BLOCKED = 0.5
 """A concentration under this many knees is what a blocked inlet reads."""
 DEAD = 0.0, -40.0
@@ -80,6 +82,7 @@ class BuddyCheck:
         self._gateway_size = np.bincount(gateway)
         span = kind.high - kind.low
         self._knee = (kind.margin / KNEES or span / 2000) if kind.transform == "root" else None
+        self._is_sound = kind.has_leq
         self._learned, self._leap = not kind.margin, LEAP.get(kind.code, np.inf)
         least = LOG_MARGIN if self._knee else kind.margin / GROSS or span / 200
         self.margin = least * max(self.neighbours.distance_m / DENSE_M, 1) ** SPARSE_POWER
@@ -88,12 +91,25 @@ class BuddyCheck:
     def _gateway_neighbours(self) -> GatewayNeighbours:
         return GatewayNeighbours(self._xy_m, self._gateway)
 
+    def has_moved(self, values: Floats, fresh: Bools) -> bool:
+        """Whether most `fresh` values, on too many gateways for a fault, have left the older ones behind."""
+        x = self._compared(values)
+        new, old = np.flatnonzero(fresh & (x == x)), x[~fresh & (x == x)]
+        if not len(old):
+            return False
+        change = x[new] - _median(old)
+        moved = max(new[change > self.margin], new[change < -self.margin], key=len)
+        return len(moved) >= MOVED * len(new) and len(np.unique(self._gateway[moved])) >= WHOLE_GATEWAYS
+
+    def _compared(self, values: Floats) -> Floats:
+        return np.log(np.maximum(values, 0) + np.float32(self._knee)) if self._knee else values
+
     def scores(self, values: Floats, wanted: Bools, suspect: Bools, frozen: Bools, last: Floats) -> Scores:
         """`values` is in real units, NaN where silent. Only `wanted` and `reviewed` scores are right.
 
         The `frozen` sensors used to move, and have stopped. `last` has their previous values.
         """
-        x = np.log(np.maximum(values, 0) + np.float32(self._knee)) if self._knee else values
+        x = self._compared(values)
         heard = np.flatnonzero(x == x)
         score, cause = np.zeros(len(x), np.float32), np.full(len(x), Cause.APART, np.uint8)
         if len(heard) < 3:
@@ -115,7 +131,9 @@ class BuddyCheck:
         reviewed[far[touched]] = reviewed[doubted[wanted[self.neighbours.of(doubted)].any(axis=1)]] = True
         reviewed, wanted = reviewed & ~wanted, reviewed | wanted
         singles = np.flatnonzero(near_raised & wanted)
-        score[singles] = self._single_scores(x, singles, suspect, usual, margin)
+        score[singles] = self._single_scores(x, singles, usual, margin)
+        if len(lone := singles[np.isnan(score[singles]) & (x[singles] == x[singles])]):
+            score[lone] = self._lone_scores(x, lone, suspect, usual, margin)
         if len(heard) > QUORUM and touched.any():
             judged = touched & ~believed & (np.bincount(patch)[patch] > 1)
             for why, (members, label) in (
@@ -142,7 +160,8 @@ class BuddyCheck:
             return max(2 * rough, self.margin)
         return min(max(rough, self.margin), 2 * self.margin)
 
-    def _single_scores(self, x: Floats, sensors: Ints, suspect: Bools, usual: float, margin: float) -> Floats:
+    def _single_scores(self, x: Floats, sensors: Ints, usual: float, margin: float) -> Floats:
+        """NaN for those with too few witnesses."""
         own, around = x[sensors], x.take(self.neighbours.of(sensors))
         ranked, start, count = _ranked_rows(around)
         middle, spread = _testimony(ranked, start, count)
@@ -156,20 +175,21 @@ class BuddyCheck:
         lift, gap = around[wild] - middle[wild, None], above[wild, None]
         echoes, skirt = lift > SKIRT[0] * gap, lift < SKIRT[1] * gap
         spread[wild[(3 * echoes.sum(axis=1) <= count[wild]) & ~(echoes & skirt).any(axis=1)]] = 0
-        score = np.maximum(above, below) / np.maximum(margin, ECHO * spread)
-        if len(few := np.flatnonzero((count < QUORUM) & (own == own))):
-            score[few] = self._lone_scores(x, sensors[few], suspect, margin)
-        return np.asarray(score)
+        return np.asarray(np.maximum(above, below) / np.maximum(margin, ECHO * spread))
 
-    def _lone_scores(self, x: Floats, sensors: Ints, suspect: Bools, margin: float) -> Floats:
-        """Amid silent sensors the nearest live ones are the witnesses, and any one of them can vouch."""
+    def _lone_scores(self, x: Floats, sensors: Ints, suspect: Bools, usual: float, margin: float) -> Floats:
+        """Amid silent sensors the nearest live ones are the witnesses.
+
+        Any one of them can vouch, unless its own witnesses refute it.
+        """
         near = self.neighbours.among(sensors, np.flatnonzero(x == x))
-        own, live = x[sensors], x[near]
-        middle, top = np.median(live, axis=1), live.max(axis=1)
-        distance_m = np.median(np.linalg.norm(self._xy_m[near] - self._xy_m[sensors, None], axis=2), axis=1)
-        least = margin * (distance_m / max(self.neighbours.distance_m, DENSE_M)).clip(1) ** SPARSE_POWER
-        tolerance = np.maximum(ECHO * (top - middle), least) if near.shape[1] >= QUORUM else np.inf
-        beyond = np.maximum(own - top, live.min(axis=1) - own) / np.minimum(tolerance, 2 * margin)
+        witnesses, place = np.unique(near, return_inverse=True)
+        theirs = self._single_scores(x, witnesses, usual, margin)[place].reshape(near.shape)
+        own, middle = x[sensors], np.median(x[near], axis=1)
+        live = np.where((theirs > GROSS) | suspect[near] & (theirs == theirs), middle[:, None], x[near])
+        # Heat or smoke can fill an outage, but sound stays in its street.
+        tolerance = margin if self._is_sound and near.shape[1] >= QUORUM else 2 * margin
+        beyond = np.maximum(own - live.max(axis=1), live.min(axis=1) - own) / tolerance
         # An outage frees no suspect: it must come back, or a sound witness must rise.
         met = ((live > middle[:, None] + margin) & ~suspect[near]).any(axis=1)
         return np.where(suspect[sensors] & ~met, np.abs(own - middle) / margin, beyond)

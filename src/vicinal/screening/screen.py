@@ -101,7 +101,8 @@ class Screen:
         scores = Scores(*(np.zeros(size, kind) for kind in (np.float32, np.uint8, bool, bool)))
         same = judged & (values == memory.value)
         # A sensor that is slower than the window is a witness until its next reading is due.
-        silent = np.flatnonzero(values != values)
+        fresh = values == values
+        silent = np.flatnonzero(~fresh)
         age, cadence = window - memory.window[silent], memory.cadence[silent]
         current = (age > 0) & (age < cadence) & (cadence <= CADENCE_MAX_S // self._layout.timing.window_s)
         current = silent[current & (memory.cause[silent] != Cause.MUTED)]
@@ -113,6 +114,8 @@ class Screen:
             own = values.take(sensors)
             if not (wanted := judged.take(sensors) & (own == own)).any():
                 continue
+            if len(current) and check.has_moved(own, heard := fresh.take(sensors)):
+                own[~heard] = np.nan
             known = suspect.take(sensors), stopped.take(sensors), memory.value.take(sensors)
             found = check.scores(own, wanted, *known)
             if leq is not None and ((loud := leq.take(sensors)) - own > check.margin).any():
