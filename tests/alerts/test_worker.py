@@ -7,6 +7,7 @@ from dataclasses import replace
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace as edit
 
 from tests.alerts.site import add_plan, make_site, replan
 from tests.alerts.town import Disk, open_alerts, town
@@ -191,6 +192,7 @@ class Newcomer:
         monkeypatch.setattr(LocalHistory, "summaries", with_blocks_of(self.new, LocalHistory.summaries))
 
     async def ask(self, node, cell, asked, timeout_s):
+        assert node in self.site.cell(cell).replicas
         disk = Disk(self.old)
         if isinstance(asked, AskSpans):
             self.polled.set()
@@ -297,6 +299,22 @@ def test_what_the_earlier_cell_left_unreviewed_is_corrected_by_its_heir(tmp_path
     async def story():
         async with node.running():
             await node.publish(1, 8)
+
+    asyncio.run(story())
+    assert node.corrected() == [(late, "over")]
+
+
+def test_an_earlier_cell_is_followed_to_the_nodes_that_it_is_handed_over_to(tmp_path, monkeypatch):
+    site, cells, [late] = doubtful_windows(tmp_path, 100)
+    node = Newcomer(tmp_path / "data", monkeypatch, site, cells)
+
+    async def story():
+        async with node.running():
+            await node.publish(1)
+            moved, cell_of = edit(node.site.cell(node.name), replicas=("n9",)), node.site.cell
+            monkeypatch.setattr(node.site, "cell", lambda name: moved if name == node.name else cell_of(name))
+            node.old.revise(late, mean=40)
+            await node.publish(8)
 
     asyncio.run(story())
     assert node.corrected() == [(late, "over")]

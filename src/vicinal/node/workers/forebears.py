@@ -9,39 +9,35 @@ import itertools
 from collections.abc import Awaitable, Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
-from typing import Any
 
 import msgspec
 
-from vicinal.core.errors import Unavailable
 from vicinal.node.messages import worker as jobs
-from vicinal.replication.messages import AskSpans
 from vicinal.replication.store import SPAN
 from vicinal.site.files import write_atomic
-from vicinal.site.plan import Cell
 
 SPANS_MAX = 24
 """How many are under review at a time."""
 
 Digests = dict[int, tuple[int, int]]
 """By span."""
-Recall = Callable[[Cell, range, bool], Awaitable[bool]]
+Recall = Callable[[str, range, bool], Awaitable[bool]]
 """Hands a cell's windows to the worker, as revised or only as their context. False if some are owed."""
 
 
 class Forebears:
     def __init__(
         self,
-        cells: list[Cell],
+        cells: list[str],
         recent: range,
         file: Path,
-        ask: Callable[[str, str, AskSpans], Awaitable[Any]],
+        spans: Callable[[str], Awaitable[Digests]],
         do: Callable[[jobs.Keep], Awaitable[jobs.Owed]],
         recall: Recall,
     ) -> None:
         """`recent` are the windows that the heir reads before its first."""
         self._cells, self._recent, self._file = cells, recent, file
-        self._ask, self._do, self._recall = ask, do, recall
+        self._spans, self._do, self._recall = spans, do, recall
         self._reviewed: dict[str, Digests] = {}
         with suppress(OSError, msgspec.DecodeError):
             self._reviewed = msgspec.json.decode(file.read_bytes(), type=dict[str, Digests])
@@ -58,11 +54,11 @@ class Forebears:
         present: dict[int, dict[str, tuple[int, int]]] = {}
         answers = await asyncio.gather(*map(self._spans, self._cells))
         for cell, spans in zip(self._cells, answers, strict=True):
-            if spans and cell.id not in self._reviewed:
+            if spans and cell not in self._reviewed:
                 older = self._recent.start // SPAN
-                self._reviewed[cell.id] = {span: each for span, each in spans.items() if span < older}
+                self._reviewed[cell] = {span: each for span, each in spans.items() if span < older}
             for span, digest in spans.items():
-                present.setdefault(span, {})[cell.id] = digest
+                present.setdefault(span, {})[cell] = digest
         owed = await self._keep(self._around(self._handed)) if begun else set()
         for span in self._handed.keys() - owed:
             for name, digest in self._handed.pop(span).items():
@@ -118,9 +114,3 @@ class Forebears:
             with suppress(OSError):
                 await asyncio.to_thread(write_atomic, self._file, data)
                 self._saved = data
-
-    async def _spans(self, cell: Cell) -> Digests:
-        for node in cell.replicas:
-            with suppress(Unavailable):
-                return dict((await self._ask(node, cell.id, AskSpans(0, 0))).spans)
-        return {}

@@ -18,7 +18,7 @@ from vicinal.core.errors import Unavailable
 from vicinal.core.timing import DAY_S, FOREVER
 from vicinal.node.messages import worker as jobs
 from vicinal.node.rpc.peers import AskInheritance, Inheritance
-from vicinal.node.workers.forebears import Forebears
+from vicinal.node.workers.forebears import Digests, Forebears
 from vicinal.node.workers.pool import Urgency
 from vicinal.node.workers.supervisor import MODEL_S, WorkerBuilder
 from vicinal.replication.messages import AskSpans
@@ -148,26 +148,32 @@ class InheritingBuilder:
         districts = set(site.cell(config.cell).districts)
         lateness = site.longest_lateness_days * DAY_S // self._window_s + SPAN
         remote = [
-            cell
+            cell.id
             for cell in self._cells_before(recent.stop)
             if config.node not in cell.replicas and not districts.isdisjoint(cell.districts)
             if site.span(cell.id)[1] + lateness > recent.stop
         ]
 
-        async def recall(cell: Cell, windows: range, revised: bool) -> bool:
-            first, end = max(windows.start, site.span(cell.id)[0]), min(windows.stop, site.span(cell.id)[1])
-            return await self._recall(cell, first, replica, end, not revised, Urgency.BACKLOG) >= end
-
-        def ask(node: str, cell: str, asked: AskSpans) -> Awaitable[Any]:
-            return self._ask(node, cell, asked, PAGE_S)
+        async def recall(cell: str, windows: range, revised: bool) -> bool:
+            first, end = max(windows.start, site.span(cell)[0]), min(windows.stop, site.span(cell)[1])
+            return (
+                await self._recall(site.cell(cell), first, replica, end, not revised, Urgency.BACKLOG) >= end
+            )
 
         if remote:
             file = CellFiles(self._data_dir, config.cell).folder / "forebears.json"
-            forebears = Forebears(remote, recent, file, ask, self.worker.do, recall)
+            forebears = Forebears(remote, recent, file, self._spans, self.worker.do, recall)
             while replica.state.newest_window < recent.stop + lateness:
                 await forebears.poll(begun=replica.state.newest_window >= 0)
                 await asyncio.sleep(LATE_POLL_S)
         await asyncio.Event().wait()
+
+    async def _spans(self, cell: str) -> Digests:
+        """From the nodes that hold it now, since it may have been handed over."""
+        for node in self._site.cell(cell).replicas:
+            with suppress(Unavailable):
+                return dict((await self._ask(node, cell, AskSpans(0, 0), PAGE_S)).spans)
+        return {}
 
     async def _recall(
         self,
