@@ -81,10 +81,18 @@ are missed / false minutes, and in brackets the false ones in which an alert was
 | 2000-2005 | 0.3.1 | 0 / 13 (11) | 8 / 35 (9) | 42 / 0 |
 
 The missed minutes and the false warnings are as they were. **The aim is missed by five false minutes**, all of them alerts
-that are held open. In those that I looked at, the means are those of 0.2.0, and only the upper bound is higher, by the room
-for a fire that no live sensor sees. Without that room the bounds break their promise of coverage, and an all-clear that
-ignored it would break the promise of 99%. No `chance` helps: for smoke on seeds 1000-1003, the held minutes alone are more
-than all of 0.2.0's false ones.
+that are held open. They have one cause: the room for a source that no live sensor sees (`plume.room`, from f35cacd). Seven of
+the 36 runs differ in false minutes. With that room set to zero, 0.3.1 gives exactly the minutes of 0.2.0 in each of them.
+
+| Run | 0.2.0, and 0.3.1 without the room | 0.3.1 |
+|---|---|---|
+| Heat 2000, 2001, 2003, 2004, 2005 | 1.2, 0, 2.2, 3.5, 4.2 | 1.3, 0.2, 2.7, 3.7, 5.2 |
+| Smoke 2001, 2005 | 0.7, 10.2 | 1.7, 12.3 |
+
+The mean and the lower bound are the same in both, and only the upper bound is higher. In smoke 2005, with 70% of a district
+heard and a mean of 50.7 µg/m³, it is 79.1 and not 53.3, so the all-clear comes 17 windows later. Without the room, 95% bounds
+held 56% through a fire (`bugs/fire-in-outage-breaks-coverage.md`), and an all-clear that ignored it would break the promise of
+99%. No `chance` helps: for smoke on seeds 1000-1003, the held minutes alone are more than all of 0.2.0's false ones.
 
 ## Fleets that do not report each second
 

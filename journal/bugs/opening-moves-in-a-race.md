@@ -10,9 +10,20 @@
   for w avoids that, and w may be undecidable for hours, as after a restart with a node down. An alert has 15 s.
 - **Attempts that failed:** Letting a late ending always win never reopens an alert, but was the design of 0.2.0, in which
   3 of 22 fault runs ended a live alert. Waiting 15 s for the earlier window gained nothing on slow disks.
+- **Tried on 0.3.1:** In `tests/alerts/test_schedules.py` any builder may lack any block, which is far harsher than a real
+  cell. Of seeds 40 to 159, five listed an ended alert as open again, two lost one from the list, and three gave a settled
+  opening another time or id, as seed 26 does. Three changes to the merge were built, and none was kept:
+
+  | Change | Result |
+  |---|---|
+  | A checkpoint that ends an alert is never void | Mends four of the five. But an all-clear that an outage cut short then ends an alert that is still open (`test_a_block_that_an_outage_cut_short_ends_and_dates_back_nothing`), and that takes only one fault |
+  | A trigger keeps its own epoch if that is later | Mends seed 26. But seven seeds lose an alert from the list, and not two |
+  | Readers call a twin's district unconfirmed until a checkpoint withdraws it | In 26 of 40 seeds, a district was unconfirmed after the faults had ended |
+
 - **What was mended:** The harm to receivers. A warning or an opening has one key, whichever window tells it. If an alert
   goes on although a webhook accepted its end, the opening is sent again.
 - **Test:** `tests/alerts/test_delivery.py::test_an_alert_that_goes_on_after_a_lost_block_had_cleared_it_is_told_again`.
   Expected to fail: `tests/alerts/test_forks.py::test_an_opening_that_lost_its_vote_is_never_told`, and in
-  `tests/alerts/test_schedules.py`, `test_a_provisional_alert_keeps_its_opening` and
+  `tests/alerts/test_schedules.py`, seed 26 of
+  `test_every_node_tells_one_story_or_refuses`, `test_a_provisional_alert_keeps_its_opening` and
   `test_it_is_one_story_even_if_a_block_is_read_before_the_one_that_overtakes_it`

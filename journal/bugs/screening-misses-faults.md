@@ -2,6 +2,7 @@
 
 - **Found by:** The screening benchmark, on 0.2.0.
 - **How it showed:** Four adjacent gateways that send 999.9 µg/m³ raise an alert. A small real source is called suspect.
+  Amid silent sensors, a fault under twice the usual distance is believed (`broken-microphone-beside-an-outage-opens-alert.md`).
   Faults under the kind's margin are missed, and a sensor keeps a flag that late data overturned.
 - **Cause:** A wide fault reads just as saturated sensors in a fire do, and a hazard must be believed. An exact result
   never changes, so its flag cannot.
@@ -11,5 +12,5 @@
   wide patches hid real smoke (`hazard-across-small-gateways-is-suspect.md`), and believing one sensor lets a broken one
   open an alert (`one-broken-sensor-opens-alert.md`).
 - **Test:** `python -m benchmarks.screening` measures the misses. Expected to fail, in `tests/alerts/test_fleets.py`:
-  `test_four_gateways_that_fail_alike_open_nothing` and
+  `test_four_gateways_that_fail_alike_open_nothing`, `test_a_lone_thermometer_that_breaks_and_reads_6_degrees_high_is_suspect` and
   `test_a_source_that_only_one_sensor_smells_opens_an_alert_if_it_lifts_its_district_over`

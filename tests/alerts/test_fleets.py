@@ -192,11 +192,15 @@ def test_a_microphone_that_is_30_db_high_amid_silent_ones_is_suspect_and_opens_n
     assert 0 in fleet.summary.suspects.row and "opened" not in fleet.story()
 
 
-def test_a_lone_thermometer_that_is_6_degrees_high_is_believed_since_heat_can_fill_an_outage():
+def lone_thermometer(level):
     fleet = Fleet(DEFAULT_RULES[0], gateways=48, each=4)
     fleet.run(15, 32)
-    fleet.run(15, np.where(fleet.sensor == 0, 38, np.where(fleet.sensor < 16, np.nan, 32)))
-    assert not len(fleet.summary.suspects.row)
+    fleet.run(15, np.where(fleet.sensor == 0, level, np.where(fleet.sensor < 16, np.nan, 32)))
+    return fleet
+
+
+def test_a_lone_thermometer_that_is_6_degrees_high_is_believed_since_heat_can_fill_an_outage():
+    assert [lone_thermometer(level).summary.suspects.row.tolist() for level in (38, 40)] == [[], [0]]
 
 
 @pytest.mark.parametrize("order", [(0, 24), (24, 0)])
@@ -258,6 +262,11 @@ def test_four_gateways_that_fail_alike_open_nothing():
     fleet.run(15, 10)
     fleet.run(15, np.where(fleet.gateway < 4, 999.9, 10))
     assert "opened" not in fleet.story()
+
+
+@pytest.mark.xfail(strict=True, reason="it reads just as heat that fills the outage does")
+def test_a_lone_thermometer_that_breaks_and_reads_6_degrees_high_is_suspect():
+    assert lone_thermometer(38).summary.suspects.row.tolist() == [0]
 
 
 @pytest.mark.xfail(strict=True, reason="it reads just as a broken sensor does")

@@ -126,6 +126,28 @@ def test_a_spell_that_came_and_went_in_a_gap_is_told_while_the_rest_of_the_gap_i
     assert cell.run(1).records
 
 
+def test_two_builders_that_each_fill_in_a_part_of_a_gap_issue_each_correction_once(tmp_path):
+    site, cells = make_site(tmp_path, rules=(AT_ONCE,))
+    [cell] = cells.values()
+    missed = cell.run(4).window + 1
+    cell.miss(12)
+    other, listed = cell.cut_off(), set()
+    for first, evaluator in ((missed, cell.evaluator), (missed + 5, other)):
+        cell.evaluator = evaluator
+        cell.run(1)
+        for step, mean in enumerate([36, 20]):
+            cell.commit(cell.build(first + step, mean=mean))
+        cell.run(1)
+        before, listed = (
+            listed,
+            {link.record.id for link in Reader(site, cells).read(just_after(cell)).recent},
+        )
+        assert before <= listed
+    cell.evaluator = cell.replica()
+    cell.run(8)
+    assert sorted(link.record.first for link in cell.records()) == [missed, missed + 5]
+
+
 @pytest.mark.parametrize("mean", [20, 36])
 def test_an_all_clear_that_a_stall_held_up_is_not_undone_by_a_builder_that_lacked_it(tmp_path, mean):
     rule = edit(AT_ONCE, average_s=1, clear_s=1)
@@ -146,6 +168,13 @@ def test_a_sites_first_builders_give_an_alert_one_id_unless_a_whole_one_fits_bet
         ids.append(open_alerts(decode(cell.build(window, cell.replica(), mean=36).alerts))[NORTH].id)
     assert sum(one != other for one, other in itertools.pairwise(ids)) <= 10
     assert all(one != other for one, other in zip(ids, ids[7:], strict=False))
+
+
+@pytest.mark.xfail(strict=True, reason="a builder with no history has only its window to name the alert by")
+def test_a_sites_first_builders_of_adjacent_windows_always_give_an_alert_one_id():
+    cell = Cell([edit(HEAT, duration_s=0, clear_s=60)])
+    built = (cell.build(window, cell.replica(), mean=36) for window in range(cell.window, cell.window + 8))
+    assert len({open_alerts(decode(each.alerts))[NORTH].id for each in built}) == 1
 
 
 def test_a_warning_from_the_gap_gives_way_to_an_alert_that_was_told_since(tmp_path):
