@@ -438,3 +438,21 @@ The three live tests that use the check each passed ten times of ten at `85e057c
 
 Seed 4006 blamed the broken sensors for a true alert, which had cleared eight minutes before they broke. Only what ends
 after that counts now. A second reader checked this change.
+
+## Release 0.3.2
+
+A new checker, who wrote none of the fixes, [read the check again](test-review.md#a-second-reading-for-032), and restored one
+comparison. The first three runs were judged without it. Each run had `--gateways 800`, ten minutes of faults, and eight
+cores to itself, on a machine whose disk and other cores were in use. Fixes landed between runs. No run was repeated or left out.
+
+| Seed | Commit | Options | Faults | Worst wait | Slowest alert | Verdict |
+|---|---|---|---|---|---|---|
+| 832 | `d6311c0` | `--cells 2 --recuts` | 24 | 6.2 s | 12.7 s | Passed |
+| 834 | `aa8bb3f` | `--cells 3` | 27 | 4.1 s | 8.9 s | Passed |
+| 835 | `e612b13` | | 23 | 4.0 s | 5.6 s | Passed |
+| 9183 | `8ac617a` | `--cells 2` | 26 | 4.6 s | 6.1 s | Passed |
+| 9185 | `bd65d01` | `--recuts` | 28 | 5.8 s | 9.9 s | Failed: after slow disks, [a spell in missed windows](bugs/alert-in-missed-window-is-late.md) was told 79 s after the majority's return |
+| 9187 | `9e55fac` | `--cells 3` | 23 | 5.2 s | 8.8 s | Failed: the same, after 76 s. Also, an alert opened in a missed window although the window before it was under |
+
+That is 151 faults of 45 kinds, out of 46. 255 windows were held to their deadline, and 105 had no majority. In 7 cases a
+fault struck before publishing had resumed.
