@@ -108,12 +108,13 @@ def test_what_a_stalled_broker_reads_after_the_probes_is_not_taken_for_new(wide)
         freshness.received()
         freshness.acknowledged()
         bounds_s[sent_s] = freshness.published_after_s
-    assert bounds_s.pop(15.2) == 15.2 and max(bounds_s.values()) < 5.1
+    assert bounds_s.pop(15.2) == pytest.approx(15.2) and max(bounds_s.values()) < 6.1
 
 
-def test_on_a_link_that_is_always_slow_the_bound_keeps_up():
+@pytest.mark.parametrize("round_trip_s", [0.1, 1.9, 2.1, 3.0])
+def test_a_steadily_slow_link_is_no_stall_even_after_one(round_trip_s):
     freshness = Freshness(0.0, resumed=False)
     for sent_s in range(100):
         freshness.probed(sent_s, sent_s)
-        freshness.answered(sent_s, sent_s + 3)
-    assert freshness.published_after_s >= 95
+        freshness.answered(sent_s, max(sent_s, 60 * (sent_s > 50)) + round_trip_s)
+        assert freshness.published_after_s == pytest.approx(sent_s) or 50 < sent_s < 65

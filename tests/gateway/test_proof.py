@@ -235,6 +235,56 @@ def test_a_leaps_report_that_the_nodes_may_have_stored_counts_once(pole, leap_s,
     assert len(means) == len(set(means)) >= 8
 
 
+@pytest.mark.parametrize("hedged", [False, True])
+def test_a_leaps_report_that_every_node_turned_away_gets_its_true_time(pole, hedged):
+    """If it was `hedged`, one more request got no answer."""
+    live(pole, 20, 0)
+    pole.error_s = 50
+    live(pole, 3, 50)
+    live(pole, 40)
+    entries = pole.core.due(64, time.time(), set())
+    for turned_away in (True, not hedged, True):
+        pole.core.note_sending(entries, time.time())
+        if turned_away:
+            pole.core.spool.note_turned_away(entries)
+    pole.error_s = 0
+    exchange(pole)  # The first notices the jump.
+    settle(pole)
+    assert errors_s(pole, 30, 60) == ({} if hedged else {30: 0, 40: 0, 50: 0})
+
+
+@pytest.mark.parametrize("leap_s", [120, 3600])
+@pytest.mark.parametrize(("leaps_late_s", "returns_late_s"), [(0, 25), (25, 0), (25, 25), (150, 0), (0, 150)])
+@pytest.mark.parametrize("shared", [True, False])
+def test_a_gateway_that_leaps_or_returns_after_the_nodes_loses_nothing(
+    pole, leap_s, leaps_late_s, returns_late_s, shared
+):
+    def go_on(seconds, error_s, nodes_error_s):
+        pole.error_s = error_s
+        for _ in range(seconds // 5):
+            live(pole, 5, nodes_error_s, shared=shared)
+            if pole.core.clock_verified:
+                pole.place_withheld()
+
+    go_on(20, 0, 0)
+    go_on(leaps_late_s, 0, leap_s)
+    go_on(40, leap_s, leap_s)
+    first, end = (START + 20 + leap_s - 30) // 10, int(time.time() + 30) // 10
+    go_on(returns_late_s, leap_s, 0)
+    go_on(5, 0, 0)
+    pole.published = {key: each for key, each in pole.published.items() if key[1] < first}
+    pole.core.settle([], Receipt(time.time(), [], retracted=(first, end)))
+    go_on(20, 0, 0)
+    until_s = round(pole.true_s) - START - 15
+    errors = errors_s(pole, 0, until_s)
+    assert set(errors.values()) == {0}
+    if max(leaps_late_s, returns_late_s) > leap_s or (leaps_late_s and returns_late_s and not shared):
+        # Two clocks may have made some stamps, and those wait for the operator.
+        assert len(errors) >= len(range(0, until_s, 10)) - min(pole.core.withheld(), 5)
+    else:
+        assert len(errors) == len(range(0, until_s, 10))
+
+
 def test_two_small_steps_that_nearly_cancel_are_no_leap(pole):
     pole.error_s, pole._booted_s = -6, pole._booted_s + 6
     pole.run(1, online=False)

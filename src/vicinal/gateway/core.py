@@ -81,6 +81,10 @@ class GatewayCore:
     def clock_verified(self) -> bool:
         return self.spool.trusts(self.clock.origin)
 
+    @property
+    def retracted(self) -> range:
+        return self._leaps.retracted
+
     def follow(self, file: GatewayFile, now_s: float) -> None:
         """Takes up new terms. Windows that now fall under another are reported, and opened again there."""
         self.file, self._allowed_s, old, self.lists = file, -math.inf, self.lists, []
@@ -101,12 +105,22 @@ class GatewayCore:
         return next((each for each in self.lists if window < each.buffer.windows.stop), self.lists[-1])
 
     def refile(
-        self, stored: OpenWindows, window: int, sheet: Sheet, shifts_s: dict[int, float], now_s: float
+        self,
+        stored: OpenWindows,
+        window: int,
+        sheet: Sheet,
+        shifts_s: dict[int, float],
+        now_s: float,
+        ahead_s: float = 0.0,
     ) -> set[int]:
-        """Files these rows of a sheet of `stored`'s roster again, each moved in time. Returns the windows."""
+        """Files these rows of a sheet of `stored`'s roster again, each moved in time. Returns the windows.
+
+        They keep their times of arrival, by a clock that was `ahead_s`, in case the present one has leapt.
+        """
         window_ms, windows = 1000 * self.timing.window_s, set()
         for row, shift_s in shifts_s.items():
             name = stored.buffer.full_names[row]
+            lag_s = math.inf if sheet.lags_s is None else sheet.lags_s.item(row, 1)
             for stamp, value in sheet.readings(row):
                 if stamp == UNDATED:
                     continue
@@ -115,7 +129,8 @@ class GatewayCore:
                 if (place := buffer.full_rows.get(name)) is None:
                     self.tally.add("unknown_sensor", name)
                     continue
-                buffer.file(place, window + onward, moved, value, now_s, sheet.simulated)
+                came_s = min(now_s, self.timing.start_s(window) + stamp / 1000 + lag_s - ahead_s)
+                buffer.file(place, window + onward, moved, value, came_s, sheet.simulated)
                 windows.add(window + onward)
         return windows
 
@@ -176,11 +191,11 @@ class GatewayCore:
         """How wrong the clock of a withheld report was, if that is known. The present one must be right."""
         if origin in self.rightly_dated:
             return 0.0
-        if is_misdated(origin) and basis.boot != self.clock.basis.boot:
-            if basis in self._quarantine.lone_leaps():
-                return basis.origin_s - (basis.left_s or 0.0)
-            return self._leaps.measured_s(basis)
-        return basis.ahead_of(self.clock.basis)
+        if (ahead_s := basis.ahead_of(self.clock.basis)) is not None or not is_misdated(origin):
+            return ahead_s
+        if basis in self._quarantine.leaps() + self._quarantine.lone_leaps():
+            return basis.origin_s - (basis.left_s or 0.0)
+        return self._leaps.measured_s(basis)
 
     def has_room(self, sender: str) -> bool:
         """Whether to take another of its messages that would have to be kept."""

@@ -19,17 +19,19 @@ from vicinal.gateway.uptimes import Uptimes
 
 
 class Leaps:
-    """Its methods take the present clock once it is verified, and say if any report was marked."""
+    """Its methods take the present clock once it is verified, and say if any report may now be placed."""
 
     def __init__(self, spool: Spool, notices: Notices, timing: Timing) -> None:
         self._spool, self._notices, self._timing = spool, notices, timing
         self._swept_under: Clock | None = None
         self._told: object = None
+        self.retracted = range(0)
+        """The windows that the nodes last took back."""
         self._uptimes = Uptimes(spool.data_dir, notices)
         self._measured_s: dict[int, float] = {}
 
     def measured_s(self, basis: Basis) -> float | None:
-        """The size of the leap that an earlier boot's clock was in, if the nodes' uptimes have shown it."""
+        """The size of the leap that an earlier clock was in, if the nodes' uptimes have shown it."""
         name = basis.name
         return next((by_s for origin, by_s in self._measured_s.items() if abs(origin - name) <= 1), None)
 
@@ -53,7 +55,8 @@ class Leaps:
         self._measured_s = self._uptimes.leaps_s(clock.basis) if receipt.retracted else {}
         if self._told == (told := (clock, receipt.retracted, receipt.restored, self._measured_s)):
             return False
-        self._told, marked = told, False
+        retracted = range(*receipt.retracted or (0, 0))
+        self._told, self.retracted, marked = told, retracted, retracted != self.retracted
         if receipt.restored:
             self._spool.mark_rightly_dated(range(*receipt.restored))
         if receipt.retracted:

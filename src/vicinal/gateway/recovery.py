@@ -10,9 +10,10 @@ import numpy as np
 
 from vicinal.core.report import decode_report
 from vicinal.core.timing import DAY_S
-from vicinal.gateway.clock import DELAY_S, EARLY_S, PROMPT_S, TOLERANCE_S, is_prompt
+from vicinal.gateway.clock import DELAY_S, DOUBT_S, EARLY_S, PROMPT_S, RETRACTED_S_MIN, TOLERANCE_S, is_prompt
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.leaps import published_rows
+from vicinal.gateway.spool.segment import is_misdated
 from vicinal.gateway.spool.spool import Entry
 from vicinal.gateway.windowing.open_windows import OpenWindows
 from vicinal.gateway.windowing.sheet import Sheet
@@ -48,10 +49,13 @@ def place_withheld(core: GatewayCore) -> Iterator[Entry | None]:
             continue
         windows, now_s = found.windows, time.time()
         shifts_s = _shifts_s(core, entry, found, sensors)
-        for window in sorted(core.refile(windows, entry.window, found.sheet, shifts_s, now_s)):
+        for window in sorted(core.refile(windows, entry.window, found.sheet, shifts_s, now_s, found.ahead_s)):
             if window in (each := core.windows_at(window)).buffer.changed:
                 each.report(window, now_s)
-        yield entry if len(shifts_s) == len(found.runs) and not found.joined else None
+        # Until the nodes retract a leap, its own reports may be in the way of these readings.
+        too_soon = is_misdated(entry.origin) and found.ahead_s >= RETRACTED_S_MIN
+        too_soon &= entry.window not in core.retracted
+        yield entry if len(shifts_s) == len(found.runs) and not (found.joined or too_soon) else None
 
 
 def _shifts_s(
@@ -61,13 +65,15 @@ def _shifts_s(
     windows, timing, shifts_s = found.windows, core.timing, {}
     present = core.windows_at(timing.window_at(time.time())).buffer
     past = any(entry.window < timing.window_at(run.since_s - run.ahead_s) for run in found.runs.values())
-    published = published_rows(core.spool, entry, past)
+    retracted = found.ahead_s > 0 and entry.window in core.retracted
+    published = published_rows(core.spool, entry, past and not retracted)
     for row in found.runs.keys() - found.sheet.doubtful:
         run, evidence = found.runs[row], sensors[entry.origin, windows.digest, row]
         place = present.full_rows.get(windows.buffer.full_names[row])
         prompt_now = place is not None and is_prompt(present.arrivals.latest_lag_s[place])
         stamper = run.proven() or (prompt_now and evidence.steady(entry.window, run))
-        if entry.origin in core.rightly_dated or stamper == "own":
+        was_right = entry.origin in core.rightly_dated or (abs(run.ahead_s) <= DOUBT_S and run.prompt_by())
+        if was_right or stamper == "own":
             shifts_s[row] = 0.0
         elif stamper and row not in published:
             shifts_s[row] = -run.ahead_s
@@ -99,6 +105,8 @@ class _Run(NamedTuple):
     """The lags, by that clock."""
     ahead_s: float
     since_s: float
+    leapt: bool
+    """Whether the nodes shared that error. Then stamps of their time may be older than the clock."""
 
     def delays_s(self, stamper: Stamper) -> tuple[float, float]:
         """The least and the most time in transit, if that clock made the stamps."""
@@ -110,6 +118,8 @@ class _Run(NamedTuple):
         own_s, shared_s = self.delays_s("own"), self.delays_s("shared")
         if shared_s[1] < -EARLY_S:
             return "own" if own_s[0] >= -EARLY_S else None
+        if self.leapt and shared_s[0] >= -EARLY_S and own_s[1] < -OWN_EARLY_S:
+            return "shared"
         if self.last_s < self.since_s - EARLY_S:
             return "own" if own_s[0] >= -EARLY_S and own_s[1] <= BACKLOG_S else None
         shown = shared_s[0] >= -EARLY_S and self.first_s >= self.since_s - EARLY_S
@@ -156,6 +166,7 @@ class _Found(NamedTuple):
     sheet: Sheet
     runs: dict[int, _Run]
     """For each sensor that was heard."""
+    ahead_s: float
     aside: bool
     joined: bool
     """Whether it also has sensors that another clock heard. They have no runs."""
@@ -174,9 +185,11 @@ def _withheld(core: GatewayCore) -> Iterator[tuple[Entry, _Found | None]]:
             sheet, start_s = Sheet.from_bytes(record.sheet, windows.shape), core.timing.start_s(entry.window)
             if (lags_s := sheet.lags_s) is not None:
                 joined = np.isinf(lags_s).any(axis=1)
-                found = _Found(windows, sheet, {}, basis.epoch < 0, bool(joined.any()))
+                found = _Found(windows, sheet, {}, ahead_s, basis.epoch < 0, bool(joined.any()))
                 for row in np.flatnonzero(np.isfinite(sheet.values).any(axis=1) & ~joined).tolist():
                     readings, (least_s, most_s) = sheet.readings(row), lags_s[row].tolist()
                     first_s, last_s = (start_s + readings[end][0] / 1000 for end in (0, -1))
-                    found.runs[row] = _Run(first_s, last_s, least_s, most_s, ahead_s, basis.since_s)
+                    found.runs[row] = _Run(
+                        first_s, last_s, least_s, most_s, ahead_s, basis.since_s, is_misdated(entry.origin)
+                    )
         yield entry, found

@@ -1,4 +1,4 @@
-"""Measures a leap that no boot of this gateway saw, by the uptime of a node's machine that stayed on."""
+"""Measures a leap that this gateway cannot, by the uptime of a node's machine that stayed on."""
 
 from pathlib import Path
 from typing import NamedTuple
@@ -36,14 +36,14 @@ class Uptimes:
                 self._memo.write(self._sightings)
 
     def leaps_s(self, present: Basis) -> dict[int, float]:
-        """By origin: how far earlier boots' clocks were ahead of a time that came before, and is back."""
+        """By origin: how far earlier clocks were ahead of a time that came before, and is back."""
         leaps_s = {}
         for machine, booted_s in self._seen_by(present).items():
             kept_before = False
             for each in (each for each in self._sightings if each.machine == machine):
                 ahead_s = each.booted_s - booted_s
                 kept_before |= abs(ahead_s) <= 2 * TOLERANCE_S
-                if kept_before and ahead_s >= RETRACTED_S_MIN and each.basis.boot != present.boot:
+                if kept_before and ahead_s >= RETRACTED_S_MIN:
                     leaps_s[each.basis.name] = ahead_s
         return leaps_s
 

@@ -9,13 +9,12 @@ With a wide window, so does a message that follows an answer while nothing has b
 probe left. An acknowledgement spoils that, as Mosquitto may send several queued messages for one.
 
 A broker that has stalled may answer the probes before it reads what was published meanwhile. So for a moment
-after a slow answer, the length of the stall is taken off each probe's time.
+after a slow answer, every probe is taken to have been as slow.
 """
 
 import math
 
 PROBES_OPEN_MAX = 16
-SLOW_S = 2.0
 CATCH_UP_S = 0.5
 
 
@@ -31,8 +30,8 @@ class Freshness:
         self._wide, self._last = wide, (self.published_after_s, 0)
         """When that one left, and how many had then been acknowledged."""
         self._probes: dict[int, tuple[float, int]] = {}
-        self._awake_s, self._stall_s, self._caught_up_s = opened_s, 0.0, -math.inf
-        """When the last answered probe left, and the length and the end of the broker's last stall."""
+        self._longest_s, self._caught_up_s = 0.0, -math.inf
+        """The longest recent round trip, and from when a probe is no longer charged with it."""
 
     def received(self) -> None:
         """Call it before judging the message."""
@@ -54,15 +53,11 @@ class Freshness:
         if probe not in self._probes:
             return False
         sent_s, acknowledged = self._probes.pop(probe)
-        if sent_s >= self._caught_up_s:
-            self._stall_s = 0.0
-        if now_s - sent_s > SLOW_S:
-            self._stall_s, self._caught_up_s = max(self._stall_s, now_s - self._awake_s), now_s + CATCH_UP_S
-        self._awake_s, self._last = (
-            sent_s,
-            (max(sent_s - self._stall_s, self.published_after_s), acknowledged),
-        )
+        if sent_s >= self._caught_up_s or now_s - sent_s > self._longest_s:
+            self._longest_s, self._caught_up_s = now_s - sent_s, now_s + CATCH_UP_S
+        after_s = max(now_s - self._longest_s, self.published_after_s)
         window, self._in_flight = max(self._in_flight, 1), self._received - acknowledged
+        self._last = after_s, acknowledged
         if self._in_flight < window:
-            self.published_after_s = self._last[0]
-        return self._in_flight < window and not self._stall_s
+            self.published_after_s = after_s
+        return self._in_flight < window and after_s > sent_s - CATCH_UP_S

@@ -3,7 +3,7 @@
 import errno
 import os
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
@@ -83,6 +83,8 @@ class Spool:
         """Those of the unsaved that have been settled. They stay, so that late readings can join them."""
         self._sent_s: dict[int, float] = {}
         """Those of the unsaved that the nodes may have all the same."""
+        self._chances: Counter[tuple[int, int]] = Counter()
+        """For reports first sent by this process: how many of the requests were not turned away."""
         self.losses = 0
         """Undelivered reports that a failing disk has cost."""
         self._unsaved_serial = self._lost = 0
@@ -231,26 +233,42 @@ class Spool:
     def note_sending(self, entries: list[Entry], now_s: float) -> None:
         """Remembers that the nodes may have these reports, even if no receipt says so."""
         for entry in entries:
-            if entry.offset < 0:
-                self._sent_s[entry.offset] = now_s
-            elif (number := entry.window // SEGMENT_WINDOWS) in self._segments:
-                segment = self._segment(number)
-                if (item := segment.items.get(entry.offset)) and not item.settled_s:
-                    segment.mark([OutcomeRecord(item.offset, item.outcome, now_s)])
+            if entry.key in self._chances:
+                self._chances[entry.key] += 1
+            elif self._note_first_sending(entry, now_s):
+                self._chances[entry.key] = 1
+
+    def _note_first_sending(self, entry: Entry, now_s: float) -> bool:
+        if entry.offset < 0:
+            return self._sent_s.setdefault(entry.offset, now_s) == now_s
+        if (number := entry.window // SEGMENT_WINDOWS) in self._segments:
+            segment = self._segment(number)
+            if (item := segment.items.get(entry.offset)) and not item.settled_s:
+                segment.mark([OutcomeRecord(item.offset, item.outcome, now_s)])
+                return True
+        return False
+
+    def note_turned_away(self, entries: list[Entry]) -> None:
+        """Takes back one `note_sending`. Only in memory, since it may happen every second for hours."""
+        self._chances.subtract(entry.key for entry in entries if entry.key in self._chances)
 
     def presume_stored(self, origin: int) -> None:
         """Settles those of this clock's undelivered reports that the nodes may have."""
         for segment, item in self._waiting_under(origin):
-            if item.settled_s:
+            if not self._chances.pop((item.window, item.offset), 1):
+                segment.mark([OutcomeRecord(item.offset, Outcome.RETRY, 0.0)])
+            elif item.settled_s:
                 segment.mark([OutcomeRecord(item.offset, Outcome.STORED, item.settled_s)])
         for offset, record in self._unanswered():
-            if offset in self._sent_s and abs(record.origin - origin) <= 1:
-                self._answered[offset] = Outcome.STORED, self._sent_s[offset]
+            sent_s = self._sent_s.pop(offset, 0.0) if abs(record.origin - origin) <= 1 else 0.0
+            if sent_s and self._chances.pop((record.window, offset), 1):
+                self._answered[offset] = Outcome.STORED, sent_s
 
     def settle(self, outcomes: list[tuple[Entry, Outcome]], now_s: float) -> None:
         marks = defaultdict(list)
         for entry, outcome in outcomes:
             number = entry.window // SEGMENT_WINDOWS
+            self._chances.pop(entry.key, None)
             if entry.offset < 0:
                 if entry.offset in self._unsaved:
                     self._answered[entry.offset] = outcome, now_s

@@ -231,6 +231,7 @@ class Uplink:
             core.unreachable(str(error))
             if isinstance(error, TurnedAway):
                 self._turning_away.add(replica)
+                core.spool.note_turned_away(entries)
             return None
         router.ended(replica, time.monotonic() - asked_s, answered=True)
         now_s, router.patience_s = time.monotonic(), receipt.patience_s

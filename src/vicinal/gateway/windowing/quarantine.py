@@ -46,6 +46,14 @@ class _Ended:
         return self.clock.basis.since_s - EARLY_S <= last_s and first_s <= self.until_s + EARLY_S
 
 
+def _lead_s(ended: _Ended, later: Basis) -> float:
+    """How far it was ahead, or zero. Nodes that end a leap first look like a drift of unknown size."""
+    basis = ended.clock.basis
+    if basis.boot == later.boot and basis.on_trial(ended.until_s) and later.is_back_at(basis.left_s):
+        return basis.origin_s - later.origin_s
+    return basis.ahead_of(later) or 0.0
+
+
 class Quarantine:
     """Remembers the times that unverified clocks, and leaps, showed.
 
@@ -170,7 +178,7 @@ class Quarantine:
         clock.overtaken = [
             each.clock.basis
             for each in earlier
-            if trusts(each.clock.origin) and (each.clock.basis.ahead_of(basis) or 0.0) >= RETRACTED_S_MIN
+            if trusts(each.clock.origin) and _lead_s(each, basis) >= RETRACTED_S_MIN
         ]
         self._ended = [
             each
