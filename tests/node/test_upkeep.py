@@ -122,11 +122,17 @@ def test_a_node_outlives_a_failure_to_start_its_read_process(lone):
 
 
 def test_damage_that_the_worker_meets_is_repaired_without_waiting_for_the_scrub(lone):
+    """A new worker reads only the windows that its checkpoint lacks."""
+    checkpoint = CellFiles(lone.data, lone.cell).checkpoint
+
     async def run():
         async with lone.running():
             await lone.publishes()
+            await lone.until(checkpoint.exists)
             lone.damage("details", lone.extent()[0])
             lone.children["worker"][0].kill()
+            lone.children["worker"][0].wait()
+            checkpoint.unlink()
             await lone.until(lone.repaired)
             await lone.publishes()
 
