@@ -5,9 +5,12 @@
 - **Cause:** A gateway imputes from its own sensors, and none of them saw the step.
 - **Fix:** `publisher.steps` compares its move with that of the other gateways of its district and of its cell. If they
   stepped, its errors are raised to cover the difference.
+- **Found again:** By a model tester, on the first fix. Where three gateways in four lost the step, the others' average hid
+  it (`step-lost-by-most-gateways-breaks-bounds.py`). Those that heard a sensor in full are now also taken on their own.
 - **Still open:** A step at that gateway alone, or in seconds that all gateways lost. The window's reports are then the same
   bytes as without the step, and so is any bound, which would have to reach the kind's range in every shared gap.
   A report that comes after its window was published is not compared, since the screen remembers only the newest readings.
 - **Test:**
   `tests/replay/test_shared_gap.py::test_bounds_hold_through_a_step_in_a_gap_that_all_of_a_gateways_sensors_share`, whose
-  last case is an expected failure.
+  last case is an expected failure, and
+  `tests/replay/test_shared_gap.py::test_one_gateway_that_hears_a_step_is_enough_for_all_that_miss_it`.

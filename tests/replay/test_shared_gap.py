@@ -12,11 +12,13 @@ UNSEEN = pytest.mark.xfail(strict=True, reason="the reports are just those of a 
 
 
 class WithGap(Memory):
-    """The first gateway hears nothing in the last 6 seconds."""
+    """Some gateways hear nothing in the last 6 seconds."""
+
+    losing = (0,)
 
     def windows(self, timing):
         *earlier, last = super().windows(timing)
-        last.dropped[self.city.gateway == 0, 4:] = True
+        last.dropped[np.isin(self.city.gateway, self.losing), 4:] = True
         return iter([*earlier, last])
 
 
@@ -48,3 +50,9 @@ def test_bounds_hold_through_a_step_in_a_gap_that_all_of_a_gateways_sensors_shar
 def test_a_shared_gap_with_no_step_keeps_its_narrow_bounds():
     (values, _), _ = with_step(0, "town")
     assert 0 < (values.hi - values.lo).max() < 2
+
+
+def test_one_gateway_that_hears_a_step_is_enough_for_all_that_miss_it(monkeypatch):
+    monkeypatch.setattr(WithGap, "losing", range(15))
+    for values, truth in with_step(25, "town"):
+        assert ((values.lo <= truth) & (truth <= values.hi))[values.observed < 1].all()
