@@ -78,3 +78,16 @@ def test_a_sensor_that_is_listed_far_away_by_mistake_does_not_blind_its_gateway(
     layout = layout_at(xy_m, city.gateway, city.district)
     estimates = taught(layout, values[:40]).estimate(45, seen(values[40], dark))
     assert not estimates.reason.any()
+
+
+def test_bounds_hold_when_sensors_with_levels_of_their_own_take_turns():
+    layout, random = town(5, 12, block_m=120), np.random.default_rng(0)
+    values = 20 + random.normal(0, 1, 300) + random.normal(0, 0.05, (66, 300))
+    silent = random.integers(6, size=300) != np.arange(66)[:, None] % 6
+    estimator, verdicts = taught(layout, values[:54], silent, learn_every=2), []
+    for window in range(54, 66):
+        heard = seen(values[window], silent[window])
+        verdicts.append(judge(layout, estimator.estimate(window, heard), values[window]))
+        estimator.observe(window, heard)
+    assert np.concatenate([verdict.held for verdict in verdicts]).mean() >= 0.95
+    assert np.mean([verdict.district_held for verdict in verdicts]) >= 0.95

@@ -19,7 +19,7 @@ from vicinal.estimator.small_network import novelty
 from vicinal.estimator.small_network.kalman import SENSORS_MAX, SPAN_S, WINDOW_MIN_S, KalmanFilter
 from vicinal.estimator.small_network.turns import Turns, takes_turns
 from vicinal.estimator.stepwise import Stepwise, finished
-from vicinal.estimator.variance import shifts
+from vicinal.estimator.variance import rounds, shifts
 
 WINDOWS_MIN = 3
 REFIT_S, HOLDOUT_S = 60, 40
@@ -68,7 +68,8 @@ class KernelMethod:
 
     def doubt(self, window: int, values: Floats, field: PosteriorField) -> Floats:
         """The deviation of a further error in each target, from what the method does not model."""
-        return shifts.doubt(self._geometry, self.history, window, values, field)
+        given = self._geometry, self.history, window, values
+        return np.hypot(shifts.doubt(*given, field), rounds.doubt(*given))
 
     def _in_turns(self, window: int, values: Floats, targets: Ints) -> PosteriorField | None:
         """The posterior of a small network whose sensors report in turn. None for any other."""
