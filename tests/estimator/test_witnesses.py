@@ -1,11 +1,16 @@
 """Sensors that move apart during an outage, as they never did before it."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
 from tests.estimator.towns import assert_run_holds, hole, judge, seen, taught, town, weather
+from tests.screening.town import Town
 from vicinal.core.kinds import Kind
+from vicinal.core.timing import Timing
 from vicinal.estimator.intervals import witnesses
+from vicinal.results.table import sensor_values
 
 RISE = ((np.arange(90)[:, None] - 51) / 8).clip(0, 1)
 
@@ -50,3 +55,22 @@ def test_smoke_at_two_live_sensors_amid_silent_ones_does_not_lift_the_lower_boun
     pair = hole(layout, 2, (-750, -750))
     values = weather(layout, 90, seed) - 8 + 1000 * RISE * pair
     assert_run_holds(layout, values, hole(layout, 18, (-750, -750)) & ~pair, first=50, confidences=[0.95])
+
+
+def test_sensors_that_the_sun_has_made_suspect_are_witnesses_too():
+    place = Town("temperature", each=8)
+    sunny, dark = place.rng.random(288) < 0.125, np.isin(place.gateway, (7, 8, 9, 13, 14, 15, 19, 20, 21))
+    for window in range(110):
+        truth = place.air(22, 0.1) + 5 * sunny * np.clip((window - 42) / 40, 0, 1)
+        block = place.publish(np.where(dark & (window >= 40), np.nan, truth), learn=window % 5 == 4)
+    values = sensor_values(place.layout, block.sensors, 0.95)
+    assert values.suspect[sunny & ~dark].all()
+    assert ((values.lo <= truth) & (truth <= values.hi))[dark].all()
+
+
+def test_learned_pairs_hold_when_a_heat_wave_warms_each_station_by_its_own_amount():
+    layout = replace(town(5, 1, block_m=1500), timing=Timing(3600, 360))
+    random, days = np.random.default_rng(0), np.arange(250)[:, None] / 24
+    values = 0.3 * weather(layout, 250) + 3 * np.sin(2 * np.pi * days) + random.normal(0, 0.1, (250, 25))
+    values += (days - 8.5).clip(0) * random.normal(2, 0.5, 25)
+    assert_run_holds(layout, values, np.arange(25) % 4 == 1, first=200, confidences=[0.8, 0.95])

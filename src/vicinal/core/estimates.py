@@ -46,6 +46,8 @@ class Observations:
     """Whether it is suspect or muted, heard or not. What is estimated is then a sound sensor in its place."""
     correction: tuple[Floats, Floats] | None = None
     """The gain and offset that its figures have been calibrated with. None if no sensor has any."""
+    apart: tuple[Ints, Floats, Ints] | None = None
+    """The heard sensors that are suspect only for standing apart, their means, and since which window."""
 
 
 @dataclass(frozen=True)

@@ -42,6 +42,7 @@ from vicinal.screening.variances import absurd_errors
 log = logging.getLogger(__name__)
 
 WARN_S = 600
+APART = Cause.APART, Cause.GATEWAY, Cause.PATCH
 REABSORBED = 3
 """A snapshot's newest windows are absorbed again, as it leaves out what only lasts so long."""
 
@@ -155,7 +156,7 @@ class Publisher:
         _mark(received, block.standing)
         with self._guard("estimator", window):
             self._forget(window, block.standing)
-            self.estimator.observe(window, self._observations(window, received.trusted(), block.standing))
+            self.estimator.observe(window, self._observations(window, received, block.standing))
         with self._guard("screen", window):
             made_up = received.made_up[self.layout.city.gateway]
             self.screen.memory.observe(window, received.mean, block.standing, made_up)
@@ -273,11 +274,13 @@ class Publisher:
             if chosen.any():
                 self.estimator.forget(standing.sensor[chosen], windows)
 
-    def _observations(self, window: int, trusted: Received, standing: Standing) -> Observations:
-        faulty = trusted.suspect.copy()
+    def _observations(self, window: int, received: Received, standing: Standing) -> Observations:
+        faulty = received.suspect.copy()
         faulty[standing.sensor[standing.cause > 0]] = True
         correction = self.configuration.correction(window)
-        return replace(trusted.observations(), faulty=faulty, correction=correction)
+        kept = np.isin(standing.cause, APART) & (received.count[standing.sensor] > 0)
+        apart = standing.sensor[kept], received.mean[standing.sensor[kept]], standing.since[kept]
+        return replace(received.trusted().observations(), faulty=faulty, correction=correction, apart=apart)
 
     def _estimate(
         self, window: int, received: Received, standing: Standing, overloaded: bool
@@ -288,7 +291,7 @@ class Publisher:
             with self._guard("estimator", window):
                 self._forget(window, standing)
                 estimates = self.estimator.estimate(
-                    window, seen := self._observations(window, trusted, standing)
+                    window, seen := self._observations(window, received, standing)
                 )
                 rows, _ = with_received(
                     estimated_rows(indices, estimates, seen.correction), trusted, version_step=0

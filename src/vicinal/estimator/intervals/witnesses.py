@@ -58,6 +58,34 @@ def strayed(
     return strays
 
 
+def like_suspects(
+    members: Members,
+    geometry: Geometry,
+    window: int,
+    values: Floats,
+    field: PosteriorField,
+    apart: tuple[Ints, Floats, Ints],
+) -> Floats:
+    """(KNOTS, targets): how far each may have strayed, by the sensors that have turned suspect since.
+
+    Those that stray furthest are screened out, and have no history. Each counts for at most its kind's
+    margin, and not for a target that has no past, such as a suspect itself. `apart` is as in `Observations`.
+    """
+    sensors, read, since = apart
+    _, odd, mine = np.intersect1d(members.sensors, sensors, assume_unique=True, return_indices=True)
+    live, scale, margin = np.flatnonzero(~np.isnan(values)), members.scale, members.spec.margin
+    if not len(odd) or len(live) < WITNESSES_MIN:
+        return np.zeros((KNOTS, len(field.targets)))
+    around = values[nearest(geometry.tree, live, geometry.sites.xy[odd], BESIDE)[1]].mean(axis=1)
+    usual = scale.backward(around)
+    sizes = np.abs(scale.forward(read[mine].clip(usual - margin, usual + margin)) - around)
+    ages, span = np.unique(np.where(np.isfinite(field.age), field.age, -1), return_inverse=True)
+    # Every other live sensor has strayed by nothing, so a quantile is of a rank from the top.
+    ranked = -np.sort(-np.column_stack([sizes * (window - since[mine] <= ages[:, None]), 0 * ages]), axis=1)
+    rank = ((1 - QUANTILES) * (len(live) + len(odd))).astype(int)
+    return np.asarray(ranked[:, rank.clip(0, len(odd))].T[:, span])
+
+
 def _of_clusters(geometry: Geometry, change: Floats, lit: Ints, cluster: Ints, span: Ints) -> Floats:
     """(KNOTS, n), for each dark `cluster` over its `span`. `change` is (2, spans, clusters)."""
     tree, xy, spans = geometry.cluster_tree, geometry.clusters.xy, change.shape[1]
