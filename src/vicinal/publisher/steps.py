@@ -40,7 +40,7 @@ def _missed(received: Received, memory: Memory, window: int, whole: Bools) -> Fl
         ]
     )
     missed, kind = np.zeros(indices.pairs), indices.layout.total_channel[indices.pair_total]
-    for group, counted in product((indices.pair_total, kind), (True, whole)):
+    for group, counted in product((indices.pair_total, kind), (np.ones_like(whole), whole)):
         heard, moved, usual = (np.bincount(group, each)[group] - each for each in own * counted)
         step = moved / heard.clip(1) * (np.abs(moved) > SUDDEN * usual)
         missed = np.maximum(missed, np.minimum(np.abs(step - own[1] / own[0].clip(1)), np.abs(step)))
