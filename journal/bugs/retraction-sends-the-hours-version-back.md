@@ -5,15 +5,16 @@
   leap it fell only until the next window was published.
 - **Cause:** An hour's version is the sum of its windows' versions, and retracted windows are absent until they are
   published again.
-- **Fix:** A retraction's serial is above twice the sum of the serials that it takes back, so one window that is
+- **Fix:** A retraction voids serials up to twice the sum of those that it takes back, so one window that is
   published again makes up for them all. No replica confirms a sum over the first or last retracted window until it has
-  that window again. A restoration now raises a window to its own serial, and no longer by it, which doubled serials.
+  that window again. A restoration now raises a window to what it voids, and no longer by that, which doubled serials.
 - **Cost:** After a correction, reads of such an hour or day get 503 until that window is published: a window's length,
   or the time to fill in a long leap's past.
 - **Attempts that failed:** Waiting only for the first window. In 20 of 120 schedules of the simulation, a period then
-  fell that held the last one and later windows.
+  fell that held the last one and later windows. And making that sum the retraction's own serial: nodes that retracted
+  at the same moment then named it differently, and a restoration missed the real windows in 2 of 72 schedules.
 - **What is left:** While the version is that sum, each retraction of windows that were retracted before must multiply
-  their versions by their number, and versions have 32 bits. So the serial stops doing so at 2^30: at the fourth leap
+  their versions by their number, and versions have 32 bits. So it stops doing so at 2^30: at the fourth leap
   of an hour into the same windows, or the sixth of 90 s.
 - **Test:** `tests/replication/test_clock_simulation.py::test_a_period_keeps_its_version_when_some_of_its_windows_are_retracted`,
   and an expected failure beside it for nine leaps. Every schedule of clocks now reads periods.

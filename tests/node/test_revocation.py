@@ -86,3 +86,20 @@ def test_an_old_copy_of_the_folder_neither_revives_a_token_nor_misses_a_new_one(
     vicinal("credentials", "revoke", old, "--reader", "default")
     until(lambda: tier.answer("n1", token) == 401, 30)
     assert tier.answer("n1", tier.leaver) == 401
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they hold just what they would without it")
+def test_two_nodes_that_missed_a_revocation_do_not_admit_its_holder(tier):
+    tier.kill("n2")
+    printed = vicinal("credentials", "revoke", tier.site.path, "--reader", "leaver")
+    if "they can go on together without it" not in printed:
+        pytest.fail(f"the operator is not told: {printed}")
+    tier.kill("n1")
+    tier.start("n2", "n3")
+    assert until(lambda: {tier.answer("n2", tier.leaver)} & {200, 401}) == {401}
+
+
+def test_an_old_copy_of_the_folder_does_not_list_a_revoked_holder(tier):
+    copy = shutil.copytree(tier.site.path, tier.root / "copy")
+    revoke(tier)
+    assert "leaver" not in vicinal("credentials", "list", copy)

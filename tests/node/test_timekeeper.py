@@ -4,15 +4,18 @@ import asyncio
 import errno
 import shutil
 import time
+from contextlib import closing
 from pathlib import Path
 
 import pytest
 
 from tests.site.cities import grid_city
 from vicinal.node.timekeeper import Restart, Timekeeper
+from vicinal.replication.store import Value
 from vicinal.replication.timeline import Retraction, Stretch, Timeline
 from vicinal.site.provisioning.create import create_site
 from vicinal.storage import damage, uptime
+from vicinal.storage.disk import Disk
 from vicinal.storage.files import CellFiles
 
 DOUBTED = Retraction(10, 20, 1000, at_s=100, step_s=900)
@@ -115,3 +118,14 @@ def test_a_leap_too_long_to_retract_is_a_problem_until_its_note_is_deleted(start
     run_until_restart(start(Timeline(stretches)))
     notes = damage.problems(CellFiles(tmp_path, "p1-c1").folder)
     assert ["s too late" in note for note in notes] == [True] * (hours > 6)
+
+
+@pytest.mark.parametrize(("published_s", "end_s"), [(990, 1000), (1040, 1040), (9000, 1000)])
+def test_a_start_adds_what_was_published_since_the_timeline_was_saved(tmp_path, published_s, end_s):
+    site = create_site(tmp_path / "site", grid_city(4), ["127.0.0.1:8400"])
+    keeper = Timekeeper(site, "n1", tmp_path, list)
+    keeper.clock.timeline = Timeline((Stretch(0, 1000),))
+    keeper._save(())
+    with closing(Disk(CellFiles(tmp_path, "p1-c1"))) as disk:
+        disk.commit([Value(published_s // 10 - 1, 1, b"", b"", b"")])
+    assert Timekeeper(site, "n1", tmp_path, list).clock.timeline.stretches == (Stretch(0, end_s),)

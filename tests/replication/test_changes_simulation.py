@@ -1,10 +1,10 @@
 import pytest
 
 from verification.simulation.changes.mutants import MUTANTS
-from verification.simulation.changes.run import BLACKOUT_EVERY, run
+from verification.simulation.changes.run import BLACKOUT_EVERY, PASSING_EVERY, run
 
 # The rarer mutants are looked for here first: among the blackouts, or where one was last caught.
-LIKELY_SEEDS = {"an edit takes fences": range(0, 400, BLACKOUT_EVERY), "a recut takes no fences": [51]}
+LIKELY_SEEDS = {"an edit takes fences": range(0, 400, BLACKOUT_EVERY), "a recut takes no fences": [11]}
 
 
 @pytest.mark.parametrize("first", [0, 12])
@@ -12,6 +12,12 @@ def test_no_schedule_of_changes_breaks_a_promise(first):
     verdicts = [run(seed) for seed in range(first, first + 12)]
     assert [(verdict.seed, verdict.violations) for verdict in verdicts if verdict.violations] == []
     assert all(sum(getattr(each, kind) for each in verdicts) for kind in ("edits", "recuts", "handovers"))
+
+
+@pytest.mark.parametrize("seed", [PASSING_EVERY, 2 * PASSING_EVERY])
+def test_no_recut_passes_another_without_a_node_of_the_present_cells(seed):
+    verdict = run(seed)
+    assert (verdict.violations, verdict.recuts) == ((), 1)
 
 
 @pytest.mark.parametrize("name", MUTANTS)

@@ -153,7 +153,7 @@ def test_no_leap_of_any_clocks_makes_more_time_pass_for_the_retention(seed):
 
 def test_a_timeline_that_missed_a_retraction_does_not_bring_the_future_back():
     ahead = Timeline((Stretch(0, 1000), Stretch(9000, 9100)))
-    corrected = ahead.retracting(1100, Retraction(110, 910, ahead.next_serial(3)))
+    corrected = ahead.retracting(1100, Retraction(110, 910, ahead.next_serial()))
     assert corrected.merged(ahead) == ahead.merged(corrected) == corrected
     assert corrected.stretches == (Stretch(0, 1000),)
     assert [corrected.void_serials(window) for window in (109, 110, 909, 910)] == [0, 1000, 1000, 0]
@@ -169,6 +169,26 @@ def test_a_timeline_that_missed_a_retraction_does_not_bring_the_future_back():
 def test_a_correction_reaches_back_to_the_start_of_its_leap(run_s):
     timeline = Timeline((Stretch(0, 1000), Stretch(1090, 1090 + run_s, leapt=True)))
     assert timeline.leap_start_s(90, seen=True) == 1090
+
+
+@pytest.mark.parametrize(("led_s", "from_s"), [(0, 1090), (50, 1040), (600, 1030)])
+def test_a_retraction_reaches_back_for_gateways_that_leapt_first_but_not_into_the_sites_past(led_s, from_s):
+    timeline = Timeline((Stretch(0, 1000), Stretch(1090, 1500, leapt=True, led_s=led_s)))
+    assert timeline.leap_start_s(90, seen=True) == from_s
+
+
+def test_a_retraction_that_may_be_restored_has_the_windows_to_which_gateways_move_their_readings():
+    assert Timeline((Stretch(0, 1000), Stretch(1300, 1400))).leap_start_s(90, seen=False) == 1240
+
+
+@pytest.mark.parametrize("ran_before", [False, True])
+def test_only_a_node_that_has_never_run_inherits_a_leap_and_never_a_future(ran_before):
+    node, at = Node(*[(-9, 0)] * ran_before), int(TRUE_S)
+    past = Timeline((Stretch(at - 900, at - 500), Stretch(at - 100, at, leapt=True)))
+    node.clock.inherit(past.extended(Stretch(at + 900, at + 950)), at)
+    node.clock.inherit(past, at)
+    assert node.clock.timeline.undoes_leaps(400, restarted=False) != ran_before
+    assert node.clock.timeline.end_s == at
 
 
 def test_a_timeline_of_format_1_is_read():

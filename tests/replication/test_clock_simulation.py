@@ -157,7 +157,14 @@ def test_all_that_a_leap_dated_is_retracted_however_it_began_and_ended(episode, 
     assert clocks.run(seed, episode).violations == ()
 
 
+@pytest.mark.xfail(strict=True, reason="those windows may hold other gateways' real readings")
+def test_all_that_gateways_dated_is_retracted_though_they_led_the_nodes_by_more_than_the_leap():
+    assert clocks.run(0, lambda faults: faults.gateways_leap_first(200)).violations == ()
+
+
 CAUGHT_SOONEST_BY = {
+    "any gap counts as a leap that was seen": short_step_back,
+    "a starting node believes the median alone": Episodes.fast_boot,
     "a leap begins with the nodes'": Episodes.gateways_leap_first,
     "a leap at a boot is as long as its gap": Episodes.leap_with_a_power_cut,
     "a retraction that no majority had is applied late": Episodes.late_retraction,

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
@@ -372,8 +373,8 @@ def test_nodes_that_first_start_one_after_another_have_lost_nothing():
 
 
 def test_heirs_that_have_long_been_running_publish_nothing_before_they_have_caught_up():
-    async def story(world, first, *heirs):
-        world.settings, world.on_commit = {"handed_over": True}, lambda _: None
+    async def story(world, first, *heirs, handed_over=True):
+        world.settings, world.on_commit = {"handed_over": handed_over}, lambda _: None
         for host in (first, *heirs):
             host.crash()
         for heir in heirs:
@@ -386,6 +387,8 @@ def test_heirs_that_have_long_been_running_publish_nothing_before_they_have_caug
         assert all(heir.replica.voting.caught_up for heir in heirs)
 
     play(story)
+    with pytest.raises(AssertionError):
+        play(partial(story, handed_over=False))
 
 
 def test_a_lost_disk_still_counts_after_a_restart_before_it_has_caught_up():

@@ -451,6 +451,20 @@ def test_serials_do_not_double_with_each_restoration(tmp_path):
         assert archive.serials(0, FOREVER) == {BASE: made[-1].serial + 2}
 
 
+@pytest.mark.parametrize("lifts", [(3000, 5000), (5000, 3000)])
+def test_real_windows_come_back_though_two_nodes_weighed_their_retraction_differently(tmp_path, lifts):
+    files, made = CellFiles(tmp_path, CELL), [Retraction(BASE, BASE + 1, 1000, lift=lift) for lift in lifts]
+    use(tmp_path, lambda store: store.commit([value_of(BASE)]))
+    retract(files, made[:1])
+    use(tmp_path, lambda store: store.commit([replace(value_of(BASE, lifts[0] + 1), detail=b"misdated")]))
+    retract(files, made[1:], made[:1])
+    undoing = Retraction(BASE, BASE + 1, 2000, restores=1000, lift=20_000)
+    retract(files, [undoing], made)
+    reinstate(files, Timeline((), (*made, undoing)), undoing, lambda summary, detail, _: (summary, detail))
+    with closing(Archive(tmp_path, CELL)) as archive:
+        assert archive.value(BASE) == replace(value_of(BASE), serial=20_001)
+
+
 def test_an_old_sqlite_is_refused_by_name(tmp_path, monkeypatch):
     monkeypatch.setattr(database.sqlite3, "sqlite_version_info", (3, 31, 1))
     with pytest.raises(InputError, match=r"3\.32"):
@@ -567,8 +581,23 @@ def test_a_disk_that_is_too_full_to_open_a_file_is_called_full(tmp_path, monkeyp
         Disk(CellFiles(tmp_path, CELL))
 
 
-@pytest.mark.xfail(strict=True, raises=Unavailable, reason="even a reader must create SQLite's -shm file")
 def test_history_can_be_read_from_a_wholly_full_disk(tmp_path, monkeypatch):
     use(tmp_path, lambda store: store.commit([value_of(BASE)]))
     with wholly_full(monkeypatch), closing(Archive(tmp_path, CELL)) as archive:
-        assert archive.serials(0, FOREVER) == {BASE: 1}
+        assert (archive.serials(0, FOREVER), archive.value(BASE)) == ({BASE: 1}, value_of(BASE))
+
+
+def test_a_reader_of_a_full_disk_sees_what_was_written_while_there_was_room(tmp_path, monkeypatch):
+    use(tmp_path, lambda store: store.commit([value_of(BASE)]))
+    with closing(Archive(tmp_path, CELL)) as archive:
+        for serial in (1, 2, 3):
+            with monkeypatch.context() as patches, wholly_full(patches):
+                assert archive.value(BASE) == value_of(BASE, serial)
+            use(tmp_path, lambda store, serial=serial: store.commit([value_of(BASE, serial + 1)]))
+
+
+@pytest.mark.xfail(strict=True, raises=Unavailable, reason="a writer must create SQLite's -shm file")
+def test_a_replica_can_start_on_a_wholly_full_disk(tmp_path, monkeypatch):
+    use(tmp_path, lambda store: store.commit([value_of(BASE)]))
+    with wholly_full(monkeypatch):
+        Disk(CellFiles(tmp_path, CELL)).close()

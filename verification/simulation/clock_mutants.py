@@ -14,7 +14,27 @@ def _union(ours, theirs):
     return tuple(sorted({*ours.retractions, *theirs.retractions}))
 
 
+def _any_gap_is_a_leap(original=Timeline.undoes_leaps):
+    def undoes_leaps(timeline, step_s, restarted):
+        leapt = tuple(each._replace(leapt=True) for each in timeline.stretches)
+        return original(Timeline(leapt), step_s, restarted)
+
+    return patch.object(Timeline, "undoes_leaps", undoes_leaps)
+
+
+def _median_is_enough(original=AgreedClock._start):
+    def start(clock, middle, voices, kept, monotonic_s):
+        return original(clock, middle, voices if middle is None else [middle] * 2, kept, monotonic_s)
+
+    return patch.object(AgreedClock, "_start", start)
+
+
 MUTANTS = {
+    "any gap counts as a leap that was seen": _any_gap_is_a_leap,
+    "one node's word is enough to retract": lambda: patch.object(
+        AgreedClock, "confirmed_since", lambda *_: True
+    ),
+    "a starting node believes the median alone": _median_is_enough,
     "a retraction that no majority had is applied late": lambda: patch.object(
         Timeline, "retractions_with", _union
     ),

@@ -6,7 +6,7 @@ the summed version of a period that is read never falls, and has one value.
 """
 
 import asyncio
-from contextlib import suppress
+from contextlib import contextmanager, nullcontext, suppress
 from itertools import count
 
 from verification.simulation.clients import on
@@ -64,8 +64,6 @@ class KeepingHost(Host):
     def make_clock(self):
         for due in self.saved.due(self.applied):
             self._apply(due)
-            if not any(each.restores for each in due):
-                self.world.resend_orders += filter(None, [self.saved.acknowledged_in(due, TIMING.start_s)])
         self.applied = self.saved.retractions
         clock = super().make_clock(self.saved)
         clock.left_offset_s = self.left_offset_s
@@ -93,9 +91,9 @@ class KeepingHost(Host):
             values, reports = self.set_aside.get(each.restores, ([], []))
             for one in sorted(values, key=lambda one: one.serial):
                 held = platter.values.get(one.window)
-                raised = one.serial + serial - self.saved.restored_from(each, one.window, "cell")
-                if each.covers(one.window) and raised > max(serial, held.serial if held else 0):
-                    value = Value(one.window, raised, one.used, one.summary, one.detail)
+                by = self.saved.rise(each, one.window, one.serial, "cell")
+                if by and not (held and held.serial >= one.serial + by):
+                    value = Value(one.window, one.serial + by, one.used, one.summary, one.detail)
                     platter.values[one.window] = value
                     self.world.judge.commit(value, true_s())
             for report in reports:
@@ -130,8 +128,6 @@ class ClockWorld(World):
         self.error_s = 0.0
         """Of every gateway's clock."""
         self.restorations, self.misdated = 0, {}
-        self.resend_orders = []
-        """Periods whose acknowledged reports gateways are to send again, since a retraction."""
         self.told_misdated = []
         """The periods that nodes have named to the operator, with their errors."""
         self.told_error_s = {}
@@ -151,12 +147,8 @@ class ClockWorld(World):
         When windows are restored, it is ordered to send again what was acknowledged under the wrong time.
         """
         waiting, last, serial, in_doubt, restorations = [], None, count(), [], 0
-        acknowledged, orders = [], 0
         while True:
             await asyncio.sleep(2)
-            for from_s, until_s in self.resend_orders[orders:]:
-                waiting += [each for at_s, each in acknowledged if from_s <= at_s <= until_s]
-            orders = len(self.resend_orders)
             error_s, window = self.error_s, TIMING.window_at(true_s() + self.error_s)
             if last == (error_s, window - 1):
                 waiting.append((error_s, StoredReport.of(window - 1, f"{name} {next(serial)}".encode())))
@@ -167,7 +159,6 @@ class ClockWorld(World):
             with suppress(Unavailable):
                 await self._post(name, [report for _, report in due])
                 waiting = [each for each in waiting if each not in due]
-                acknowledged += [(true_s() + error_s, each) for each in due]
                 self.misdated |= {report.id: report for wrong_s, report in due if wrong_s}
                 in_doubt += [each for each in due if error_s and not each[0]]
                 self.judge.acknowledged |= {report.id: report for wrong_s, report in due if not wrong_s}
@@ -244,7 +235,9 @@ class Episodes:
         """After a shutdown of about that length."""
         await self.shutdown(gap_s)
         await asyncio.sleep(60)
-        await self._wrong(-self.gap_s - 20, seconds or self.random.choice([25, 300, INSIST_S + 90]))
+        seconds = seconds or self.random.choice([25, 300, INSIST_S + 90])
+        with self._retracting_nothing() if seconds < INSIST_S else nullcontext():
+            await self._wrong(-self.gap_s - 20, seconds)
 
     async def step_back_until_a_restart(self, reboot=False, gateways_stay_on=False):
         await self.shutdown(900)
@@ -264,10 +257,9 @@ class Episodes:
         await self._wrong(self.random.choice([90, 200]), 400)
         await self._check_retracted(before)
 
-    async def gateways_leap_first(self):
-        """By less than the leap's size, or by more, so that they date windows that are published."""
+    async def gateways_leap_first(self, lead_s=None):
         before, self.world.error_s = set(self.world.misdated), 90
-        await asyncio.sleep(self.random.choice([70, 200]))
+        await asyncio.sleep(lead_s or self.random.choice([55, 80]))
         await self._wrong(90, 200)
         await self._check_retracted(before)
 
@@ -279,6 +271,27 @@ class Episodes:
         await self.shutdown(5) if self.random.random() < 0.5 else self.world.set_clocks(0)
         await asyncio.sleep(INSIST_S)
         await self._check_retracted(before)
+
+    @contextmanager
+    def _retracting_nothing(self):
+        before = {each for host in self.hosts for each in host.saved.retractions}
+        yield
+        if any(each not in before for host in self.hosts for each in host.saved.retractions):
+            self.world.judge.fail("an error that passed made a node retract windows")
+
+    async def fast_boot(self):
+        """Two nodes start ahead, before any gateway is up."""
+        links = [(name, host.name) for name in GATEWAYS for host in self.hosts]
+        self.world.cut.update(links)
+        await self.shutdown(5)
+        for host in self.random.sample(self.hosts, 2):
+            host.skew_s = 600
+        await asyncio.sleep(40)
+        self.world.cut.subtract(links)
+        await asyncio.sleep(60)
+        if complaint := self.world.complaint():
+            self.world.judge.fail(f"with two nodes ahead, {complaint}")
+        self.world.set_clocks(0)
 
     async def _check_retracted(self, before):
         await asyncio.sleep(100)
@@ -315,9 +328,10 @@ class Episodes:
         for _ in range(self.gap_s * 10):
             await asyncio.sleep(0.1)
             paused.paused_s, paused.skew_s = paused.paused_s + 0.1, paused.skew_s - 0.1
-        await asyncio.sleep(8)
-        self.world.cut.subtract(links)
-        await asyncio.sleep(30)
+        with self._retracting_nothing():
+            await asyncio.sleep(8)
+            self.world.cut.subtract(links)
+            await asyncio.sleep(30)
         paused.skew_s = 0.0
 
     async def late_retraction(self):
@@ -370,6 +384,7 @@ EPISODES = (
     Episodes.step_back_until_a_reboot,
     Episodes.gateways_leap_first,
     Episodes.leap_with_a_power_cut,
+    Episodes.fast_boot,
 )
 
 

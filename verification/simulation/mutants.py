@@ -4,7 +4,7 @@ from unittest.mock import patch
 
 from vicinal.core.errors import Unavailable
 from vicinal.replication import acceptor
-from vicinal.replication.durable_state import DurableState
+from vicinal.replication.durable_state import DurableState, Waiting
 from vicinal.replication.messages import Decided, Done, Prepare, Promise, Share
 from vicinal.replication.proposer import Proposer
 from vicinal.replication.recovery import anti_entropy, voting_floor
@@ -121,3 +121,16 @@ async def _serve_nothing(original, self, request):
 def _vote_early(original, self, window, monotonic_s):
     if window < self.first:
         raise Unavailable("catching up")
+
+
+@mutant("2: a ballot that was prepared ahead serves for a second value", Proposer, "_promises")
+async def _reuse_ballot(original, self, window, serial):
+    used = vars(self).setdefault("used", {})
+    if (window, serial) not in used:
+        used[window, serial] = await original(self, window, serial)
+    return used[window, serial]
+
+
+@mutant("9: waiting reports are not compared in catching up", Waiting, "digest")
+def _same_digest(original, self):
+    return 1

@@ -14,7 +14,7 @@ from vicinal.core.timing import time_text
 from vicinal.replication.clock import AGREEMENT_S, FOLLOWS_ON_S, SILENCE_S, AgreedClock
 from vicinal.replication.durable_state import DurableState
 from vicinal.replication.retractor import Retractor
-from vicinal.replication.timeline import Retraction, Stretch, Timeline
+from vicinal.replication.timeline import STEP_S, Retraction, Stretch, Timeline
 from vicinal.results.versions import raised
 from vicinal.site.files import unwrap, wrap, write_atomic
 from vicinal.site.site import Site
@@ -25,7 +25,7 @@ from vicinal.storage.files import CellFiles
 from vicinal.storage.maintenance.retraction import FOLDER, reinstate, retract
 
 FORMAT = 3
-"""Earlier ones lack the last fields of stretches, and format 1 those of the timeline and retractions too."""
+"""Earlier ones lack the last fields of stretches and retractions, and format 1 those of the timeline too."""
 LOOK_S = 1.0
 SAVE_S = 30.0
 _MAGIC = b"VICITIME"
@@ -69,9 +69,10 @@ class Timekeeper:
             self.clock, timing, states, turn, lambda: cells_apart(site, node), self._note_misdated
         )
         self.resend: tuple[float, float] | None = None
-        """What was acknowledged in this period has just been set aside, though it was rightly dated."""
+        """What was acknowledged in this period has just made way for restored windows."""
         self._cells = [files for cell in cells if (files := CellFiles(data_dir, cell)).folder.exists()]
         self._apply(self._cells)
+        self._record_last_moments(data_dir, cells)
 
     async def run(self) -> None:
         """Keeps the timeline on disk. Raises `Restart` when the retractions have changed."""
@@ -122,6 +123,15 @@ class Timekeeper:
             if folder.exists()
         ]
 
+    def _record_last_moments(self, data_dir: Path, cells: list[str]) -> None:
+        """The timeline is saved only now and then, so a step back across a stop would seem too short."""
+        timing, timeline = self._timing, self.clock.timeline
+        if (end_s := timeline.end_s) is not None:
+            open_ = [cell for cell in cells if self._site.span(cell)[1] > timing.window_at(end_s)]
+            closes_s = (timing.close_s(last) for _, last in _stored_extents(data_dir, open_))
+            later = (Stretch(end_s, close_s) for close_s in closes_s if end_s < close_s <= end_s + STEP_S)
+            self.clock.timeline = timeline.extended(*later)
+
     def _record_earlier_runs(self, now_s: float) -> None:
         """History from before this node kept a timeline counts as run through, as far as it is past."""
         extents, self._unrecorded = self._unrecorded, []
@@ -139,7 +149,8 @@ class Timekeeper:
                     retract(files, ours, applied)
                 for each in filter(ours.__contains__, restoring):
                     reinstate(files, self._saved.timeline, each, raised)
-            self.resend = self._saved.timeline.acknowledged_in(due, self._timing.start_s) or self.resend
+            for each in restoring:
+                self.resend = self._timing.start_s(each.first), each.at_s + STEP_S
             self._save((*applied, *due))
         if self._saved.applied != retractions:
             self._save(retractions)

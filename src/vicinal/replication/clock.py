@@ -116,6 +116,7 @@ class AgreedClock:
         self.left_offset_s: float | None = None
         """The offset that this node last ran with, if its machine has not been booted since."""
         self._applied = self.timeline.retractions
+        self._new = not self.timeline.stretches
         self._state: _Unset | _Agreed | _Witnessed = _Unset()
         self._alone = alone
         self._made_s = made_s
@@ -193,6 +194,11 @@ class AgreedClock:
         if self._timelines.get(peer) != timeline:
             self._timelines[peer] = timeline
             self.timeline = self.timeline.merged(timeline)
+
+    def inherit(self, timeline: Timeline, witnessed_s: float) -> None:
+        """A node that has never run takes the site's past from any other, as its cells may be all new."""
+        if self._new and (timeline.end_s or math.inf) <= min(witnessed_s, self.wall_s()) + STEP_S:
+            self._new, self.timeline = False, self.timeline.extended(*timeline.stretches)
 
     def hear_gateway(self, gateway: str, sent_s: float, monotonic_s: float, gained_s: int = 0) -> None:
         self._gateways.hear(gateway, sent_s, monotonic_s, gained_s)

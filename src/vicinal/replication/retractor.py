@@ -14,6 +14,8 @@ import math
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from vicinal.aio import monotonic_s
 from vicinal.core.errors import Unavailable
 from vicinal.core.timing import FOREVER, Timing
@@ -69,7 +71,7 @@ class Retractor:
         held = await self._outweighing_serial(min([first, *(each.first for each in undone)]))
         if clock.restart_due or clock.stood_s(monotonic_s()) < monotonic_s() - at_s:
             return
-        serial = clock.timeline.next_serial(held)
+        serial = clock.timeline.next_serial()
         if correction:
             leap = clock.correction and clock.timeline.leap(correction.step_s, correction.seen)
             if leap and leap[0] < (until_s := self._timing.start_s(first)):
@@ -81,7 +83,8 @@ class Retractor:
         else:
             log.error("the clocks are back where they were, so the windows that were retracted are restored")
             made = self._undoing(undone, clock.timeline.stretches[-1].start_s, now_s, serial)
-        clock.timeline = clock.timeline.retracting(from_s, *made)
+        lift = clock.timeline.next_lift(held)
+        clock.timeline = clock.timeline.retracting(from_s, *(replace(each, lift=lift) for each in made))
 
     def _first_misdated(self, from_s: float) -> int:
         """A gateway may have leapt a little before it was heard to."""

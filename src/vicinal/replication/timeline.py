@@ -6,7 +6,7 @@ may be a correction, and what was published after it is then *retracted*. Only a
 its time leap over is sure to be a leap: any other may be a shutdown.
 """
 
-from collections.abc import Callable, Collection
+from collections.abc import Collection
 from itertools import groupby, pairwise
 from operator import attrgetter
 from typing import NamedTuple
@@ -55,9 +55,10 @@ class Stretch(NamedTuple):
 
 
 class Retraction(msgspec.Struct, array_like=True, frozen=True, order=True):
-    """Windows in [first, end) were published by a wrong time. Their serials up to `serial` are void.
+    """Windows in [first, end) were published by a wrong time. Their serials up to `void` are void.
 
-    They are published again with serials and versions above it, so none goes back.
+    They are published again with serials and versions above it, so none goes back. Retractions that nodes
+    make at the same moment have the same `serial`, which names them, but each node weighs its own cells.
     """
 
     first: int
@@ -73,12 +74,18 @@ class Retraction(msgspec.Struct, array_like=True, frozen=True, order=True):
     """If not zero, it takes back the retractions of this serial: what they set aside is published again."""
     spared: tuple[str, ...] = ()
     """Cells that no heartbeat would have carried it to. A recut may, after they have gone on without it."""
+    lift: int = 0
+    """A serial that outweighs all that it takes back, in the version of an hour or a day."""
+
+    @property
+    def void(self) -> int:
+        return max(self.serial, self.lift)
 
     def covers(self, window: int) -> bool:
         return self.first <= window < self.end
 
     def voids(self, window: int, serial: int) -> bool:
-        return self.covers(window) and serial <= self.serial
+        return self.covers(window) and serial <= self.void
 
     def is_undone_by(self, jump_s: float) -> bool:
         """Whether a jump ahead is as long as its step, which a restart may have made seem shorter."""
@@ -155,10 +162,13 @@ class Timeline(msgspec.Struct, array_like=True, frozen=True):
         empty = Timeline((), retractions, max(self.term, other.term), max(self.settled, other.settled))
         return empty.extended(*(one for each in informed for one in each.stretches))
 
-    def next_serial(self, held: int) -> int:
-        """For a new retraction. It is above `held`, and above all earlier ones."""
-        highest = max([held, *(each.serial for each in self.retractions)])
-        return (highest // SERIALS_PER_RETRACTION + 1) * SERIALS_PER_RETRACTION
+    def next_serial(self) -> int:
+        """For a new retraction."""
+        return _next_after([each.serial for each in self.retractions])
+
+    def next_lift(self, held: int) -> int:
+        """For the same. It is above `held`, and above all that earlier ones have made void."""
+        return _next_after([held, *(each.void for each in self.retractions)])
 
     def retracting(self, now_s: float, *retractions: Retraction) -> "Timeline":
         """With these too, and with nothing run after `now_s`. A jump that was a return is no leap."""
@@ -177,12 +187,22 @@ class Timeline(msgspec.Struct, array_like=True, frozen=True):
     def void_serials(self, window: int, cell: str = "") -> int:
         """The window's highest void serial, or zero unless it was retracted."""
         voiding = (each for each in self.retractions if each.covers(window) and cell not in each.spared)
-        return max((each.serial for each in voiding), default=0)
+        return max((each.void for each in voiding), default=0)
 
-    def restored_from(self, restoration: Retraction, window: int, cell: str) -> int:
-        """The serial on which the window's values were built before the retraction that is taken back."""
-        earlier = tuple(each for each in self.retractions if each.serial < restoration.restores)
-        return Timeline((), earlier).void_serials(window, cell)
+    def rise(self, restoration: Retraction, window: int, serial: int, cell: str) -> int:
+        """By how much it raises a value that was set aside, or zero if that is not to come back.
+
+        One that was published between two retractions of the same moment is as wrong as they were.
+        """
+        covering = [each for each in self.retractions if each.covers(window) and cell not in each.spared]
+        base = max((each.void for each in covering if each.serial < restoration.restores), default=0)
+        top = min((each.void for each in covering if each.serial == restoration.restores), default=0)
+        outdone = any(each.serial == restoration.serial and each.void > restoration.void for each in covering)
+        return (
+            restoration.void - base
+            if restoration.covers(window) and base < serial <= top and not outdone
+            else 0
+        )
 
     def edges(self, cell: str, newest_window: int) -> list[int]:
         """The first window of each retraction, and its last once that is past, unless a later one has it."""
@@ -190,7 +210,7 @@ class Timeline(msgspec.Struct, array_like=True, frozen=True):
             window
             for each in self.retractions
             for window in (each.first, each.end - 1)[: 1 + (each.end <= newest_window)]
-            if self.void_serials(window, cell) == each.serial
+            if self.void_serials(window, cell) == each.void
         ]
 
     def undoes_leaps(self, step_s: float, restarted: bool) -> bool:
@@ -214,13 +234,18 @@ class Timeline(msgspec.Struct, array_like=True, frozen=True):
         return start_s if since_s <= LEAP_RUN_S_MAX else None
 
     def leap(self, step_s: float, seen: bool) -> tuple[int, int] | None:
-        """That time however long ago it is, and for how long the site has run since."""
+        """That time however long ago it is, and for how long the site has run since.
+
+        It reaches into the gap, but never into time that was run through: as far as gateways leapt first, or
+        else as far as they will move the leap's readings, since a restoration must take those back too.
+        """
         leaps_s = since_s = 0
         for later, one in pairwise(reversed(self.stretches)):
             since_s += later.run_s
             leaps_s += (later.start_s - one.end_s) * (later.leapt or not seen)
             if _undoes(step_s, leaps_s, restarted=True) or (not seen and _may_end(step_s, leaps_s, since_s)):
-                return later.start_s - later.led_s, since_s
+                reach_s = later.led_s if seen else int(step_s - MATCH_S)
+                return min(later.start_s, max(later.start_s - reach_s, one.end_s + int(MATCH_S))), since_s
             if not seen:
                 break
         return None
@@ -255,19 +280,6 @@ class Timeline(msgspec.Struct, array_like=True, frozen=True):
         )
         return undone or sum(each.run_s for each in later) < later[0].start_s - time_s
 
-    def acknowledged_in(
-        self, made: list[Retraction], start_s: Callable[[int], int]
-    ) -> tuple[float, float] | None:
-        """When rightly dated reports were taken that these retractions set aside.
-
-        They make way for restored windows, or are of windows into which gateways leapt before the nodes.
-        """
-        if restoring := [each for each in made if each.restores]:
-            return start_s(restoring[-1].first), restoring[-1].at_s + STEP_S
-        from_s, until_s = start_s(min(each.first for each in made)), min(each.at_s for each in made)
-        ends_s = (each.end_s for each in self.stretches if each.start_s <= from_s < each.end_s - MATCH_S / 2)
-        return next(((from_s, min(end_s, until_s)) for end_s in ends_s), None)
-
     def run_back_s(self, now_s: float, duration_s: float) -> float | None:
         """A time since which the site has run for this long, or None if it has not yet."""
         for each in reversed(self.stretches):
@@ -276,6 +288,10 @@ class Timeline(msgspec.Struct, array_like=True, frozen=True):
                 return each.start_s + run_s - duration_s
             duration_s -= max(run_s, 0)
         return None
+
+
+def _next_after(serials: list[int]) -> int:
+    return (max(serials, default=0) // SERIALS_PER_RETRACTION + 1) * SERIALS_PER_RETRACTION
 
 
 def _undoes(step_s: float, gap_s: float, restarted: bool) -> bool:

@@ -199,18 +199,33 @@ class Database:
         self.file = file
         self._synced: bool | None = None
         self._format = FORMAT
-        with explained(file.path):
+        self._frozen = False
+        """Whether it reads the file with no locks or log, and so must be opened again for each read."""
+        try:
+            self._open("rw" if writable else "ro")
+        except Unavailable:  # Even a reader must make a -shm file, unless it needs no log.
+            if writable or not space.is_full(file.path.parent) or self._has_log():
+                raise
+            self._frozen = True
+            self._open("ro&immutable=1")
+
+    def _open(self, mode: str) -> None:
+        with explained(self.file.path):
             self._seen = self._look()
             if self._seen is None:
-                raise FileDamaged(file.path, "it is missing")
-            self.connection = connect(file.path, "rw" if writable else "ro")
+                raise FileDamaged(self.file.path, "it is missing")
+            self.connection = connect(self.file.path, mode)
             try:
                 self._check_label()
-                if writable:
+                if mode == "rw":
                     self._prepare_to_write()
             except BaseException:
                 self.connection.close()
                 raise
+
+    def _has_log(self) -> bool:
+        with explained(self.file.path):
+            return any(part.st_size for part in (self._look() or [])[1:])
 
     def close(self) -> None:
         self.connection.close()
@@ -288,7 +303,7 @@ class Database:
     def is_replaced(self) -> bool:
         with explained(self.file.path):
             now = self._look()
-        return now is None or self._seen is None or now[0].st_ino != self._seen[0].st_ino
+        return self._frozen or now is None or self._seen is None or now[0].st_ino != self._seen[0].st_ino
 
     def _check_label(self) -> None:
         labels = self.select("label")

@@ -10,8 +10,12 @@ WARNING_BYTES, WARNING_SHARE = 4 << 30, 0.05
 """Each limit is the smaller of its size and its share of the disk."""
 
 
+def is_full(folder: Path) -> bool:
+    return _free_under(folder, RESERVE_BYTES, RESERVE_SHARE) is not None
+
+
 def require(folder: Path) -> None:
-    if _free_under(folder, RESERVE_BYTES, RESERVE_SHARE) is not None:
+    if is_full(folder):
         raise Unavailable(f"the disk of {folder} is full; free some space, or set retention_days")
 
 

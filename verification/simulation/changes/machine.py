@@ -17,9 +17,11 @@ from vicinal.node.cell import HeldCell, replica_config
 from vicinal.node.cluster import config_state
 from vicinal.node.cluster.config_state import ConfigState
 from vicinal.node.rpc.peers import SITE, ToCell
+from vicinal.node.workers import handover
 from vicinal.replication.clock import AgreedClock
 from vicinal.site import files
 from vicinal.site.site import Site
+from vicinal.storage.files import CellFiles
 
 
 def named_by(data):
@@ -78,7 +80,7 @@ class FakeWorker:
         await beside()
 
     async def do(self, job):
-        return SimpleNamespace(first=None)
+        return SimpleNamespace(first=None, runs=[])
 
     async def last_snapshot(self):
         return b"model"
@@ -228,6 +230,9 @@ def simulated(random):
     stack = ExitStack()
     parts = {"SqliteStore": SimpleNamespace(open=open_store), "WorkerBuilder": FakeWorker, "Archive": archive}
     stack.enter_context(patch.multiple(cell_module, keep_history=keep_history, SystemRandom=seeded, **parts))
+    stack.enter_context(
+        patch.object(handover, "CellFiles", lambda machine, cell: CellFiles(machine.data_dir, cell))
+    )
     stack.enter_context(patch.object(config_state, "SystemRandom", seeded))
     stack.enter_context(patch.object(files, "sync", lambda path: None))
     return stack

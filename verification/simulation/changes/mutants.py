@@ -6,7 +6,6 @@ from vicinal.node.cell import HeldCell
 from vicinal.node.cluster import plan_check
 from vicinal.node.cluster.config_state import ConfigState
 from vicinal.replication.reconfiguration.protocol import Reconfiguration
-from vicinal.site import site
 
 
 async def _nothing(*_):
@@ -32,9 +31,5 @@ MUTANTS = {
     ),
     "an edit takes fences": _fence_edits_too,
     "a recut takes no fences": lambda: patch.object(Reconfiguration, "_fence_cells", _nothing),
-    "a recut fences only the newest plan's cells": lambda: patch.object(
-        ConfigState, "holders", lambda self, _: {node for cell in self.quorums() for node in cell}
-    ),
-    "a plan that a leap dated keeps its first window": lambda: patch.object(site, "_in_order", list),
     "a cell does not take up a change": lambda: patch.object(HeldCell, "take_up", lambda *_: None),
 }

@@ -36,6 +36,8 @@ BLACKOUT_RECOVERY_S = 30.0
 LEAP_S = 86_400
 BLACKOUT_EVERY = 4
 """One seed in this many has no storm, but a blackout in the middle of an edit."""
+PASSING_EVERY = 25
+"""One of the others in this many has a recut pass one that a leap dated, with a retiring node cut off."""
 
 
 @dataclass(frozen=True)
@@ -127,7 +129,14 @@ def run(seed):
         log.addHandler(bugs)
         try:
             with simulated(world.random):
-                loop.run_until_complete(_play(world, blackout=seed % BLACKOUT_EVERY == 0))
+                story = (
+                    _blackout
+                    if seed % BLACKOUT_EVERY == 0
+                    else _passing
+                    if seed % PASSING_EVERY == 0
+                    else None
+                )
+                loop.run_until_complete(_play(world, story or _storm))
         finally:
             log.removeHandler(bugs)
             loop.close()
@@ -138,14 +147,14 @@ def run(seed):
     return Verdict(seed, violations, edits - handovers, len(chain) - edits, handovers, commits)
 
 
-async def _play(world, blackout):
+async def _play(world, story):
     for host in world.hosts.values():
         host.boot()
     async with Background() as gateways:
         for name in ("g1", "g2", "g3"):
             gateways.spawn(_gateway(world, name))
         await asyncio.sleep(START_S)
-        await (_blackout if blackout else _storm)(world)
+        await story(world)
         world.cut.clear()
         world.loss, world.delay_s = {}, {}
         for host in world.hosts.values():
@@ -213,6 +222,27 @@ async def _blackout(world):
     await asyncio.sleep(BLACKOUT_RECOVERY_S)
     if not any(window > back for judge in world.judges.values() for window in judge.first_commit_s):
         world.fail("two nodes did not publish after a blackout")
+
+
+async def _passing(world):
+    """That node and one that then loses its disk are a majority of the present cell."""
+    retiring, forgetful = world.random.sample(NAMES[:3], 2)
+
+    def isolate(*names):
+        world.cut.clear()
+        world.cut.update((a, b) for a in NAMES for b in NAMES if (a in names) != (b in names))
+
+    await asyncio.sleep(10)
+    await world.propose(Request(retire_nodes=(retiring,)), 2, LEAP_S)
+    await asyncio.sleep(5)
+    isolate(retiring)
+    await world.propose(world.an_edit(), 8)
+    await asyncio.sleep(15)
+    await world.hosts[forgetful].crash()
+    world.hosts[forgetful].lose_disk(restore=False)
+    isolate(retiring, forgetful)
+    world.hosts[forgetful].boot()
+    await asyncio.sleep(30)
 
 
 async def _storm(world):

@@ -17,10 +17,13 @@ command = typer.Typer(no_args_is_help=True, help="List, add, rotate and revoke c
 def list_(site: SiteArgument) -> None:
     """Show who holds a credential, and when an old one ends."""
     from vicinal.core.timing import time_text
+    from vicinal.site import paths
     from vicinal.site.auth.grants import read_grants
     from vicinal.site.settings import read_settings
 
     read_settings(site)
+    if (site / paths.AUTHORITY_KEY).exists():
+        _fetched(site)
     grants = read_grants(site)
     for role, name, until_s in sorted({(grant.role, grant.name, grant.until_s or 0) for grant in grants}):
         state = f"old, until {time_text(until_s)}" if until_s else "current"
@@ -90,8 +93,12 @@ def _send(site: Path) -> None:
 
     opened = Site.open(site)
     told = send_credentials(opened)
-    absent = ", ".join(node.name for node in opened.settings.nodes if node.name not in {*told, *opened.gone})
+    absent = [node.name for node in opened.settings.nodes if node.name not in {*told, *opened.gone}]
     if not told:
         print(f"No node answered. Once one runs, run `vicinal apply`, or copy {site / paths.GRANTS} to it.")
-    else:
-        print(f"In force on {', '.join(told)}." + (f" It will reach {absent} from those." if absent else ""))
+        return
+    print(
+        f"In force on {', '.join(told)}." + f" It will reach {', '.join(absent)} from those." * bool(absent)
+    )
+    if len(absent) > 1:
+        print("Until then they can go on together without it, so run `vicinal apply` as soon as they answer.")

@@ -123,6 +123,7 @@ class ConfigState:
                     self.resends.own() if self.resends else (),
                     clock.gateway_time(at_s),
                     () if asker else tuple(each.name for each in self._site.configurations),
+                    clock.timeline,
                 )
             case Grants(data):
                 await self.adopt(data, confirms=True)
@@ -384,6 +385,8 @@ class ConfigState:
                 await self.call(peer, Grants(self._access.data), protocol.ASK_S)
             self._mesh.hang_up(peer)  # The next call may show a new certificate, or meet new credentials.
         elif news:
+            if news.witnessed_s:
+                self._clock.inherit(news.timeline, news.witnessed_s)
             if self._site.is_alone(self._name) or all(
                 self._name not in replicas for replicas in self.quorums()
             ):

@@ -5,6 +5,7 @@ import math
 from vicinal.core.configuration import Name, SharedSettings
 from vicinal.replication.messages import Message
 from vicinal.replication.reconfiguration.messages import Attempt, Reply, Request
+from vicinal.replication.timeline import Timeline
 from vicinal.site.settings import Node
 
 
@@ -39,6 +40,7 @@ class News(Message, frozen=True, tag="News"):
     """`AgreedClock.gateway_time`"""
     chain: tuple[Name, ...] = ()
     """The names of its configurations. Only the operator is told."""
+    timeline: Timeline = Timeline()
 
 
 class Stranger(Message, frozen=True, tag="Stranger"):

@@ -60,8 +60,7 @@ def reinstate(
     """
 
     def raised(one: Value) -> Iterator[Value]:
-        if one.serial > (base := timeline.restored_from(retraction, one.window, files.cell)):
-            by = retraction.serial - base
+        if by := timeline.rise(retraction, one.window, one.serial, files.cell):
             yield Value(one.window, one.serial + by, one.used, *raise_versions(one.summary, one.detail, by))
 
     with closing(Disk(files)) as disk:
@@ -87,6 +86,6 @@ def _restore_reports(disk: Disk, file: File, retraction: Retraction) -> None:
 def _values(file: File, retraction: Retraction) -> Iterator[Value]:
     with closing(Database(file)) as kept:
         for window, serial, summary in kept.scan("summaries"):
-            if retraction.covers(window) and serial <= retraction.restores:
+            if retraction.covers(window):
                 for _, _, used, detail in kept.select("details", "window = ? AND serial = ?", window, serial):
                     yield Value(window, serial, used, summary, detail)
