@@ -8,7 +8,8 @@
 - **Fix:** While its clock may have leapt, the gateway notes in the spool that a report is leaving. If the clock comes
   back, such a report counts as delivered, so it is filed again only if the nodes retract its window.
 - **Attempts that failed:** The first also counted reports that a node had turned away. A model tester showed that a leap
-  without a majority then lost its backlog, with `leap-without-a-majority-loses-the-backlog.py`.
+  without a majority then lost its backlog, with `leap-without-a-majority-loses-the-backlog.py`. Receipts now say
+  if a node wrote nothing.
 - **Considered:** Sending it again under the leap's date. It could arrive just after a retraction, and stand.
 - **Cost:** If the nodes never stored it and retract nothing, its true window stays estimated. That needs an outage at the
   leap's end in which connections stay open, or in which the gateway restarts.

@@ -26,7 +26,7 @@ class Replica:
         self.awake = asyncio.Event()
         self.awake.set()
         self.outcome, self.busy_for_backlog, self.skew_s, self.delay = Outcome.STORED, False, 0.0, lambda: 0.0
-        self.crowded_s = 0.0
+        self.crowded_s, self.unwritten = 0.0, False
         self.batches = []
         """Each with the time that it came."""
         self.stored = []
@@ -56,6 +56,7 @@ class Replica:
         receipt = Receipt(
             true_time() + self.skew_s, outcomes, "as told", float(outcome is Outcome.RETRY) or self.crowded_s
         )
+        receipt = msgspec.structs.replace(receipt, unwritten=self.unwritten and outcome is Outcome.RETRY)
         return web.Response(body=msgspec.msgpack.encode(receipt))
 
 

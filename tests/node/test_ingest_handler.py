@@ -11,10 +11,12 @@ from tests.admin.editing import decide
 from tests.gateway.street import make_readings
 from tests.gateway.test_parsers import ODD, mutants
 from tests.node.test_upkeep import Lone
+from vicinal.core.errors import Unavailable
 from vicinal.core.report import Batch, Outcome, Receipt, decode_report
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.node import upkeep
 from vicinal.replication.reconfiguration.protocol import Reconfiguration
+from vicinal.replication.replica import Replica
 from vicinal.replication.store import Value
 from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.settings import write_settings
@@ -98,6 +100,35 @@ def test_a_report_is_refused_for_its_age_only_by_a_node_that_lacks_no_configurat
             assert [await outcome(plan) for plan in (1, 2)] == [Outcome.REFUSED, Outcome.RETRY]
             monkeypatch.setattr(Reconfiguration, "is_current", lambda _: False)
             assert await outcome(1) == Outcome.RETRY
+
+    asyncio.run(asyncio.wait_for(story(), 120))
+
+
+def test_a_receipt_says_unwritten_only_if_no_write_began(tmp_path, monkeypatch):
+    lone = Lone(tmp_path / "site", monkeypatch)
+    file = GatewayFile.load(lone.site.path, lone.site.plans[0].cells[0].gateways[0])
+
+    def refuse(*_):
+        raise Unavailable("no majority")
+
+    async def fail():
+        refuse()
+
+    async def unwritten(take):
+        monkeypatch.setattr(Replica, "take", take)
+        batch = Batch(
+            file.roster.gateway, time.time(), [report_of(file, file.timing.window_at(time.time()) - 1)]
+        )
+        _, answer = await lone.node._ingest.submit(f"Bearer {file.token}", encode(batch))
+        receipt = msgspec.msgpack.decode(answer, type=Receipt)
+        assert receipt.outcomes == [Outcome.RETRY]
+        return receipt.unwritten
+
+    async def story():
+        async with lone.running():
+            await lone.publishes()
+            assert await unwritten(refuse)
+            assert not await unwritten(lambda *_: asyncio.create_task(fail()))
 
     asyncio.run(asyncio.wait_for(story(), 120))
 

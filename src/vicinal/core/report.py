@@ -211,6 +211,8 @@ class Receipt(msgspec.Struct, frozen=True):
     """The time of most gateways, if the node hears several and they agree."""
     uptime: tuple[str, float] | None = None
     """The boot of the node's machine, and the seconds since then. Gateways measure leaps by it."""
+    unwritten: bool = False
+    """Whether it surely passed no report of the batch to any disk. Else one to retry may be published."""
 
 
 def content_type(answer: bytes) -> str:

@@ -236,6 +236,7 @@ class Uplink:
         router.ended(replica, time.monotonic() - asked_s, answered=True)
         now_s, router.patience_s = time.monotonic(), receipt.patience_s
         core.notices.heard(notices)
+        core.spool.note_turned_away(entries if receipt.unwritten else [])
         returning = self._is_returning()
         ahead_s = clock.judge(batch.sent_s, now_s - started_s, receipt.now_s)
         self._judge(clock, replica, ahead_s, abs(batch.sent_s - receipt.gateways_s) <= SKEW_S_MAX)

@@ -80,6 +80,8 @@ class _Submission(msgspec.Struct, gc=False):
     """Whether this node surely has every configuration that concerns the batch."""
     writes: int = 0
     """How many are unfinished."""
+    written: bool = False
+    """Whether any was begun."""
     detail: str = ""
     refusal: str = ""
     retry_s: float = RETRY_S
@@ -269,6 +271,7 @@ class Ingest:
             for offer in written:
                 offer.submission.outcomes[offer.place] = Outcome.STORED
                 offer.submission.writes += 1
+                offer.submission.written |= not (writes[cell].done() and writes[cell].exception())
             writes[cell].add_done_callback(partial(self._written, written))
 
     def _written(self, offers: list[_Offer], write: asyncio.Future[None]) -> None:
@@ -345,6 +348,7 @@ class Ingest:
                 disk=disk,
                 gateways_s=gateways_s,
                 uptime=uptime,
+                unwritten=not submission.written,
             )
             answers.append((status, _encode(receipt)))
         self._outcomes.update(chain.from_iterable(submission.outcomes for submission in submissions))
