@@ -70,6 +70,8 @@ Another model, which wrote no fix, read the changes that had had no second reade
 | `test_a_step_fits_at_most_one_kind…` | **Restored.** Exactly six steps, unless time cuts them short |
 | CSV that breaks off, in `test_whole_answers.py` | Stricter: a 503 in place of a reset, and HTTP/1.1 too |
 | The fuzzing of a gateway's files; `test_stalls.py`; `test_scheduling.py`; `test_proof.py`; `test_exactly_once.py` | Stricter: expected failures now pass, in wider forms. The hour's version moved from `test_rollup.py` to the clock simulation |
+| Late data after a recut, in `test_worker.py` | Stricter: two expected failures now pass, and it still demands exactly one correction |
+| A stalled broker, in `test_freshness.py` | **Weaker** than when it was added for this release: the bound on a message's publication may be late by the second between two probes |
 | The clock mutants | Four name the episode that catches them. Each must still be caught |
 
 ## Tests that a slow machine could fail
@@ -80,6 +82,8 @@ Another model, which wrote no fix, read the changes that had had no second reade
 | A test of edits timed out once. Its name was not kept | With five at once on two cores, `test_in_several_cells…` did. Its three cells fell 14 windows behind, and late reports wait for live windows. Started again on free cores, the nodes published them all | It runs alone on a small machine, as does the test of a blackout's 30 s |
 | Sensors that are added or moved, in `test_edits.py` and `test_recuts.py` | They began to send when `apply` returned. Delayed past the change, the first test waited 90 s for readings that were never sent | Missed readings are sent late. With the same delay it passes |
 | A gateway that falls silent at a recut | The test's own thread had to wake within a second | The window is set beforehand |
+| `test_damage_that_the_worker_meets…` timed out once | If the model's checkpoint was saved before the kill, the new worker never read the damaged window. Waiting for the checkpoint made it fail | It waits for the checkpoint, and deletes it. It passed ten times of ten |
+| `test_gateways_that_all_reconnect…` failed once, on two cores that other work shared | Its backlog has about 65 s, and is bound by the cores: 32 s on two, against 36 s for 0.3.1, and 53 s beside a test suite | None. It is a fault test, and needs its cores |
 | A calibration's date | It lay 8 s ahead, before `apply` had started | 20 s |
 
 Tests that allow no refused read, or hold nodes to a deadline, still fail on saturated cores. They are marked `loaded`.
