@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.admin.editing import decide
 from tests.site.cities import grid_city
 from vicinal.node.timekeeper import Restart, Timekeeper
 from vicinal.replication.store import Value
@@ -129,3 +130,13 @@ def test_a_start_adds_what_was_published_since_the_timeline_was_saved(tmp_path, 
     with closing(Disk(CellFiles(tmp_path, "p1-c1"))) as disk:
         disk.commit([Value(published_s // 10 - 1, 1, b"", b"", b"")])
     assert Timekeeper(site, "n1", tmp_path, list).clock.timeline.stretches == (Stretch(0, end_s),)
+
+
+def test_the_first_node_of_a_site_that_has_moved_in_a_leap_corrects_its_own_cell(tmp_path):
+    site, ahead_s = create_site(tmp_path / "site", grid_city(4), ["127.0.0.1:8400"]), int(time.time()) + 3600
+    added = tuple(f"127.0.0.1:{8410 + at}" for at in range(3))
+    decide(site, ahead_s // 10, add_nodes=added, retire_nodes=("n1",))
+    clock, at_s = Timekeeper(site, "n1", tmp_path, list).clock, time.monotonic()
+    clock.timeline = Timeline((Stretch(0, ahead_s - 3640), Stretch(ahead_s - 40, ahead_s, 0, True, 9000)))
+    clock.hear_peer("n2", time.time(), at_s, at_s, witnessed_s=time.time())
+    assert clock.correction and clock.correction.seen

@@ -177,10 +177,6 @@ def test_a_retraction_reaches_back_for_gateways_that_leapt_first_but_not_into_th
     assert timeline.leap_start_s(90, seen=True) == from_s
 
 
-def test_a_retraction_that_may_be_restored_has_the_windows_to_which_gateways_move_their_readings():
-    assert Timeline((Stretch(0, 1000), Stretch(1300, 1400))).leap_start_s(90, seen=False) == 1240
-
-
 @pytest.mark.parametrize("ran_before", [False, True])
 def test_only_a_node_that_has_never_run_inherits_a_leap_and_never_a_future(ran_before):
     node, at = Node(*[(-9, 0)] * ran_before), int(TRUE_S)

@@ -2,7 +2,7 @@
 
 from unittest.mock import patch
 
-from vicinal.replication import retractor, timeline
+from vicinal.replication import retractor
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.gateway_clocks import GatewayClocks
 from vicinal.replication.replica import Replica
@@ -52,7 +52,6 @@ MUTANTS = {
         GatewayClocks, "gained_s", lambda *_: 0
     ),
     "a leap begins with the nodes'": lambda: patch.object(GatewayClocks, "jumped_s", lambda *_: 0),
-    "a leap at a boot is as long as its gap": lambda: patch.object(timeline, "_may_end", lambda *_: False),
     "reports are taken just before a retraction": lambda: patch.object(AgreedClock, "retracting", False),
     "a retraction's serial does not outweigh its windows": lambda: patch.object(
         retractor, "OUTWEIGHED_MAX", 0

@@ -263,10 +263,10 @@ class Episodes:
         await self._wrong(90, 200)
         await self._check_retracted(before)
 
-    async def leap_with_a_power_cut(self):
+    async def leap_with_a_power_cut(self, seconds=5):
         """It is corrected while the nodes run, or by another reboot."""
         before = set(self.world.misdated)
-        await self.shutdown(self.random.choice([5, 200]), 150)
+        await self.shutdown(seconds, 150)
         await asyncio.sleep(self.random.choice([100, 300]))
         await self.shutdown(5) if self.random.random() < 0.5 else self.world.set_clocks(0)
         await asyncio.sleep(INSIST_S)

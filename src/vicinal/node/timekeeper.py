@@ -61,6 +61,7 @@ class Timekeeper:
             silence_s=min(timing.window_s + AGREEMENT_S, SILENCE_S),
         )
         self.clock.left_offset_s = uptime.read_offset_s(data_dir)
+        self.clock.has_lone_cell = any(cell.replicas == (node,) for cell in site.cells_of(node))
         turn = max(
             (cell.replicas.index(node) for cell in site.cells_of(node)[:1] if node in cell.replicas),
             default=0,

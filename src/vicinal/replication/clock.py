@@ -115,6 +115,8 @@ class AgreedClock:
         """Set if taking up the present time calls for a retraction."""
         self.left_offset_s: float | None = None
         """The offset that this node last ran with, if its machine has not been booted since."""
+        self.has_lone_cell = False
+        """Whether this node is some cell's only replica, and so must make its own retractions."""
         self._applied = self.timeline.retractions
         self._new = not self.timeline.stretches
         self._state: _Unset | _Agreed | _Witnessed = _Unset()
@@ -386,7 +388,7 @@ class AgreedClock:
 
     def _shares_timeline(self) -> bool:
         """A node that holds no cell hears the time, but nothing of retractions."""
-        return bool(self._timelines) or self._alone()
+        return bool(self._timelines) or self.has_lone_cell or self._alone()
 
     def _note(self, monotonic_s: float, every_s: float = NOTE_S) -> None:
         """Extends the timeline now and then."""

@@ -236,16 +236,14 @@ class Timeline(msgspec.Struct, array_like=True, frozen=True):
     def leap(self, step_s: float, seen: bool) -> tuple[int, int] | None:
         """That time however long ago it is, and for how long the site has run since.
 
-        It reaches into the gap, but never into time that was run through: as far as gateways leapt first, or
-        else as far as they will move the leap's readings, since a restoration must take those back too.
+        It is earlier by as much as gateways leapt first, but never lies in time that was run through.
         """
         leaps_s = since_s = 0
         for later, one in pairwise(reversed(self.stretches)):
             since_s += later.run_s
             leaps_s += (later.start_s - one.end_s) * (later.leapt or not seen)
-            if _undoes(step_s, leaps_s, restarted=True) or (not seen and _may_end(step_s, leaps_s, since_s)):
-                reach_s = later.led_s if seen else int(step_s - MATCH_S)
-                return min(later.start_s, max(later.start_s - reach_s, one.end_s + int(MATCH_S))), since_s
+            if _undoes(step_s, leaps_s, restarted=True):
+                return min(later.start_s, max(later.start_s - later.led_s, one.end_s + int(MATCH_S))), since_s
             if not seen:
                 break
         return None
@@ -267,17 +265,14 @@ class Timeline(msgspec.Struct, array_like=True, frozen=True):
     def may_undo_a_gap(self, time_s: float, made_s: float) -> bool:
         """Whether a step back to this time is a correction, if the gaps were leaps and not shutdowns.
 
-        It is, if the newest gap could hold it, or it ends in one that is longer than all that was run since.
+        It is, if it is as long as the newest gap, or ends in one that is longer than all that was run since.
         """
         later = [each for each in self.stretches if each.end_s > time_s + STEP_S]
         if not later or time_s < made_s - STEP_S:
             return False
         before, last = [Stretch(0, int(made_s)), *self.stretches][-2:]
         gap_s = last.start_s - before.end_s
-        step_s = last.end_s - time_s
-        undone = gap_s > STEP_S and (
-            _undoes(step_s, gap_s, restarted=True) or _may_end(step_s, gap_s, last.run_s)
-        )
+        undone = gap_s > STEP_S and _undoes(last.end_s - time_s, gap_s, restarted=True)
         return undone or sum(each.run_s for each in later) < later[0].start_s - time_s
 
     def run_back_s(self, now_s: float, duration_s: float) -> float | None:
@@ -296,8 +291,3 @@ def _next_after(serials: list[int]) -> int:
 
 def _undoes(step_s: float, gap_s: float, restarted: bool) -> bool:
     return step_s > MATCH_S and -MATCH_S <= gap_s - step_s <= (STEP_S + step_s / 10 if restarted else MATCH_S)
-
-
-def _may_end(step_s: float, gap_s: float, since_s: float) -> bool:
-    """Whether the step may end a recent leap that came with a shutdown, and so is only part of its gap."""
-    return MATCH_S < step_s <= gap_s and since_s <= LEAP_RUN_S_MAX
