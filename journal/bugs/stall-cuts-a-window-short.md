@@ -2,7 +2,7 @@
 
 - **Found by:** A model, in one of three runs of `vicinal bench --gateways 800 --fault stall`.
 - **How it showed:** About 40% of the live sensors of one window were first published as unknown.
-- **Cause:** By reading: the stall began while that window's reports were coming. On waking its time had run out, so it
+- **Cause:** The stall began while that window's reports were coming. On waking its time had run out, so it
   was built from those that had come.
 - **Fix:** A window whose 15 s ran out in a break is left to be filled in, which waits for the gateways' backlog.
 - **Test:**

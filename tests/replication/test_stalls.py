@@ -30,6 +30,22 @@ def test_reports_that_waited_through_a_stall_of_all_replicas_are_in_the_first_bl
     play(story)
 
 
+@pytest.mark.parametrize("into_s", [0.05, 0.15, 0.25, 0.35])
+@pytest.mark.parametrize("stall_s", [17, 20, 40])
+def test_a_window_whose_reports_were_coming_as_a_stall_began_waits_for_the_rest(stall_s, into_s):
+    async def story(world, *hosts):
+        fleet = Fleet(world, 12)
+        await asyncio.sleep(31)
+        fleet.detours_s = dict.fromkeys(fleet.names[6:], stall_s + 3)
+        await asyncio.sleep(TIMING.close_s(window := TIMING.window_at(true_s())) - true_s() + into_s)
+        fleet.detours_s = {}
+        asyncio.get_running_loop().select(stall_s)  # No timer runs meanwhile, as in a paused process.
+        await asyncio.sleep(25)
+        assert fleet.first[window][1] == 12
+
+    play(story)
+
+
 TOO_LATE = pytest.mark.xfail(strict=True, reason="the replicas hear each other only after the deadline")
 
 

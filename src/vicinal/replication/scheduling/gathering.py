@@ -200,6 +200,8 @@ class Gatherer:
             if await self._state.serial(window):
                 raise Unavailable("a peer has published it meanwhile")
             age_s, due_s = self.age_s(window), self._due_s(window)
+            if age_s - min(self.taking_s(), RECONNECT_S + 1) > LIVE_S:
+                raise Unavailable("its time ran out in a break, so it waits for the gateways' backlog")
             if (left_s := min(max(BEHIND_S, due_s + 0.5), self._limit_s(window)) - age_s) <= 0:
                 self._cut_short = window
             elif (wait_s := until_s(window) - age_s) > 0:
