@@ -4,7 +4,11 @@ from verification.simulation.changes.mutants import MUTANTS
 from verification.simulation.changes.run import BLACKOUT_EVERY, PASSING_EVERY, run
 
 # The rarer mutants are looked for here first: among the blackouts, or where one was last caught.
-LIKELY_SEEDS = {"an edit takes fences": range(0, 400, BLACKOUT_EVERY), "a recut takes no fences": [11]}
+LIKELY_SEEDS = {
+    "an edit takes fences": range(0, 400, BLACKOUT_EVERY),
+    "a recut takes no fences": [PASSING_EVERY],
+    "a recut fences only the newest plan's cells": [PASSING_EVERY],
+}
 
 
 @pytest.mark.parametrize("first", [0, 12])

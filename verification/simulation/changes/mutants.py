@@ -31,5 +31,8 @@ MUTANTS = {
     ),
     "an edit takes fences": _fence_edits_too,
     "a recut takes no fences": lambda: patch.object(Reconfiguration, "_fence_cells", _nothing),
+    "a recut fences only the newest plan's cells": lambda: patch.object(
+        ConfigState, "holders", lambda self, _: {node for cell in self.quorums() for node in cell}
+    ),
     "a cell does not take up a change": lambda: patch.object(HeldCell, "take_up", lambda *_: None),
 }

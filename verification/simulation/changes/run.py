@@ -238,6 +238,9 @@ async def _passing(world):
     isolate(retiring)
     await world.propose(world.an_edit(), 8)
     await asyncio.sleep(15)
+    world.learn_the_chain()
+    if len(world.operator.plans) > 2:
+        world.fail("a recut was decided with a replica of the present cell unfenced")
     await world.hosts[forgetful].crash()
     world.hosts[forgetful].lose_disk(restore=False)
     isolate(retiring, forgetful)
