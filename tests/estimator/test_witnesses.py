@@ -74,3 +74,10 @@ def test_learned_pairs_hold_when_a_heat_wave_warms_each_station_by_its_own_amoun
     values = 0.3 * weather(layout, 250) + 3 * np.sin(2 * np.pi * days) + random.normal(0, 0.1, (250, 25))
     values += (days - 8.5).clip(0) * random.normal(2, 0.5, 25)
     assert_run_holds(layout, values, np.arange(25) % 4 == 1, first=200, confidences=[0.8, 0.95])
+
+
+@pytest.mark.xfail(strict=True, reason="the live sensors read just what they would if it had kept its place")
+def test_bounds_hold_when_one_of_six_silent_sensors_moves_further_than_any_live_one():
+    layout = town(6, 1, block_m=1500)
+    dark = np.arange(36) % 7 == 0
+    assert_run_holds(layout, sunrise(layout, 2.5 * (np.arange(36) == 14)), dark, first=50)
