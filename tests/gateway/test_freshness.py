@@ -108,7 +108,7 @@ def test_what_a_stalled_broker_reads_after_the_probes_is_not_taken_for_new(wide)
         freshness.received()
         freshness.acknowledged()
         bounds_s[sent_s] = freshness.published_after_s
-    assert bounds_s.pop(15.2) == pytest.approx(15.2) and max(bounds_s.values()) < 6.1
+    assert bounds_s.pop(15.2) == pytest.approx(15.2) and max(bounds_s.values()) < 5.1
 
 
 @pytest.mark.parametrize("round_trip_s", [0.1, 1.9, 2.1, 3.0])

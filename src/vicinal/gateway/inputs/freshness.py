@@ -16,6 +16,8 @@ import math
 
 PROBES_OPEN_MAX = 16
 CATCH_UP_S = 0.5
+STALL_S = 2.0
+"""A round trip that grows by this is a stall, which may have begun just after the probe before."""
 
 
 class Freshness:
@@ -32,6 +34,8 @@ class Freshness:
         self._probes: dict[int, tuple[float, int]] = {}
         self._longest_s, self._caught_up_s = 0.0, -math.inf
         """The longest recent round trip, and from when a probe is no longer charged with it."""
+        self._awake_s = opened_s
+        """When the last answered probe left."""
 
     def received(self) -> None:
         """Call it before judging the message."""
@@ -54,7 +58,9 @@ class Freshness:
             return False
         sent_s, acknowledged = self._probes.pop(probe)
         if sent_s >= self._caught_up_s or now_s - sent_s > self._longest_s:
-            self._longest_s, self._caught_up_s = now_s - sent_s, now_s + CATCH_UP_S
+            began_s = self._awake_s if now_s - sent_s > self._longest_s + STALL_S else sent_s
+            self._longest_s, self._caught_up_s = now_s - began_s, now_s + CATCH_UP_S
+        self._awake_s = sent_s
         after_s = max(now_s - self._longest_s, self.published_after_s)
         window, self._in_flight = max(self._in_flight, 1), self._received - acknowledged
         self._last = after_s, acknowledged
