@@ -9,6 +9,8 @@
   still have several lines.
 - **Tried and failed:** Refusing every line break would refuse spreadsheets' notes, and refusing cells with many
   separators would refuse descriptions from a GIS.
+  The first fix counted on rows of full width, and a second model tester got shorter ones past it
+  (`stray-quote-swallows-short-rows.py`).
 - **Cost:** Unwanted columns are now read too.
 - **Test:** `test_a_quote_that_takes_in_later_rows_is_refused`, `test_an_unusable_file_says_why`
 - **Script:** `import-swallows-rows-after-an-open-quote.py`

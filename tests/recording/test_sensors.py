@@ -80,6 +80,10 @@ def test_a_gateway_holds_2000_sensors(tmp_path):
         (SENSORS.replace("kind", "type").encode(), "no column 'kind'"),
         (SENSORS.replace("b,", '"b,').encode(), "quote left open"),
         (
+            (HEADER.replace("\n", ",note,gain\n") + 'a,1,d,pm25,45,-8,"up\nb,1,d,pm25,45,-8,4"\n').encode(),
+            "row 2: .*quote",
+        ),
+        (
             (HEADER.replace("\n", ",note\n") + 'a,1,d,pm25,45,-8,"\nb,1,d,pm25,45,-8,"\n').encode(),
             "row 2: .*quote",
         ),

@@ -287,7 +287,7 @@ def _holding_rows(batch: pa.RecordBatch, header: TableHeader) -> list[int]:
         for column in batch.columns
         for end in "\r\n"
         for at in pc.indices_nonzero(pc.match_substring(column, end)).to_pylist()
-        if header.holds_rows(column[at].as_buffer().to_pybytes().decode("latin-1"))
+        if header.holds_rows(column[at].as_buffer().to_pybytes().decode("latin-1"), batch.num_columns)
     ]
 
 

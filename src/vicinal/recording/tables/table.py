@@ -31,10 +31,14 @@ class TableHeader(NamedTuple):
             raise InputError(f"{path} has {problem} column {name!r}; its columns are {', '.join(self.names)}")
         return self.names.index(wanted)
 
-    def holds_rows(self, cell: str) -> bool:
-        """Whether a cell has the shape of rows that a stray quote took in, and not of a long note."""
+    def holds_rows(self, cell: str, cells: int) -> bool:
+        """Whether a cell has the shape of rows that a stray quote took in, and not of a long note.
+
+        Its own row has so many `cells`, which are fewer than the header's if empty last ones are left out.
+        """
         first, *rest = (line.count(self.separator) for line in re.split("[\r\n]", cell))
-        return bool(rest) and len(self.names) - 1 in (*rest, first + rest[-1])
+        widths = range(min(cells, len(self.names)), len(self.names) + 1)
+        return bool(rest) and any(count + 1 in widths for count in (*rest, first + rest[-1]))
 
 
 class Mistakes:
@@ -128,7 +132,7 @@ def read_rows(
             next(lines)
         reader = csv.reader(lines, delimiter=header.separator, skipinitialspace=True, strict=True)
         for row, cells in enumerate(reader, header.lines + 1):
-            if any(map(header.holds_rows, cells)):
+            if any(header.holds_rows(cell, len(cells)) for cell in cells):
                 mistakes.add(row, OPEN_QUOTE)
             elif len(cells) > width and "".join(cells[width:]).strip():
                 mistakes.add(row, f"it has {len(cells)} cells, but the header names {width}")
