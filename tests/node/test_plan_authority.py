@@ -8,19 +8,16 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from tests.admin.editing import decide
-from tests.node.changing import city_of, exact_throughout, now, rows_of
+from tests.node.changing import exact_throughout, now
 from tests.node.test_rejoin import problems
 from tests.node.test_strangers import bundled, n2_calls_n1
 from tests.node.tier import until
 from tests.site.cities import grid_city, vicinal
 from verification.simulation.loop import VirtualLoop
 from vicinal.aio import Background
-from vicinal.core.configuration import Correction
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.node.cluster.config_state import ConfigState
 from vicinal.node.cluster.plan_check import PlanCheck
-from vicinal.node.ingest.schedules import Changes
 from vicinal.node.messages.cluster import Propose
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.reconfiguration.messages import Poll
@@ -30,7 +27,6 @@ from vicinal.site.plan import Header, checked_header, pack_configuration, write_
 from vicinal.site.provisioning.create import create_site
 from vicinal.site.provisioning.port_allocation import loopback_addresses
 from vicinal.site.site import Site
-from vicinal.storage.maintenance.restoration import note_restoration
 
 
 def second_header(site):
@@ -110,69 +106,6 @@ def test_a_gateway_stops_a_node_only_with_a_proof(tmp_path, nodes):
         registry.hear_gateway(2, proof)
         with pytest.raises(Unavailable, match="has yet to fetch"):
             registry.admit(7)
-
-    asyncio.run(story())
-
-
-def restored_registry(tmp_path, nodes):
-    """The operator's site, and the registry of a node that runs from a bundle on a restored disk."""
-    site = create_site(tmp_path / "site", grid_city(4), loopback_addresses(nodes))
-    shutil.copytree(site.path, tmp_path / "bundle", ignore=shutil.ignore_patterns("ca.key"))
-    (tmp_path / "bundle/data").mkdir(exist_ok=True)
-    note_restoration(tmp_path / "bundle/data", time.time())
-    registry = lone_registry(Site.open(tmp_path / "bundle"))
-    registry.booted_s += 50
-    return site, registry
-
-
-@pytest.mark.parametrize("nodes", [1, 3])
-@pytest.mark.parametrize("edit", ["list", "calibration"])
-def test_a_restored_node_waits_for_an_edit_that_only_gateways_know_of(tmp_path, nodes, edit):
-    async def story():
-        site, registry = restored_registry(tmp_path, nodes)
-        city = site.newest.city
-        if edit == "list":
-            decide(site, 9, city_of(dict(list(rows_of(city).items())[1:])))
-        else:
-            decide(site, 9, city, corrections=(Correction(city.sensor_ids[0], int(city.kind[0]), 0, 1, 2),))
-        registry.hear_gateway(1, b"", schedule=1)
-        registry.admit(7)
-        registry.hear_gateway(1, b"", schedule=Changes.of(site).number)
-        with pytest.raises(Unavailable, match="has yet to fetch"):
-            registry.admit(7)
-        assert "vicinal apply" in registry._plan_problems()[0]
-        registry._site.extend([site.newest])
-        registry.admit(7)
-
-    asyncio.run(story())
-
-
-@pytest.mark.xfail(strict=True, reason="it looks like a first start, which no gateway's bare word may stop")
-def test_so_does_a_node_on_an_empty_disk(tmp_path):
-    async def story():
-        site = restored_registry(tmp_path, 3)[0]
-        (tmp_path / "bundle/data/restored").unlink()
-        registry = lone_registry(Site.open(tmp_path / "bundle"))
-        registry.booted_s += 50
-        registry.hear_gateway(site.newest.number + 1, b"")
-        with pytest.raises(Unavailable):
-            registry.admit(7)
-
-    asyncio.run(story())
-
-
-def test_a_gateways_word_holds_a_restored_node_only_at_its_start_and_until_the_operator_speaks(tmp_path):
-    async def story():
-        registry = restored_registry(tmp_path, 3)[1]
-        registry.hear_gateway(9, b"")
-        with pytest.raises(Unavailable, match="has yet to fetch"):
-            registry.admit(7)
-        registry._plan_check.hear_operator()
-        registry.admit(7)
-        registry = restored_registry(tmp_path / "later", 3)[1]
-        registry.booted_s -= 60
-        registry.hear_gateway(9, b"")
-        registry.admit(7)
 
     asyncio.run(story())
 

@@ -15,6 +15,7 @@ from vicinal.core.configuration import SharedSettings
 from vicinal.core.errors import Damaged, InputError, Unavailable
 from vicinal.core.timing import time_text
 from vicinal.node.cell import HeldCell
+from vicinal.node.cluster.edit_check import EditCheck
 from vicinal.node.cluster.fence_file import read_notes, write_notes
 from vicinal.node.cluster.file_watch import file_problems, file_warnings
 from vicinal.node.cluster.plan_check import PlanCheck
@@ -65,6 +66,7 @@ class ConfigState:
         self._touched = -1
         """The newest window that a cell has stored or voted on since the boot."""
         self._plan_check = PlanCheck(site, name, data_dir, self._reconfiguration)
+        self._edit_check = EditCheck(site, data_dir)
         self._refused_by: set[str] = set()
         """Peers that do not accept this node's certificate."""
         self._file_problems: list[str] = []
@@ -124,6 +126,7 @@ class ConfigState:
                     clock.gateway_time(at_s),
                     () if asker else tuple(each.name for each in self._site.configurations),
                     clock.timeline,
+                    self._edit_check.confirmed(),
                 )
             case Grants(data):
                 await self.adopt(data, confirms=True)
@@ -131,6 +134,7 @@ class ConfigState:
                 await self._reconfiguration.learn(attempt, packed)
                 if not packed:
                     self._plan_check.hear_operator()
+                    self._edit_check.confirm()
             case Propose(attempt, packed):
                 header = await self._checked(packed, attempt[0])
                 fence = None if header.edit else header.first_window
@@ -150,6 +154,7 @@ class ConfigState:
     def admit(self, window: int) -> None:
         """Raises `Unavailable` unless the node may store a report or vote of this window."""
         self._plan_check.require(monotonic_s() - self.booted_s)
+        self._edit_check.require()
         if window >= self._reconfiguration.notes.fence:
             raise Unavailable(f"{self._name} waits for a change of plan to be decided")
         self._touched = max(self._touched, window)
@@ -215,7 +220,7 @@ class ConfigState:
 
     def hear_gateway(self, plan: int, proof: bytes, disk: str = "", schedule: int = 0) -> None:
         self._plan_check.hear_gateway(plan, proof, disk)
-        self._plan_check.hear_of(max(plan, schedule), monotonic_s() - self.booted_s)
+        self._edit_check.hear_gateway(max(plan, schedule))
 
     def vouched_disk(self) -> str:
         return self._plan_check.vouched_disk()
@@ -264,7 +269,7 @@ class ConfigState:
 
     def _plan_problems(self) -> list[str]:
         notes, unheard = self._reconfiguration.notes, " and ".join(self._reconfiguration.unheard())
-        if problem := self._plan_check.problem():
+        if problem := self._plan_check.problem() or self._edit_check.problem():
             return [problem]
         if notes.fence < FOREVER:
             needed = unheard or f"all of {', '.join(self._reconfiguration.registrars)}"
@@ -396,6 +401,7 @@ class ConfigState:
             if self.resends:
                 self.resends.hear(peer, news.outages)
             self._foundings[peer] = news.founding
+            self._edit_check.hear_peer(news.confirmed)
             self.retention.hear(peer, news.deleted_before, news.retention_days)
             await self.adopt(news.grants, confirms=True)
 

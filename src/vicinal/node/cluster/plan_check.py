@@ -3,15 +3,12 @@
 | A node that                                 | may store and serve                             |
 |---------------------------------------------|-------------------------------------------------|
 | has heard all that share a cell with it     | at once, since a recut fences every replica     |
-| has not, is the only node, or was restored  | `GATEWAY_WAIT_S` after its start                |
+| has not, or is the only node                | `GATEWAY_WAIT_S` after its start                |
 | is the only node, and runs from a bundle    | once the operator, or a gateway that knew no    |
 |                                             | other or later disk of its, has been in touch   |
 | has been told of a newer plan               | only once it has fetched that plan              |
-| was restored, and hears of a newer edit     | once it has fetched that, or the operator has   |
-| from a gateway within `HEARSAY_S` of start  | been in touch                                   |
 
-It is told of a plan by a gateway that shows its signature or, until it has heard all its peers, by one peer.
-Gateways carry no signature of an edit, so only a restored node takes their word for one.
+It can be told by a gateway that shows the plan's signature or, until it has heard all its peers, by one peer.
 """
 
 import asyncio
@@ -24,10 +21,8 @@ from vicinal.site import paths
 from vicinal.site.auth.signatures import proves, recut_named
 from vicinal.site.site import Site
 from vicinal.storage.datadir import disk_id, was_known_as
-from vicinal.storage.maintenance.restoration import read_restoration
 
 AGEING_S = 60.0
-HEARSAY_S = 60.0
 
 
 class PlanCheck:
@@ -40,18 +35,15 @@ class PlanCheck:
         self._data_dir, self._disk_replaced = data_dir, False
         self._proved_plan = 0
         """The newest whose signature a gateway has shown."""
-        self._may_lack_edits = self._gateway_needed and read_restoration(data_dir) is not None
-        """Its peers may have been restored too, and then only gateways know of the later ones."""
-        self._heard_of = 0
 
     def require(self, running_s: float) -> None:
         """Raises `Unavailable` unless the node, which started `running_s` ago, may act on its plan."""
         self._peers_heard = self._peers_heard or (
             self._reconfiguration.has_heard_peers() and not self._alone()
         )
-        if (self._may_lack_edits or not self._peers_heard) and running_s < GATEWAY_WAIT_S:
-            raise Unavailable(f"{self._name} is asking for the newest plan")
-        if self._outdated() or self._lacks_edit():
+        if not self._peers_heard and running_s < GATEWAY_WAIT_S:
+            raise Unavailable(f"{self._name} is asking its peers for the newest plan")
+        if self._outdated():
             raise Unavailable(f"{self._name} has yet to fetch the newest plan")
         if self._gateway_needed and self._alone():
             raise Unavailable(f"{self._name} is alone, and waits until a gateway confirms its plan")
@@ -60,11 +52,6 @@ class PlanCheck:
         """What keeps the node from acting, for the operator."""
         if self._outdated() or self._reconfiguration.rumoured_plan > self._plan():
             return "a newer plan exists, which this node has yet to fetch from a peer or a fresh bundle"
-        if self._lacks_edit():
-            return (
-                f"gateways know of change {self._heard_of}, which this node's backup lacked; unless a peer "
-                "has it, this node publishes and serves nothing until you run `vicinal apply`"
-            )
         if self._gateway_needed and self._alone() and self._disk_replaced:
             return (
                 "this node is alone, and its gateways knew another disk, or a later state of this one, "
@@ -88,7 +75,7 @@ class PlanCheck:
 
     def hear_operator(self) -> None:
         """The operator's folder has no plan that this node lacks."""
-        self._gateway_needed = self._may_lack_edits = False
+        self._gateway_needed = False
 
     def hear_gateway(self, number: int, proof: bytes, disk: str) -> None:
         """Notes the configuration that a gateway knows. Only a connection's first batch has a proof."""
@@ -99,11 +86,6 @@ class PlanCheck:
         plan, proof = recut_named(number, proof)
         if proof and plan > max(self._plan(), self._proved_plan) and proves(proof, plan, self._site.path):
             self._proved_plan = plan
-
-    def hear_of(self, number: int, running_s: float) -> None:
-        """Notes the newest configuration that a gateway claims to know, `running_s` after the start."""
-        if running_s < HEARSAY_S:
-            self._heard_of = max(self._heard_of, number)
 
     def hear_peer(self, plans: int) -> None:
         """Notes how many plans a peer has. The only node makes its own, so it has lost any it lacks."""
@@ -118,9 +100,6 @@ class PlanCheck:
         """Whether a newer plan exists."""
         rumoured = 0 if self._peers_heard else self._reconfiguration.rumoured_plan
         return max(self._proved_plan, rumoured) > self._plan()
-
-    def _lacks_edit(self) -> bool:
-        return self._may_lack_edits and self._heard_of > self._site.newest.number
 
     def _plan(self) -> int:
         return self._site.plans[-1].number

@@ -41,6 +41,8 @@ class News(Message, frozen=True, tag="News"):
     chain: tuple[Name, ...] = ()
     """The names of its configurations. Only the operator is told."""
     timeline: Timeline = Timeline()
+    confirmed: int = 0
+    """`EditCheck.confirmed`"""
 
 
 class Stranger(Message, frozen=True, tag="Stranger"):

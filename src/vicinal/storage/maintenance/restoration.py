@@ -2,6 +2,7 @@
 
 import math
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -13,6 +14,8 @@ from vicinal.storage.files import CellFiles
 
 FORMAT = 1
 NAME = "restored"
+UNCONFIRMED = "unconfirmed"
+"""An empty file, from a restore until the node is sure that it lacks no edit."""
 SLACK_S = 60.0
 """For the clocks of the machines that took the backup and restored it."""
 BLANK, BLANK_FORMAT = "blank", 2
@@ -22,6 +25,16 @@ _MAGIC, _BLANK_MAGIC = b"VICIREST", b"VICIBLNK"
 def note_restoration(data_dir: Path, backup_taken_s: float) -> None:
     span_s = backup_taken_s - SLACK_S, time.time() + SLACK_S
     write_atomic(data_dir / NAME, wrap(_MAGIC, FORMAT, msgspec.json.encode(span_s)))
+    write_atomic(data_dir / UNCONFIRMED, b"")
+
+
+def is_unconfirmed(data_dir: Path) -> bool:
+    return (data_dir / UNCONFIRMED).exists()
+
+
+def note_confirmed(data_dir: Path) -> None:
+    with suppress(OSError):  # Its next start then asks again.
+        (data_dir / UNCONFIRMED).unlink()
 
 
 def read_restoration(data_dir: Path) -> tuple[float, float] | None:
