@@ -15,6 +15,17 @@ fixes alone.
 | Nodes' core-seconds a window | 5.1 (4.9–5.5) | 3.5 (3.4–3.7) |
 | Reads' p99 | 37 ms (29–37) | 43 ms (42–48) |
 
+With `--fault stall` in place of the kill, which pauses all nodes for 20 s. No run broke a promise.
+
+| | 0.2.0 | d42d373 (part of 0.3.2) |
+|---|---|---|
+| Median wait | 0.52 s (0.49–0.57) | 0.52 s (0.52–0.56) |
+| Time to recover | 6.8 s (6.3–7.5) | 6.4 s (6.3–6.5) |
+| Nodes' core-seconds a window | 4.8 (4.5–4.9) | 3.5 (3.3–3.6) |
+| Live sensors first published as estimates | At most 0.015% | 0, 0.05% and 4.3% |
+
+The run with 4.3% showed a bug: a window that was being gathered when the stall began was cut short on waking.
+
 ## A gateway of 50 sensors
 
 `python -m benchmarks.gateway.hearing`, in milliseconds of CPU a window, with 2% of readings lost.
