@@ -12,4 +12,6 @@
 - **What is left:** It was not run again with 800,000 sensors. On two busy cores the five nodes did not answer for their
   status within 2 s even before a recut, and that run was ended before its verdict. Such nodes are too small for their
   load, and their reads still miss the deadline.
-- **Test:** `tests/replication/test_overload.py`.
+- **Attempts that failed:** Giving the read process the main one's priority. With three nodes and eight busy programs on
+  one core, a recut's first window was not read within 15 s either way. With two such programs it was, either way.
+- **Test:** `tests/replication/test_overload.py`, and `tests/node/test_starved.py`, an expected failure.

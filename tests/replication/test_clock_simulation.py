@@ -148,7 +148,11 @@ def test_a_period_keeps_its_version_when_some_of_its_windows_are_retracted(seed,
 
 @pytest.mark.xfail(strict=True, reason="each multiplies the windows' versions, which have 32 bits")
 def test_a_period_keeps_its_version_however_often_the_same_windows_are_retracted():
-    assert clocks.run(0, lambda faults: leaps_within_a_leap(faults, 9)).violations == ()
+    async def story(faults):
+        faults.world.lift_max = math.inf
+        await leaps_within_a_leap(faults, 9)
+
+    assert clocks.run(0, story).violations == ()
 
 
 @pytest.mark.parametrize("seed", range(8))
@@ -171,6 +175,9 @@ def test_a_short_leap_that_came_with_a_longer_power_cut_is_retracted():
 
 
 CAUGHT_SOONEST_BY = {
+    "a retraction's serial does not outweigh its windows": leaps_within_a_leap,
+    "a period is read before a retracted window is back": Episodes.long_leap,
+    "one node's word is enough to retract": Episodes.boot_in_a_leap,
     "any gap counts as a leap that was seen": short_step_back,
     "a starting node believes the median alone": Episodes.fast_boot,
     "a leap begins with the nodes'": Episodes.gateways_leap_first,
