@@ -212,3 +212,15 @@ def test_a_resting_cell_is_woken_to_find_its_floor(rig, monkeypatch):
     monkeypatch.setattr(Protocol, "confirm", waking)
     monkeypatch.setattr(Protocol, "trusted_from", resting)
     assert seen(rig.get(f"/v1/sensors/s9?stat=avg&at={START_S}")) == [(at(W), "exact")]
+
+
+def test_an_hour_is_claimed_as_a_sum_so_that_replicas_can_withhold_it_after_a_retraction(rig, monkeypatch):
+    holds = Protocol.holds
+
+    async def withholding(upstream, claim):
+        return not claim.summed and await holds(upstream, claim)
+
+    monkeypatch.setattr(Protocol, "holds", withholding)
+    path = f"/v1/sensors/s9/history?stat=avg&from={START_S}&to={START_S + 3600}"
+    assert len(rig.get(path)["results"]) == 360
+    rig.get(f"{path}&step=hour", expect=503)

@@ -1,6 +1,7 @@
 """Batches share their steps, so one gateway's nonsense must not cost another its receipt."""
 
 import asyncio
+import dataclasses
 import time
 from random import Random
 
@@ -15,6 +16,7 @@ from vicinal.core.errors import Unavailable
 from vicinal.core.report import Batch, Outcome, Receipt, decode_report
 from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.node import upkeep
+from vicinal.node.ingest.routing_table import Routes
 from vicinal.replication.reconfiguration.protocol import Reconfiguration
 from vicinal.replication.replica import Replica
 from vicinal.replication.store import Value
@@ -185,3 +187,26 @@ def test_a_drained_backlog_is_noted_once(tmp_path, monkeypatch):
 
     sound, [behind], [drained], [later] = asyncio.run(asyncio.wait_for(story(), 120))
     assert (sound, behind.backlog, drained.backlog, later) == ([], 7, 0, drained)
+
+
+def test_a_report_with_an_unplaced_sensor_is_acknowledged_only_by_a_node_that_lacks_nothing(
+    tmp_path, monkeypatch
+):
+    lone, route_of = Lone(tmp_path / "site", monkeypatch), Routes.of
+    file = GatewayFile.load(lone.site.path, lone.site.plans[0].cells[0].gateways[0])
+    monkeypatch.setattr(Routes, "of", lambda *given: dataclasses.replace(route_of(*given), whole=False))
+
+    async def outcome(plan):
+        report = report_of(file, file.timing.window_at(time.time()) - 1)
+        batch = Batch(file.roster.gateway, time.time(), [report], plan=plan)
+        _, answer = await lone.node._ingest.submit(f"Bearer {file.token}", encode(batch))
+        return msgspec.msgpack.decode(answer, type=Receipt).outcomes[0]
+
+    async def story():
+        async with lone.running():
+            await lone.publishes()
+            while await outcome(1) != Outcome.STORED:
+                await asyncio.sleep(0.1)
+            assert await outcome(2) == Outcome.RETRY
+
+    asyncio.run(asyncio.wait_for(story(), 120))

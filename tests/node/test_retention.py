@@ -134,3 +134,9 @@ def test_what_an_earlier_release_deleted_with_no_note_stays_closed(site, clock, 
     retention, floor = Retention(site, tmp_path, clock, sure), voting_floor(site, tmp_path, clock)
     assert 0 <= NOW_S - 3 * DAY_S - 10 * floor < 10 * SPAN
     assert ask(retention, deleting=True) == 0
+
+
+def test_a_node_that_keeps_all_history_takes_the_floor_of_a_peer_that_has_deleted(site, tmp_path, clock):
+    retention = Retention(site, tmp_path, clock, sure)
+    retention.hear("n2", 7 * SPAN, math.inf)
+    assert ask(retention) == 7 * SPAN

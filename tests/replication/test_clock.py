@@ -293,6 +293,18 @@ def test_with_one_node_down_a_drifting_clock_is_not_followed(rate, ours, gateway
     assert error_s == 0 or not gateways
 
 
+def test_gateways_that_agree_with_neither_of_two_nodes_break_no_tie():
+    node = running()
+    node.hear(0, 0, gateways=[60], seconds=40)
+    assert all(abs(node.hear(0, drift_s, gateways=[60])) <= 2 for drift_s in range(20))
+    assert all(abs(node.hear(drift_s / 2, drift_s / 2 - 3, gateways=[60])) <= 2 for drift_s in range(20))
+
+
+def test_a_retraction_voids_nothing_in_a_cell_that_it_spares():
+    timeline = Timeline((), (Retraction(1, 9, 1000, spared=("apart",)),))
+    assert [timeline.void_serials(5, cell) for cell in ("ours", "apart")] == [1000, 0]
+
+
 def test_a_node_that_hears_no_gateway_lets_those_of_its_peer_break_the_tie():
     node = running()
     node.hear(0, 0, seconds=40)

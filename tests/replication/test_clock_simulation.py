@@ -174,6 +174,15 @@ def test_a_short_leap_that_came_with_a_longer_power_cut_is_retracted():
     )
 
 
+@pytest.mark.xfail(strict=True, reason="a time that has stood for ten minutes is taken to be right")
+def test_a_wrong_step_back_that_stands_leaves_no_misdated_window():
+    async def story(faults):
+        await faults.wrong(-90, INSIST_S + 200)
+        await faults.check_retracted(set())
+
+    assert clocks.run(0, story).violations == ()
+
+
 CAUGHT_SOONEST_BY = {
     "a retraction's serial does not outweigh its windows": leaps_within_a_leap,
     "a period is read before a retracted window is back": Episodes.long_leap,

@@ -241,7 +241,7 @@ class Episodes:
         await asyncio.sleep(60)
         seconds = seconds or self.random.choice([25, 300, INSIST_S + 90])
         with self._retracting_nothing() if seconds < INSIST_S else nullcontext():
-            await self._wrong(-self.gap_s - 20, seconds)
+            await self.wrong(-self.gap_s - 20, seconds)
 
     async def step_back_until_a_restart(self, reboot=False, gateways_stay_on=False):
         await self.shutdown(900)
@@ -258,14 +258,14 @@ class Episodes:
     async def long_leap(self):
         """Most of the windows that it dates have passed when it ends."""
         before = set(self.world.misdated)
-        await self._wrong(self.random.choice([90, 200]), 400)
-        await self._check_retracted(before)
+        await self.wrong(self.random.choice([90, 200]), 400)
+        await self.check_retracted(before)
 
     async def gateways_leap_first(self, lead_s=None):
         before, self.world.error_s = set(self.world.misdated), 90
         await asyncio.sleep(lead_s or self.random.choice([55, 80]))
-        await self._wrong(90, 200)
-        await self._check_retracted(before)
+        await self.wrong(90, 200)
+        await self.check_retracted(before)
 
     async def leap_with_a_power_cut(self, seconds=5):
         """It is corrected while the nodes run, or by another reboot."""
@@ -274,7 +274,7 @@ class Episodes:
         await asyncio.sleep(self.random.choice([100, 300]))
         await self.shutdown(5) if self.random.random() < 0.5 else self.world.set_clocks(0)
         await asyncio.sleep(INSIST_S)
-        await self._check_retracted(before)
+        await self.check_retracted(before)
 
     @contextmanager
     def _retracting_nothing(self):
@@ -297,29 +297,29 @@ class Episodes:
             self.world.judge.fail(f"with two nodes ahead, {complaint}")
         self.world.set_clocks(0)
 
-    async def _check_retracted(self, before):
+    async def check_retracted(self, before):
         await asyncio.sleep(100)
         values = [value for host in self.hosts for value in host.platter.values.values()]
         if any(value.used_ids() & (self.world.misdated.keys() - before) for value in values):
             self.world.judge.fail("a report that a leap dated is still published")
 
     async def leap(self):
-        await self._wrong(self.random.choice([90, 400, 900]), self.random.choice([15, 50]))
+        await self.wrong(self.random.choice([90, 400, 900]), self.random.choice([15, 50]))
 
     async def flapping_leap(self):
         error_s = self.random.choice([400, 900])
         for seconds in (30, self.random.choice([30, INSIST_S + 60])):
-            await self._wrong(error_s, seconds)
+            await self.wrong(error_s, seconds)
             await asyncio.sleep(60)
 
     async def boot_in_a_leap(self):
         error_s = self.random.choice([300, 900])
         await self.shutdown(5, error_s)
-        await self._wrong(error_s, 60)
+        await self.wrong(error_s, 60)
 
     async def stale_boot(self):
         await self.shutdown(30, error_s=-1800)
-        await self._wrong(-1800, 25)
+        await self.wrong(-1800, 25)
 
     async def paused_machine(self):
         """For as long as the last gap. It then hears one peer before the other peer and the gateways."""
@@ -351,7 +351,7 @@ class Episodes:
 
         for host in self.hosts:
             host.on_retraction = lambda host=host: first.done() or power_cut(host)
-        await self._wrong(90, 30)
+        await self.wrong(90, 30)
         with suppress(TimeoutError):
             knows = await asyncio.wait_for(first, 100)
             await asyncio.sleep(130)
@@ -361,7 +361,7 @@ class Episodes:
         for host in self.hosts:
             host.on_retraction = lambda: None
 
-    async def _wrong(self, error_s, seconds):
+    async def wrong(self, error_s, seconds):
         """One node may be down for part of it."""
         down = self.random.choice([None, None, *self.hosts])
         self.world.set_clocks(error_s)
