@@ -7,14 +7,17 @@
 - **Cause:** The stamps that had come passed for those of a sensor that missed nothing, and an exact result never changes.
   Until 0.3.2 the stray could be anywhere in the window. The test for a hole skipped sensors that tick within 0.4 periods
   of a boundary, and saw no hole at a window's ends.
-- **Fix, in part:** That test now runs for every sensor with two readings in a period, and looks at the ends. Of 1,050
-  placings of a stray and a delayed reading, at seven phases, 814 ended wrong or partial, and now 281 end wrong. No more
-  windows stay partial after one late stamp.
-- **Still open:** A stray beside the delayed reading, one that is itself delayed, and the other two cases.
+- **Fix, in part:** A reading between two successive ticks of a steady beat is a stray, and fills no period. Of 1,050
+  placings of a stray and a delayed reading, at seven phases, 814 ended wrong or partial, and now 206 end wrong. Uneven
+  sensors are judged as before.
+- **Still open:** A stray beside the delayed reading, one that is itself delayed, one of an uneven sensor, and the other two
+  cases.
 - **Why no fix is complete:** Until the delayed reading comes, the gateway has heard just what a sensor sends that lost
   nothing. A rule must treat the two alike, and a delay may be as long as `lateness_days`. So it either calls that window
   exact too soon, or leaves a sound sensor partial for 35 days. Only numbered readings could tell them apart.
-- **Attempts that failed:** Calling any gap of 1.7 periods a hole left windows partial for good, after one late stamp. Then
+- **Attempts that failed:** Calling any gap of 1.7 periods a hole left windows partial for good, after one late stamp. So did
+  running the test for holes on every sensor and at the ends, as a model tester showed with
+  `jittery-sensor-that-loses-nothing-stays-partial.py`. Then
   [three rules](../../experiments/holding) held a complete window back for a minute. Each cell is the share of 1,000
   windows that were exact and wrong, and then the share whose first version was partial.
 
@@ -24,8 +27,8 @@
   | Jitter of 150 ms | 0, 0 | 0, 0 | 0, 64% | 0, 0 | 0, 100% |
   | Dated by arrival, 2% held up for 0.4 s | 0, 0 | 0, 0 | 0, 18% | 0, 0 | 0, 100% |
   | 4% delayed up to 50 s | 0, 32% | 0, 32% | 0, 32% | 0, 100% | 0, 100% |
-  | The same, with 2% strays | 4.0%, 32% | 2.3%, 34% | 0.8%, 44% | 0.2%, 99% | 0.2%, 100% |
-  | The same, delayed up to 10 minutes | 4.1%, 32% | 2.7%, 34% | 2.6%, 45% | 2.6%, 98% | 2.6%, 100% |
+  | The same, with 2% strays | 4.0%, 32% | 2.2%, 34% | 0.8%, 44% | 0.2%, 99% | 0.2%, 100% |
+  | The same, delayed up to 10 minutes | 4.1%, 32% | 2.5%, 34% | 2.4%, 45% | 2.4%, 98% | 2.4%, 100% |
 
   Each helps only with delays shorter than its hold, and each estimates live sensors whose readings are all in, which the
   guarantees rule out. The first would keep a district of jittery sensors from ever being exact on time. The second would

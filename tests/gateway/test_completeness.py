@@ -156,6 +156,19 @@ def test_a_stray_reading_does_not_stand_in_for_a_windows_last(tmp_path, phase_s,
     assert street.exact == {0: 20, 1: 20, 2: 30, 3: 20}
 
 
+@pytest.mark.parametrize(
+    "stamps",
+    [
+        [0.03, 0.79, 2.17, 2.95, 3.76, 4.68, 6.1, 7.19, 7.92, 8.66, 9.86],
+        [0.02, 0.93, 2.01, 2.9, 3.95, 4.88, 5.91, 6.85, 7.8, 8.68, 9.84],
+    ],
+)
+def test_an_uneven_sensor_that_loses_nothing_is_not_taken_to_have_a_stray(tmp_path, stamps):
+    street, stamps = Street(tmp_path), [*np.arange(0.9, 9, 1), *(10 + each for each in stamps)]
+    street.play([(s, s, s) for s in [*stamps, *np.arange(20.9, 30, 1)]], 40)
+    assert 1 in street.exact
+
+
 @pytest.mark.xfail(strict=True, reason="a reading off the sensor's beat looks like its tick, stamped late")
 def test_an_extra_reading_does_not_stand_in_for_a_delayed_one(tmp_path):
     street = Street(tmp_path)

@@ -164,31 +164,16 @@ class Cadences:
             ended = left_ms <= least_ms or after - stamps[-1] <= most_ms
         return not (begun and ended) or any(gap > most_ms for gap in _gaps(stamps))
 
-    def _has_hole(self, around: Around, row: int, stamps: list[int]) -> bool:
-        """Whether a tick is missing, for which a stray reading elsewhere would otherwise stand in.
-
-        A late stamp makes a long gap too, but then the next gap is short. No stamp is early by much.
-        """
-        period_ms, jitter_ms = self._period_ms, JITTER_SHARE * self._period_ms
-        if self._window_ms - stamps[-1] > period_ms + jitter_ms:
-            return True
-        begins_late = stamps[0] >= period_ms and stamps[1] >= 2 * period_ms
-        if begins_late and (stamps[0] > period_ms + jitter_ms or not self._began_before(around, row)):
-            return True
-        gaps = [period_ms, *_gaps(stamps), period_ms]
-        pairs = (
-            gap + min(max(before, period_ms - jitter_ms), after)
-            for before, gap, after in zip(gaps, gaps[1:], gaps[2:], strict=False)
-        )
-        return max(pairs) > (HOLE_GAPS + 1) * period_ms + jitter_ms / 2
-
     def _ticks_lack(self, around: Around, row: int, before: list[int], stamps: list[int]) -> bool:
         period_ms = self._period_ms
-        if row in around.sheet.extra and self._has_hole(around, row, stamps):
+        if row in around.sheet.extra and len(stamps) - _strays(stamps, period_ms) < self._size:
             return True
         offsets = _offsets(before + stamps, period_ms)
         if (2 * max(map(abs, offsets)) / period_ms) ** len(offsets) >= CHANCE_MAX:
-            return False
+            # One stamp that is far off makes a long gap too, but then the gap beside it is short.
+            gaps = [period_ms, *_gaps(stamps), period_ms]
+            pairs = (gap + min(a, b) for a, gap, b in zip(gaps, gaps[1:], gaps[2:], strict=False))
+            return row in around.sheet.extra and max(pairs) > (HOLE_GAPS + 1 + JITTER_SHARE / 2) * period_ms
         ticks = {(stamp + period_ms // 2) // period_ms for stamp in stamps}
         if max(ticks) - min(ticks) >= len(stamps):
             return True
@@ -210,6 +195,17 @@ def is_next_tick(known: list[int], stamp: int, period_ms: int) -> bool:
     if len(known) >= STEADY_TICKS - 1 and max(most, own) + 3 * (max(most, own) - min(least, own)) < 0:
         return False
     return least - slack <= own <= most + slack
+
+
+def _strays(stamps: list[int], period_ms: int) -> int:
+    """How many lie between two successive ticks of a steady beat. An uneven sensor has none."""
+    for tick in (stamps[0], stamps[len(stamps) // 2], stamps[-1]):
+        places = [(stamp - tick) / period_ms for stamp in stamps]
+        off_beat = [place for place in places if abs(place - round(place)) > JITTER_SHARE / 2]
+        if len(off_beat) <= len(stamps) // 5:
+            beats = {round(place) for place in set(places) - set(off_beat)}
+            return sum({math.floor(place), math.ceil(place)} <= beats for place in off_beat)
+    return 0
 
 
 def _gaps(stamps: list[int]) -> list[int]:
