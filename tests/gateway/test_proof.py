@@ -285,6 +285,27 @@ def test_a_gateway_that_leaps_or_returns_after_the_nodes_loses_nothing(
         assert len(errors) == len(range(0, until_s, 10))
 
 
+@pytest.mark.parametrize("late_s", [0, 30, 60])
+def test_the_window_of_the_return_takes_up_no_reading_that_was_moved_into_the_leap(pole, late_s):
+    def go_on(seconds, error_s, nodes_error_s):
+        pole.error_s = error_s
+        for _ in range(seconds):
+            pole.send("s004", round(pole.true_s), [20])
+            live(pole, 1, nodes_error_s)
+            if pole.core.clock_verified and round(pole.true_s) % 5 == 0:
+                pole.place_withheld()
+
+    go_on(20, 0, 0)
+    go_on(late_s, 0, 65)
+    go_on(86 - late_s, 65, 65)
+    go_on(6, 0, 0)
+    first = (START + 55) // 10
+    pole.published = {key: each for key, each in pole.published.items() if key[1] < first}
+    pole.core.settle([], Receipt(time.time(), [], retracted=(first, first + 15)))
+    go_on(30, 0, 0)
+    assert errors_s(pole, 0, 130) == dict.fromkeys(range(0, 130, 10), 0)
+
+
 def test_two_small_steps_that_nearly_cancel_are_no_leap(pole):
     pole.error_s, pole._booted_s = -6, pole._booted_s + 6
     pole.run(1, online=False)

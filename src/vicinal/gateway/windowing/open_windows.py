@@ -170,12 +170,21 @@ class OpenWindows:
         others = self._spool.trusts(clock.origin) and not clock.error_s and timing.start_s(window) < began_s
         barred = [each.name for each in clock.overtaken if each.since_s < timing.close_s(window)]
         record = self._spool.newest(window, clock.origin, own, others, barred)
-        if record and abs(record.origin - clock.origin) > 1 and timing.close_s(window) > began_s:
+        if record and abs(record.origin - clock.origin) > 1:
             report = decode_report(record.report)
             sheet = Sheet.from_bytes(record.sheet, (len(report.counts) // 2, self.shape[1]))
-            if sheet.final is not None or sheet.spent.all():  # It had ended by that clock.
+            ended_early = timing.close_s(window) > began_s and (sheet.final is not None or sheet.spent.all())
+            if ended_early or self._came_too_soon(record.origin, sheet):
                 return self._spool.newest(window, clock.origin, own, others=False)
         return record
+
+    def _came_too_soon(self, origin: int, sheet: Sheet) -> bool:
+        """Whether a clock that had leapt filed a reading before its stamp was the true time."""
+        leap = next((each for each in self._clock.overtaken if abs(each.name - origin) <= 1), None)
+        if leap is None or sheet.lags_s is None:
+            return False
+        least_s = leap.origin_s - self._clock.basis.origin_s - 2 * TOLERANCE_S
+        return bool((sheet.lags_s[:, 1] < least_s).any())
 
     def _recall(self, window: int, own: bool = True) -> Sheet:
         """Reopens a window from its spooled readings.
