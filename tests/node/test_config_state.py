@@ -12,6 +12,7 @@ from vicinal.node.cluster.fence_file import write_notes
 from vicinal.node.messages.cluster import News
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.reconfiguration.messages import AskNotes, Fence, Notes
+from vicinal.replication.timeline import Retraction, Stretch, Timeline
 from vicinal.site.auth.tokens import Access
 from vicinal.site.provisioning.create import create_site
 from vicinal.site.provisioning.port_allocation import loopback_addresses
@@ -102,3 +103,26 @@ def test_a_node_with_no_cell_learns_the_time_that_its_peers_gateways_bear_out(tm
 
     with asyncio.Runner(loop_factory=VirtualLoop) as runner:
         assert runner.run(story()) is not None
+
+
+@pytest.mark.parametrize(
+    ("newest", "takes"), [([], True), ([[-1]], True), ([[-1], [7]], False), ([[]], False)]
+)
+def test_only_a_node_with_no_window_takes_the_retractions_of_nodes_that_share_no_cell(
+    tmp_path, newest, takes
+):
+    site, now_s = create_site(tmp_path / "site", make_city(4, 1), loopback_addresses(4)), 10 * FENCE
+    theirs = Timeline((Stretch(0, now_s),), (Retraction(5, 2 * FENCE, 1000),), term=2, settled=1000)
+    states = ([SimpleNamespace(newest_window=window) for window in each] for each in newest)
+    cells = {number: SimpleNamespace(states=each) for number, each in enumerate(states)}
+
+    async def call(*_):
+        return News(now_s, now_s, None, witnessed_s=now_s, timeline=theirs)
+
+    async def story():
+        mesh, clock = SimpleNamespace(call=call, strangers=set()), AgreedClock(lambda: now_s)
+        state = ConfigState(site, "n1", tmp_path, Access(site.path, tmp_path), mesh, clock, None, cells, None)
+        await state._ask_news("n2")
+        return clock.timeline.void_serials(FENCE), clock.restart_due
+
+    assert asyncio.run(story()) == ((1000, True) if takes else (0, False))

@@ -177,14 +177,12 @@ def test_a_retraction_reaches_back_for_gateways_that_leapt_first_but_not_into_th
     assert timeline.leap_start_s(90, seen=True) == from_s
 
 
-@pytest.mark.parametrize("ran_before", [False, True])
-def test_only_a_node_that_has_never_run_inherits_a_leap_and_never_a_future(ran_before):
-    node, at = Node(*[(-9, 0)] * ran_before), int(TRUE_S)
+def test_a_node_inherits_a_leap_and_never_a_future():
+    node, at = Node(), int(TRUE_S)
     past = Timeline((Stretch(at - 900, at - 500), Stretch(at - 100, at, leapt=True)))
     node.clock.inherit(past.extended(Stretch(at + 900, at + 950)), at)
     node.clock.inherit(past, at)
-    assert node.clock.timeline.undoes_leaps(400, restarted=False) != ran_before
-    assert node.clock.timeline.end_s == at
+    assert node.clock.timeline.undoes_leaps(400, restarted=False) and node.clock.timeline.end_s == at
 
 
 def test_a_timeline_of_format_1_is_read():

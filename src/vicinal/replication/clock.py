@@ -118,7 +118,6 @@ class AgreedClock:
         self.has_lone_cell = False
         """Whether this node is some cell's only replica, and so must make its own retractions."""
         self._applied = self.timeline.retractions
-        self._new = not self.timeline.stretches
         self._state: _Unset | _Agreed | _Witnessed = _Unset()
         self._alone = alone
         self._made_s = made_s
@@ -198,9 +197,9 @@ class AgreedClock:
             self.timeline = self.timeline.merged(timeline)
 
     def inherit(self, timeline: Timeline, witnessed_s: float) -> None:
-        """A node that has never run takes the site's past from any other, as its cells may be all new."""
-        if self._new and (timeline.end_s or math.inf) <= min(witnessed_s, self.wall_s()) + STEP_S:
-            self._new, self.timeline = False, self.timeline.extended(*timeline.stretches)
+        """For a node that has no window yet. Its cells may share no node with those that know the past."""
+        if (timeline.end_s or math.inf) <= min(witnessed_s, self.wall_s()) + STEP_S:
+            self.timeline = self.timeline.merged(timeline)
 
     def hear_gateway(self, gateway: str, sent_s: float, monotonic_s: float, gained_s: int = 0) -> None:
         self._gateways.hear(gateway, sent_s, monotonic_s, gained_s)

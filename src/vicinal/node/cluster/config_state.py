@@ -282,6 +282,9 @@ class ConfigState:
             return [f"an edit is not decided, and no other can be made, until {unheard} runs again"]
         return []
 
+    def _has_no_window(self) -> bool:
+        return all(cell.states and cell.states[0].newest_window < 0 for cell in self._cells.values())
+
     def _caught_up(self) -> tuple[str, ...]:
         return tuple(name for name, cell in self._cells.items() if cell.status().caught_up)
 
@@ -390,7 +393,7 @@ class ConfigState:
                 await self.call(peer, Grants(self._access.data), protocol.ASK_S)
             self._mesh.hang_up(peer)  # The next call may show a new certificate, or meet new credentials.
         elif news:
-            if news.witnessed_s:
+            if news.witnessed_s and self._has_no_window():
                 self._clock.inherit(news.timeline, news.witnessed_s)
             if self._site.is_alone(self._name) or all(
                 self._name not in replicas for replicas in self.quorums()
