@@ -183,6 +183,16 @@ def test_a_wrong_step_back_that_stands_leaves_no_misdated_window():
     assert clocks.run(0, story).violations == ()
 
 
+@pytest.mark.xfail(strict=True, reason="a step of under a minute is followed, and nothing is retracted")
+@pytest.mark.parametrize("step_s", [-20, 45])
+def test_a_short_step_of_all_clocks_leaves_no_misdated_window(step_s):
+    async def story(faults):
+        await faults.wrong(step_s, 100)
+        await faults.check_retracted(set())
+
+    assert clocks.run(0, story).violations == ()
+
+
 CAUGHT_SOONEST_BY = {
     "a retraction's serial does not outweigh its windows": leaps_within_a_leap,
     "a period is read before a retracted window is back": Episodes.long_leap,
