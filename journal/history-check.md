@@ -453,6 +453,11 @@ cores to itself, on a machine whose disk and other cores were in use. Fixes land
 | 9183 | `8ac617a` | `--cells 2` | 26 | 4.6 s | 6.1 s | Passed |
 | 9185 | `bd65d01` | `--recuts` | 28 | 5.8 s | 9.9 s | Failed: after slow disks, [a spell in missed windows](bugs/alert-in-missed-window-is-late.md) was told 79 s after the majority's return |
 | 9187 | `9e55fac` | `--cells 3` | 23 | 5.2 s | 8.8 s | Failed: the same, after 76 s. Also, an alert opened in a missed window although the window before it was under |
+| 9191 | `712331e` | `--cells 2 --recuts` | 27 | 5.4 s | 9.2 s | Passed |
+| 4003 | `389a1d1` | `--cells 2` | 29 | 3.7 s | 5.6 s | Failed: after a blackout, missed windows' alerts were late five times. In the three that we read it was 69 s after the return. An edit began just as the windows were filled in |
+| 4010 | `eebcca1` | `--nodes 4 --cells 4` | 29 | 6.2 s | 7.5 s | Failed: after a blackout, an alert's hold counted across a missed window that was under |
+| 4006 | `42a773e` | `--cells 2` | 25 | 5.0 s | 8.0 s | Failed: after slow disks, a spell in missed windows was told 85 s after the majority's return |
 
-That is 151 faults of 45 kinds, out of 46. 255 windows were held to their deadline, and 105 had no majority. In 7 cases a
-fault struck before publishing had resumed.
+That is 261 faults of 46 kinds, out of 46. 425 windows were held to their deadline, and 175 had no majority. In 14 cases a
+fault struck before publishing had resumed. The whole test suite ran on other cores during seeds 9191 and 4003.
+The aim of 300 faults was not reached.

@@ -71,7 +71,10 @@ Another model, which wrote no fix, read the changes that had had no second reade
 | CSV that breaks off, in `test_whole_answers.py` | Stricter: a 503 in place of a reset, and HTTP/1.1 too |
 | The fuzzing of a gateway's files; `test_stalls.py`; `test_scheduling.py`; `test_proof.py`; `test_exactly_once.py` | Stricter: expected failures now pass, in wider forms. The hour's version moved from `test_rollup.py` to the clock simulation |
 | Late data after a recut, in `test_worker.py` | Stricter: two expected failures now pass, and it still demands exactly one correction |
-| A stalled broker, in `test_freshness.py` | **Weaker** than when it was added for this release: the bound on a message's publication may be late by the second between two probes |
+| A stalled broker, in `test_freshness.py` | Its bound was eased by a second. The gateway was then mended, and the bound is back |
+| Two clock episodes that were added for this release | **Narrowed.** Gateways lead by 55 or 80 s, not 70 or 200, and a leap's power cut lasts 5 s, not 200 too. The cases of 200 s are now expected failures, and a mutant went with its rule. A period's version may fall once its versions are used up, which is another |
+| The mutant "a plan that a leap dated keeps its first window" | **Removed,** though its rule stays. `test_scheduling.py` asserts that rule's result |
+| Restored nodes, in `test_plan_authority.py` | Replaced with their mechanism by `test_edit_check.py`. Not compared, nor are changes after `42a773e` |
 | The clock mutants | Four name the episode that catches them. Each must still be caught |
 
 ## Tests that a slow machine could fail
