@@ -98,3 +98,11 @@ def test_a_node_on_an_empty_disk_waits_too(bundle, clock):
     check = started(bundle, "n1", restored=False)
     check.hear_gateway(2)
     assert not may_act(check)
+
+
+@pytest.mark.xfail(strict=True, reason="the first gateway that is heard may itself have missed the edit")
+def test_a_gateway_that_missed_the_edit_does_not_end_the_wait(bundle, clock):
+    check = started(bundle, "n1")
+    check.hear_gateway(1)
+    clock.now_s += 20
+    assert not may_act(check)
