@@ -22,7 +22,7 @@ LASTING = ("type", "id", "rule", "district", "severity", "state", "opened", "clo
 """Of an open alert. The rest moves on with each new window."""
 
 
-@pytest.fixture(params=["08ca50a", "f1a5c4b", "d22ccaa", "a3f2484"])
+@pytest.fixture(params=["08ca50a", "f1a5c4b", "d22ccaa", "a3f2484", "1200057"])
 def expected(request, tmp_path):
     shutil.unpack_archive(FIXTURE.with_name(f"{request.param}.tar.xz"), tmp_path)
     return json.loads((tmp_path / "expected.json").read_text())
