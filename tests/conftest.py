@@ -3,6 +3,7 @@
 import fcntl
 import os
 import signal
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import psutil
@@ -15,6 +16,8 @@ COMPUTING = [Path(__file__).with_name(name) for name in ("estimator", "replay")]
 """Their tests wait for nothing but a core."""
 WAITING = [Path(__file__).parent / "gateway" / f"test_{name}.py" for name in ("service", "inputs")]
 """They run a gateway on the real clock with windows of a second, so they are scheduled as live tests are."""
+LIVE_LOCK, CORES_LOCK, QUEUE_LOCK = Path(__file__), Path(__file__).parent, COMPUTING[0]
+"""Any three paths serve. The last keeps other tests from passing one that waits for the cores."""
 
 # As the `vicinal` command does, and before NumPy loads: idle BLAS threads spin on every core.
 for variable in ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS"):
@@ -51,12 +54,29 @@ def pytest_collection_modifyitems(items):
             item.add_marker(pytest.mark.xdist_group("loaded"))
 
 
+@contextmanager
+def locked(path, exclusive):
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX if exclusive else fcntl.LOCK_SH)
+        yield
+    finally:
+        os.close(descriptor)
+
+
 @pytest.hookimpl(wrapper=True, tryfirst=True)
 def pytest_runtest_protocol(item):
-    """With under four cores, no other live test runs beside a loaded one. The wait is outside its timeout."""
-    with Path(__file__).open("rb") as lock:
-        if CORES < 4 and in_real_time(item):
-            fcntl.flock(lock, fcntl.LOCK_EX if item.get_closest_marker("loaded") else fcntl.LOCK_SH)
+    """With under four cores, no live test runs beside a `loaded` one, and none at all beside an `alone` one.
+
+    Priorities are not enough: Linux shares the cores among sessions first, and each node has its own.
+    The wait is outside the test's timeout.
+    """
+    with ExitStack() as locks:
+        if CORES < 4:
+            if in_real_time(item):
+                locks.enter_context(locked(LIVE_LOCK, item.get_closest_marker("loaded")))
+            with locked(QUEUE_LOCK, exclusive=True):
+                locks.enter_context(locked(CORES_LOCK, item.get_closest_marker("alone")))
         return (yield)
 
 

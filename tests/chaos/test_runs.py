@@ -53,6 +53,7 @@ def reconnected(tmp_path_factory):
     return backlog.measure(tmp_path_factory.mktemp("backlog") / "site", gateways=8, hours=2, minutes=1.5)
 
 
+@pytest.mark.alone
 @pytest.mark.loaded
 @pytest.mark.xdist_group("loaded")
 def test_data_that_is_hours_late_revises_sensors_districts_and_hours(reconnected):
@@ -63,6 +64,7 @@ def test_data_that_is_hours_late_revises_sensors_districts_and_hours(reconnected
     assert len(whole) == 2
 
 
+@pytest.mark.alone
 @pytest.mark.loaded
 @pytest.mark.xdist_group("loaded")
 def test_gateways_that_all_reconnect_drain_their_backlogs_and_deadlines_hold(reconnected):
