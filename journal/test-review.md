@@ -77,6 +77,22 @@ Another model, which wrote no fix, read the changes that had had no second reade
 | Restored nodes, in `test_plan_authority.py` | Replaced with their mechanism by `test_edit_check.py`. Not compared, nor are changes after `42a773e` |
 | The clock mutants | Four name the episode that catches them. Each must still be caught |
 
+## A third reading, for 0.3.3
+
+A model that wrote no fix read the changes that had had no second reader.
+
+| Change | Finding |
+|---|---|
+| The history check, in `95d208f` | Stricter. All that it failed before still fails, and only a moved opening of the same rule and district counts as the known issue |
+| The clock simulation, in `4d2d1c9` | **Weaker.** One retraction past the product's own limit excused every period. The suite's schedules pass without that excuse |
+| The two narrowed clock episodes | The limits are where the known issues put them. A leap of 90 s is retracted after a lead of 88 s, and not of 100. One with a power cut is retracted after 45 s, in half the seeds after 60 s, and in none after 100 |
+| The clock mutants | Each is caught in a schedule that passes without it |
+| Two tests in `test_witnesses.py` | **Weaker, and restored.** They left out confidences. One passes at all three, and the other fails at 0.8, which is now an expected failure |
+| `test_shared_gap.py` | **Restored.** Its case with no step had stopped checking that the bounds hold. The file fails without the allowance for steps, without its districts, and without gateways that heard in full |
+| Late data after a recut, in `test_worker.py` | It fails if the heir follows no span or only recent ones, forgets its file, skips the records between, or ignores what was left unreviewed |
+| `Receipt.unwritten` | Its tests fail if the node always or never says so, and if the gateway always or never believes it |
+| Other timings and limits, from `a3f2484` to `1200057` | None was eased. `test_stalls.py` passes at 10 to 12 s, and still expects the failure at 13 |
+
 ## Tests that a slow machine could fail
 
 | Test | Cause | Change |
@@ -86,7 +102,7 @@ Another model, which wrote no fix, read the changes that had had no second reade
 | Sensors that are added or moved, in `test_edits.py` and `test_recuts.py` | They began to send when `apply` returned. Delayed past the change, the first test waited 90 s for readings that were never sent | Missed readings are sent late. With the same delay it passes |
 | A gateway that falls silent at a recut | The test's own thread had to wake within a second | The window is set beforehand |
 | `test_damage_that_the_worker_meets…` timed out once | If the model's checkpoint was saved before the kill, the new worker never read the damaged window. Waiting for the checkpoint made it fail | It waits for the checkpoint, and deletes it. It passed ten times of ten |
-| `test_gateways_that_all_reconnect…` failed once, on two cores that other work shared | Its backlog has about 65 s, and is bound by the cores: 32 s on two, against 36 s for 0.3.1, and 53 s beside a test suite | None. It is a fault test, and needs its cores |
+| `test_gateways_that_all_reconnect…` failed once, on two cores that other work shared | Its backlog has about 65 s, and takes 33 s of two cores. Two busy loops made that 66 s, whatever their priority: Linux shares the cores among sessions first, and each node has its own. So tests that only compute did not give way | With under four cores nothing runs beside it. In a suite on two cores it took 27 s, against 61 before. Its limits are the same |
 | A calibration's date | It lay 8 s ahead, before `apply` had started | 20 s |
 
 Tests that allow no refused read, or hold nodes to a deadline, still fail on saturated cores. They are marked `loaded`.

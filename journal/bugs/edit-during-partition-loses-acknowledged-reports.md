@@ -11,4 +11,6 @@
   `status`, and not published.
 - **Tried and failed:** On paper: letting a revision move to the newer list would change exact district results.
 - **Test:** `tests/admin/test_apply.py`.
+- **Expected failure:** The cost is that an edit needs a majority of each cell whose sensors it changes:
+  `tests/admin/test_apply.py::test_an_edit_needs_only_the_first_cells_nodes`.
 - **Script:** `edit-during-partition-loses-acknowledged-reports.py`

@@ -6,4 +6,6 @@
 - **Fix:** A patch of thermometers that has leapt to over 27 °C from the rest of the network is not. Other kinds have no
   such limit, as smoke can leap that far.
 - **Test:** `tests/screening/test_faults.py::test_a_wide_patch_that_leaps_to_fahrenheit_is_not_believed`
+- **Expected failure:** Real heat that leaps so far is not believed either:
+  `tests/screening/test_faults.py::test_real_heat_of_60_degrees_across_eight_gateways_is_believed`.
 - **Script:** `fahrenheit-gateways-open-heat-alert.py`

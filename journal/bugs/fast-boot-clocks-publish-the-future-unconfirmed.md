@@ -11,4 +11,8 @@
   the clocks are set.
 - **Test:** `tests/replication/test_clock.py::test_nodes_that_start_a_little_ahead_wait_for_a_gateway`, with an expected
   failure for all three.
+- **Expected failure:** The cost is that one clock that is behind also makes the nodes wait:
+  `tests/replication/test_clock_waits.py::test_after_a_shutdown_one_clock_that_is_behind_does_not_make_the_nodes_wait_for_a_gateway`.
+  The ten minutes are
+  `tests/replication/test_clock_waits.py::test_publishing_resumes_within_two_minutes_of_a_leaps_correction`.
 - **Script:** `fast-boot-clocks-publish-the-future-unconfirmed.py`

@@ -17,4 +17,8 @@
 - **Test:** `tests/estimator/test_room.py::test_bounds_hold_through_a_source_in_a_sparse_network`,
   `tests/estimator/test_room.py::test_bounds_hold_through_a_source_among_the_silent_sensors`,
   `tests/estimator/test_room.py::test_bounds_hold_through_a_source_that_is_ten_times_stronger`.
+- **Expected failure:** Three sources get no room at all:
+  `tests/estimator/test_room.py::test_bounds_hold_through_a_source_of_a_kind_that_names_none`,
+  `tests/estimator/test_room.py::test_bounds_hold_through_a_source_among_sensors_that_stand_far_apart` and
+  `tests/estimator/test_room.py::test_bounds_hold_through_a_source_that_falls_between_slow_sensors_readings`.
 - **Script:** `fire-in-outage-breaks-coverage.py`

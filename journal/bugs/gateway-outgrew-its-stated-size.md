@@ -19,3 +19,5 @@
   have to parse a certificate by hand. Without `uvloop` it would be 135. Only both would do, and neither is worth the risk
   for 19 MB. Uninstalling pip and setuptools afterwards leaves 123 MB.
 - **Test:** `tests/gateway/test_pole_install.py`, in which `test_it_installs_in_130_mb` is an expected failure.
+- **Expected failure:** `tests/gateway/test_memory.py` gave 50.8 MB. It is not strict, since the page cache can take it
+  under 50.

@@ -8,3 +8,5 @@
 - **Cost:** A day's average is undecided for a minute after a change of rules or sensors, or on a node that has just started.
 - **Test:**
   `tests/alerts/test_evaluator.py::test_a_rule_with_a_long_average_reads_its_history_in_steps_while_the_others_go_on`
+- **Expected failure:** For the cost,
+  `tests/alerts/test_evaluator.py::test_a_rule_with_a_long_average_has_a_verdict_as_soon_as_a_node_has_started`.

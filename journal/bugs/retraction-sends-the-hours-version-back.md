@@ -18,4 +18,6 @@
   of an hour into the same windows, or the sixth of 90 s.
 - **Test:** `tests/replication/test_clock_simulation.py::test_a_period_keeps_its_version_when_some_of_its_windows_are_retracted`,
   and an expected failure beside it for nine leaps. Every schedule of clocks now reads periods.
+- **Expected failure:** For the cost,
+  `tests/replication/test_clock_waits.py::test_a_period_that_holds_the_start_of_a_retraction_is_readable_whenever_its_windows_are`.
 - **Script:** `retraction-sends-the-hours-version-back.py`

@@ -7,4 +7,6 @@
 - **What is left:** A sensor that shared a wrong clock of which nothing was known, and hands over its readings after a
   reboot, is believed.
 - **Test:** `tests/gateway/test_proof.py::test_a_boot_that_reached_no_node_hides_no_backlog_of_its_time`.
+- **Expected failure:**
+  `tests/gateway/test_proof.py::test_a_backlog_that_an_earlier_boots_wrong_clock_stamped_is_not_misdated`.
 - **Script:** `right-clock-of-earlier-boot-withholds-backlog.py`

@@ -13,3 +13,6 @@
   could hold.
 - **Test:** `tests/estimator/test_room.py::test_bounds_hold_when_a_sharp_edged_patch_steps_and_is_mostly_silent`, and
   `tests/estimator/test_room.py::test_bounds_hold_when_all_but_a_wholly_silent_patch_steps`, an expected failure.
+- **Expected failure:** `tests/estimator/test_room.py::test_bounds_hold_when_such_a_patch_is_live_only_on_its_far_side`.
+  With 9 of its 16 gateways silent, it holds 69% at 0.8 and 96% at 0.99. A patch of four gateways, with two silent, holds
+  33% at 0.95.

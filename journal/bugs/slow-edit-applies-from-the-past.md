@@ -10,4 +10,6 @@
 - **What is left:** A stall that begins within the accept itself still makes an edit late, since it may already be
   chosen.
 - **Test:** `tests/admin/test_apply.py::test_an_edit_whose_registrar_stalls_past_its_date_is_dated_anew`.
+- **Expected failure:**
+  `tests/admin/test_apply.py::test_an_edit_whose_registrar_stalls_as_it_accepts_it_does_not_apply_from_the_past`.
 - **Script:** `slow-edit-applies-from-the-past.py`, `interrupted-edit-surfaces-late-with-its-old-date.py`

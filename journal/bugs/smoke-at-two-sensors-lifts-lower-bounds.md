@@ -8,3 +8,4 @@
   the silent ones may. It never takes a district below what its live sensors alone make it, so those still open an alert.
 - **Test:**
   `tests/estimator/test_witnesses.py::test_smoke_at_two_live_sensors_amid_silent_ones_does_not_lift_the_lower_bounds`.
+- **Expected failure:** That test at a confidence of 0.8, where the bounds still fall short.

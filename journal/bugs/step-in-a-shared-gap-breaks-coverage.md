@@ -14,3 +14,5 @@
   `tests/replay/test_shared_gap.py::test_bounds_hold_through_a_step_in_a_gap_that_all_of_a_gateways_sensors_share`, whose
   last case is an expected failure, and
   `tests/replay/test_shared_gap.py::test_one_gateway_that_hears_a_step_is_enough_for_all_that_miss_it`.
+- **Expected failure:** For the late report,
+  `tests/replay/test_shared_gap.py::test_bounds_hold_through_such_a_step_in_a_report_that_comes_late`.

@@ -105,6 +105,15 @@ def test_it_refuses_a_change_of_sensors_only_in_a_cell_that_it_cannot_reach(run)
     run(story)
 
 
+@pytest.mark.xfail(strict=True, raises=Unavailable, reason="that cell would publish by its old list")
+def test_an_edit_needs_only_the_first_cells_nodes(run):
+    async def story(site):
+        site.away = set(site.second.replicas[1:])
+        await site.add_sensor_to(site.second)
+
+    run(story)
+
+
 def test_it_fails_if_the_cell_is_lost_while_the_edit_is_decided_and_ends_the_job_when_run_again(run):
     async def story(site):
         site.nodes[site.first.replicas[0]].on_vote = lambda: site.away.update(site.second.replicas)
@@ -130,6 +139,21 @@ def test_an_edit_whose_registrar_stalls_past_its_date_is_dated_anew(run):
         site.nodes[site.first.replicas[0]].on_vote = lambda: setattr(site, "held_up_s", 90.0)
         await site.add_sensor_to(site.first)
         assert site.site.settings.timing.start_s(site.site.newest.first_window) > time.time() + 90
+
+    run(story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="once accepted, it may already be chosen")
+def test_an_edit_whose_registrar_stalls_as_it_accepts_it_does_not_apply_from_the_past(run):
+    async def story(site):
+        def stall():
+            if registrar._reconfiguration.notes.vote.value:
+                site.held_up_s = 90.0
+
+        registrar = site.nodes[site.first.replicas[0]]
+        registrar.on_vote = stall
+        await site.add_sensor_to(site.first)
+        assert site.site.settings.timing.start_s(site.site.newest.first_window) > time.time() + site.held_up_s
 
     run(story)
 

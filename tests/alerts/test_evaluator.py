@@ -445,3 +445,12 @@ def test_a_rule_with_a_long_average_reads_its_history_in_steps_while_the_others_
     assert all(open_alerts(state)[NORTH] == alert and not state.records for state in states)
     verdicts = [cell.judged(state, "long")["verdict"] for state in states]
     assert Verdict.UNDER not in verdicts and verdicts[3:] == [Verdict.OVER] * 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="reading it all at once made windows late")
+def test_a_rule_with_a_long_average_has_a_verdict_as_soon_as_a_node_has_started(monkeypatch):
+    monkeypatch.setattr(loader, "STEP_WINDOWS", 100)
+    cell = Cell([edit(HEAT, name="long", average_s=4000, duration_s=0)])
+    cell.run(400, mean=36)
+    cell.evaluator = cell.replica()
+    assert cell.judged(cell.run(1, mean=36), "long")["verdict"] == Verdict.OVER

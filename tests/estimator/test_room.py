@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from tests.estimator.towns import assert_run_holds, dark_from, hole, judge, seen, taught, town, weather
-from vicinal.core.kinds import LEQ, Kind
+from vicinal.core.kinds import LEQ, Kind, Kinds
 from vicinal.core.spread import offsets_at
 from vicinal.core.timing import Timing
 from vicinal.estimator.engine import Estimator
@@ -21,13 +21,13 @@ def with_source(kind, peak, gateways, each=12):
     return layout, 20 + weather(layout, 80) + peak * shape * ((WINDOWS - 46) / 12).clip(0, 1), dark
 
 
-def pooled(layout, values, dark):
-    """The share of the sensors' 95% bounds that hold. Unknown results would not count, so there are none."""
+def pooled(layout, values, dark, confidence=0.95):
+    """The share of the sensors' bounds that hold. Unknown results would not count, so there are none."""
     estimator, held = taught(layout, values[:40]), []
     for window in range(40, len(values)):
         estimates = estimator.estimate(window, seen(values[window], dark))
         assert not estimates.reason.any()
-        held.append(judge(layout, estimates, values[window]).held[estimates.rows < layout.owned])
+        held.append(judge(layout, estimates, values[window], confidence).held[estimates.rows < layout.owned])
         estimator.observe(window, seen(values[window], dark))
         estimator.learn()
     return np.mean(held)
@@ -53,6 +53,28 @@ def test_bounds_hold_through_a_source_that_is_ten_times_stronger():
     assert pooled(*with_source(Kind.PM25, 3000, 24)) >= 0.93
 
 
+@pytest.mark.xfail(strict=True, reason="nothing says how strong its sources are")
+def test_bounds_hold_through_a_source_of_a_kind_that_names_none():
+    assert pooled(*with_source(Kinds().named("no2").code, 300, 12)) >= 0.93
+
+
+@pytest.mark.xfail(strict=True, reason="no live sensor could rule a source out, so none gets room")
+def test_bounds_hold_through_a_source_among_sensors_that_stand_far_apart():
+    layout = town(6, 1, kind=Kind.PM25, block_m=1500)
+    dark = hole(layout, 4, (4500, 4500))
+    smoke = 300 * (np.arange(36) == dark.argmax()) * ((WINDOWS[:60] - 46) / 12).clip(0, 1)
+    assert pooled(layout, 20 + weather(layout, 60) + smoke, dark) >= 0.93
+
+
+@pytest.mark.xfail(strict=True, reason="a slow sensor gets no room until it is overdue")
+def test_bounds_hold_through_a_source_that_falls_between_slow_sensors_readings():
+    layout = replace(town(6, 1, kind=Kind.PM25), timing=Timing(300, 30))
+    values, waiting = weather(layout, 61), (WINDOWS[:61] + np.arange(36)) % 12 > 0
+    values[60] += 300 * hole(layout, 6, (900, 900)) * waiting[60]
+    estimates = taught(layout, values[:60], waiting).estimate(60, seen(values[60], waiting[60]))
+    assert judge(layout, estimates, values[60]).held.mean() >= 0.93
+
+
 @pytest.mark.parametrize(("kind", "peak"), [(Kind.PM25, 300), (Kind.NOISE, 20)])
 def test_bounds_hold_through_a_source_in_a_sparse_network(kind, peak):
     assert pooled(*with_source(kind, peak, 12, each=1)) >= 0.93
@@ -63,6 +85,20 @@ def test_bounds_hold_when_a_sharp_edged_patch_steps_and_is_mostly_silent():
     patch = layout.city.district == 0
     values = 38 + 0.1 * weather(layout, 52) - 25 * patch * (WINDOWS[:52] >= 45)
     assert pooled(layout, values, patch & ~np.isin(layout.city.gateway, (0, 1, 6))) >= 0.93
+
+
+@pytest.mark.xfail(strict=True, reason="most of the live sensors that are nearest lie outside the patch")
+@pytest.mark.parametrize(
+    ("side", "each", "live", "confidence"),
+    [(8, 4, (0, 1, 2, 3, 8, 9, 16), 0.8), (8, 4, (0, 1, 2, 3, 8, 9, 16), 0.99), (4, 8, (0, 1), 0.95)],
+)
+def test_bounds_hold_when_such_a_patch_is_live_only_on_its_far_side(side, each, live, confidence):
+    layout = town(side, each, kind=Kind.PM25)
+    patch = layout.city.district == 0
+    values = 38 + 0.1 * weather(layout, 52) - 25 * patch * (WINDOWS[:52] >= 41)
+    assert (
+        pooled(layout, values, patch & ~np.isin(layout.city.gateway, live), confidence) >= confidence - 0.02
+    )
 
 
 @pytest.mark.xfail(strict=True, reason="the live sensors read just what they would if the patch had kept up")

@@ -13,6 +13,7 @@ from vicinal.estimator.intervals import witnesses
 from vicinal.results.table import sensor_values
 
 RISE = ((np.arange(90)[:, None] - 51) / 8).clip(0, 1)
+NARROW = pytest.mark.xfail(strict=True, reason="two witnesses are too few to widen such a bound")
 
 
 def sunrise(layout, gain):
@@ -49,12 +50,15 @@ def test_a_sunrise_that_all_share_costs_next_to_no_width(monkeypatch):
     assert with_witnesses < 1.1 * width()
 
 
+@pytest.mark.parametrize("confidence", [pytest.param(0.8, marks=NARROW), 0.95, 0.99])
 @pytest.mark.parametrize("seed", [0, 1])
-def test_smoke_at_two_live_sensors_amid_silent_ones_does_not_lift_the_lower_bounds(seed):
+def test_smoke_at_two_live_sensors_amid_silent_ones_does_not_lift_the_lower_bounds(seed, confidence):
     layout = town(8, 1, seed, kind=Kind.PM25)
     pair = hole(layout, 2, (-750, -750))
     values = weather(layout, 90, seed) - 8 + 1000 * RISE * pair
-    assert_run_holds(layout, values, hole(layout, 18, (-750, -750)) & ~pair, first=50, confidences=[0.95])
+    assert_run_holds(
+        layout, values, hole(layout, 18, (-750, -750)) & ~pair, first=50, confidences=[confidence]
+    )
 
 
 def test_sensors_that_the_sun_has_made_suspect_are_witnesses_too():
@@ -73,7 +77,7 @@ def test_learned_pairs_hold_when_a_heat_wave_warms_each_station_by_its_own_amoun
     random, days = np.random.default_rng(0), np.arange(250)[:, None] / 24
     values = 0.3 * weather(layout, 250) + 3 * np.sin(2 * np.pi * days) + random.normal(0, 0.1, (250, 25))
     values += (days - 8.5).clip(0) * random.normal(2, 0.5, 25)
-    assert_run_holds(layout, values, np.arange(25) % 4 == 1, first=200, confidences=[0.8, 0.95])
+    assert_run_holds(layout, values, np.arange(25) % 4 == 1, first=200)
 
 
 @pytest.mark.xfail(strict=True, reason="the live sensors read just what they would if it had kept its place")

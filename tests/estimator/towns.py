@@ -116,7 +116,7 @@ def assert_run_holds(
     for confidence, found in verdicts.items():
         assert np.mean([verdict.held for verdict in found]) >= confidence - 0.02
         assert np.mean([verdict.district_held for verdict in found]) >= confidence - 0.02
-    return verdicts[0.95]
+    return verdicts.get(0.95, [])
 
 
 def rms(values) -> float:

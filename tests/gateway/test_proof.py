@@ -639,3 +639,36 @@ def test_the_reports_of_a_boot_that_reached_no_node_are_sent_without_the_operato
     pole.cut_power()
     settle(pole)
     assert errors_s(pole, 30, 50) == {30: 0, 40: 0}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="with under three gateways, either may drift")
+def test_a_right_clock_keeps_sending_while_the_nodes_drift(pole):
+    live(pole, 20, 0)
+    for step in range(40):
+        live(pole, 2, 7 * step / 40)
+    assert not pole.core.withheld()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing showed that boot's clock to be wrong")
+def test_a_backlog_that_an_earlier_boots_wrong_clock_stamped_is_not_misdated(pole):
+    pole.true_s += 200
+    pole.cut_power(0, -150)
+    pole.run(100, online=False)
+    pole.cut_power()
+    exchange(pole)
+    pole.post([("s001", START + second - 150 + 0.3, second) for second in range(250, 260)])
+    pole.run(5)
+    assert set(errors_s(pole, 0, 300).values()) <= {0}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks prompt by the gateway's wrong clock")
+def test_a_backlog_that_is_late_by_just_the_clocks_error_is_not_misdated(pole):
+    pole.true_s += 200
+    pole.cut_power(0, -150)
+    for second in range(50, 110):
+        pole.true_s = START + 150 + second + 0.3
+        pole.send("s001", START + second + 0.3, [second])
+        pole.run(0.7, online=False)
+    pole.error_s = 0
+    settle(pole)
+    assert set(errors_s(pole, 0, 260).values()) <= {0}

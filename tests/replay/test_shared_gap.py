@@ -3,8 +3,9 @@
 import numpy as np
 import pytest
 
-from tests.replay.recordings import TIMING, Memory
+from tests.replay.recordings import START_S, TIMING, Memory
 from tests.screening.town import Town
+from vicinal.recording.periods import Outage
 from vicinal.replay.run import Replay
 from vicinal.results.table import district_values, sensor_values
 
@@ -22,13 +23,13 @@ class WithGap(Memory):
         return iter([*earlier, last])
 
 
-def with_step(step, where):
+def with_step(step, where, outages=()):
     """The last window's rows and their truth, for sensors and then districts, at 95%."""
     town = Town(side=4, each=8)
     stepped = {"town": town.gateway >= 0, "district": town.district == 0, "gateway": town.gateway == 0}[where]
     air = town.air(40)[:, None] + town.rng.normal(0, 0.3, (128, 200))
     air[stepped, 194:] += step
-    replay = Replay(WithGap(town.layout.city, air.astype(np.float32), []), TIMING)
+    replay = Replay(WithGap(town.layout.city, air.astype(np.float32), list(outages)), TIMING)
     *_, last = replay
     layout, truth = replay.layouts[0], air[:, 190:].mean(axis=1)
     return [
@@ -39,7 +40,7 @@ def with_step(step, where):
 
 @pytest.mark.parametrize(
     ("step", "where"),
-    [(25, "town"), (-25, "town"), (25, "district"), pytest.param(25, "gateway", marks=UNSEEN)],
+    [(0, "town"), (25, "town"), (-25, "town"), (25, "district"), pytest.param(25, "gateway", marks=UNSEEN)],
 )
 def test_bounds_hold_through_a_step_in_a_gap_that_all_of_a_gateways_sensors_share(step, where):
     for (values, truth), rows in zip(with_step(step, where), (8, 1), strict=True):
@@ -56,3 +57,14 @@ def test_one_gateway_that_hears_a_step_is_enough_for_all_that_miss_it(monkeypatc
     monkeypatch.setattr(WithGap, "losing", range(15))
     for values, truth in with_step(25, "town"):
         assert ((values.lo <= truth) & (truth <= values.hi))[values.observed < 1].all()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a late report is compared with no others")
+def test_bounds_hold_through_such_a_step_in_a_report_that_comes_late():
+    late = Outage(
+        "gateway", Town(side=4, each=8).layout.city.gateway_ids[0], START_S + 190, START_S + 225, True
+    )
+    (values, truth), _ = with_step(25, "town", [late])
+    gappy = (values.observed > 0) & (values.observed < 1)
+    assert gappy.sum() == 8
+    assert ((values.lo <= truth) & (truth <= values.hi))[gappy].all()

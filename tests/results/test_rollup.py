@@ -308,3 +308,8 @@ def test_a_rolled_bound_stays_within_the_possible_readings_of_its_blocks():
     )
     assert new.roll(1, channel, 10).bound(0.95)[0].tolist() == [-60, -20, 0, 0]
     assert (Tally.merge([old, new]).roll(2, channel, 10).bound(0.95)[0][:3] < -90).all()
+
+
+@pytest.mark.xfail(strict=True, reason="0.2.0 gave such an hour another value under that version")
+def test_the_version_of_an_exact_hour_of_small_numbers_is_the_sum_of_its_windows():
+    assert rolled([rows(LAYOUT, 0.0021234567)] * 6).version[0] == 6

@@ -1,0 +1,55 @@
+"""Where the nodes keep readers waiting, since they cannot tell a right time from a wrong one."""
+
+import asyncio
+from contextlib import suppress
+
+import pytest
+
+from tests.replication.test_clock import DAY_S, Node
+from verification.simulation import clocks
+from verification.simulation.clients import on
+from verification.simulation.world import true_s
+from vicinal.core.errors import Unavailable
+from vicinal.replication.store import Claim, digest_of
+
+
+def unless(reason, *case):
+    return pytest.param(*case, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+
+
+@pytest.mark.parametrize("behind_s", [30, unless("it looks as if the other two had booted ahead", 300)])
+def test_after_a_shutdown_one_clock_that_is_behind_does_not_make_the_nodes_wait_for_a_gateway(behind_s):
+    assert Node((-DAY_S, -600)).hear(0, 0, -behind_s, seconds=25) == 0
+
+
+@pytest.mark.parametrize("at_a_boot", [False, unless("the correction may be the mistake", True)])
+def test_publishing_resumes_within_two_minutes_of_a_leaps_correction(at_a_boot):
+    async def story(faults):
+        await faults.shutdown(5, 900) if at_a_boot else faults.world.set_clocks(900)
+        await asyncio.sleep(60)
+        faults.world.set_clocks(0)
+        await asyncio.sleep(120)
+        complaints.append(faults.world.complaint())
+
+    complaints = []
+    clocks.run(0, story)
+    assert complaints == [None]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its version would fall meanwhile")
+def test_a_period_that_holds_the_start_of_a_retraction_is_readable_whenever_its_windows_are():
+    async def story(faults):
+        host, first = faults.hosts[0], clocks.TIMING.window_at(true_s() - 50)
+        faults.world.set_clocks(90)
+        await asyncio.sleep(400)
+        faults.world.set_clocks(0)
+        for _ in range(1200):
+            await asyncio.sleep(0.1)
+            held = [(window, each.serial) for window, each in host.platter.values.items() if window >= first]
+            claims = [Claim("cell", first, first + 360, digest_of(held), summed) for summed in (False, True)]
+            with suppress(Unavailable):
+                answers.add(tuple(await on(host, lambda replica, c=claims: replica.confirm(c))))
+
+    answers = set()
+    clocks.run(0, story)
+    assert (True, True) in answers and (True, False) not in answers
