@@ -646,6 +646,8 @@ def test_an_alert_may_open_a_window_later_only_if_its_hold_had_a_gap(gap, promis
         ({"nodes": ("n1",)}, False),
         ({"strands": True, "holds_up": CITY.gateway_ids[1:]}, False),
         ({"strands": True, "holds_up": CITY.gateway_ids[:1]}, True),
+        ({"holds_up": CITY.gateway_ids[:1], "held_s": (START_S + 2, START_S + 12)}, False),
+        ({"holds_up": CITY.gateway_ids[:1], "held_s": (START_S + 20, START_S + 26)}, True),
         ({"strands": True}, True),
         ({"majority": False, "may_acknowledge": True}, True),
     ],

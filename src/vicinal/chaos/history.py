@@ -42,6 +42,8 @@ class Fault(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaul
     """Whether some gateways could not get their reports to a majority."""
     holds_up: tuple[str, ...] = ()
     """The gateways whose reports must wait for its end. By default all, if it `strands` or `divides`."""
+    held_s: tuple[float, float] | None = None
+    """From when to when they must wait, if that is not while the fault lasts."""
     divides: bool = False
     """Whether it parts cells that each keep a majority. No node can then serve a window of the whole city."""
     began_s: float | None = None

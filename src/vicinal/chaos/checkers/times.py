@@ -114,7 +114,7 @@ class Times:
             reported.add(key)
             if each.settled_s - from_s <= DELIVERY_S or each.gateway in story.dark:
                 continue
-            held = [(_began_s(f), f.end_s) for f in self._faults if f.delays(each.gateway)]
+            held = [f.held_s or (_began_s(f), f.end_s) for f in self._faults if f.delays(each.gateway)]
             held += ((o.start_s, o.end_s) for o in outages if (o.target, o.id) == ("gateway", each.gateway))
             if (waited_s := _time_outside_s(from_s, each.settled_s, held)) > DELIVERY_S:
                 what = f"{each.gateway}'s report due at {close_s} took {each.settled_s - close_s:.0f} s"

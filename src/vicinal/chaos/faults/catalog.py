@@ -210,12 +210,15 @@ def _start_empty(s: Nemesis) -> float:
 def kill_in_backlog(s: Nemesis) -> Fault:
     held = s.cluster.steady[::2]
     s.cluster.hold_uplinks(held)
+    held_s = time.time()
     time.sleep(2.5 * s.window_s)
     s.await_phase(0.35 * s.window_s)
+    released_s = time.time()
     s.cluster.release_uplinks(held)
     time.sleep(s.random.uniform(0.05, 0.6))
     s.cluster.kill_node(s.node)
-    return _stay_down(s, f"{len(held)} gateways")
+    fault = _stay_down(s, f"{len(held)} gateways")
+    return replace(fault, holds_up=tuple(held), held_s=(held_s, released_s))
 
 
 def kill_gateways(s: Nemesis) -> Fault:
