@@ -15,4 +15,5 @@
   `tests/node/test_lone.py::test_on_a_new_disk_it_waits_for_the_operator_and_not_for_gateways_that_knew_the_old_one`, and
   `tests/node/test_plan_authority.py::test_a_gateway_does_not_confirm_a_lone_node_on_an_earlier_copy_of_its_disk`, with an
   expected failure for what is left.
+- **Expected failure:** For the cost, `tests/node/test_plan_check.py`.
 - **Script:** `grown-site-publishes-second-history.py`
