@@ -6,25 +6,87 @@ import pytest
 from tests.alerts.fleet import Fleet, verdicts
 from vicinal.core.rules import DEFAULT_RULES
 
-SMOKE = DEFAULT_RULES[2]
+HEAT, SMOKE = DEFAULT_RULES[0], DEFAULT_RULES[2]
 
 
-@pytest.mark.xfail(strict=True, reason="suspects count among the sensors that have moved")
+class SlowTown(Fleet):
+    """The first of each gateway's four sensors is quick. It starts a minute after a round of the others."""
+
+    def __init__(self, rule=SMOKE, air=12, gateways=8, every_s=300, quick=None):
+        super().__init__(rule, gateways, each=4)
+        self.quick = list(range(0, 4 * gateways, 4)) if quick is None else quick
+        self._beat = np.where(np.isin(self.sensor, self.quick), 10, every_s), 10 * self.window
+        self.air = air
+        self.read(every_s // 10 + 7)
+
+    def read(self, windows, level=np.nan, at=()):
+        return self.run(windows, np.where(np.isin(self.sensor, at), level, self.air), *self._beat)
+
+    @property
+    def suspects(self):
+        return self.summary.suspects.row.tolist()
+
+
 def test_four_quick_sensors_that_break_in_turn_open_nothing():
-    fleet = Fleet(SMOKE, gateways=12, each=4)
-    quick = [0, 12, 24, 44]
-    beat = {"every_s": np.where(np.isin(fleet.sensor, quick), 10, 300), "phase_s": 10 * fleet.window}
-    fleet.run(65, 12, **beat)
+    town = SlowTown(gateways=12, quick=[0, 12, 24, 44])
     for broken in range(1, 5):
-        fleet.run(30, np.where(np.isin(fleet.sensor, quick[:broken]), 3000, 12), **beat)
-    assert fleet.summary.suspects.row.tolist() == quick
-    assert not fleet.story() + fleet.story("d1")
+        town.read(30, 3000, town.quick[:broken])
+    assert town.suspects == town.quick and not town.story() + town.story("d1")
 
 
-@pytest.mark.xfail(strict=True, reason="most of the cell's fresh readings have not moved")
-def test_old_readings_do_not_outvote_smoke_over_half_the_town():
-    fleet = Fleet(SMOKE, gateways=8, each=4)
-    beat = {"every_s": np.where(fleet.sensor % 4, 1800, 10), "phase_s": 10 * fleet.window}
-    fleet.run(190, 12, **beat)
-    states = fleet.run(160, np.where(fleet.district == 0, 160, 12), **beat)
-    assert "under" not in verdicts(states[15:]) and "opened" not in fleet.story("d1")
+@pytest.mark.parametrize(("rule", "air", "level"), [(SMOKE, 12, 3000), (HEAT, 25, 31)])
+def test_quick_sensors_that_break_at_once_stay_suspect_once_the_slow_ones_have_sent(rule, air, level):
+    town = SlowTown(rule, air, quick=[0, 4, 8, 12])
+    town.read(29, level, town.quick)
+    for _ in range(30):
+        town.read(1, level, town.quick)
+        assert town.suspects == town.quick
+
+
+@pytest.mark.parametrize(("rule", "air", "level"), [(SMOKE, 12, 160), (HEAT, 28, 42)])
+def test_old_readings_do_not_outvote_a_hazard_over_half_the_town(rule, air, level):
+    town = SlowTown(rule, air, every_s=600)
+    states = town.read(50, level, range(16))
+    assert "under" not in verdicts(states[15:]) and town.story()[0] == "warned"
+    assert not town.suspects and "opened" not in town.story("d1")
+
+
+def test_the_first_sensors_that_smoke_reaches_are_freed_before_the_slow_ones_send():
+    town = SlowTown(gateways=16)
+    town.read(3, 400, range(8))
+    assert town.suspects == [0, 4]
+    town.read(10, 400, range(32))
+    assert not town.suspects and town.story()[0] == "warned"
+
+
+def test_known_suspects_do_not_keep_smoke_from_being_believed():
+    town, broken = SlowTown(), [0, 12, 16, 28]
+    for count in range(1, 5):
+        town.read(15, 3000, broken[:count])
+    town.air = 160
+    assert "under" not in verdicts(town.read(20, 3000, broken)[12:]) and set(town.suspects) <= set(broken)
+
+
+def test_quick_sensors_that_break_at_once_among_sound_ones_are_suspect():
+    town, broken = SlowTown(gateways=16), [0, 20, 40, 60]
+    town.read(20, 3000, broken)
+    assert town.suspects == broken and not town.story() + town.story("d1")
+
+
+def test_the_quick_sensors_of_half_the_town_are_not_believed_if_they_read_as_dead_ones_do():
+    town = SlowTown(air=200)
+    town.read(10, 0, town.quick[:4])
+    assert town.suspects == town.quick[:4]
+
+
+@pytest.mark.xfail(strict=True, reason="until the slow ones send, it reads just as smoke over them does")
+def test_four_neighbouring_quick_sensors_that_break_at_once_are_suspect():
+    town = SlowTown()
+    town.read(10, 3000, town.quick[:4])
+    assert town.suspects == town.quick[:4]
+
+
+@pytest.mark.xfail(strict=True, reason="until the slow ones send, it reads just as two broken sensors do")
+def test_smoke_at_only_two_quick_sensors_is_not_under():
+    town = SlowTown(gateways=4)
+    assert verdicts(town.read(20, 400, range(8)))[-1] != "under"
