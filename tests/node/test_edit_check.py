@@ -1,5 +1,6 @@
 """Nodes that were all restored must not publish without an edit that only gateways know of."""
 
+import asyncio
 import shutil
 import time
 from types import SimpleNamespace
@@ -9,12 +10,18 @@ import pytest
 from tests.admin.editing import decide
 from tests.node.changing import city_of, rows_of
 from tests.site.cities import grid_city
+from vicinal.aio import Background
 from vicinal.core.configuration import Correction
 from vicinal.core.errors import Unavailable
 from vicinal.node.cluster import edit_check
+from vicinal.node.cluster.config_state import ConfigState
 from vicinal.node.cluster.edit_check import EditCheck
 from vicinal.node.ingest.schedules import Changes
+from vicinal.node.messages.cluster import AskNews, Learn
+from vicinal.replication.clock import AgreedClock
+from vicinal.site.auth.tokens import Access
 from vicinal.site.provisioning.create import create_site
+from vicinal.site.provisioning.port_allocation import loopback_addresses
 from vicinal.site.site import Site
 from vicinal.storage.maintenance.restoration import note_restoration
 
@@ -28,7 +35,7 @@ def clock(monkeypatch):
 
 @pytest.fixture
 def site(tmp_path):
-    return create_site(tmp_path / "site", grid_city(4))
+    return create_site(tmp_path / "site", grid_city(4), loopback_addresses(3))
 
 
 @pytest.fixture
@@ -41,7 +48,12 @@ def started(bundle, name, restored=True):
     (data := bundle.path / name).mkdir(exist_ok=True)
     if restored:
         note_restoration(data, time.time())
-    return EditCheck(bundle, data)
+    return EditCheck(bundle, name, data)
+
+
+def hear(bundle, check, number, gateways=4):
+    for gateway in bundle.plans[0].city.gateway_ids[:gateways]:
+        check.hear_gateway(gateway, number)
 
 
 def may_act(check):
@@ -54,18 +66,22 @@ def may_act(check):
 
 @pytest.mark.parametrize("edit", ["list", "calibration"])
 def test_it_waits_for_an_edit_that_gateways_know_of_however_late_they_come(site, bundle, clock, edit):
-    city, check = site.newest.city, started(bundle, "n1")
+    city = site.newest.city
+    decide(site, 5, city)  # The first edit counts whatever it changes, so the backup has that one.
+    bundle.extend([site.newest])
+    check = started(bundle, "n1")
     if edit == "list":
         decide(site, 9, city_of(dict(list(rows_of(city).items())[1:])))
     else:
         decide(site, 9, city, corrections=(Correction(city.sensor_ids[0], int(city.kind[0]), 0, 1, 2),))
-    for number in 1, Changes.of(site).number:
-        clock.now_s += 3 if number > 1 else 1000
+    for wait_s, number in (1000, 2), (3, Changes.of(site).number):
+        clock.now_s += wait_s
         assert not may_act(check)
-        check.hear_gateway(number)
+        hear(bundle, check, number)
     clock.now_s += 1000
-    check.hear_peer(1)
-    assert not may_act(check) and "change 2" in check.problem()
+    for peer in "n2", "n3":
+        check.hear_peer(peer, 2, 2)
+    assert not may_act(check) and "change 3" in check.problem()
     bundle.extend([site.newest])
     assert may_act(check)
 
@@ -74,18 +90,18 @@ def test_a_peer_that_hears_gateways_confirms_it(bundle, clock):
     check, peer = started(bundle, "n1"), started(bundle, "n2", restored=False)
     for heard in False, True:
         clock.now_s += 10
-        check.hear_peer(peer.confirmed())
+        check.hear_peer("n2", peer.confirmed(), peer.in_force())
         assert may_act(check) == heard
-        peer.hear_gateway(1)
+        hear(bundle, peer, 1)
 
 
 def test_the_operators_word_outweighs_the_gateways_and_outlasts_a_restart(bundle, clock):
-    started(bundle, "n1").hear_gateway(9)
+    hear(bundle, started(bundle, "n1"), 9)
     check = started(bundle, "n1", restored=False)
     assert not may_act(check)
     check.confirm()
     check = started(bundle, "n1", restored=False)
-    check.hear_gateway(9)
+    hear(bundle, check, 9)
     assert may_act(check)
 
 
@@ -96,13 +112,88 @@ def test_a_node_in_the_operators_own_folder_does_not_wait(site, clock):
 @pytest.mark.xfail(strict=True, reason="it looks like a first start, which no gateway's bare word may stop")
 def test_a_node_on_an_empty_disk_waits_too(bundle, clock):
     check = started(bundle, "n1", restored=False)
-    check.hear_gateway(2)
+    hear(bundle, check, 2)
     assert not may_act(check)
 
 
-@pytest.mark.xfail(strict=True, reason="the first gateway that is heard may itself have missed the edit")
 def test_a_gateway_that_missed_the_edit_does_not_end_the_wait(bundle, clock):
     check = started(bundle, "n1")
-    check.hear_gateway(1)
+    hear(bundle, check, 1, gateways=1)
     clock.now_s += 20
+    assert not may_act(check)
+
+
+@pytest.mark.parametrize("restored", [True, False])
+def test_nor_does_it_through_a_peer_and_nor_do_half_of_the_gateways(bundle, clock, restored):
+    check, peer = started(bundle, "n1"), started(bundle, "n2", restored)
+    for _ in range(19):
+        for node in check, peer:
+            hear(bundle, node, 1, gateways=2)
+        clock.now_s += 3
+        check.hear_peer("n2", peer.confirmed(), peer.in_force())
+        assert not may_act(check)
+    hear(bundle, check, 2)
+    clock.now_s += 1000
+    assert not may_act(check)
+
+
+@pytest.mark.parametrize(("gateways", "wait_s"), [(3, 4), (1, 60)])
+def test_it_comes_back_soon_with_most_gateways_and_in_a_minute_with_one(bundle, clock, gateways, wait_s):
+    check = started(bundle, "n1")
+    for _ in range(wait_s):
+        hear(bundle, check, 1, gateways)
+        assert not may_act(check)
+        clock.now_s += 1
+    assert may_act(check)
+
+
+@pytest.mark.parametrize(
+    ("restored", "in_force", "acts"), [(False, 1, True), (True, 1, False), (False, 2, False)]
+)
+def test_two_peers_that_were_not_restored_need_no_gateway(bundle, clock, restored, in_force, acts):
+    check, peer = started(bundle, "n1"), started(bundle, "n3", restored)
+    for name in "n2", "spare":
+        check.hear_peer(name, 0, in_force)
+        assert not may_act(check)
+    check.hear_peer("n3", peer.confirmed(), peer.in_force())
+    assert may_act(check) == acts
+
+
+@pytest.mark.parametrize("word", ["operator", "gateways", "peers"])
+def test_it_stores_nothing_and_confirms_no_read_while_it_waits(bundle, clock, word):
+    """So the backup's last window is not the latest, and `/readyz` fails."""
+
+    def node(name, restored):
+        started(bundle, name, restored)
+        data, mesh = bundle.path / name, SimpleNamespace(call=call)
+        parts = Access(bundle.path, data), mesh, AgreedClock(time.time), Background()
+        return ConfigState(bundle, name, data, *parts, {}, None)
+
+    async def call(peer, _, request, timeout_s):
+        return await node(peer, restored=False).handle(AskNews(request.revision))
+
+    async def story():
+        state = node("n1", restored=True)
+        state.booted_s -= 60
+        for act in state.admit, state.check_read:
+            with pytest.raises(Unavailable, match=r"was restored.*`vicinal apply`"):
+                act(1)
+        if word == "operator":
+            await state.handle(Learn((1, 0), b""))
+        for gateway in bundle.newest.city.gateway_ids if word == "gateways" else ():
+            state.hear_gateway(gateway, 1, b"")
+        for peer in ("n2", "n3") if word == "peers" else ():
+            await state._ask_news(peer)
+        clock.now_s += 4
+        state.admit(1)
+        state.check_read(1)
+
+    asyncio.run(story())
+
+
+@pytest.mark.xfail(strict=True, reason="they look like dead gateways, without which a site must come back")
+def test_it_waits_for_gateways_that_come_over_a_minute_after_one_that_missed_the_edit(bundle, clock):
+    check = started(bundle, "n1")
+    hear(bundle, check, 1, gateways=1)
+    clock.now_s += 90
     assert not may_act(check)

@@ -101,9 +101,9 @@ def test_a_gateway_stops_a_node_only_with_a_proof(tmp_path, nodes):
     async def story():
         registry = lone_registry(site)
         for claim in [(2, b""), (2, b"noise"), (2, foreign), (2, site.plans[0].proof), (3, proof)]:
-            registry.hear_gateway(*claim)
+            registry.hear_gateway("g0", *claim)
             registry.admit(7)
-        registry.hear_gateway(2, proof)
+        registry.hear_gateway("g0", 2, proof)
         with pytest.raises(Unavailable, match="has yet to fetch"):
             registry.admit(7)
 

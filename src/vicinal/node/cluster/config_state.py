@@ -66,7 +66,7 @@ class ConfigState:
         self._touched = -1
         """The newest window that a cell has stored or voted on since the boot."""
         self._plan_check = PlanCheck(site, name, data_dir, self._reconfiguration)
-        self._edit_check = EditCheck(site, data_dir)
+        self._edit_check = EditCheck(site, name, data_dir)
         self._refused_by: set[str] = set()
         """Peers that do not accept this node's certificate."""
         self._file_problems: list[str] = []
@@ -127,6 +127,7 @@ class ConfigState:
                     () if asker else tuple(each.name for each in self._site.configurations),
                     clock.timeline,
                     self._edit_check.confirmed(),
+                    self._edit_check.in_force(),
                 )
             case Grants(data):
                 await self.adopt(data, confirms=True)
@@ -202,11 +203,12 @@ class ConfigState:
             raise Unavailable(f"{self._name} answers once the asker has fetched edit {self.edit_in_use}")
 
     def check_read(self, plan: int) -> None:
-        """Raises `Unavailable` if an ended cell's last window could pass for the newest one.
+        """Raises `Unavailable` if the last window of a backup or an ended cell could pass for the newest one.
 
         `plan` is how many plans the asker knows.
         """
         self._plan_check.require(monotonic_s() - self.booted_s)
+        self._edit_check.require()
         now_s, fence = self._clock.now_s(monotonic_s()) or math.inf, self._reconfiguration.notes.fence
         if fence < FOREVER and now_s > self._site.settings.timing.close_s(fence) - NOTICE_S:
             raise Unavailable(f"{self._name} waits for a change of plan to be decided")
@@ -218,9 +220,9 @@ class ConfigState:
         unfenced = self._reconfiguration.notes.fence == FOREVER
         return unfenced and plan >= len(self._site.plans) and not self._site.is_alone(self._name)
 
-    def hear_gateway(self, plan: int, proof: bytes, disk: str = "", schedule: int = 0) -> None:
+    def hear_gateway(self, gateway: str, plan: int, proof: bytes, disk: str = "", schedule: int = 0) -> None:
         self._plan_check.hear_gateway(plan, proof, disk)
-        self._edit_check.hear_gateway(max(plan, schedule))
+        self._edit_check.hear_gateway(gateway, max(plan, schedule))
 
     def vouched_disk(self) -> str:
         return self._plan_check.vouched_disk()
@@ -404,7 +406,7 @@ class ConfigState:
             if self.resends:
                 self.resends.hear(peer, news.outages)
             self._foundings[peer] = news.founding
-            self._edit_check.hear_peer(news.confirmed)
+            self._edit_check.hear_peer(peer, news.confirmed, news.in_force)
             self.retention.hear(peer, news.deleted_before, news.retention_days)
             await self.adopt(news.grants, confirms=True)
 

@@ -1,8 +1,8 @@
-"""Keeps a restored node from storing or voting until it is sure that it lacks no edit.
+"""Keeps a restored node from storing, voting or serving until it is sure that it lacks no edit.
 
 Its peers may have been restored too, and a window keeps the configuration that it is first published under.
-Gateways remember the newest edit that concerns results. They carry no signature of it, so their word holds
-back only a restored node.
+Gateways remember the newest edit that concerns results, unless they were out of touch, so most of them must
+be heard. They carry no signature of it, so their word holds back only a restored node.
 """
 
 import math
@@ -15,18 +15,26 @@ from vicinal.site import paths
 from vicinal.site.site import Site
 from vicinal.storage.maintenance.restoration import is_unconfirmed, note_confirmed
 
+MOST_GATEWAYS_WAIT_S = 60.0
+"""This long after the first gateway, the rest are taken for dead."""
+
 
 class EditCheck:
-    def __init__(self, site: Site, data_dir: Path) -> None:
+    def __init__(self, site: Site, name: str, data_dir: Path) -> None:
         self._site, self._data_dir = site, data_dir
         # The operator's own folder is rewritten by every change.
         self._waiting = is_unconfirmed(data_dir) and not (site.path / paths.AUTHORITY_KEY).exists()
         self._heard_of = 0
-        self._first_heard_s = math.inf
+        self._unheard = {
+            each for cell in site.newest.cells if name in cell.replicas for each in cell.gateways
+        }
+        self._half = len(self._unheard) / 2
+        self._heard_enough_s = math.inf
+        self._peers_in_force: dict[str, int] = {}
 
     def require(self) -> None:
-        if self._waits():
-            raise Unavailable("a restored node has yet to be sure that it lacks no change")
+        if problem := self.problem():
+            raise Unavailable(problem)
 
     def problem(self) -> str | None:
         if not self._waits():
@@ -34,22 +42,34 @@ class EditCheck:
         if self._heard_of > self._site.newest.number:
             return (
                 f"gateways know of change {self._heard_of}, which this node's backup lacked; unless a peer "
-                "has it, this node publishes nothing until you run `vicinal apply`"
+                "has it, this node publishes and serves nothing until you run `vicinal apply`"
             )
-        return "this node was restored, and publishes nothing until gateways are heard, or `vicinal apply`"
+        return (
+            "this node was restored, and publishes and serves nothing until gateways are heard, or you run "
+            "`vicinal apply`"
+        )
 
     def confirmed(self) -> int:
         """Its newest configuration, once gateways have had time to name a later one and have not. Else 0."""
         newest = self._site.newest.number
-        heard = monotonic_s() - self._first_heard_s >= GATEWAY_WAIT_S
-        return newest if heard and self._heard_of <= newest else 0
+        return newest if monotonic_s() >= self._heard_enough_s and self._heard_of <= newest else 0
 
-    def hear_gateway(self, number: int) -> None:
+    def in_force(self) -> int:
+        """Its newest configuration, unless it waits. Else 0."""
+        return 0 if self._waits() else self._site.newest.number
+
+    def hear_gateway(self, gateway: str, number: int) -> None:
         self._heard_of = max(self._heard_of, number)
-        self._first_heard_s = min(self._first_heard_s, monotonic_s())
+        self._unheard.discard(gateway)
+        wait_s = GATEWAY_WAIT_S if len(self._unheard) < self._half else MOST_GATEWAYS_WAIT_S
+        self._heard_enough_s = min(self._heard_enough_s, monotonic_s() + wait_s)
 
-    def hear_peer(self, confirmed: int) -> None:
-        if 0 < confirmed <= self._site.newest.number and self._heard_of <= self._site.newest.number:
+    def hear_peer(self, peer: str, confirmed: int, in_force: int) -> None:
+        """A majority of the registrars who do not wait have every edit, so they need no gateway's word."""
+        self._peers_in_force[peer] = in_force
+        newest, registrars = self._site.newest.number, self._site.plans[-1].cells[0].replicas
+        level = sum(0 < self._peers_in_force.get(name, 0) <= newest for name in registrars)
+        if (0 < confirmed <= newest or 2 * level > len(registrars)) and self._heard_of <= newest:
             self.confirm()
 
     def confirm(self) -> None:

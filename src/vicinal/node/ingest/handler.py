@@ -167,7 +167,9 @@ class Ingest:
         for gateway, body, reply in queue:
             if isinstance(batch := _read_batch(gateway, body), Batch):
                 self._clock.hear_gateway(gateway, batch.sent_s, at_s, batch.gained_s)
-                self._config_state.hear_gateway(batch.plan, batch.proof, batch.disk, batch.schedule or 0)
+                self._config_state.hear_gateway(
+                    gateway, batch.plan, batch.proof, batch.disk, batch.schedule or 0
+                )
                 current = current_here and batch.plan <= self._site.newest.number
                 submissions.append(_Submission(batch, reply, [Outcome.RETRY] * len(batch.reports), current))
             else:
