@@ -4,6 +4,8 @@ from types import SimpleNamespace
 
 import pytest
 
+from tests.admin.test_scheduling import decide
+from tests.site.cities import grid_city
 from verification.simulation.loop import VirtualLoop
 from vicinal.aio import Background, monotonic_s
 from vicinal.core.errors import Unavailable
@@ -16,6 +18,7 @@ from vicinal.replication.timeline import Retraction, Stretch, Timeline
 from vicinal.site.auth.tokens import Access
 from vicinal.site.provisioning.create import create_site
 from vicinal.site.provisioning.port_allocation import loopback_addresses
+from vicinal.site.site import Site
 from vicinal.synth import make_city
 
 FENCE = 180_000_000
@@ -126,3 +129,21 @@ def test_only_a_node_with_no_window_takes_the_retractions_of_nodes_that_share_no
         return clock.timeline.void_serials(FENCE), clock.restart_due
 
     assert asyncio.run(story()) == ((1000, True) if takes else (0, False))
+
+
+@pytest.mark.parametrize(
+    ("recut", "back_s", "warns"), [(True, 3600, True), (True, 0, False), (False, 3600, False)]
+)
+def test_a_recut_that_a_leap_dated_asks_for_apply(tmp_path, recut, back_s, warns):
+    site = Site.open(create_site(tmp_path / "site", grid_city(4)).path, tmp_path / "data")
+    site = decide(site, FENCE + 6, 10 * FENCE, recut)
+    now_s = 10.0 * FENCE - back_s
+
+    async def story():
+        clock = AgreedClock(lambda: now_s)
+        state = ConfigState(site, "n1", tmp_path / "data", None, None, clock, Background(), {}, None)
+        assert not state.warnings()
+        clock.hear_peer("n2", now_s, monotonic_s(), monotonic_s())
+        return state.warnings()
+
+    assert ["run `vicinal apply`" in each for each in asyncio.run(story())] == [True] * warns

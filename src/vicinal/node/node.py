@@ -277,7 +277,7 @@ class Node:
             gateways=self._ingest.gateway_statuses(),
             problems=problems,
             loaded_cells=self._pool.loaded_cells(),
-            warnings=[*self._config_state.warnings, *(each for cell in awake for each in cell.warnings())],
+            warnings=[*self._config_state.warnings(), *(each for cell in awake for each in cell.warnings())],
             counters={**self._ingest.counters, **self._server.counters},
             deleted_before=self._config_state.retention.deleted_before,
             clock_agreed=agreed_s is not None,

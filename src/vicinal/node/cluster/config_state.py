@@ -70,7 +70,7 @@ class ConfigState:
         self._refused_by: set[str] = set()
         """Peers that do not accept this node's certificate."""
         self._file_problems: list[str] = []
-        self.warnings: list[str] = []
+        self._file_warnings: list[str] = []
         self._plan_refusal = ""
         self._adopting = asyncio.Lock()
         self._installed = Signal()
@@ -101,7 +101,7 @@ class ConfigState:
         while True:
             await self.retention.keep()
             self._file_problems = await asyncio.to_thread(file_problems, self._site)
-            self.warnings = await asyncio.to_thread(file_warnings, self._site, self._name)
+            self._file_warnings = await asyncio.to_thread(file_warnings, self._site, self._name)
             await asyncio.sleep(FILES_S)
 
     async def handle(self, request: SiteRequest) -> object:
@@ -268,6 +268,17 @@ class ConfigState:
                 "so results depend on which one publishes; run `vicinal apply` to give all the same"
             )
         return found + self._plan_problems()
+
+    def warnings(self) -> list[str]:
+        plan, now_s = self._site.plans[-1], self._clock.now_s(monotonic_s())
+        if now_s is None or not plan.made_in_a_leap(now_s):
+            return self._file_warnings
+        return [
+            *self._file_warnings,
+            f"plan {plan.number} was dated by clocks that have since been set back, so it only begins at "
+            f"{time_text(self._site.settings.timing.start_s(plan.first_window))}; if the time is right now, "
+            "run `vicinal apply` to make it again",
+        ]
 
     def _plan_problems(self) -> list[str]:
         notes, unheard = self._reconfiguration.notes, " and ".join(self._reconfiguration.unheard())
