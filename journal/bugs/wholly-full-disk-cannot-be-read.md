@@ -8,5 +8,7 @@
   each read, so a running node serves all its history.
 - **What is left:** A replica cannot start, since it must write. Opening a file that has a log as immutable would ignore
   acknowledged commits. Nodes stop writing 64 MiB short, so only another program can cause this.
+- **Tried and failed:** In a probe of SQLite alone, a writer in exclusive locking mode needs no `-shm` file and opens on a
+  full disk. But the read process is then locked out of the file, so it would still serve nothing.
 - **Test:** `tests/storage/test_disk.py::test_history_can_be_read_from_a_wholly_full_disk`, and an expected failure
   beside it for a start.
