@@ -183,7 +183,7 @@ async def _deliver(world, name, known, report):
     async def post(host):
         site = host.site
         host.clock.hear_gateway(name, true_s(), monotonic_s())
-        host.registry.hear_gateway(known.plan, known.proof)
+        host.registry.hear_gateway(name, known.plan, known.proof)
         if site.listing.number > known.plan:
             known.plan, known.proof = site.listing.number, site.gateway_proof()
             known.rosters[known.plan] = site.listing.first_window
