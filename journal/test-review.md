@@ -91,6 +91,7 @@ A model that wrote no fix read the changes that had had no second reader.
 | `test_shared_gap.py` | **Restored.** Its case with no step had stopped checking that the bounds hold. The file fails without the allowance for steps, without its districts, and without gateways that heard in full |
 | Late data after a recut, in `test_worker.py` | It fails if the heir follows no span or only recent ones, forgets its file, skips the records between, or ignores what was left unreviewed |
 | `Receipt.unwritten` | Its tests fail if the node always or never says so, and if the gateway always or never believes it |
+| The history check, in `efde6ab` | Sound. It excuses only the held gateways, only while held, and only in the wait for an acknowledgement. Its test fails without it. The run that prompted it does not show that its reports would have come within 60 s: they had waited 40 s when the hold began |
 | Other timings and limits, from `a3f2484` to `1200057` | None was eased. `test_stalls.py` passes at 10 to 12 s, and still expects the failure at 13 |
 
 ## Tests that a slow machine could fail
