@@ -1,0 +1,36 @@
+"""A handover, with real cells in virtual time."""
+
+import asyncio
+
+import pytest
+
+from verification.simulation.changes import run as changes
+from vicinal.admin.changes import Request
+
+
+@pytest.mark.parametrize(
+    "heir_lives_s",
+    [10, pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="a handover restarts every replica"))],
+)
+def test_the_two_replicas_that_stay_are_trusted_with_their_history_if_the_heir_dies(
+    monkeypatch, heir_lives_s
+):
+    trusted = []
+
+    async def story(world):
+        [cell] = world.operator.newest.cells
+        retired, *staying = cell.replicas
+        [heir] = world.hosts.keys() - set(cell.replicas)
+        await asyncio.sleep(10)
+        await world.propose(Request(retire_nodes=(retired,)), 3)
+        await asyncio.sleep(30)
+        await world.propose(Request(hand_over=retired), 0)
+        await asyncio.sleep(heir_lives_s)
+        await world.hosts[heir].crash()
+        await asyncio.sleep(30)
+        trusted.extend(world.hosts[name].cells[cell.id].status().caught_up for name in staying)
+
+    monkeypatch.setattr(changes, "_storm", story)
+    verdict = changes.run(1)
+    assert (verdict.violations, verdict.handovers) == ((), 1)
+    assert trusted == [True, True]
