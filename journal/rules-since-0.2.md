@@ -12,6 +12,7 @@ simulate, or need a story that random schedules do not bring about. They were ta
 | A restarted pair keeps its fences | `spin`, 161 and 162 |
 | A gateway's word of a newer edit stops no node | `changes` |
 | A recut that passes another fences the present cells too | `changes` |
+| A plan that a leap dated is left with no window | `changes` |
 | Only a leap that was seen is undone at once | `clocks` |
 | A retraction needs a majority and fresh evidence | `clocks` |
 | One that no majority had is dropped | `clocks` |

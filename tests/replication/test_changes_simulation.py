@@ -8,6 +8,7 @@ LIKELY_SEEDS = {
     "an edit takes fences": range(0, 400, BLACKOUT_EVERY),
     "a recut takes no fences": [PASSING_EVERY],
     "a recut fences only the newest plan's cells": [PASSING_EVERY],
+    "a plan that a leap dated keeps its first window": [2 * PASSING_EVERY - 1],
 }
 
 
@@ -22,6 +23,11 @@ def test_no_schedule_of_changes_breaks_a_promise(first):
 def test_no_recut_passes_another_without_a_node_of_the_present_cells(seed):
     verdict = run(seed)
     assert (verdict.violations, verdict.recuts) == ((), 1)
+
+
+def test_a_recut_takes_the_windows_of_one_that_a_leap_dated():
+    verdict = run(2 * PASSING_EVERY - 1)
+    assert (verdict.violations, verdict.recuts) == ((), 2)
 
 
 @pytest.mark.parametrize("name", MUTANTS)

@@ -6,6 +6,7 @@ from vicinal.node.cell import HeldCell
 from vicinal.node.cluster import plan_check
 from vicinal.node.cluster.config_state import ConfigState
 from vicinal.replication.reconfiguration.protocol import Reconfiguration
+from vicinal.site import site
 
 
 async def _nothing(*_):
@@ -34,5 +35,6 @@ MUTANTS = {
     "a recut fences only the newest plan's cells": lambda: patch.object(
         ConfigState, "holders", lambda self, _: {node for cell in self.quorums() for node in cell}
     ),
+    "a plan that a leap dated keeps its first window": lambda: patch.object(site, "_in_order", list),
     "a cell does not take up a change": lambda: patch.object(HeldCell, "take_up", lambda *_: None),
 }

@@ -37,7 +37,10 @@ LEAP_S = 86_400
 BLACKOUT_EVERY = 4
 """One seed in this many has no storm, but a blackout in the middle of an edit."""
 PASSING_EVERY = 25
-"""One of the others in this many has a recut pass one that a leap dated, with a retiring node cut off."""
+"""One of the others in this many has a recut pass one that a leap dated, with a retiring node cut off.
+
+The seed before it has no node cut off, so that the recut succeeds.
+"""
 
 
 @dataclass(frozen=True)
@@ -129,14 +132,7 @@ def run(seed):
         log.addHandler(bugs)
         try:
             with simulated(world.random):
-                story = (
-                    _blackout
-                    if seed % BLACKOUT_EVERY == 0
-                    else _passing
-                    if seed % PASSING_EVERY == 0
-                    else None
-                )
-                loop.run_until_complete(_play(world, story or _storm))
+                loop.run_until_complete(_play(world, _story_of(seed)))
         finally:
             log.removeHandler(bugs)
             loop.close()
@@ -145,6 +141,12 @@ def run(seed):
     commits = sum(len(judge.committed) for judge in world.judges.values())
     violations = tuple(dict.fromkeys(world.judge.violations))
     return Verdict(seed, violations, edits - handovers, len(chain) - edits, handovers, commits)
+
+
+def _story_of(seed):
+    if seed % BLACKOUT_EVERY == 0:
+        return _blackout
+    return {0: _passing, PASSING_EVERY - 1: _passed}.get(seed % PASSING_EVERY, _storm)
 
 
 async def _play(world, story):
@@ -248,6 +250,14 @@ async def _passing(world):
     await asyncio.sleep(30)
 
 
+async def _passed(world):
+    await asyncio.sleep(10)
+    await world.propose(Request(retire_nodes=(world.random.choice(NAMES[:3]),)), 2, LEAP_S)
+    await asyncio.sleep(5)
+    await world.propose(world.an_edit(), 8)
+    await asyncio.sleep(45)
+
+
 async def _storm(world):
     random = world.random
     world.loss = dict.fromkeys(["Poll", "Fence", "Nudge", "AskNotes", "Commit"], random.choice([0, 0.2]))
@@ -321,9 +331,12 @@ def _unsettled(world, end):
     site, found = world.operator, []
     found += [f"{host.name} never caught up" for host in world.hosts.values() if not host.caught_up()]
     found += [problem for host in world.hosts.values() for problem in host.registry.problems()]
+    plans, publishers = {each.id: plan.number for plan in site.plans for each in plan.cells}, {}
     for cell, judge in world.judges.items():
-        if cell not in {each.id for plan in site.plans for each in plan.cells}:
+        if cell not in plans:
             return [f"cell {cell} belongs to no plan"]
+        if any(publishers.setdefault(window, plans[cell]) != plans[cell] for window in judge.first_commit_s):
+            world.fail(f"cell {cell} published a window that a cell of another plan did too")
         first, stop = site.span(cell)
         if strays := [window for window in judge.first_commit_s if not first <= window < stop]:
             world.fail(f"cell {cell} published windows {strays} of another plan")
