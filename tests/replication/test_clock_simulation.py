@@ -148,11 +148,7 @@ def test_a_period_keeps_its_version_when_some_of_its_windows_are_retracted(seed,
 
 @pytest.mark.xfail(strict=True, reason="each multiplies the windows' versions, which have 32 bits")
 def test_a_period_keeps_its_version_however_often_the_same_windows_are_retracted():
-    async def story(faults):
-        faults.world.lift_max = math.inf
-        await leaps_within_a_leap(faults, 9)
-
-    assert clocks.run(0, story).violations == ()
+    assert clocks.run(0, lambda faults: leaps_within_a_leap(faults, 9)).violations == ()
 
 
 @pytest.mark.parametrize("seed", range(8))

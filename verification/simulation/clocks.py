@@ -2,8 +2,7 @@
 
 The invariant: once the clocks are right again, every acknowledged report that a right clock dated is in
 its window's value on every disk, the present is published, and nothing of the future is. At all times,
-the summed version of a period that is read never falls, and has one value, until retractions of the same
-windows have used up the versions.
+the summed version of a period that is read never falls, and has one value.
 """
 
 import asyncio
@@ -18,7 +17,7 @@ from vicinal.aio import monotonic_s, outcome
 from vicinal.core.errors import Unavailable
 from vicinal.core.timing import Timing
 from vicinal.replication.clock import AGREEMENT_S, INSIST_S
-from vicinal.replication.retractor import OUTWEIGHED_MAX, Retractor
+from vicinal.replication.retractor import Retractor
 from vicinal.replication.store import Claim, StoredReport, Value, digest_of
 from vicinal.replication.timeline import Timeline
 
@@ -129,8 +128,6 @@ class ClockWorld(World):
         self.error_s = 0.0
         """Of every gateway's clock."""
         self.restorations, self.misdated = 0, {}
-        self.lift_max = OUTWEIGHED_MAX
-        """Past this, versions have too few bits left to keep a period's from falling."""
         self.told_misdated = []
         """The periods that nodes have named to the operator, with their errors."""
         self.told_error_s = {}
@@ -197,8 +194,7 @@ class ClockWorld(World):
                 with suppress(Unavailable):
                     if serials and await on(host, lambda replica, c=claim: replica.confirm([c])) == [True]:
                         seen[first], old, new = serials, sum(before.values()), sum(serials.values())
-                        spent = any(each.void > self.lift_max for each in host.saved.retractions)
-                        if new <= old and serials != before and not spent:
+                        if new <= old and serials != before:
                             self.judge.fail(f"a period changed, and its version went from {old} to {new}")
 
     def complaint(self):
@@ -267,10 +263,10 @@ class Episodes:
         await self.wrong(90, 200)
         await self.check_retracted(before)
 
-    async def leap_with_a_power_cut(self, seconds=5):
+    async def leap_with_a_power_cut(self, seconds=None):
         """It is corrected while the nodes run, or by another reboot."""
         before = set(self.world.misdated)
-        await self.shutdown(seconds, 150)
+        await self.shutdown(seconds or self.random.choice([5, 45]), 150)
         await asyncio.sleep(self.random.choice([100, 300]))
         await self.shutdown(5) if self.random.random() < 0.5 else self.world.set_clocks(0)
         await asyncio.sleep(INSIST_S)
