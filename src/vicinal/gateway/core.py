@@ -187,6 +187,10 @@ class GatewayCore:
     def ended_clocks(self) -> tuple[int, ...]:
         return self._quarantine.ended()
 
+    def sync_clocks(self) -> None:
+        """Makes what it knows of earlier clocks outlast a power cut. It may run in another thread."""
+        self._quarantine.sync()
+
     def ahead_s(self, origin: int, basis: Basis) -> float | None:
         """How wrong the clock of a withheld report was, if that is known. The present one must be right."""
         if origin in self.rightly_dated:

@@ -8,23 +8,28 @@ import msgspec
 
 from vicinal.core.errors import Damaged
 from vicinal.gateway.notices import Notices
-from vicinal.site.files import unwrap, wrap
+from vicinal.site.files import discard_drafts, unwrap, wrap, write_atomic
 
 FORMAT, _MAGIC = 1, b"VICIMEMO"
 T = TypeVar("T")
 
 
 class Memo(Generic[T]):
-    """It is kept in two files, each with a checksum. Releases up to 0.3.1 kept one, of plain JSON."""
+    """It is kept in two files, each with a checksum. Releases up to 0.3.1 kept one, of plain JSON.
+
+    Neither is synced, so that a slow card holds up no reading. `sync` adds a third, for after a power cut.
+    """
 
     def __init__(self, path: Path, value_type: Any, notices: Notices) -> None:
         self._copies, self._plain = (path, path.with_suffix(".copy")), path.with_suffix(".json")
+        self._synced = path.with_suffix(".synced")
+        self._data = self._synced_data = b""
         self._decode, self._notices = msgspec.json.Decoder(value_type).decode, notices
 
     def read(self) -> T | None:
-        """None if it was never written, or if both files are damaged."""
+        """None if it was never written, or if all its files are damaged."""
         values: list[T] = []
-        for path in (self._plain, *self._copies):
+        for path in (self._plain, *self._copies, self._synced):
             try:
                 data = path.read_bytes()
                 values.append(
@@ -37,10 +42,18 @@ class Memo(Generic[T]):
         return values[0] if values else None
 
     def write(self, value: T) -> None:
-        data = wrap(_MAGIC, FORMAT, msgspec.json.encode(value))
+        self._data = data = wrap(_MAGIC, FORMAT, msgspec.json.encode(value))
         with suppress(OSError):  # A full disk is reported by the spool.
             for path in self._copies:
                 draft = path.with_suffix(".new")
                 draft.write_bytes(data)
                 draft.replace(path)
                 self._plain.unlink(missing_ok=True)
+
+    def sync(self) -> None:
+        """Blocks on the disk, so it runs in a thread."""
+        if (data := self._data) != self._synced_data:
+            with suppress(OSError):
+                discard_drafts(self._synced)
+                write_atomic(self._synced, data)
+                self._synced_data = data

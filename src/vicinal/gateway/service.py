@@ -212,6 +212,7 @@ class Gateway(asyncio.DatagramProtocol):
             await self._follow_changes(core)
             self._uplink.warm()
             await self._keep_house(core)
+            await asyncio.to_thread(core.sync_clocks)
             await asyncio.sleep(CHORES_S * (0.5 + chance()))
 
     async def _keep_house(self, core: GatewayCore) -> None:

@@ -198,6 +198,9 @@ class Quarantine:
         self._saved_s = time.monotonic() if present.error_s else -math.inf
         self._memo.write(spans)
 
+    def sync(self) -> None:
+        self._memo.sync()
+
     def _may_have_stamped(self, ended: _Ended, piece: Datagram, now_s: float) -> bool:
         basis, present, trusts = ended.clock.basis, self.present.basis, self._spool.trusts
         if not ended.showed(piece.time_s, piece.last_s):
