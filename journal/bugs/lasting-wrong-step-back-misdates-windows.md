@@ -3,8 +3,7 @@
 - **Found by:** A model, in the output of a tester's script, on 0.3.2 before its release.
 - **How it showed:** All clocks were 90 s slow for eleven minutes. After their return, those windows stayed exact with
   readings of 90 s later.
-  If the step ends within a power cut, gateways also move the right readings since then into that gap, where they stay
-  and count twice (`step-back-into-a-power-cut-still-counts-twice.py`).
+  After a power cut, readings [can also count twice](step-back-into-a-power-cut-counts-twice.md).
 - **Cause:** After ten minutes the nodes take the time as right, and gateways deliver what they filed under it. The
   return then looks just like the correction of a drift, or like a leap.
 - **Fix:** None.

@@ -1,6 +1,7 @@
 """A model of a broker and its link, on a virtual clock, against the bound on a message's age."""
 
 import math
+import random
 from collections import deque
 
 import pytest
@@ -118,3 +119,25 @@ def test_a_steadily_slow_link_is_no_stall_even_after_one(round_trip_s):
         freshness.probed(sent_s, sent_s)
         freshness.answered(sent_s, max(sent_s, 60 * (sent_s > 50)) + round_trip_s)
         assert freshness.published_after_s == pytest.approx(sent_s) or 50 < sent_s < 65
+
+
+class UnevenTicks:
+    """A link's delay, drawn anew for each packet."""
+
+    def __init__(self, most):
+        self._most, self._random = most, random.Random(0)
+
+    def __radd__(self, tick):
+        return tick + self._random.randint(2, self._most)
+
+
+TOO_LOOSE = pytest.mark.xfail(
+    strict=True, reason="the bound adds a probe's round trip to the wait for the next"
+)
+
+
+@pytest.mark.parametrize("most_ticks", [30, pytest.param(125, marks=TOO_LOOSE)])
+def test_live_messages_are_known_as_such_on_a_link_whose_delay_is_uneven(most_ticks):
+    heard = play(20, 170, UnevenTicks(most_ticks), queued=0, stall=())
+    ages_s = [came_s - came_s % 1 - after_s for _, came_s, after_s in heard if came_s > 10]
+    assert ages_s and max(ages_s) <= 3.5

@@ -9,6 +9,7 @@ from tests.replication.test_slow_replicas import deliver
 from verification.simulation.faults import Faults
 from verification.simulation.world import TIMING, true_s
 from vicinal.aio import monotonic_s
+from vicinal.gateway.uplink.replica_selection import HEDGE_S_MIN
 from vicinal.replication.interfaces import Intake
 from vicinal.replication.store import StoredReport
 
@@ -123,6 +124,21 @@ def test_gateways_are_waited_for_when_the_path_to_one_healthy_replica_turns_slow
         fleet.detours_s = {slow: 1.3}
         wait_s, lacking = await fleet.watch(5)
         assert wait_s < 2 and lacking == 0
+
+    play(story)
+
+
+@pytest.mark.xfail(strict=True, reason="two hedges take longer than the shortest grace")
+@pytest.mark.parametrize("name", ["g0", "g16", "g29"])
+def test_a_gateway_that_reaches_only_its_third_replica_is_in_the_first_block(name):
+    """It hedges twice, and then has to shake hands."""
+
+    async def story(world, *_):
+        fleet = Fleet(world, 30)
+        await asyncio.sleep(60)
+        fleet.detours_s = {name: 2 * HEDGE_S_MIN + 0.05}
+        wait_s, lacking = await fleet.watch(3)
+        assert wait_s < 1 and lacking == 0
 
     play(story)
 
