@@ -135,6 +135,29 @@ def test_positions_can_fix_one_sensor_that_moved(tmp_path):
     assert read_sensors(tmp_path / "out/sensors.csv").lat.tolist() == [50.5, 52]
 
 
+def in_wards(*wards):
+    """A file for each ward, in which sensor `a` lies there, and `b` always in the south."""
+    header = "time,sensor_id,lat,lon,ward,pm\n"
+    return [
+        header + f"{1700000000 + s},b,47.3,15.6,south,5\n{1700000000 + s},a,47.2,15.6,{ward},5\n"
+        for s, ward in enumerate(wards)
+    ]
+
+
+@pytest.mark.parametrize("one_file", [True, False])
+def test_a_sensor_that_changes_its_district_is_refused(tmp_path, one_file):
+    first, second = in_wards("north", "south")
+    files = {"a.csv": first + second.partition("\n")[2]} if one_file else {"a.csv": first, "b.csv": second}
+    with pytest.raises(InputError, match="in 'south' here, and also in 'north'"):
+        run(tmp_path, files, "--pm25 pm --district ward")
+
+
+def test_a_district_may_be_left_out_or_encoded_otherwise_in_later_rows(tmp_path):
+    texts = in_wards("S\u00fcd", "", "Su\u0308d")
+    run(tmp_path, {f"{i}.csv": text for i, text in enumerate(texts)}, "--pm25 pm --district ward")
+    assert set(read_sensors(tmp_path / "out/sensors.csv").district_ids) == {"S\u00fcd", "south"}
+
+
 def test_an_hour_that_the_clocks_repeat_is_named_and_the_rest_is_kept(tmp_path):
     rows = "".join(f"2024-10-27 0{hour}:00,a,53,-6,{50 + at}\n" for at, hour in enumerate([0, 1, 1, 2]))
     output = run(

@@ -1,11 +1,13 @@
 """Turns a publisher's files of readings into a recording."""
 
 import re
+import unicodedata
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing
 from dataclasses import dataclass, field
 from datetime import UTC, tzinfo
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -228,6 +230,9 @@ class _Table:
                         found[key] = self._sensor(batch, row, *key)
                     if key[0] not in self.dialect.positions:
                         known[which[row]] = found[key][4:]
+                if self.dialect.district:
+                    homes = {i: found[devices[i], kind][2] for i in np.unique(which[rows]).tolist()}
+                    self._refuse_other_districts(batch, self.dialect.district, rows, which, homes)
                 if place:
                     self._refuse_moves(batch, np.abs(np.column_stack(place) - known[which]))
         if self.dialect.fahrenheit is None and too_hot > temperatures / 2:
@@ -269,11 +274,7 @@ class _Table:
         return names.to_pylist(), which
 
     def _sensor(self, batch: TableBatch, row: int, device: str, kind: int) -> SensorRow:
-        def cell(name: str) -> str:
-            value = batch.columns[name][row].as_py()
-            return "" if value is None else str(value)
-
-        dialect = self.dialect
+        dialect, cell = self.dialect, partial(_cell, batch, row)
         position = (cell(dialect.lat), cell(dialect.lon)) if self.placed else dialect.position
         try:
             if (position := dialect.positions.get(device, position)) is None:
@@ -285,11 +286,29 @@ class _Table:
             raise batch.mistake(row, f"sensor {device!r}: {error}") from None
 
     @staticmethod
+    def _refuse_other_districts(
+        batch: TableBatch, column: str, rows: Ints, which: Ints, homes: dict[int, str]
+    ) -> None:
+        """`homes` has each device's district, by its number in `which`. An empty cell says nothing."""
+        names, named = batch.distinct(column)
+        pairs = which * np.int64(len(names)) + named
+        for row in rows[np.unique(pairs[rows], return_index=True)[1]].tolist():
+            here, home = _cell(batch, row, column).strip(), homes[which[row]].strip()
+            if here and unicodedata.normalize("NFC", here) != home:
+                remedy = "give it one district, or an id for each"
+                raise batch.mistake(row, f"this sensor is in {here!r} here, and also in {home!r}; {remedy}")
+
+    @staticmethod
     def _refuse_moves(batch: TableBatch, offset_degrees: Floats) -> None:
         moved = (offset_degrees > MOVE_DEGREES_MAX).any(axis=1)
         if moved.any():
             remedy = "give each place its own id, or fix one with --positions"
             raise batch.mistake(int(moved.argmax()), f"this sensor was somewhere else before; {remedy}")
+
+
+def _cell(batch: TableBatch, row: int, name: str) -> str:
+    value = batch.columns[name][row].as_py()
+    return "" if value is None else str(value)
 
 
 def _city(found: dict[tuple[str, int], SensorRow], dialect: Dialect) -> City:
