@@ -106,6 +106,19 @@ def test_an_edit_stores_and_lays_out_only_what_it_changes(site):
     assert site.listing.number == 1
 
 
+def test_a_list_cannot_take_away_a_district_that_a_rule_names(site):
+    old = site.newest.city.district_ids[0]
+    rule = "[[rules]]\nname = 'warm'\nkind = 'temperature'\nthreshold = 30\ndistricts = ['{}']\n"
+    (site.path / "alerts.toml").write_text(rule.format(old))
+    decide(site, 5)
+    renamed = {name: ["north" if cell == old else cell for cell in row] for name, row in rows(site).items()}
+    with pytest.raises(InputError, match=f"rule warm: the sensor list has no district '{old}'"):
+        proposed(site, city_of(renamed))
+    (site.path / "alerts.toml").write_text(rule.format("north"))
+    decide(site, 6, city_of(renamed))
+    assert "north" in site.newest.city.district_ids
+
+
 def test_a_block_that_names_an_unknown_configuration_is_not_read(site):
     decide(site, 5, city_of(dict(list(rows(site).items())[1:])))
     for name in [(3, site.newest.name[1]), (2, b"another"), (0, b"")]:

@@ -93,7 +93,9 @@ def work_out(
     nodes = _chosen_nodes(site, request.add_nodes, request.retire_nodes)
     listed = _checked_list(old.city, city, request, sensors_max) if given.city else {}
     check_contents(Contents(city, None, corrections, request.districts), settings.kinds)
-    check_districts(set(settings.rules) - set(in_force.rules), city.district_ids)
+    ending = set(old.city.district_ids) - set(city.district_ids)
+    touched = (rule for rule in settings.rules if rule not in in_force.rules or ending & set(rule.districts))
+    check_districts(touched, city.district_ids)
     _check_settings(site, request, in_force, settings)
 
     names, relisted = [node.name for node in nodes], any(listed.values())
