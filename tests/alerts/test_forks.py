@@ -15,6 +15,7 @@ from vicinal.alerts.state import Alert, Verdict, decode, encode
 
 SETTLE = SETTLE_S // 10
 AT_ONCE = edit(HEAT, duration_s=0, clear_s=10)
+DOUBTFUL = {"mean": 34, "sd": 9, "observed": 0.75}
 
 
 def served(reader, cell):
@@ -98,6 +99,28 @@ def test_a_gap_that_was_or_may_have_been_clean_ends_a_hold_that_began_before_it(
     cell.run(2, mean=36)
     cell.miss(5, **reported)
     assert not open_alerts(cell.run(2, mean=36))
+
+
+@pytest.mark.parametrize("reported", [{}, UNKNOWN])
+def test_a_missed_window_does_not_take_the_verdict_of_a_revised_one_before_it(reported):
+    cell = Cell([WARY])
+    cell.run(4)
+    cell.revise(cell.run(1, mean=36, observed=0.75).window, mean=36)
+    cell.miss(1, **reported)
+    assert not open_alerts(cell.run(1, mean=36))
+
+
+@pytest.mark.parametrize(("turned_out", "opens"), [({"mean": 20}, False), (DOUBTFUL, True)])
+@pytest.mark.parametrize("proposed", [False, True])
+def test_a_missed_window_that_is_in_doubt_stops_a_hold_until_its_block_comes(proposed, turned_out, opens):
+    cell = Cell([WARY])
+    missed = cell.run(2, mean=36).window + 1
+    if proposed:
+        cell.build(missed, **DOUBTFUL)
+    cell.miss(1, **{} if proposed else DOUBTFUL)
+    assert not open_alerts(cell.run(1, mean=36))
+    cell.commit(cell.build(missed, cell.cut_off(), **turned_out))
+    assert bool(open_alerts(cell.run(1, mean=36))) == opens
 
 
 def test_a_hold_goes_on_across_a_gap_once_that_is_filled_in_and_undecided():

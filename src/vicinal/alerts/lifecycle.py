@@ -4,8 +4,8 @@
                          +--unlikely for a minute--> quiet
 
 An undecided window keeps the count of an alert that is to open, and restarts that of an all-clear. A missed
-window counts toward an opening if its reports bear that out, and restarts that count while it has none. It
-never counts toward an all-clear.
+window counts toward an opening if its reports bear that out, and restarts that count until they do or its
+block comes. It never counts toward an all-clear.
 """
 
 import hashlib

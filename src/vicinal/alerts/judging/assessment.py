@@ -78,9 +78,10 @@ class Assessment:
         return now
 
     def firm_verdicts(self) -> Ints:
-        """`MISSING` where too little was heard for any replica that builds the window to judge it alike."""
+        """`MISSING` where a replica that has heard more of the window may well judge it otherwise."""
+        verdict = self.judgement.judged["verdict"]
         heard = self._sample.observed[self._recent.series_district] >= HEARD_MIN
-        return np.where(heard & ~self._simulated, self.judgement.judged["verdict"], MISSING)
+        return np.where(heard & ~self._simulated & (verdict != Verdict.UNDECIDED.value), verdict, MISSING)
 
     def _marks(self) -> Ints:
         judge, judgement = self._judge, self.judgement
@@ -133,7 +134,7 @@ class Assessment:
         return chosen
 
     def _judge_gaps_again(self, verdicts: Ints, marks: Ints) -> None:
-        """In a hold, a missed window goes by what is now known of it.
+        """In a hold, a missed window goes by what is now known of it, if that decides it.
 
         So does a verdict that was undecided while its average lacked windows, once it has them all.
         """
@@ -148,7 +149,7 @@ class Assessment:
                 break
             again = judge.judge(window)
             sure = again.judged["verdict"] != Verdict.UNDECIDED.value
-            wanted &= (missing[back] & sure | ~again.gapped) & (again.simulated == self._simulated)
+            wanted &= np.where(missing[back], sure, ~again.gapped) & (again.simulated == self._simulated)
             verdicts[back, wanted] = again.judged["verdict"][wanted]
             holding &= ~_breaks_hold(verdicts[back])
 
@@ -240,5 +241,5 @@ class Assessment:
 
 
 def _breaks_hold(verdicts: Ints) -> Bools:
-    """A missed window that nothing is known of may have been under."""
+    """A missed window that is not known to be over may have been under."""
     return np.asarray((verdicts == Verdict.UNDER.value) | (verdicts == MISSING))

@@ -6,7 +6,7 @@ import numpy as np
 
 from vicinal.alerts.judging.samples import SIMULATED, TERMS, Sample
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.results.rollup import COUNT, VERSION
+from vicinal.results.rollup import COUNT, VERSION, WINDOWS
 
 CHUNK_WINDOWS = 32
 
@@ -76,7 +76,8 @@ class Average:
         If some rows' readings keep coming late, a second pair follows, in which their spans end earlier.
         """
         last = self._terms_of(window) if sample is None else self._spread(sample)[0]
-        simulated, unread = last[:, SIMULATED] > 0, last[:, COUNT] == 0
+        # A window with no result was missed, which is no sign that its readings are late.
+        simulated, unread = last[:, SIMULATED] > 0, (last[:, COUNT] == 0) & (last[:, WINDOWS] > 0)
         spans = [self._span(window, sample, simulated)]
         for earlier in range(window - 1, window - 1 - self._lag, -1):
             if not unread.any():
