@@ -126,6 +126,71 @@ def test_a_spell_that_came_and_went_in_a_gap_is_told_while_the_rest_of_the_gap_i
     assert cell.run(1).records
 
 
+def corrected(state):
+    return {w for link in state.records for w in range(link.record.first, link.record.last + 1)}
+
+
+@pytest.mark.parametrize("held_up", [False, True])
+def test_a_spell_in_missed_windows_is_told_at_once_by_a_builder_that_has_just_started(held_up):
+    """An edit starts a new evaluator too. A block that was `held_up` is decided long after it was built."""
+    cell = Cell([AT_ONCE])
+    missed = cell.run(4).window + 1
+    early = held_up and cell.build(missed, cell.cut_off(), mean=36)
+    cell.miss(3)
+    cell.run(8)
+    cell.commit(early or cell.build(missed, mean=36))
+    cell.evaluator = cell.replica()
+    assert corrected(cell.run(1)) == {missed}
+
+
+def test_the_rest_of_a_spell_is_told_at_once_when_another_builder_has_told_its_start():
+    cell = Cell([AT_ONCE])
+    missed = cell.run(4).window + 1
+    cell.miss(3)
+    cell.run(4)
+    cell.commit(cell.build(missed, mean=36))
+    start = cell.build(cell.window)
+    cell.commit(cell.build(missed + 1, mean=36))
+    cell.build(cell.window)  # It loses the vote.
+    assert corrected(cell.commit(start)) == {missed}
+    assert missed + 1 in corrected(cell.run(1))
+
+
+def test_a_long_spell_that_is_filled_in_by_halves_is_told_whole_by_the_next_block():
+    cell = Cell([AT_ONCE])
+    first = cell.run(4).window + 1
+    cell.miss(20)
+    cell.run(4)
+    for half in (range(first, first + 10), range(first + 10, first + 20)):
+        for window in half:
+            cell.commit(cell.build(window, mean=36))
+        built = cell.build(cell.window)
+    assert corrected(cell.commit(built)) == set(range(first, first + 20))
+
+
+def test_a_hold_whose_builder_lacked_a_window_is_told_at_once_by_one_that_got_them_in_order():
+    cell = Cell([HEAT])
+    missed = cell.run(4).window + 1
+    built = [cell.build(missed + step, cell.cut_off(), mean=36) for step in range(3)]
+    for summary in built:
+        assert not open_alerts(cell.commit(summary))
+    assert corrected(cell.run(1)) == {missed, missed + 1, missed + 2}
+
+
+def test_a_spell_in_a_missed_window_is_told_as_soon_as_the_record_before_it_has_reached_the_disk():
+    cell = Cell([AT_ONCE])
+    missed = cell.run(4).window + 1
+    cell.miss(3)
+    cell.run(1, mean=36)
+    ending = cell.run(3).window
+    cell.run(4)
+    cell.evaluator = cell.replica(hidden={ending})
+    cell.commit(cell.build(missed, mean=36))
+    assert not cell.run(1).records
+    cell.evaluator._history.hidden = ()
+    assert corrected(cell.run(1)) == {missed}
+
+
 def test_two_builders_that_each_fill_in_a_part_of_a_gap_issue_each_correction_once(tmp_path):
     site, cells = make_site(tmp_path, rules=(AT_ONCE,))
     [cell] = cells.values()

@@ -111,7 +111,6 @@ class Evaluator:
         if edition in self._noted.setdefault(window, set()):
             return
         is_new = not any(alerts == edition[1] for _, alerts in self._noted[window])
-        overtaken = is_new and behind
         self._noted[window].add(edition)
         if len(self._noted) > 2 * self.reach:
             del self._noted[min(self._noted)]
@@ -127,7 +126,11 @@ class Evaluator:
             if is_new and self._history and 0 < self._history.first_window - window <= self._settle:
                 for first, last in state.unreviewed:  # The cell that has ended can announce no more.
                     self._reviews.touch(first, last, max(window, self._newest))
-            untold = overtaken and (state.judged["verdict"] == Verdict.OVER.value).any()
+            for first, end in state.gaps if not self._is_warm else ():
+                if end == window:  # The disk does not show which blocks came after later ones.
+                    self._reviews.touch(first, min(first + self._settle, end) - 1, window, urgent=True)
+            out_of_turn = is_new and (behind or not state.is_checkpoint)
+            untold = out_of_turn and (state.judged["verdict"] == Verdict.OVER.value).any()
             if untold or may_differ(summary, state):
                 self._reviews.touch(window, window, max(window, self._newest), urgent=bool(untold))
 

@@ -60,9 +60,11 @@ class _Run:
     latest: int
     """The newest window when its first and its latest revision were noticed."""
     urgent: bool = False
-    """A window of it was filled in with a hazard, which nobody has been told of."""
+    """A window of it came out of turn with a hazard, which nobody may have been told of."""
     end: int = FOREVER
     """Windows from this one on are still being revised, so a spell that reaches it must wait."""
+    tried: int = -1
+    """The newest window when its review last lacked a record."""
 
 
 @dataclass(frozen=True)
@@ -70,6 +72,8 @@ class Finding:
     correction: Correction
     after: int | None
     """The track's `corrected_at` when it was found."""
+    urgent: bool
+    """As its run was. If it is dropped untold, its windows are reviewed again at once."""
 
 
 @dataclass(frozen=True)
@@ -143,14 +147,16 @@ class Reviewer:
     def split_settled(self, newest: int) -> None:
         """Late data that keeps trickling in for the newest windows must not hold up the older ones."""
         self._touched = {window: at for window, at in self._touched.items() if newest - at < self._settle}
-        for run in [run for run in self._runs if run.since <= newest and not self._is_due(run, newest)]:
+        waiting = (run for run in self._runs if run.since <= newest and not run.urgent)
+        for run in [run for run in waiting if not self._is_due(run, newest)]:
             end = min((window for window in self._touched if run.first <= window <= run.last), default=-1)
             if end > run.first:
                 self._runs.append(_Run(run.first, end - 1, run.since, newest - self._settle, end=end))
                 run.first, run.since = end, newest - self._settle
 
     def _is_due(self, run: _Run, newest: int) -> bool:
-        return run.urgent or newest - run.latest >= self._settle or newest - run.since >= self._wait_max
+        at_once = run.urgent and run.tried < newest
+        return at_once or newest - run.latest >= self._settle or newest - run.since >= self._wait_max
 
     def review_urgent(self, newest: int) -> None:
         """Reviews the urgent runs that need nothing from the disk, for a block that is about to be built."""
@@ -165,7 +171,7 @@ class Reviewer:
         for finding in [each for each in self.findings if self._corrected_at(each.correction) != each.after]:
             self.findings.remove(finding)
             if finding.correction.id not in announced:
-                self.touch(finding.correction.first, finding.correction.last, state.window)
+                self.touch(finding.correction.first, finding.correction.last, state.window, finding.urgent)
 
     def work(self, newest: int) -> None:
         """Does a bounded share."""
@@ -191,6 +197,8 @@ class Reviewer:
 
     def _review(self, run: _Run, newest: int, resumable: bool = False) -> Iterator[None]:
         """Yields after each window. A spell may reach a hold time past those that changed."""
+        if run.urgent:
+            self._widen(run, newest)
         table, end = yield from self._table(self._judge, run, newest)
         if table.others:
             keys = [*self._judge.keys, *sorted(table.others, key=repr)]
@@ -199,13 +207,28 @@ class Reviewer:
         if resumable and self._disturbed < end:  # What it judged from there on is out of date.
             run.end = end = max(self._disturbed, first)
             if run.last >= end:
-                self._add(_Run(max(run.first, end), run.last, newest, newest), newest)
+                self._add(_Run(max(run.first, end), run.last, newest, newest, run.urgent), newest)
         for finding in [f for f in self.findings if f.correction.first < end and first <= f.correction.last]:
             self.findings.remove(finding)
-            if not first <= finding.correction.first <= finding.correction.last < end:
-                self.touch(finding.correction.first, finding.correction.last, newest, run.urgent)
+            whole = first <= finding.correction.first <= finding.correction.last < end
+            if not whole or (finding.urgent and not run.urgent):
+                urgent = run.urgent or finding.urgent
+                self.touch(finding.correction.first, finding.correction.last, newest, urgent)
         self._find(table, self._candidates(table), run, newest)
         self._follow_up(run, newest)
+
+    def _widen(self, run: _Run, newest: int) -> None:
+        """Takes in the recent findings that its review would cut, so that one block tells a whole spell."""
+        hold, reach = self._judge.hold, self._judge.reach
+        found = [f.correction for f in self.findings if self._remembers(f.correction.first - hold, newest)]
+        while cut := [
+            each
+            for each in found
+            if each.first < run.last + reach + hold and run.first - hold <= each.last
+            if each.first < run.first or run.last < each.last
+        ]:
+            run.first = min(run.first, *(each.first for each in cut))
+            run.last = max(run.last, *(each.last for each in cut))
 
     def _table(self, judge: Judge, run: _Run, newest: int) -> Generator[None, None, tuple[_Table, int]]:
         """The windows that the run bears on, and their end."""
@@ -226,15 +249,17 @@ class Reviewer:
             try:
                 told = _told(table, series, terms, track, records)
             except Unavailable:
-                self._add(_Run(run.first, run.last, run.since, newest), newest)
+                self._add(_Run(run.first, run.last, run.since, newest, run.urgent, tried=newest), newest)
                 continue
             for spell in _spells(table, series, told, windows_in(judge.layout, terms.duration_s)):
                 if first + spell.stop < run.end:
-                    self.findings.append(self._finding(table, series, spell, told, track))
+                    correction = self._correction(table, series, spell, told, track)
+                    self.findings.append(Finding(correction, track.corrected_at, run.urgent))
                 elif first + spell.start < run.end:
-                    self._add(
-                        _Run(first + spell.start, run.end - 1, run.since, newest - self._settle), newest
+                    rest = _Run(
+                        first + spell.start, run.end - 1, run.since, newest - self._settle, run.urgent
                     )
+                    self._add(rest, newest)
 
     def _follow_up(self, run: _Run, newest: int) -> None:
         """A spell that reaches the present may go on until its alert opens, so it is looked at again then."""
@@ -291,7 +316,7 @@ class Reviewer:
                 )
         return list(np.flatnonzero(chosen | over).tolist())
 
-    def _finding(self, table: _Table, series: int, spell: slice, told: _Told, track: Track) -> Finding:
+    def _correction(self, table: _Table, series: int, spell: slice, told: _Told, track: Track) -> Correction:
         terms, final = table.judge.keys[series][0], table.final[spell, series]
         now, level = Verdict(final["verdict"][0]), LEVELS[told.level[spell].max()]
         was = Verdict(told.verdict[spell].min() if now == Verdict.OVER else told.verdict[spell].max())
@@ -301,7 +326,7 @@ class Reviewer:
         known, simulated = Known.of(first + furthest, final[furthest]), table.simulated[spell, series].any()
         was = Verdict.OVER if level == Level.ALERT else Verdict.UNDECIDED if was == now else was
         correction = Correction(name, *track.key, terms, was, now, first, last, known, level, bool(simulated))
-        return Finding(replace(correction, supersedes=bool(told.sent[spell].any())), track.corrected_at)
+        return replace(correction, supersedes=bool(told.sent[spell].any()))
 
     def _corrected_at(self, correction: Correction) -> int | None:
         track = self._tracks.get((correction.rule, correction.district))
