@@ -9,8 +9,9 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace as edit
 
+from tests.admin.editing import decide
 from tests.alerts.site import add_plan, make_site, replan
-from tests.alerts.town import Disk, open_alerts, town
+from tests.alerts.town import HEAT, Disk, open_alerts, summary_of, town
 from tests.publisher.town import WINDOW, make_publisher, make_readings, reports
 from tests.site.cities import grid_city
 from vicinal.aio import Background
@@ -90,6 +91,37 @@ def test_a_worker_completes_a_hold_with_the_reports_of_windows_that_have_no_bloc
         return built.summary
 
     assert {rule for rule, _ in alerts_in(asyncio.run(build_after_a_gap()))} == {"smoke", "dense-smoke"}
+
+
+def test_a_district_that_an_edit_adds_just_after_a_recut_holds_up_no_ending_and_has_one_id(tmp_path):
+    site = create_site(tmp_path / "site", town().city)
+    [old], first = site.plans[0].cells, WINDOW + 10
+    decide(site, first, recut=True)
+    [cell] = site.plans[-1].cells
+    running = LocalHistory(site, cell.id, tmp_path)
+    assert list(running.since.values()) == [0, 0]
+    decide(site, first + 1, town(("north", "south", "new")).city)
+    stages = [(old.id, None, range(WINDOW, first)), (cell.id, None, [first])]
+    layout, ids = site.layout(cell.id, site.newest.name), set()
+    for history in (running, LocalHistory(site, cell.id, tmp_path)):
+        evaluator = Evaluator(layout, [edit(HEAT, duration_s=0)], history)
+        for name, configuration, windows in stages:
+            its = site.layout(name, configuration)
+            for window in windows:
+                evaluator.note(summary_of(its, window), its)
+        state = decode(evaluator.decide(summary_of(layout, first + 1, mean=36)))
+        assert state.is_checkpoint
+        ids.add(open_alerts(state)["heat", "new"].id)
+    assert len(ids) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="a new cell waits for windows from before the site began")
+def test_a_recut_in_a_sites_first_half_minute_holds_up_no_ending(tmp_path):
+    site, cells = make_site(tmp_path)
+    [old] = cells.values()
+    old.run(1)
+    _, new = replan(site, cells, ("north", "south"), old)
+    assert new.run(10).is_checkpoint
 
 
 def test_a_node_fetches_the_past_alerts_of_a_cell_that_it_never_held(tmp_path):

@@ -35,7 +35,7 @@ class LocalHistory:
     def __init__(self, site: Site, cell: str, data_dir: Path) -> None:
         tenures = tenures_by_cell(site)
         self.site_id, self.first_window = site.id, site.span(cell)[0]
-        self.since = since_by_district(tenures[cell])
+        self._since: tuple[int, dict[str, int]] = (0, {})
         self._site, self._cell = site, cell
         self._reviewed = CellFiles(data_dir, cell).folder / "reviewed.json"
         self._handed: dict[int, dict[str, tuple[int, bytes]]] = {}
@@ -49,6 +49,13 @@ class LocalHistory:
             if other == cell
             or (site.span(other)[1] <= self.first_window and set(theirs) & set(tenures[cell]))
         }
+
+    @property
+    def since(self) -> dict[str, int]:
+        """An edit can add a district to the cell."""
+        if self._since[0] != (count := len(self._site.configurations)):
+            self._since = count, since_by_district(tenures_by_cell(self._site)[self._cell])
+        return self._since[1]
 
     @property
     def lateness_windows(self) -> int:
