@@ -79,8 +79,7 @@ def test_it_waits_for_an_edit_that_gateways_know_of_however_late_they_come(site,
         assert not may_act(check)
         hear(bundle, check, number)
     clock.now_s += 1000
-    for peer in "n2", "n3":
-        check.hear_peer(peer, 2, 2)
+    check.hear_peer(2)
     assert not may_act(check) and "change 3" in check.problem()
     bundle.extend([site.newest])
     assert may_act(check)
@@ -90,7 +89,7 @@ def test_a_peer_that_hears_gateways_confirms_it(bundle, clock):
     check, peer = started(bundle, "n1"), started(bundle, "n2", restored=False)
     for heard in False, True:
         clock.now_s += 10
-        check.hear_peer("n2", peer.confirmed(), peer.in_force())
+        check.hear_peer(peer.confirmed())
         assert may_act(check) == heard
         hear(bundle, peer, 1)
 
@@ -130,7 +129,7 @@ def test_nor_does_it_through_a_peer_and_nor_do_half_of_the_gateways(bundle, cloc
         for node in check, peer:
             hear(bundle, node, 1, gateways=2)
         clock.now_s += 3
-        check.hear_peer("n2", peer.confirmed(), peer.in_force())
+        check.hear_peer(peer.confirmed())
         assert not may_act(check)
     hear(bundle, check, 2)
     clock.now_s += 1000
@@ -147,18 +146,6 @@ def test_it_comes_back_soon_with_most_gateways_and_in_a_minute_with_one(bundle, 
     assert may_act(check)
 
 
-@pytest.mark.parametrize(
-    ("restored", "in_force", "acts"), [(False, 1, True), (True, 1, False), (False, 2, False)]
-)
-def test_two_peers_that_were_not_restored_need_no_gateway(bundle, clock, restored, in_force, acts):
-    check, peer = started(bundle, "n1"), started(bundle, "n3", restored)
-    for name in "n2", "spare":
-        check.hear_peer(name, 0, in_force)
-        assert not may_act(check)
-    check.hear_peer("n3", peer.confirmed(), peer.in_force())
-    assert may_act(check) == acts
-
-
 @pytest.mark.parametrize("word", ["operator", "gateways", "peers"])
 def test_it_stores_nothing_and_confirms_no_read_while_it_waits(bundle, clock, word):
     """So the backup's last window is not the latest, and `/readyz` fails."""
@@ -170,21 +157,26 @@ def test_it_stores_nothing_and_confirms_no_read_while_it_waits(bundle, clock, wo
         return ConfigState(bundle, name, data, *parts, {}, None)
 
     async def call(peer, _, request, timeout_s):
-        return await node(peer, restored=False).handle(AskNews(request.revision))
+        return await peers[peer].handle(AskNews(request.revision))
+
+    peers = {}
 
     async def story():
         state = node("n1", restored=True)
         state.booted_s -= 60
+        for name in "n2", "n3":
+            peers[name] = node(name, restored=False)
+            await state._ask_news(name)  # They are on empty disks, and have heard no gateway.
         for act in state.admit, state.check_read:
             with pytest.raises(Unavailable, match=r"was restored.*`vicinal apply`"):
                 act(1)
         if word == "operator":
             await state.handle(Learn((1, 0), b""))
-        for gateway in bundle.newest.city.gateway_ids if word == "gateways" else ():
-            state.hear_gateway(gateway, 1, b"")
-        for peer in ("n2", "n3") if word == "peers" else ():
-            await state._ask_news(peer)
+        for gateway in bundle.newest.city.gateway_ids if word != "operator" else ():
+            (state if word == "gateways" else peers["n2"]).hear_gateway(gateway, 1, b"")
         clock.now_s += 4
+        if word == "peers":
+            await state._ask_news("n2")
         state.admit(1)
         state.check_read(1)
 

@@ -127,7 +127,6 @@ class ConfigState:
                     () if asker else tuple(each.name for each in self._site.configurations),
                     clock.timeline,
                     self._edit_check.confirmed(),
-                    self._edit_check.in_force(),
                 )
             case Grants(data):
                 await self.adopt(data, confirms=True)
@@ -417,7 +416,7 @@ class ConfigState:
             if self.resends:
                 self.resends.hear(peer, news.outages)
             self._foundings[peer] = news.founding
-            self._edit_check.hear_peer(peer, news.confirmed, news.in_force)
+            self._edit_check.hear_peer(news.confirmed)
             self.retention.hear(peer, news.deleted_before, news.retention_days)
             await self.adopt(news.grants, confirms=True)
 

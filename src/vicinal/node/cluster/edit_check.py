@@ -30,7 +30,6 @@ class EditCheck:
         }
         self._half = len(self._unheard) / 2
         self._heard_enough_s = math.inf
-        self._peers_in_force: dict[str, int] = {}
 
     def require(self) -> None:
         if problem := self.problem():
@@ -54,22 +53,14 @@ class EditCheck:
         newest = self._site.newest.number
         return newest if monotonic_s() >= self._heard_enough_s and self._heard_of <= newest else 0
 
-    def in_force(self) -> int:
-        """Its newest configuration, unless it waits. Else 0."""
-        return 0 if self._waits() else self._site.newest.number
-
     def hear_gateway(self, gateway: str, number: int) -> None:
         self._heard_of = max(self._heard_of, number)
         self._unheard.discard(gateway)
         wait_s = GATEWAY_WAIT_S if len(self._unheard) < self._half else MOST_GATEWAYS_WAIT_S
         self._heard_enough_s = min(self._heard_enough_s, monotonic_s() + wait_s)
 
-    def hear_peer(self, peer: str, confirmed: int, in_force: int) -> None:
-        """A majority of the registrars who do not wait have every edit, so they need no gateway's word."""
-        self._peers_in_force[peer] = in_force
-        newest, registrars = self._site.newest.number, self._site.plans[-1].cells[0].replicas
-        level = sum(0 < self._peers_in_force.get(name, 0) <= newest for name in registrars)
-        if (0 < confirmed <= newest or 2 * level > len(registrars)) and self._heard_of <= newest:
+    def hear_peer(self, confirmed: int) -> None:
+        if 0 < confirmed <= self._site.newest.number and self._heard_of <= self._site.newest.number:
             self.confirm()
 
     def confirm(self) -> None:

@@ -43,8 +43,6 @@ class News(Message, frozen=True, tag="News"):
     timeline: Timeline = Timeline()
     confirmed: int = 0
     """`EditCheck.confirmed`"""
-    in_force: int = 0
-    """`EditCheck.in_force`"""
 
 
 class Stranger(Message, frozen=True, tag="Stranger"):
