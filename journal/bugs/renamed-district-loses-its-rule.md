@@ -6,4 +6,7 @@
 - **Cause:** `apply` checked only new rules against the sensor list.
 - **Fix:** It also checks the rules that name a district which the new list ends. One that ended earlier holds up no other
   change, such as a mute.
-- **Test:** `tests/admin/test_changes.py::test_a_list_cannot_take_away_a_district_that_a_rule_names`.
+- **Found again:** A second model tester could not rename a district along with its rule as a site's first change, since
+  `apply` took the edited files for the settings in force, and checked them against the old list. It now takes the nodes'.
+- **Test:** `tests/admin/test_changes.py::test_a_list_cannot_take_away_a_district_that_a_rule_names`, and
+  `tests/admin/test_apply.py::test_the_first_change_may_rename_a_district_and_name_it_in_a_rule`.

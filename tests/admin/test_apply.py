@@ -105,6 +105,19 @@ def test_it_refuses_a_change_of_sensors_only_in_a_cell_that_it_cannot_reach(run)
     run(story)
 
 
+def test_the_first_change_may_rename_a_district_and_name_it_in_a_rule(run):
+    async def story(site):
+        old, rows = site.first.districts[0], rows_of(site.site.newest.city)
+        renamed = {name: ["north" if cell == old else cell for cell in row] for name, row in rows.items()}
+        rule = "[[rules]]\nname = 'warm'\nkind = 'temperature'\nthreshold = 30\ndistricts = ['north']\n"
+        (site.site.path / "alerts.toml").write_text(rule)
+        await apply._apply(site, Request(lambda _: Contents(city_of(renamed))), print)
+        assert site.holders() == site.nodes.keys()
+        assert ("north",) in [rule.districts for rule in site.site.shared.rules]
+
+    run(story)
+
+
 @pytest.mark.xfail(strict=True, raises=Unavailable, reason="that cell would publish by its old list")
 def test_an_edit_needs_only_the_first_cells_nodes(run):
     async def story(site):

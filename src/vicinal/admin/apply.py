@@ -151,7 +151,9 @@ def _describe(site: Site, request: Request, news: dict[str, News], say: Say) -> 
     signed = site.newest.signed_settings
     held = {name: each.founding for name, each in news.items() if each.founding}
     founding = _founding(site, held)
-    in_force = signed or founding or site.founding
+    if founding and not signed:
+        site.founding = founding  # This folder's files may already hold the change.
+    in_force = site.shared
     now_s = agreed_now_s(news) if any(each.now_s for each in news.values()) else 0.0
     in_force = msgspec.structs.replace(in_force, mutes=tuple(m for m in in_force.mutes if m.end_s > now_s))
     if request.mute:

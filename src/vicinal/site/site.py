@@ -179,6 +179,10 @@ class Site:
             )
         return self._founding
 
+    @founding.setter
+    def founding(self, settings: SharedSettings) -> None:
+        self._founding = settings
+
     def _settings_in_files(self) -> SharedSettings:
         made_with = SharedSettings(self.configurations[0].kinds or DEFAULT_KINDS)
         wanted = wanted_settings(self.path, self.settings, made_with)
