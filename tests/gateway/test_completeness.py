@@ -156,6 +156,37 @@ def test_a_stray_reading_does_not_stand_in_for_a_windows_last(tmp_path, phase_s,
     assert street.exact == {0: 20, 1: 20, 2: 30, 3: 20}
 
 
+@pytest.mark.parametrize("phase_s", [0.3, 0.5, 0.7])
+@pytest.mark.parametrize(
+    "window_s, jitter_s, stray_s, delayed",
+    [
+        (10, 0, 2.12, 9),
+        (10, 0, 6.9, 0),
+        (10, 0.1, 2.5, 9),
+        (10, 0.1, 7.5, 0),
+        (10, 0, -0.28, 9),
+        (10, 0, 9.28, 0),
+        (4, 0, 0.5, 3),
+    ],
+)
+def test_a_stray_reading_anywhere_in_the_beat_does_not_stand_in_at_the_windows_far_end(
+    tmp_path, phase_s, window_s, jitter_s, stray_s, delayed
+):
+    street, late = Street(tmp_path, window_s), 2 * window_s + delayed
+    stamps = [k + phase_s + jitter_s * (-1) ** k for k in range(4 * window_s)]
+    ticks = [(s + 12 * (k == late), s, 31 + window_s if k == late else 20) for k, s in enumerate(stamps)]
+    street.play([*ticks, (at_s := 2 * window_s + phase_s + stray_s, at_s, 10)], 75)
+    assert street.exact == {0: 20, 1: 20, 2: 21, 3: 20}
+
+
+@pytest.mark.parametrize("held", [0, 4, 8])
+@pytest.mark.parametrize("held_s", [0.8, 0.98, 1.02])
+def test_a_tick_that_is_stamped_with_the_next_is_no_stray(tmp_path, held, held_s):
+    street, stamps = Street(tmp_path), [k + 0.5 + held_s * (k == 20 + held) for k in range(40)]
+    street.play([(s, s, k) for k, s in enumerate(stamps)], 50)
+    assert street.exact == {0: 4.5, 1: 14.5, 2: 24.5, 3: 34.5}
+
+
 @pytest.mark.parametrize(
     "stamps",
     [

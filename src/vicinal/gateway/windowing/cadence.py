@@ -5,6 +5,7 @@ where a tick that comes a moment early lands in the place of the one before. Sta
 the window's start.
 """
 
+import cmath
 import math
 from collections.abc import Callable, Sequence
 from itertools import dropwhile, pairwise
@@ -28,6 +29,8 @@ HOLE_GAPS = 1.5
 PHASE_SLACK_SHARE = 0.1
 """Of the period: the jitter that is allowed to a sensor which has shown none."""
 STEADY_TICKS = 4
+BEAT_SHARE, BEAT_STAMPS_MIN = 0.25, 10
+"""A beat is steady if four in five stamps lie within the first, as a share of the period, of its ticks."""
 GAPS_KEPT, GAPS_MIN = 64, 10
 """A cadence is judged from up to the first. It is changed or given up on no fewer than the second."""
 
@@ -165,8 +168,8 @@ class Cadences:
         return not (begun and ended) or any(gap > most_ms for gap in _gaps(stamps))
 
     def _ticks_lack(self, around: Around, row: int, before: list[int], stamps: list[int]) -> bool:
-        period_ms = self._period_ms
-        if row in around.sheet.extra and len(stamps) - _strays(stamps, period_ms) < self._size:
+        period_ms, size = self._period_ms, self._size
+        if row in around.sheet.extra and len(stamps) - _strays(before, stamps, period_ms, size) < size:
             return True
         offsets = _offsets(before + stamps, period_ms)
         if (2 * max(map(abs, offsets)) / period_ms) ** len(offsets) >= CHANCE_MAX:
@@ -197,15 +200,28 @@ def is_next_tick(known: list[int], stamp: int, period_ms: int) -> bool:
     return least - slack <= own <= most + slack
 
 
-def _strays(stamps: list[int], period_ms: int) -> int:
-    """How many lie between two successive ticks of a steady beat. An uneven sensor has none."""
-    for tick in (stamps[0], stamps[len(stamps) // 2], stamps[-1]):
-        places = [(stamp - tick) / period_ms for stamp in stamps]
-        off_beat = [place for place in places if abs(place - round(place)) > JITTER_SHARE / 2]
-        if len(off_beat) <= len(stamps) // 5:
-            beats = {round(place) for place in set(places) - set(off_beat)}
-            return sum({math.floor(place), math.ceil(place)} <= beats for place in off_beat)
-    return 0
+def _strays(before: list[int], stamps: list[int], period_ms: int, size: int) -> int:
+    """How many `stamps` are no tick of a steady beat, as every tick that they could be is there.
+
+    An uneven sensor has none. A short window's beat is judged with the stamps `before` it.
+    """
+    known = [stamp / period_ms for stamp in (before + stamps)[-max(BEAT_STAMPS_MIN, len(stamps)) :]]
+    phase = cmath.phase(sum(cmath.rect(1, math.tau * each) for each in known)) / math.tau
+    if sum(_off_beat(each - phase) > BEAT_SHARE for each in known) > len(known) // 5:
+        return 0
+    ticks, others = set[int](), []
+    for place in sorted((stamp / period_ms - phase for stamp in stamps), key=_off_beat):
+        if _off_beat(place) <= BEAT_SHARE and round(place) not in ticks:
+            ticks.add(round(place))
+        else:
+            others.append(place)
+    slack = JITTER_SHARE / 2
+    missing = set(range(math.ceil(-slack - phase), math.floor(size + slack - phase) + 1)) - ticks
+    return sum(all(abs(place - tick) > 1 + slack for tick in missing) for place in others)
+
+
+def _off_beat(place: float) -> float:
+    return abs(place - round(place))
 
 
 def _gaps(stamps: list[int]) -> list[int]:
