@@ -108,6 +108,8 @@ def test_the_accept_header_picks_the_format(rig):
         ("/v1/windows/2023-11-15T00:00:00", "offset"),
         ("/v1/windows/1700006400000000", "3000"),
         ("/v1/windows/nan", "1970"),
+        ("/v1/sensors/s9?at=2023-11-15T00:00:00.000000%20PM%20%2B00:00", "Unix time"),
+        ("/v1/sensors/s9/history?from=2023-11-15%2B02:00&tz=UTC", "Unix time"),
         ("/v1/windows/latest?bbox=1,2,3", "west,south,east,north"),
         ("/v1/windows/latest?wait=31", "30"),
         ("/v1/sensors/s9/history?from=20&to=10", "later"),

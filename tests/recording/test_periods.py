@@ -21,6 +21,10 @@ def outages(folder, line):
         "2025-06-16 10:00:00",
         "2025-06-16 10:00:00.000 UTC",
         "2025-06-16T15:30+05:30",
+        "20250616T120000+0200",
+        "2025-06-16 12:00:00.0000000 +02:00",
+        "2025-06-16 12:00:00.000000 GMT+02:00",
+        "2025-06-16T10:00:00:000Z",
         "2025/6/16 9:00-01:00",
         str(START_S),
         f"{START_S}.0",
@@ -43,6 +47,9 @@ def test_spellings_of_one_time(text):
         "2025-06-16 10.30",
         "2025-06-16T10:30,5",
         "2025-06-16+02:00",
+        "2025-06-16 09:00:00.000000 PM +00:00",
+        "2025-06-16 09:00:00.0000000 CEST UTC",
+        "2025-06-16 09:00P+00:00",
         "2025-06-16 13:00-14:00",
     ],
 )
@@ -79,3 +86,8 @@ def test_outages_and_phases_as_a_spreadsheet_saves_them(tmp_path):
 def test_a_wrong_outage_is_named_with_its_row(tmp_path, line, message):
     with pytest.raises(InputError, match=f"row 2: .*{message}"):
         outages(tmp_path, line)
+
+
+def test_an_outage_whose_dates_are_run_together_is_refused(tmp_path):
+    with pytest.raises(InputError, match="run together"):
+        outages(tmp_path, "gateway,01,2025061610,2025061611,")

@@ -165,8 +165,9 @@ def test_a_gateway_of_long_range_and_one_on_the_180th_meridian_are_believed(tmp_
     assert len(listed(tmp_path, HEADER + wide + astride).city) == 11
 
 
-def test_a_dated_end_of_a_calibration_is_kept(tmp_path):
-    rows = "a,g,d,pm25,45,-8,1,0,2026-01-01\nb,g,d,pm25,45,-8,1,0,\n"
+@pytest.mark.parametrize("since", ["2026-01-01", "20260101", "1767225600", "1767225600000"])
+def test_a_dated_end_of_a_calibration_is_kept(tmp_path, since):
+    rows = f"a,g,d,pm25,45,-8,1,0,{since}\nb,g,d,pm25,45,-8,1,0,\n"
     found = listed(tmp_path, HEADER.strip() + ",gain,offset,calibrated_from\n" + rows)
     assert found.corrections == (Correction("a", 1, 1_767_225_600, 1, 0),)
 
@@ -181,6 +182,8 @@ def test_gains_and_offsets_are_dated(tmp_path):
         ("a,g,d,pm25,45,-8,2,0,2026-01-01", "already on row 2"),
         ("a,h,d,pm25,45,-8,2,0,2026-02-01", "already on row 2"),
         ("c,g,d,noise,45,-8,2,,", "offset but no gain"),
+        ("c,g,d,pm25,45,-8,2,0,2025061610", "run together"),
+        ("c,g,d,pm25,45,-8,2,0,2506161000", "run together"),
     ]:
         with pytest.raises(InputError, match=f"row 5: .*{message}"):
             listed(tmp_path, f"{header}{rows}{row}\n")

@@ -8,7 +8,7 @@ from vicinal.core.city import City
 from vicinal.core.errors import InputError
 from vicinal.recording.sensors import not_listed
 from vicinal.recording.tables.table import Mistakes, read_rows, write_rows
-from vicinal.recording.tables.times import format_time, parse_time_s
+from vicinal.recording.tables.times import format_time, parse_lone_time_s
 
 OUTAGE_COLUMNS = ("target", "id", "start", "end", "late")
 PHASE_COLUMNS = ("name", "start", "end")
@@ -81,7 +81,7 @@ def write_phases(phases: Iterable[Phase], path: Path) -> None:
 
 
 def _span(start: str, end: str) -> tuple[float, float]:
-    start_s, end_s = parse_time_s(start), parse_time_s(end)
+    start_s, end_s = parse_lone_time_s(start), parse_lone_time_s(end)
     if end_s < start_s:
         raise InputError(f"it ends at {end}, before it starts at {start}")
     return start_s, end_s

@@ -26,7 +26,7 @@ from vicinal.recording.tables.table import (
     read_rows,
     write_rows,
 )
-from vicinal.recording.tables.times import parse_time_s
+from vicinal.recording.tables.times import parse_lone_time_s
 
 COLUMNS = ("sensor_id", "gateway_id", "district_id", "kind", "lat", "lon")
 CALIBRATION = ("gain", "offset", "calibrated_from")
@@ -182,7 +182,7 @@ def _correction(sensor: str, kind: int, cells: list[str], kinds: Kinds) -> Corre
     gain, offset = parse_number("gain", gain_text or "1"), parse_number("offset", offset_text or "0")
     if gain != 1 and kinds[kind].has_leq:
         raise InputError(f"{kinds[kind].name} is in decibels, so it takes an offset but no gain")
-    return Correction(sensor, kind, parse_time_s(since) if since else 0.0, gain, offset)
+    return Correction(sensor, kind, parse_lone_time_s(since) if since else 0.0, gain, offset)
 
 
 def _in_force(corrections: list[Correction]) -> tuple[Correction, ...]:

@@ -2,10 +2,10 @@
 
 import math
 from collections.abc import Sequence
-from datetime import datetime
 from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
 from vicinal.core.errors import InputError
+from vicinal.core.iso_time import parse_iso
 
 YEAR_3000_S = 32_503_680_000
 """The latest time that a reader may name. A larger number is in milliseconds."""
@@ -40,7 +40,7 @@ def time_s(text: str, name: str = "a time", zone: ZoneInfo | None = None) -> flo
         value /= 1000 if value >= YEAR_3000_S else 1
     except ValueError:
         try:
-            moment = datetime.fromisoformat(text.upper())
+            moment = parse_iso(text.upper())
         except ValueError:
             moment = None
         if moment is None or (moment.tzinfo or zone) is None:

@@ -3,10 +3,10 @@
 import re
 from contextlib import suppress
 from dataclasses import dataclass, replace
-from datetime import datetime
 from typing import Any
 
 from vicinal.core.errors import InputError
+from vicinal.core.iso_time import parse_iso
 from vicinal.core.kinds import KIND_NAME, Kinds, KindSpec
 from vicinal.core.timing import TIME_S_MAX
 from vicinal.gateway.inputs.frames import Frames
@@ -206,6 +206,6 @@ def _time_s(stamp: Any) -> float | None:
     if (number := _number(stamp)) is not None and 0 < number < 1000 * TIME_S_MAX:
         return number if number < TIME_S_MAX else number / 1000
     with suppress(ValueError, TypeError, OverflowError):
-        if (moment := datetime.fromisoformat(stamp)).tzinfo and 0 < moment.timestamp() < TIME_S_MAX:
+        if (moment := parse_iso(stamp)).tzinfo and 0 < moment.timestamp() < TIME_S_MAX:
             return moment.timestamp()
     return None

@@ -6,14 +6,15 @@ from collections.abc import Sequence
 from datetime import UTC, datetime, timedelta, tzinfo
 
 from vicinal.core.errors import InputError
+from vicinal.core.iso_time import parse_iso
 
 YEAR_2255_S = 9e9
 """The latest time that a table may hold. A larger count since 1970 is in a finer unit."""
 
 _COUNT = re.compile(r"\d{10}(\d{3}){0,3}([.,]\d*)?")
 _YEAR_FIRST = re.compile(r"^(\d{4})[-/.](\d\d?)[-/.](\d\d?)(?:[ T]+(\d\d?)(?=:))?")
-_MISLEADING = re.compile(r"^\d{4}-?\d\d-?\d\d(?:[^T _]|[T _]\d\d(?::?\d\d)?[.,])")
-"""Python would take any character for the `T`, and a fraction of an hour or a minute for one of a second."""
+_MISLEADING = re.compile(r"^\d{4}-?\d\d-?\d\d[^T _]")
+"""Python would take any character for the `T`."""
 _CLOCK = r"((\d\d?)(?::?(\d\d)(?::?\d\d)?)?)"
 _SPAN = re.compile(rf"([Tt _]){_CLOCK} ?-{_CLOCK}$")
 _YEAR, _MONTH, _DAY = r"(19|20)\d\d", r"(0[1-9]|1[0-2])", r"(0[1-9]|[12]\d|3[01])"
@@ -57,6 +58,13 @@ def parse_time_s(text: str, zone: tzinfo = UTC, pattern: str | None = None) -> f
     return moment.timestamp()
 
 
+def parse_lone_time_s(text: str) -> float:
+    """`parse_time_s`, for a time that has no column around it to tell a date from a count."""
+    if _COUNT.fullmatch(text) and text.isdecimal() and are_packed([text]):
+        raise InputError(f"{text} looks like a date run together; write it like 2025-06-16T10:00:00Z")
+    return parse_time_s(text)
+
+
 def _by_pattern(text: str, pattern: str) -> datetime:
     """`strptime`, which alone would make up a year, take any hour for a.m., and drop a zone's name."""
     fields = set(re.findall("%(.)", pattern))
@@ -75,7 +83,7 @@ def _by_pattern(text: str, pattern: str) -> datetime:
 
 
 def _iso(text: str) -> datetime:
-    moment = datetime.fromisoformat(text)
+    moment = parse_iso(text)
     if _MISLEADING.match(text) or not _OFFSETS[0] <= (moment.utcoffset() or timedelta()) <= _OFFSETS[1]:
         raise ValueError(text)
     return moment
