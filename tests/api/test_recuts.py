@@ -1,5 +1,6 @@
 """A cell that has ended, or has yet to begin, neither fails reads of the present one nor loses a result."""
 
+import asyncio
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -11,6 +12,7 @@ from tests.api.test_degraded import at, ends
 from tests.node.changing import city_of, rows_of
 from vicinal.api.feed import sse
 from vicinal.api.query import coordinator
+from vicinal.api.rollups import periods
 from vicinal.site.site import Site
 
 RECUT, FRESH = W + 10, W + 20
@@ -157,3 +159,38 @@ def test_the_rolling_hour_of_a_sensor_that_a_recut_dropped_can_end_after_that(tm
         (row,) = rig.get(f"{path}&at={at(FRESH + 1)}")["results"]
         assert (row["window_end"], row["version"]) == (at(FRESH + 1), 2)
         assert rig.get(f"{path}&at={at(FRESH + 2)}", expect=404)["error"] == "not_published"
+
+
+@pytest.mark.parametrize("busy", [W, RECUT])
+def test_a_day_with_a_recut_is_served_while_one_of_its_cells_is_revised(tmp_path, monkeypatch, busy):
+    rig, plain = Rig(tmp_path / "site"), periods._ask
+    decide(rig.site, RECUT, recut=True)
+
+    async def ask_and_revise(*given):
+        answer = await plain(*given)
+        await asyncio.to_thread(rig.publish, busy)
+        return answer
+
+    with rig:
+        rig.publish(W)
+        rig.publish(RECUT)
+        monkeypatch.setattr(periods, "_ask", ask_and_revise)
+        (row,) = rig.get("/v1/sensors/s9/history?step=day&stat=avg")["results"]
+        assert row["version"] > 2
+
+
+def test_a_day_with_a_recut_is_not_made_of_states_that_never_held_together(tmp_path, monkeypatch):
+    rig, plain = Rig(tmp_path / "site"), periods._ask
+    decide(rig.site, RECUT, recut=True)
+
+    async def ask_and_revise(*given):
+        answer = await plain(*given)
+        for window in W, RECUT:
+            await asyncio.to_thread(rig.publish, window)
+        return answer
+
+    with rig:
+        rig.publish(W)
+        rig.publish(RECUT)
+        monkeypatch.setattr(periods, "_ask", ask_and_revise)
+        assert "is being revised" in rig.get("/v1/sensors/s9/history?step=day", expect=503)["detail"]

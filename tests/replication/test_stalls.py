@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from tests.replication.test_overload import send_backlog
 from tests.replication.test_recovery import play
 from tests.replication.test_silence import Fleet
 from verification.simulation.world import NAMES, TIMING, Host, true_s
@@ -119,5 +120,29 @@ def test_the_windows_of_a_stall_are_built_in_order(monkeypatch):
         for host in hosts:
             host.frozen_until_s = monotonic_s() + 7
         assert (await watching)[0] < 15 and not early
+
+    play(story)
+
+
+POSTPONED = pytest.mark.xfail(
+    strict=True, reason="gaps are filled while gateways are told to keep their backlog"
+)
+
+
+@pytest.mark.parametrize("postponed", [False, pytest.param(True, marks=POSTPONED)])
+def test_a_backlog_that_is_offered_after_a_long_stall_is_in_the_first_blocks(monkeypatch, postponed):
+    async def story(world, *hosts):
+        fleet = Fleet(world, 30)
+        await asyncio.sleep(31)
+        first, fleet.silent = TIMING.window_at(true_s()), set(fleet.names)
+        asyncio.get_running_loop().select(300)
+        missed, fleet.silent = range(first, TIMING.window_at(true_s() - 20)), set()
+        await asyncio.sleep(2)
+        for host in () if postponed else hosts:
+            monkeypatch.setattr(host.replica, "backlog_pause_s", lambda: 0.0)
+        sending = (send_backlog(world, hosts[at % 3], name, missed) for at, name in enumerate(fleet.names))
+        await asyncio.gather(*sending)
+        await asyncio.sleep(120)
+        assert {fleet.first[window][1] for window in missed} == {30}
 
     play(story)

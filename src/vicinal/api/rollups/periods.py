@@ -1,10 +1,12 @@
 """Results over hours, days and rolling periods, from confirmed tallies."""
 
+import dataclasses
 import itertools
 import math
+from collections import Counter
 from collections.abc import Iterator
-from dataclasses import dataclass
 from datetime import datetime, timedelta
+from operator import eq
 from zoneinfo import ZoneInfo
 
 import numpy as np
@@ -21,7 +23,7 @@ from vicinal.core.arrays import Ints
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.kinds import CHANNELS
 from vicinal.core.timing import DAY_S, Timing, time_text
-from vicinal.results.rollup import Rolled, Tally
+from vicinal.results.rollup import GAP_SHARE_MAX, WINDOWS, Rolled, Tally
 from vicinal.results.selection import Selection
 from vicinal.results.table import STATUSES, Values
 
@@ -67,7 +69,7 @@ async def _oldest_s(node: ReadNode) -> float:
     return max(deleted_s, status.now_s - site.retention_days(status.now_s) * DAY_S + HOUR_S)
 
 
-@dataclass(frozen=True)
+@dataclasses.dataclass(frozen=True)
 class Subject:
     """Whose history is wanted."""
 
@@ -89,28 +91,35 @@ async def collect(
     whole = [(periods[0] if joint else period)[0] >= oldest_s for period in periods]
     ranges = [windows_of(timing, p) if kept else (0, 0) for p, kept in zip(periods, whole, strict=True)]
     asked = []
+    homes = Counter((node.site.span(cell), owner) for cell, ids in subject.homes.items() for owner in ids)
     for cell, ids in subject.homes.items():
         start, stop = node.site.span(cell)
         pieces = [pieces_of(max(first, start), min(end, stop)) for first, end in ranges]
         groups = [group for group in ([list(itertools.chain(*pieces))] if joint else pieces) if group]
         if groups:
-            asked.append((cell, pieces, Tallies(groups, subject.scope, ids, subject.selection, final)))
+            owners = tuple(owner for owner in ids if homes[(start, stop), owner] == 1)
+            request = Tallies(groups, subject.scope, ids, subject.selection, final)
+            asked.append((cell, pieces, request, owners))
+    if not asked:
+        return [[] for _ in periods]
     recuts = [plan.first_window for plan in node.site.plans[1:]]
     shared = [any(first < recut < end for recut in recuts) for first, end in ranges]
     if joint:
         shared = [any(ranges[0][0] < recut < ranges[-1][1] for recut in recuts)] * len(ranges)
-    before = None
-    for _ in range(COLLECTS_MAX):
-        tallies: list[list[Tallied]] = [[] for _ in periods]
-        for cell, pieces, request in asked:
-            answers = iter(await _ask(node, cell, request))
-            for parts, wanted in zip(tallies, pieces, strict=True):
-                parts += filter(None, itertools.islice(answers, len(wanted)))
-        # No one claim covers two cells. If two collects in a row agree, their states all held between them.
-        across = list(itertools.compress(tallies, shared))
-        if not across or across == before:
-            return tallies
-        before = across
+    # No one claim covers two cells, so they are asked in turn. Once all but one have repeated themselves in
+    # a row, their states all held when that one answered.
+    latest: dict[str, list[list[Tallied]]] = {}
+    repeats = 0
+    for cell, pieces, request, owners in asked * COLLECTS_MAX:
+        answers, before = iter(await _ask(node, cell, request)), latest.get(cell)
+        latest[cell] = [
+            [replace(part, owners=owners) for part in itertools.islice(answers, len(wanted)) if part]
+            for wanted in pieces
+        ]
+        same = before and all(itertools.compress(map(eq, before, latest[cell]), shared))
+        repeats = repeats + 1 if same else 0
+        if len(latest) == len(asked) and (repeats >= len(asked) - 1 or not any(shared)):
+            return [list(itertools.chain(*parts)) for parts in zip(*latest.values(), strict=True)]
     raise Unavailable("this period spans a change of plan and is being revised; try again")
 
 
@@ -130,14 +139,35 @@ async def _ask(node: ReadNode, cell: str, request: Tallies) -> list[Tallied | No
 def rolled_of(
     timing: Timing, periods: list[Period], tallies: list[list[Tallied]]
 ) -> tuple[Ints, Ints, Rolled]:
-    """A row for each period and key that has a window: the period's place, the key, and the result."""
+    """A row for each period and key that has a window: the period's place, the key, and the result.
+
+    A window that was published without the row is no gap, as the row had no readings then. Each adds one to
+    the version, since it changes the result. A row that is in too few windows stays unknown.
+    """
     parts = [(at, part) for at, each in enumerate(tallies) for part in each]
     keys: Ints = np.array([at << 32 | key for at, part in parts for key in part.keys], np.int64)
     tally = Tally.concatenate([Tally.empty(0), *(Tally.from_bytes(part.tally) for _, part in parts)])
+    absent = _absent(parts, keys, tally)
     keys, tally = tally.merged_by(keys)
     period, key = np.divmod(keys, 1 << 32)
     lengths = np.array([max(end - first, 1) for first, end in (windows_of(timing, p) for p in periods)], int)
-    return period, key, tally.roll(lengths[period], key % CHANNELS, timing.readings)
+    absent *= tally.limbs[0, :, WINDOWS] >= (1 - GAP_SHARE_MAX) * lengths[period]
+    rolled = tally.roll(lengths[period] - absent, key % CHANNELS, timing.readings)
+    return period, key, dataclasses.replace(rolled, version=rolled.version + absent)
+
+
+def _absent(parts: list[tuple[int, Tallied]], keys: Ints, tally: Tally) -> Ints:
+    """For each of the distinct keys, rising: how many windows its owner's cells published without it."""
+    published, counted = Counter[tuple[int, int]](), list[bool]()
+    for at, part in parts:
+        owners = set(part.owners)
+        published.update({(at, owner): part.windows for owner in owners})
+        counted += (key // CHANNELS in owners for key in part.keys)
+    distinct, place = np.unique(keys, return_inverse=True)
+    present = np.bincount(place, tally.limbs[0, :, WINDOWS] * counted, len(distinct))
+    rows = (divmod(key, 1 << 32) for key in distinct.tolist())
+    windows = [published[at, key // CHANNELS] for at, key in rows]
+    return np.array(windows, np.int64) - present.astype(np.int64)
 
 
 def render(
