@@ -87,7 +87,6 @@ def test_bounds_hold_when_a_sharp_edged_patch_steps_and_is_mostly_silent():
     assert pooled(layout, values, patch & ~np.isin(layout.city.gateway, (0, 1, 6))) >= 0.93
 
 
-@pytest.mark.xfail(strict=True, reason="most of the live sensors that are nearest lie outside the patch")
 @pytest.mark.parametrize(
     ("side", "each", "live", "confidence"),
     [(8, 4, (0, 1, 2, 3, 8, 9, 16), 0.8), (8, 4, (0, 1, 2, 3, 8, 9, 16), 0.99), (4, 8, (0, 1), 0.95)],

@@ -13,7 +13,6 @@ from vicinal.estimator.intervals import witnesses
 from vicinal.results.table import sensor_values
 
 RISE = ((np.arange(90)[:, None] - 51) / 8).clip(0, 1)
-NARROW = pytest.mark.xfail(strict=True, reason="two witnesses are too few to widen such a bound")
 
 
 def sunrise(layout, gain):
@@ -50,7 +49,7 @@ def test_a_sunrise_that_all_share_costs_next_to_no_width(monkeypatch):
     assert with_witnesses < 1.1 * width()
 
 
-@pytest.mark.parametrize("confidence", [pytest.param(0.8, marks=NARROW), 0.95, 0.99])
+@pytest.mark.parametrize("confidence", [0.8, 0.95, 0.99])
 @pytest.mark.parametrize("seed", [0, 1])
 def test_smoke_at_two_live_sensors_amid_silent_ones_does_not_lift_the_lower_bounds(seed, confidence):
     layout = town(8, 1, seed, kind=Kind.PM25)

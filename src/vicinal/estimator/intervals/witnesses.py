@@ -13,7 +13,7 @@ from vicinal.core.arrays import Floats, Ints
 from vicinal.core.spread import CONFIDENCES, KNOTS, normal_half_width
 from vicinal.estimator.columnwise import sums_over
 from vicinal.estimator.covariance.geometry import Geometry, distinct
-from vicinal.estimator.history import History
+from vicinal.estimator.history import History, Past
 from vicinal.estimator.kriging.districts import DistrictTotals
 from vicinal.estimator.kriging.neighbourhoods import nearest
 from vicinal.estimator.kriging.posterior import PosteriorField
@@ -43,10 +43,7 @@ def strayed(
     past, strays = history.before(window, columns), np.zeros((2, KNOTS, len(field.targets)))
     if len(live) < WITNESSES_MIN or not len(past.fullest):
         return strays
-    # The block in which a target was last heard may reach past that moment, so the one before it is taken.
-    then, span = np.unique(np.searchsorted(past.edges[1:-1], field.age, "right"), return_inverse=True)
-    then = np.minimum(then + 1, len(past.fullest) - 1)
-    earlier = np.searchsorted(past.edges[1:-1], 2 * past.edges[then], "right")
+    then, earlier, span = compared_blocks(past, field.age)
     present, means = history.columns(values)[columns], past.values()
     change = np.array([present - means[then], means[then] - means[earlier]])
 
@@ -56,6 +53,14 @@ def strayed(
         cluster = geometry.cluster[field.targets[dark]]
         strays[1][:, dark] = _of_clusters(geometry, change[:, :, :count], lit, cluster, span[dark])
     return strays
+
+
+def compared_blocks(past: Past, age: Floats) -> tuple[Ints, Ints, Ints]:
+    """For each span of silence, the block at its start and one twice as old. Then the span of each `age`."""
+    # The block in which a target was last heard may reach past that moment, so the one before it is taken.
+    then, span = np.unique(np.searchsorted(past.edges[1:-1], age, "right"), return_inverse=True)
+    then = np.minimum(then + 1, len(past.fullest) - 1)
+    return then, np.searchsorted(past.edges[1:-1], 2 * past.edges[then], "right"), span
 
 
 def like_suspects(

@@ -72,6 +72,8 @@ class PosteriorField:
     """The deviation of a part of its error that all targets share, wherever they are."""
     strayed: Floats | None = None
     """What `intervals.witnesses` has found. A hold-out has none."""
+    sides: Floats | None = None
+    """What `intervals.edges` has found. A hold-out has none."""
 
     def widened(self, factor: float) -> "PosteriorField":
         """A copy with every variance times `factor`."""
