@@ -10,12 +10,9 @@ witnesses, and no two of them exceed that median by a third of that gap. The tes
 A patch that is too wide to be a fault is believed, cliff or not, and so is a peak amid raised neighbours.
 Suspects stay witnesses, and nothing is learned. So a fault is found from its first reading and is never
 forgiven, and the first sensors that a fire reaches vouch for the next.
-
-A slow sensor's last reading is a witness too, but cannot refute a later change. So whether the air has moved
-since is asked of a sensor's *peers*: the nearest that have been heard since it turned odd.
 """
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import cached_property
 
 import numpy as np
@@ -50,33 +47,12 @@ TIE = 0.45
 """A patch with this share of the network leaves no majority to judge it by."""
 MOVED = 0.75
 """Once this share of a window's readings have moved away, earlier windows' are no witnesses."""
-PEERS, JOINED = 3, 2
-"""Air has moved a group if, on average, so many of each member's nearest peers have moved with it."""
 BLOCKED = 0.5
 """A concentration under this many knees is what a blocked inlet reads."""
 DEAD = 0.0, -40.0
 """What dead sensors of other kinds read: nothing, or a thermometer's lowest value."""
 LEAP = {Kind.TEMPERATURE.value: 27.0}
 """No air leaps to this far from the rest of the network, as a change to Fahrenheit does."""
-
-
-@dataclass(frozen=True)
-class Past:
-    """One entry a sensor."""
-
-    suspect: Bools
-    frozen: Bools
-    """It used to move, and has stopped."""
-    value: Floats
-    """Its previous one."""
-    age: Ints
-    """Of the reading that is compared, in windows. A *fresh* one has none."""
-    suspect_for: Ints
-    """In windows."""
-    strikes: Ints
-
-    def of(self, sensors: Ints) -> "Past":
-        return Past(*(column.take(sensors) for column in vars(self).values()))
 
 
 @dataclass(frozen=True)
@@ -115,67 +91,41 @@ class BuddyCheck:
     def _gateway_neighbours(self) -> GatewayNeighbours:
         return GatewayNeighbours(self._xy_m, self._gateway)
 
+    def has_moved(self, values: Floats, age: Ints, suspect_for: Ints, strikes: Ints) -> bool:
+        """Whether most fresh values, on too many gateways for a fault, have left the older ones behind.
+
+        A sensor is left out if witnesses that were heard since it turned odd have not moved with it.
+        `age` and `suspect_for` are in windows.
+        """
+        x = self._compared(values)
+        new, old = np.flatnonzero((age == 0) & (x == x)), x[(age > 0) & (x == x)]
+        if not len(old):
+            return False
+        change = x - _median(old)
+        way = (change > self.margin).astype(int) - (change < -self.margin)
+        gone = new[way[new] != 0]
+        # A gross fault turns suspect at once, and a lesser one only after its strikes.
+        gross = (suspect_for[gone] > 0) & (np.abs(change[gone]) > GROSS * self.margin)
+        odd_for, near = suspect_for[gone] + strikes[gone] * ~gross, self.neighbours.of(gone)
+        against = (x[near] == x[near]) & (age[near] <= odd_for[:, None]) & (way[near] != way[gone, None])
+        refuted = against.sum(axis=1) >= QUORUM
+        for same in (way[gone] > 0, way[gone] < 0):
+            moved = gone[same & ~refuted]
+            # The air can move at a broken sensor too, so a minority of those count for their gateways.
+            gateways = np.unique(self._gateway[gone[same] if 2 * len(moved) > same.sum() else moved])
+            if len(moved) >= MOVED * (len(new) - refuted.sum()) and len(gateways) >= WHOLE_GATEWAYS:
+                return True
+        return False
+
     def _compared(self, values: Floats) -> Floats:
         return np.log(np.maximum(values, 0) + np.float32(self._knee)) if self._knee else values
 
-    def scores(self, values: Floats, wanted: Bools, past: Past) -> Scores:
-        """`values` is in real units, NaN where silent. Only `wanted` and `reviewed` scores are right."""
-        if not (old := (values == values) & (past.age > 0)).any():
-            return self._scores(values, wanted, past)
+    def scores(self, values: Floats, wanted: Bools, suspect: Bools, frozen: Bools, last: Floats) -> Scores:
+        """`values` is in real units, NaN where silent. Only `wanted` and `reviewed` scores are right.
+
+        The `frozen` sensors used to move, and have stopped. `last` has their previous values.
+        """
         x = self._compared(values)
-        usual = _median(x[old])
-        way = (x > usual + self.margin).astype(int) - (x < usual - self.margin)
-        # A gross fault turns suspect at once, and a lesser one only after its strikes.
-        gross = past.suspect & (np.abs(x - usual) > GROSS * self.margin)
-        odd_for, age = past.suspect_for + past.strikes * ~gross, np.where(x == x, past.age, np.inf)
-        age[self._refuted(way, age, odd_for)] = np.inf
-        moved = self._moved(way, age, odd_for)
-        if len(moved) and np.bincount(way[moved] > 0).max() >= MOVED * np.count_nonzero(age == 0):
-            return self._scores(np.where(old, np.nan, values), wanted, past)
-        found = self._scores(values, wanted, past)
-        # Where only a part of the network has moved, it is judged again without the old readings that differ.
-        outdated = old & ~np.isin(way, way[moved])
-        if not len(outvoted := moved[outdated[self.neighbours.of(moved)].any(axis=1)]):
-            return found
-        excused = np.zeros(len(x), bool)
-        excused[outvoted] = ~self._unreal(values, past, usual)[1][outvoted]
-        afresh = replace(past, suspect=past.suspect & ~excused)
-        again = self._scores(np.where(outdated, np.nan, values), wanted, afresh)
-        excused &= wanted | again.reviewed
-        return replace(found, score=np.where(excused, np.fmin(found.score, again.score), found.score))
-
-    def _refuted(self, way: Ints, age: Floats, odd_for: Ints) -> Ints:
-        """The fresh sensors that have gone a `way`, up or down, which their peers have not."""
-        gone = np.flatnonzero((way != 0) & (age == 0))
-        near = self.neighbours.of(gone)
-        against = (age[near] <= odd_for[gone, None]) & (way[near] != way[gone, None])
-        return np.asarray(gone[against.sum(axis=1) >= QUORUM])
-
-    def _moved(self, way: Ints, age: Floats, odd_for: Ints) -> Ints:
-        """The fresh sensors that have gone a `way` with their peers, on too many gateways for a fault."""
-        gone = np.flatnonzero((way != 0) & (age == 0))
-        if len(gone) <= PEERS:
-            return gone[:0]
-        place = np.full(len(way), -1)
-        place[gone] = np.arange(len(gone))
-        peers = self.neighbours.heard_within(gone, odd_for[gone], age, PEERS)
-        joined = way[peers] == way[gone, None]
-        linked = joined & (place[peers] >= 0)
-        label = _components(len(gone), np.nonzero(linked)[0], place[peers][linked])
-        solid = np.bincount(label, joined.sum(axis=1)) >= JOINED * np.bincount(label)
-        gateways = np.bincount(np.unique([label, self._gateway[gone]], axis=1)[0])
-        return np.asarray(gone[(solid & (gateways >= WHOLE_GATEWAYS))[label]])
-
-    def _unreal(self, values: Floats, past: Past, usual: float) -> tuple[Bools, Bools]:
-        """Which sensors read what dead ones do, and which read that or anything else that no air does."""
-        x = self._compared(values)
-        dead = past.frozen | (x < np.log((1 + BLOCKED) * self._knee) if self._knee else np.isin(x, DEAD))
-        dead &= x < usual
-        leapt = (np.abs(values - past.value) > self._leap / GROSS) | past.suspect
-        return dead, dead | leapt & (np.abs(x - usual) > self._leap)
-
-    def _scores(self, values: Floats, wanted: Bools, past: Past) -> Scores:
-        x, suspect = self._compared(values), past.suspect
         heard = np.flatnonzero(x == x)
         score, cause = np.zeros(len(x), np.float32), np.full(len(x), Cause.APART, np.uint8)
         if len(heard) < 3:
@@ -187,8 +137,11 @@ class BuddyCheck:
         near_raised = np.abs(excess) > RELEASE
         far = np.flatnonzero((np.abs(excess) > 1) | near_raised & suspect)
         near_raised[self.neighbours.of(np.flatnonzero(excess > RELEASE))] = True
-        dead, unreal = self._unreal(values, past, usual)
-        patch, believed = self._patches(x, far, unreal[far], len(heard), usual, margin)
+        dead = frozen | (x < np.log((1 + BLOCKED) * self._knee) if self._knee else np.isin(x, DEAD))
+        dead &= excess < 0
+        leapt = (np.abs(values[far] - last[far]) > self._leap / GROSS) | suspect[far]
+        unreal = dead[far] | leapt & (np.abs(x[far] - usual) > self._leap)
+        patch, believed = self._patches(x, far, unreal, len(heard), usual, margin)
         touched = np.bincount(patch, wanted[far] | wanted[self.neighbours.of(far)].any(axis=1))[patch] > 0
         reviewed, doubted = np.zeros(len(x), bool), np.flatnonzero(suspect & (x == x))
         reviewed[far[touched]] = reviewed[doubted[wanted[self.neighbours.of(doubted)].any(axis=1)]] = True

@@ -35,20 +35,6 @@ class Neighbours:
         found = KDTree(self._xy_m[heard]).query(self._xy_m[sensors], min(WITNESSES + 1, len(heard)))[1]
         return _others(heard[found], sensors)
 
-    def heard_within(self, sensors: Ints, age_max: Ints, age: Floats, count: int) -> Ints:
-        """Their nearest `count` others whose `age` is at most their own `age_max`. There must be so many."""
-        found, left = np.empty((len(sensors), count), np.int64), np.arange(len(sensors))
-        near = self.of(sensors)
-        while True:
-            heard = age[near] <= age_max[left, None]
-            done = heard.sum(axis=1) >= count
-            first = heard[done] & (heard[done].cumsum(axis=1) <= count)
-            found[left[done]] = near[done][first].reshape(-1, count)
-            if not len(left := left[~done]):
-                return found
-            width = min(4 * near.shape[1], len(self._xy_m))
-            near = _others(self._tree.query(self._xy_m[sensors[left]], width)[1], sensors[left])
-
 
 def _others(nearest: Ints, sensors: Ints) -> Ints:
     itself = nearest == sensors[:, None]  # Not always the first, if sensors share a pole.

@@ -9,7 +9,7 @@ from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.layout import Layout
 from vicinal.core.sentinels import sentinels
 from vicinal.results.block import Cause, Standing
-from vicinal.screening.buddy import GROSS, RELEASE, BuddyCheck, Past, Scores
+from vicinal.screening.buddy import GROSS, RELEASE, BuddyCheck, Scores
 from vicinal.screening.memory import Memory
 from vicinal.screening.persistence import frozen, improbable, rounded, saturated
 
@@ -103,20 +103,24 @@ class Screen:
         # A sensor that is slower than the window is a witness until its next reading is due.
         age, cadence = np.where(values == values, 0, window - memory.window), memory.cadence
         current = (age > 0) & (age < cadence) & (cadence <= CADENCE_MAX_S // self._layout.timing.window_s)
-        np.copyto(values, memory.value, where=current & (memory.cause != Cause.MUTED))
+        current &= memory.cause != Cause.MUTED
+        values[current] = memory.value[current]
         stopped = same & frozen(memory.repeats, memory.habit)
-        suspect_for = (window - memory.since).clip(0) * (memory.cause > 0)
-        past = Past(suspect, stopped, memory.value, age, suspect_for, memory.strikes)
         coded = sentinels(values)
         values[coded] = np.nan
         for sensors, check in self._checks:
             own = values.take(sensors)
             if not (wanted := judged.take(sensors) & (own == own)).any():
                 continue
-            found = check.scores(own, wanted, known := past.of(sensors))
+            if current.any():
+                suspect_for = (window - memory.since[sensors]).clip(0) * (memory.cause[sensors] > 0)
+                if check.has_moved(own, age[sensors], suspect_for, memory.strikes[sensors]):
+                    own[age[sensors] > 0] = np.nan
+            known = suspect.take(sensors), stopped.take(sensors), memory.value.take(sensors)
+            found = check.scores(own, wanted, *known)
             if leq is not None and ((loud := leq.take(sensors)) - own > check.margin).any():
                 # Rules go by the Leq, which a few loud readings can lift far above the mean.
-                found = found.or_worse(check.scores(np.where(loud > own, loud, own), wanted, known))
+                found = found.or_worse(check.scores(np.where(loud > own, loud, own), wanted, *known))
             if len(repeating := np.flatnonzero(same.take(sensors) & wanted)):
                 at = sensors[repeating]
                 peers = np.count_nonzero(memory.repeats.take(sensors) > 0) / np.count_nonzero(own == own)
