@@ -8,6 +8,6 @@
 - **Fix:** A sensor is set beside those that have been heard since it turned odd. If four of its witnesses among them have
   not moved, it counts for nothing. Leaving out every suspect would not do: the first sensors that a front reaches are
   suspects too.
-- **Cost:** If one of only four quick sensors is broken, the other three are too few to be believed in smoke.
+- **Tried:** A wider rule, which [caused three new faults](stale-readings-outvote-smoke-over-half-the-town.md).
 - **Test:** In `tests/alerts/test_slow_towns.py`, `test_four_quick_sensors_that_break_in_turn_open_nothing` and
   `test_quick_sensors_that_break_at_once_stay_suspect_once_the_slow_ones_have_sent`

@@ -1,8 +1,8 @@
 # Among slow sensors, a few quick ones cannot tell a fault from smoke
 
-- **Found by:** A model, while it fixed `stale-readings-outvote-smoke-over-half-the-town.md`.
-- **How it showed:** Neighbouring quick sensors of four gateways broke alike between two rounds of the slow ones, and were
-  believed until the next. Smoke at the quick sensors of fewer gateways is taken for a fault for as long.
+- **Found by:** A model, while it worked on `stale-readings-outvote-smoke-over-half-the-town.md`.
+- **How it showed:** Most of a town's quick sensors, on four gateways, broke alike between two rounds of the slow ones, and
+  were believed until the next. Smoke at the quick sensors of fewer gateways is taken for a fault for as long.
 - **Cause:** Until the slow sensors send, a fault and smoke give the same readings. The line is drawn at four gateways, as
   it is elsewhere.
 - **Fix:** **Open.** Moving the line trades one mistake for the other.

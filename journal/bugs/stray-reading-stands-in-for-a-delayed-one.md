@@ -9,7 +9,7 @@
   of a boundary, and saw no hole at a window's ends.
 - **Fix, in part:** A reading is a stray, and fills no period, if the sensor has a steady beat and every tick that the
   reading could be is there. Uneven sensors are judged as before.
-- **A regression in 0.3.2:** A model tester found it with `far-extra-hides-delayed-last-tick.py`. The rule took the beat from
+- **A regression in 0.3.2:** A model tester found it, with an extra reading 7 s before a delayed one. The rule took the beat from
   one stamp, so a jitter of 0.1 periods hid it, and it missed a stray within 0.15 periods of a tick or outside the first
   and last. The beat is now the stamps' mean phase, and each tick takes one stamp. On the gateway's core, with six rhythms
   at six phases:
