@@ -180,7 +180,7 @@ def test_a_stray_reading_anywhere_in_the_beat_does_not_stand_in_at_the_windows_f
 
 
 @pytest.mark.parametrize("held", [0, 4, 8])
-@pytest.mark.parametrize("held_s", [0.8, 0.98, 1.02])
+@pytest.mark.parametrize("held_s", [0.8, 0.98, 1.02, 1.2])
 def test_a_tick_that_is_stamped_with_the_next_is_no_stray(tmp_path, held, held_s):
     street, stamps = Street(tmp_path), [k + 0.5 + held_s * (k == 20 + held) for k in range(40)]
     street.play([(s, s, k) for k, s in enumerate(stamps)], 50)

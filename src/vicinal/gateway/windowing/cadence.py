@@ -217,7 +217,7 @@ def _strays(before: list[int], stamps: list[int], period_ms: int, size: int) -> 
             others.append(place)
     slack = JITTER_SHARE / 2
     missing = set(range(math.ceil(-slack - phase), math.floor(size + slack - phase) + 1)) - ticks
-    return sum(all(abs(place - tick) > 1 + slack for tick in missing) for place in others)
+    return sum(all(abs(place - tick) > 1 + BEAT_SHARE for tick in missing) for place in others)
 
 
 def _off_beat(place: float) -> float:
