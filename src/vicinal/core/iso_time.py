@@ -6,7 +6,7 @@ from datetime import datetime
 _DATE = r"\d{4}-?(\d\d-?\d\d|W\d\d(-?\d)?)"
 _SEPARATOR = r"(?![+-]\d\d(:?\d\d)?$)\D"
 _CLOCK = r"\d\d(:?\d\d(:?\d\d([.,:]?\d*)?)?)?"
-_ZONE = r"\s*(UTC|GMT)?(Z|[+-]\d\d(:?[0-5]\d){0,2})"
+_ZONE = r"\s*((UTC|GMT)?Z|((?![AP]M)[A-Z]{3,5} ?)?[+-]\d\d(:?[0-5]\d){0,2})"
 _FORM = re.compile(rf"{_DATE}({_SEPARATOR}{_CLOCK}({_ZONE})?)?")
 
 
