@@ -19,6 +19,7 @@ from vicinal.node.cluster.edit_check import EditCheck
 from vicinal.node.ingest.schedules import Changes
 from vicinal.node.messages.cluster import AskNews, Learn
 from vicinal.replication.clock import AgreedClock
+from vicinal.site import paths
 from vicinal.site.auth.tokens import Access
 from vicinal.site.provisioning.create import create_site
 from vicinal.site.provisioning.port_allocation import loopback_addresses
@@ -79,7 +80,7 @@ def test_it_waits_for_an_edit_that_gateways_know_of_however_late_they_come(site,
         assert not may_act(check)
         hear(bundle, check, number)
     clock.now_s += 1000
-    check.hear_peer(2)
+    check.hear_peer("n2", 2)
     assert not may_act(check) and "change 3" in check.problem()
     bundle.extend([site.newest])
     assert may_act(check)
@@ -89,9 +90,36 @@ def test_a_peer_that_hears_gateways_confirms_it(bundle, clock):
     check, peer = started(bundle, "n1"), started(bundle, "n2", restored=False)
     for heard in False, True:
         clock.now_s += 10
-        check.hear_peer(peer.confirmed())
+        check.hear_peer("n2", peer.confirmed())
         assert may_act(check) == heard
         hear(bundle, peer, 1)
+
+
+def bundle_of(tmp_path, nodes, sensors_max):
+    site = create_site(tmp_path / "site", grid_city(8), loopback_addresses(nodes), sensors_max=sensors_max)
+    (site.path / paths.AUTHORITY_KEY).unlink(missing_ok=True)
+    return site
+
+
+def test_a_node_of_other_cells_counts_only_as_one_gateway_does(tmp_path, clock):
+    site = bundle_of(tmp_path, 6, len(grid_city(8).sensor_ids) // 2)
+    own, other = (cell.replicas for cell in site.newest.cells)
+    assert not set(own) & set(other)
+    check = started(site, own[0])
+    for _ in range(60):
+        check.hear_peer(other[0], 1)
+        assert not may_act(check)
+        clock.now_s += 1
+    assert may_act(check)
+
+
+def test_peers_that_hold_all_its_cells_between_them_confirm_it(tmp_path, clock):
+    site = bundle_of(tmp_path, 4, len(grid_city(8).sensor_ids) // 4)
+    check = started(site, "n1")
+    for peer in "n2", "n3":
+        assert not may_act(check)
+        check.hear_peer(peer, 1)
+    assert may_act(check)
 
 
 def test_the_operators_word_outweighs_the_gateways_and_outlasts_a_restart(bundle, clock):
@@ -129,7 +157,7 @@ def test_nor_does_it_through_a_peer_and_nor_do_half_of_the_gateways(bundle, cloc
         for node in check, peer:
             hear(bundle, node, 1, gateways=2)
         clock.now_s += 3
-        check.hear_peer(peer.confirmed())
+        check.hear_peer("n2", peer.confirmed())
         assert not may_act(check)
     hear(bundle, check, 2)
     clock.now_s += 1000

@@ -416,7 +416,7 @@ class ConfigState:
             if self.resends:
                 self.resends.hear(peer, news.outages)
             self._foundings[peer] = news.founding
-            self._edit_check.hear_peer(news.confirmed)
+            self._edit_check.hear_peer(peer, news.confirmed)
             self.retention.hear(peer, news.deleted_before, news.retention_days)
             await self.adopt(news.grants, confirms=True)
 

@@ -25,9 +25,8 @@ class EditCheck:
         # The operator's own folder is rewritten by every change.
         self._waiting = is_unconfirmed(data_dir) and not (site.path / paths.AUTHORITY_KEY).exists()
         self._heard_of = 0
-        self._unheard = {
-            each for cell in site.newest.cells if name in cell.replicas for each in cell.gateways
-        }
+        self._unvouched = [cell for cell in site.newest.cells if name in cell.replicas]
+        self._unheard = {each for cell in self._unvouched for each in cell.gateways}
         self._half = len(self._unheard) / 2
         self._heard_enough_s = math.inf
 
@@ -56,17 +55,24 @@ class EditCheck:
     def hear_gateway(self, gateway: str, number: int) -> None:
         self._heard_of = max(self._heard_of, number)
         self._unheard.discard(gateway)
-        wait_s = GATEWAY_WAIT_S if len(self._unheard) < self._half else MOST_GATEWAYS_WAIT_S
-        self._heard_enough_s = min(self._heard_enough_s, monotonic_s() + wait_s)
+        self._wait_at_most(GATEWAY_WAIT_S if len(self._unheard) < self._half else MOST_GATEWAYS_WAIT_S)
 
-    def hear_peer(self, confirmed: int) -> None:
+    def hear_peer(self, peer: str, confirmed: int) -> None:
+        """A peer speaks only for its own cells' gateways. For the others it counts as one gateway."""
         if 0 < confirmed <= self._site.newest.number and self._heard_of <= self._site.newest.number:
-            self.confirm()
+            self._unvouched = [cell for cell in self._unvouched if peer not in cell.replicas]
+            if self._unvouched:
+                self._wait_at_most(MOST_GATEWAYS_WAIT_S)
+            else:
+                self.confirm()
 
     def confirm(self) -> None:
         if self._waiting:
             self._waiting = False
             note_confirmed(self._data_dir)
+
+    def _wait_at_most(self, wait_s: float) -> None:
+        self._heard_enough_s = min(self._heard_enough_s, monotonic_s() + wait_s)
 
     def _waits(self) -> bool:
         if self._waiting and self.confirmed():
