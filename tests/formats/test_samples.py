@@ -44,3 +44,11 @@ def test_an_old_checkpoint_never_stops_publishing(sample):
     publisher.learn()
     assert publisher.build(179_000_100, None, [], [])
     assert publisher.errors.total() == errors
+
+
+def test_a_new_cell_can_add_whatever_checkpoint_it_could_restore(sample):
+    site, cell = opened(sample)
+    restored, added = (Publisher(site.layout(cell, None), DEFAULT_RULES) for _ in range(2))
+    restored.restore(saved := checkpoint.load(site.data_dir(NODE), cell))
+    added.add(saved)
+    assert added.errors == restored.errors

@@ -52,6 +52,12 @@ class _Snapshot(msgspec.Struct, array_like=True):
     screen: dict[str, Column]
     absorbed: dict[int, int] = {}
 
+    @classmethod
+    def of(cls, snapshot: bytes) -> "_Snapshot":
+        """That of 0.1.0 is the estimator's alone."""
+        saved = msgspec.msgpack.decode(snapshot, type=_Snapshot | dict[str, msgspec.Raw])
+        return saved if isinstance(saved, _Snapshot) else cls(snapshot, {})
+
 
 class Publisher:
     """`build` leaves no trace, since its block may lose the vote. Only `absorb` teaches the models.
@@ -217,13 +223,10 @@ class Publisher:
         """A snapshot that cannot be read costs only the time to learn again."""
         self.absorbed = {}
         try:
-            saved = msgspec.msgpack.decode(snapshot, type=_Snapshot | dict[str, msgspec.Raw])
-            if isinstance(saved, _Snapshot):
-                self.screen.memory = Memory.load(self.layout, saved.screen)
-                self.estimator.restore(saved.estimator)
-                self.absorbed = dict(sorted(saved.absorbed.items())[:-REABSORBED])
-            else:  # That of 0.1.0 is the estimator's alone.
-                self.estimator.restore(snapshot)
+            saved = _Snapshot.of(snapshot)
+            self.screen.memory = Memory.load(self.layout, saved.screen)
+            self.estimator.restore(saved.estimator)
+            self.absorbed = dict(sorted(saved.absorbed.items())[:-REABSORBED])
         except Exception:
             log.exception("the estimator's snapshot cannot be read, so it starts from nothing")
             self.errors["estimator"] += 1
@@ -233,7 +236,7 @@ class Publisher:
     def add(self, snapshot: bytes) -> None:
         """Takes from another cell's snapshot the sensors that it knows nothing of."""
         with self._guard("estimator", None):
-            saved, memory = msgspec.msgpack.decode(snapshot, type=_Snapshot), self.screen.memory
+            saved, memory = _Snapshot.of(snapshot), self.screen.memory
             unheard = memory.window == NEVER
             for name, column in vars(Memory.load(self.layout, saved.screen)).items():
                 getattr(memory, name)[unheard] = column[unheard]

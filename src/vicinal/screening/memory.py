@@ -102,6 +102,8 @@ class Memory:
     def load(cls, layout: Layout, saved: dict[str, Column]) -> "Memory":
         """`saved` may be of another layout. A sensor that is new or has moved starts afresh."""
         memory = cls.blank(layout)
+        if not saved:
+            return memory
         if "key" in saved:
             _, to, source = np.intersect1d(_keys(layout), unpack(saved["key"]), return_indices=True)
         else:
