@@ -1,8 +1,8 @@
 # Every run that missed
 
 The output of `python -m benchmarks.accuracy.coverage` for seeds from 970000, which nothing was tuned on and which were run
-once, at `9e55fac`. `benchmarks.alerts.levels` was run on the same code. Three later fixes were not in it: suspects as
-witnesses, the doubt for sensors that take turns, and a step that most gateways lost. Each only widens bounds.
+once, at `9e55fac`. `benchmarks.alerts.levels` was run on the same code. Four later fixes were not in it: suspects as
+witnesses, the doubt for sensors that take turns, a step that most gateways lost, and both sides of an edge. Each only widens bounds.
 A run is named by generator, scenario, gateways, minutes and seed. `coverage-runs.csv` has the worst result of each run.
 Earlier campaigns are in this file at `a3f2484`, `d22ccaa`, `f1a5c4b` and `08ca50a`.
 

@@ -6,6 +6,6 @@
 - **Cause:** Kriging spread the rise over the hole, and the lower side allowed for only a part of it not being real.
 - **Fix:** That of [the sunrise](sunrise-in-an-outage-breaks-coverage.md): the two stand as far from their neighbours as
   the silent ones may. It never takes a district below what its live sensors alone make it, so those still open an alert.
+  At 0.8 two witnesses were too few for a quantile. There the bound reaches [both sides of the edge](sharp-edged-patch-breaks-coverage.md).
 - **Test:**
   `tests/estimator/test_witnesses.py::test_smoke_at_two_live_sensors_amid_silent_ones_does_not_lift_the_lower_bounds`.
-- **Expected failure:** That test at a confidence of 0.8, where the bounds still fall short.
