@@ -20,7 +20,7 @@ asked after 0.15 s. With five real nodes and each replica of a cell paused in tu
 
 A range of windows is claimed whole, and cut in eight where the claim is false. A backlog then holds up only the
 windows that it is revising. An hour or a day cannot be cut, as its version is a sum. Across a change of plan no
-claim covers both cells, so the tallies are collected until two collects agree.
+claim covers both cells, so the tallies are collected until all cells but one repeat themselves.
 
 ## Questions to slow peers
 

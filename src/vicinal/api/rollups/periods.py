@@ -3,10 +3,12 @@
 import dataclasses
 import itertools
 import math
-from collections import Counter
-from collections.abc import Iterator
+from collections import Counter, defaultdict
+from collections.abc import Awaitable, Callable, Iterator
 from datetime import datetime, timedelta
+from functools import partial
 from operator import eq
+from typing import NamedTuple
 from zoneinfo import ZoneInfo
 
 import numpy as np
@@ -26,12 +28,15 @@ from vicinal.core.timing import DAY_S, Timing, time_text
 from vicinal.results.rollup import GAP_SHARE_MAX, WINDOWS, Rolled, Tally
 from vicinal.results.selection import Selection
 from vicinal.results.table import STATUSES, Values
+from vicinal.site.site import Site
 
 HOUR_S = 3600
 COLLECTS_MAX = 4
 
 Period = tuple[int, int]
 """[start, end) in Unix seconds. It holds the windows that start in it, and its rows give their extent."""
+Source = Callable[[], Awaitable[list[list[Tallied]]]]
+"""Fetches some of each period's tallies."""
 
 
 def hours_from(start_s: float) -> Iterator[Period]:
@@ -85,12 +90,12 @@ async def collect(
 ) -> list[list[Tallied]]:
     """The tallies that make up each period. All of a period's held at one instant; with `joint`, all did.
 
-    The states of a period then form a chain, so the sum of its rows' versions can be its version.
+    The states of a period then form a chain, so a sum over its windows can be its version.
     """
     timing, oldest_s = node.site.settings.timing, await _oldest_s(node)
     whole = [(periods[0] if joint else period)[0] >= oldest_s for period in periods]
     ranges = [windows_of(timing, p) if kept else (0, 0) for p, kept in zip(periods, whole, strict=True)]
-    asked = []
+    asked: list[Source] = []
     homes = Counter((node.site.span(cell), owner) for cell, ids in subject.homes.items() for owner in ids)
     for cell, ids in subject.homes.items():
         start, stop = node.site.span(cell)
@@ -99,28 +104,82 @@ async def collect(
         if groups:
             owners = tuple(owner for owner in ids if homes[(start, stop), owner] == 1)
             request = Tallies(groups, subject.scope, ids, subject.selection, final)
-            asked.append((cell, pieces, request, owners))
+            asked.append(partial(_from_home, node, cell, pieces, request, owners))
     if not asked:
         return [[] for _ in periods]
     recuts = [plan.first_window for plan in node.site.plans[1:]]
     shared = [any(first < recut < end for recut in recuts) for first, end in ranges]
+    lacking = [
+        _lacking(node.site, subject, *each) if cut else [] for each, cut in zip(ranges, shared, strict=True)
+    ]
+    if any(lacking):
+        asked.append(partial(_from_other_plans, node, subject, lacking, final))
     if joint:
         shared = [any(ranges[0][0] < recut < ranges[-1][1] for recut in recuts)] * len(ranges)
     # No one claim covers two cells, so they are asked in turn. Once all but one have repeated themselves in
     # a row, their states all held when that one answered.
-    latest: dict[str, list[list[Tallied]]] = {}
+    latest: dict[Source, list[list[Tallied]]] = {}
     repeats = 0
-    for cell, pieces, request, owners in asked * COLLECTS_MAX:
-        answers, before = iter(await _ask(node, cell, request)), latest.get(cell)
-        latest[cell] = [
-            [replace(part, owners=owners) for part in itertools.islice(answers, len(wanted)) if part]
-            for wanted in pieces
-        ]
-        same = before and all(itertools.compress(map(eq, before, latest[cell]), shared))
+    for source in asked * COLLECTS_MAX:
+        before, latest[source] = latest.get(source), await source()
+        same = before and all(itertools.compress(map(eq, before, latest[source]), shared))
         repeats = repeats + 1 if same else 0
         if len(latest) == len(asked) and (repeats >= len(asked) - 1 or not any(shared)):
             return [list(itertools.chain(*parts)) for parts in zip(*latest.values(), strict=True)]
     raise Unavailable("this period spans a change of plan and is being revised; try again")
+
+
+async def _from_home(
+    node: ReadNode, cell: str, pieces: list[list[Piece]], request: Tallies, owners: tuple[int, ...]
+) -> list[list[Tallied]]:
+    answers = iter(await _ask(node, cell, request))
+    return [
+        [replace(part, owners=owners) for part in itertools.islice(answers, len(wanted)) if part]
+        for wanted in pieces
+    ]
+
+
+class _Lack(NamedTuple):
+    """Windows of a plan that has no cell for some owners."""
+
+    windows: Piece
+    ids: dict[int, str]
+    cells: tuple[str, ...]
+    """Those that an edit could add them to. None can before their first plan."""
+
+
+def _lacking(site: Site, subject: Subject, first: int, end: int) -> list[_Lack]:
+    """Leaves out the owners that are unknown anyway, as their plans have too little of the range."""
+
+    def within(span: Piece) -> Piece:
+        return max(first, span[0]), min(end, span[1])
+
+    plans = {site.span(plan.cells[0].id): tuple(cell.id for cell in plan.cells) for plan in site.plans}
+    lacks = defaultdict[tuple[Piece, tuple[str, ...]], dict[int, str]](dict)
+    for owner, name in enumerate(subject.ids):
+        own = {site.span(cell) for cell, ids in subject.homes.items() if owner in ids}
+        others = [span for span in plans if span not in own and range(*within(span))]
+        if sum(len(range(*within(span))) for span in others) <= GAP_SHARE_MAX * (end - first):
+            for span in others:
+                lacks[within(span), plans[span] if span > min(own) else ()][owner] = name
+    return [_Lack(windows, ids, cells) for (windows, cells), ids in lacks.items()]
+
+
+async def _from_other_plans(
+    node: ReadNode, subject: Subject, lacking: list[list[_Lack]], final: bool
+) -> list[list[Tallied]]:
+    """Counts by the cell that has published fewest, so that the count cannot fall if an id comes back."""
+
+    async def counted(lack: _Lack) -> Tallied:
+        request = Tallies([pieces_of(*lack.windows)], subject.scope, lack.ids, subject.selection, final)
+        answers = await gather(_ask(node, cell, request) for cell in lack.cells)
+        if any(part.keys for parts in answers for part in parts if part):
+            raise Unavailable("this node has yet to learn of a change to the sensors; try again")
+        counts = (sum(part.windows for part in parts if part) for parts in answers)
+        windows = min(counts, default=len(range(*lack.windows)))
+        return Tallied([], Tally.empty(0).to_bytes(), windows, tuple(lack.ids))
+
+    return [[await counted(lack) for lack in lacks] for lacks in lacking]
 
 
 async def _ask(node: ReadNode, cell: str, request: Tallies) -> list[Tallied | None]:
