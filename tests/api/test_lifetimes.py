@@ -141,8 +141,35 @@ def test_a_dropped_id_s_hour_keeps_its_version_when_an_edit_brings_the_id_back(t
         assert not decide(rig.site, W + 400, small_city()).recut_because
         rig.start(*rig.names)
         assert dropped_hour(rig) == ("partial", 320)
-        rig.publish(range(W + 320, W + 360), cell=rig.site.homes("sensor", "s34")[0])
+        for cell in rig.site.plans[1].cells[1:]:
+            rig.publish(range(W + 320, W + 360), cell=cell.id)
         assert dropped_hour(rig) == ("exact", 360)
+
+
+@pytest.mark.parametrize("ahead", [0, 1, 2])
+def test_a_scheduled_edit_changes_no_hour_whether_or_not_a_node_knows_it(tmp_path, monkeypatch, ahead):
+    rig = dropping_rig(tmp_path)
+    homes, path = rig.site.homes("sensor", "s34"), f"/v1/sensors/s34/history?{HOUR}&step=hour"
+    decide(rig.site, W + 400, small_city())
+    with rig:
+        rig.publish(range(W, W + 300))
+        rig.publish(range(W + 300, W + 320))
+        rig.publish(W + 320, cell=rig.site.plans[1].cells[ahead].id)
+        informed = rig.get(path)["results"]
+        monkeypatch.setattr(Catalog, "homes", lambda *_: homes)
+        assert rig.get(path)["results"] == informed
+        assert informed[0]["version"] == 320
+
+
+def test_a_sensor_that_an_edit_retired_has_no_readings_after_a_later_recut(tmp_path):
+    rig = changed_rig(tmp_path, 280)
+    decide(rig.site, W + 320, recut=True)
+    with rig:
+        rig.publish(range(W, W + 320))
+        rig.publish(range(W + 320, W + 360))
+        hour = hour_of(rig, "sensors/s20", "noise")
+        assert (hour["status"], hour["version"]) == ("exact", 360)
+        assert hour["mean"] == pytest.approx(total_of(rig, "sensors/s20", "noise"))
 
 
 def test_a_node_that_has_not_learned_that_an_id_is_back_does_not_call_it_absent(tmp_path, monkeypatch):

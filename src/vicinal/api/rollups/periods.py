@@ -28,6 +28,7 @@ from vicinal.core.timing import DAY_S, Timing, time_text
 from vicinal.results.rollup import GAP_SHARE_MAX, WINDOWS, Rolled, Tally
 from vicinal.results.selection import Selection
 from vicinal.results.table import STATUSES, Values
+from vicinal.site.plan import Plan
 from vicinal.site.site import Site
 
 HOUR_S = 3600
@@ -95,7 +96,7 @@ async def collect(
     timing, oldest_s = node.site.settings.timing, await _oldest_s(node)
     whole = [(periods[0] if joint else period)[0] >= oldest_s for period in periods]
     ranges = [windows_of(timing, p) if kept else (0, 0) for p, kept in zip(periods, whole, strict=True)]
-    asked: list[Source] = []
+    asked: dict[Source, str] = {}
     homes = Counter((node.site.span(cell), owner) for cell, ids in subject.homes.items() for owner in ids)
     for cell, ids in subject.homes.items():
         start, stop = node.site.span(cell)
@@ -104,7 +105,7 @@ async def collect(
         if groups:
             owners = tuple(owner for owner in ids if homes[(start, stop), owner] == 1)
             request = Tallies(groups, subject.scope, ids, subject.selection, final)
-            asked.append(partial(_from_home, node, cell, pieces, request, owners))
+            asked[partial(_from_home, node, cell, pieces, request, owners)] = cell
     if not asked:
         return [[] for _ in periods]
     recuts = [plan.first_window for plan in node.site.plans[1:]]
@@ -112,21 +113,32 @@ async def collect(
     lacking = [
         _lacking(node.site, subject, *each) if cut else [] for each, cut in zip(ranges, shared, strict=True)
     ]
+    others = partial(_from_other_plans, node, subject, lacking, final)
     if any(lacking):
-        asked.append(partial(_from_other_plans, node, subject, lacking, final))
+        asked[others] = ""
     if joint:
         shared = [any(ranges[0][0] < recut < ranges[-1][1] for recut in recuts)] * len(ranges)
     # No one claim covers two cells, so they are asked in turn. Once all but one have repeated themselves in
     # a row, their states all held when that one answered.
     latest: dict[Source, list[list[Tallied]]] = {}
     repeats = 0
-    for source in asked * COLLECTS_MAX:
+    for source in [*asked] * COLLECTS_MAX:
         before, latest[source] = latest.get(source), await source()
         same = before and all(itertools.compress(map(eq, before, latest[source]), shared))
         repeats = repeats + 1 if same else 0
         if len(latest) == len(asked) and (repeats >= len(asked) - 1 or not any(shared)):
-            return [list(itertools.chain(*parts)) for parts in zip(*latest.values(), strict=True)]
-    raise Unavailable("this period spans a change of plan and is being revised; try again")
+            break
+    else:
+        raise Unavailable("this period spans a change of plan and is being revised; try again")
+    # What a plan's cells have counted together, a home that an edit gave does not count again.
+    for at, counts in enumerate(latest.get(others, ())):
+        for (lack, count), source in itertools.product(zip(lacking[at], counts, strict=True), asked):
+            if asked[source] in lack.cells:
+                latest[source][at] = [
+                    replace(part, owners=tuple(set(part.owners) - set(count.owners)))
+                    for part in latest[source][at]
+                ]
+    return [list(itertools.chain(*parts)) for parts in zip(*latest.values(), strict=True)]
 
 
 async def _from_home(
@@ -140,7 +152,7 @@ async def _from_home(
 
 
 class _Lack(NamedTuple):
-    """Windows of a plan that has no cell for some owners."""
+    """Windows of a plan that was cut without some owners."""
 
     windows: Piece
     ids: dict[int, str]
@@ -149,35 +161,48 @@ class _Lack(NamedTuple):
 
 
 def _lacking(site: Site, subject: Subject, first: int, end: int) -> list[_Lack]:
-    """Leaves out the owners that are unknown anyway, as their plans have too little of the range."""
+    """It goes by the plans as they were cut, since a node may not know of an edit that brings an id back.
 
-    def within(span: Piece) -> Piece:
-        return max(first, span[0]), min(end, span[1])
+    Owners are left out if those plans have over a quarter of the range.
+    """
 
-    plans = {site.span(plan.cells[0].id): tuple(cell.id for cell in plan.cells) for plan in site.plans}
+    def lists(plan: Plan, name: str) -> bool:
+        if subject.scope == "sensor":
+            return bool(plan.districts_of(name))
+        return any(name in cell.districts for cell in plan.cells)
+
     lacks = defaultdict[tuple[Piece, tuple[str, ...]], dict[int, str]](dict)
     for owner, name in enumerate(subject.ids):
-        own = {site.span(cell) for cell, ids in subject.homes.items() if owner in ids}
-        others = [span for span in plans if span not in own and range(*within(span))]
-        if sum(len(range(*within(span))) for span in others) <= GAP_SHARE_MAX * (end - first):
-            for span in others:
-                lacks[within(span), plans[span] if span > min(own) else ()][owner] = name
+        born = min(site.span(cell) for cell, ids in subject.homes.items() if owner in ids)
+        others = []
+        for plan in site.plans:
+            span = site.span(plan.cells[0].id)
+            windows = max(first, span[0]), min(end, span[1])
+            if range(*windows) and span != born and not lists(plan, name):
+                others.append((windows, tuple(cell.id for cell in plan.cells if span > born)))
+        if sum(len(range(*windows)) for windows, _ in others) <= GAP_SHARE_MAX * (end - first):
+            for each in others:
+                lacks[each][owner] = name
     return [_Lack(windows, ids, cells) for (windows, cells), ids in lacks.items()]
 
 
 async def _from_other_plans(
     node: ReadNode, subject: Subject, lacking: list[list[_Lack]], final: bool
 ) -> list[list[Tallied]]:
-    """Counts by the cell that has published fewest, so that the count cannot fall if an id comes back."""
+    """A count for each lack, by the cell that has published fewest. An id that is back goes by its own."""
 
     async def counted(lack: _Lack) -> Tallied:
-        request = Tallies([pieces_of(*lack.windows)], subject.scope, lack.ids, subject.selection, final)
+        request = Tallies([pieces_of(*lack.windows)], subject.scope, lack.ids, Selection(), final)
         answers = await gather(_ask(node, cell, request) for cell in lack.cells)
-        if any(part.keys for parts in answers for part in parts if part):
-            raise Unavailable("this node has yet to learn of a change to the sensors; try again")
-        counts = (sum(part.windows for part in parts if part) for parts in answers)
+        away, counts = set(lack.ids), []
+        for cell, parts in zip(lack.cells, answers, strict=True):
+            back = {key // CHANNELS for part in parts if part for key in part.keys}
+            if back.difference(subject.homes.get(cell, ())):
+                raise Unavailable("this node has yet to learn of a change to the sensors; try again")
+            away -= back
+            counts.append(sum(part.windows for part in parts if part))
         windows = min(counts, default=len(range(*lack.windows)))
-        return Tallied([], Tally.empty(0).to_bytes(), windows, tuple(lack.ids))
+        return Tallied([], Tally.empty(0).to_bytes(), windows, tuple(sorted(away)))
 
     return [[await counted(lack) for lack in lacks] for lacks in lacking]
 
