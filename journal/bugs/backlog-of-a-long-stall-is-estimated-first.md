@@ -6,6 +6,16 @@
 - **Cause:** `Ingest._postpones` tells gateways to keep their backlog while live windows are short of time, but
   `Backfill._due` fills gaps 6 s after the stall, whatever was turned away. On the virtual clock, the first blocks of
   windows that are over 20 s old are whole if nothing is postponed.
-- **Fix:** Open, and not tried. Gaps would have to wait while reports are postponed, which delays their alerts.
+- **Fix:** **Open.**
+- **Attempts that failed:** Each ran in the test's story with three seeds: 30 gateways, and 140 missed windows of 2 s.
+  Unchanged, 33 to 68 first blocks lack a report, and the last comes 27 to 28 s after the stall.
+  - Gaps that lack reports wait until the gateways that this replica turned away are due back. Still 0 to 15 lack one,
+    and the last comes after 33 to 35 s, so a hazard in it is told later.
+  - While it has gaps and is not crowded, a cell takes any amount of backlog, except around a close. Still 8 to 17 lack
+    one. With the first change too, 0 to 17 do.
+  - It takes backlog around a close as well. None lacks a report, and the last comes as soon as before. But on a crowded
+    node 38 still do (one seed). And a whole outage's backlog then competes with the first live windows, which
+    postponing is there to prevent. Reading reports takes no time on the virtual clock, and the cost to the deadline
+    was not measured on real nodes, so this was not kept.
 - **Test:** `test_a_backlog_that_is_offered_after_a_long_stall_is_in_the_first_blocks` in
   `tests/replication/test_stalls.py`, an expected failure
