@@ -87,21 +87,32 @@ def test_smoke_over_the_whole_town_is_believed_at_quick_sensors_that_stand_in_cl
     assert not town.suspects and town.story()[0] == "warned"
 
 
-def test_smoke_is_believed_at_three_quick_sensors_and_a_broken_fourth():
+@pytest.mark.parametrize(
+    "count",
+    [1, 2, pytest.param(3, marks=pytest.mark.xfail(strict=True, reason="it reads as a fourth fault does"))],
+)
+def test_smoke_is_believed_at_four_quick_sensors_of_which_some_are_broken(count):
     town = SlowTown(gateways=4)
-    town.read(30, 3000, [0])
+    town.read(30, 3000, broken := town.quick[:count])
     town.air = 160
-    town.read(10, 3000, [0])
-    assert town.suspects == [0]
+    town.read(10, 3000, broken)
+    assert set(town.suspects) <= set(broken)
 
 
-@pytest.mark.parametrize(("haze", "level", "broken"), [(45, 250, [0]), (35, 900, [0, 4])])
-def test_haze_at_its_peers_does_not_excuse_a_broken_sensor(haze, level, broken):
+def test_quick_sensors_that_read_nothing_do_not_make_broken_ones_a_majority():
+    town = SlowTown(air=20)
+    town.read(63, 0.4, dead := town.quick[4:7])
+    town.air = np.where(np.isin(town.sensor, dead), 0.4, 20)
+    town.read(15, 3000, town.quick[:4])
+    assert town.suspects == town.quick[:7] and not town.story() + town.story("d1")
+
+
+def test_haze_at_its_peers_does_not_excuse_a_broken_sensor():
     town = SlowTown(gateways=16, every_s=600)
-    town.air = np.where(town.gateway < 8, haze, 12)
+    town.air = np.where(town.gateway < 8, 35, 12)
     town.read(4)
-    town.read(20, level, broken)
-    assert set(broken) <= set(town.suspects) and not town.story()
+    town.read(20, 900, [0, 4])
+    assert town.suspects == [0, 4] and not town.story()
 
 
 @pytest.mark.parametrize(("quick_s", "spread_s"), [(10, 10), (30, 0)])

@@ -111,9 +111,10 @@ class BuddyCheck:
         refuted = against.sum(axis=1) >= QUORUM
         for same in (way[gone] > 0, way[gone] < 0):
             moved = gone[same & ~refuted]
-            # The air can move at a broken sensor too, so a minority of those count for their gateways.
-            gateways = np.unique(self._gateway[gone[same] if 2 * len(moved) > same.sum() else moved])
-            if len(moved) >= MOVED * (len(new) - refuted.sum()) and len(gateways) >= WHOLE_GATEWAYS:
+            # The air can move at a broken sensor too, so those count for their gateways unless they are most.
+            gateways = np.unique(self._gateway[gone[same] if 2 * len(moved) >= same.sum() else moved])
+            most = same.sum() >= MOVED * len(new) and len(moved) >= MOVED * (len(new) - refuted.sum())
+            if most and len(gateways) >= WHOLE_GATEWAYS:
                 return True
         return False
 
