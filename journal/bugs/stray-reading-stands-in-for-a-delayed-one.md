@@ -24,8 +24,9 @@
 - **Cost:** The last three rows. The rise is mostly in windows with one of their own ticks stamped across a boundary, for
   which a stray used to stand in.
 - **A fault of that fix:** A model tester showed that one tick stamped 1.2 periods late left its window partial for good.
-  A twin may now be as far from the missing tick as a stamp from its own. The table is from before that change. In the
-  tester's own 14,520 mixed windows, 929 were exact and wrong on 0.3.2, 820 before it and 846 after it.
+  Letting every stamp reach that far made a stray 1.2 periods from a delayed reading stand in for it, as the same tester
+  showed. So a stamp reaches further only if the next tick came as late. The table is from before that change. In the
+  tester's own 14,520 mixed windows, 929 were exact and wrong on 0.3.2, 820 before it and 821 after it.
   `test_a_tick_that_is_stamped_with_the_next_is_no_stray` shows it.
 - **Still open:** A stray beside the delayed reading, one that is itself delayed, one of an uneven sensor, and the other two
   cases.

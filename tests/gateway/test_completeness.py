@@ -166,6 +166,8 @@ def test_a_stray_reading_does_not_stand_in_for_a_windows_last(tmp_path, phase_s,
         (10, 0.1, 7.5, 0),
         (10, 0, -0.28, 9),
         (10, 0, 9.28, 0),
+        (10, 0, 6.2, 5),
+        (10, 0, 3.8, 5),
         (4, 0, 0.5, 3),
     ],
 )

@@ -31,6 +31,8 @@ PHASE_SLACK_SHARE = 0.1
 STEADY_TICKS = 4
 BEAT_SHARE, BEAT_STAMPS_MIN = 0.25, 10
 """A beat is steady if four in five stamps lie within the first, as a share of the period, of its ticks."""
+TOGETHER_SHARE = 0.05
+"""Stamps that are within this share of the period came together."""
 GAPS_KEPT, GAPS_MIN = 64, 10
 """A cadence is judged from up to the first. It is changed or given up on no fewer than the second."""
 
@@ -209,15 +211,21 @@ def _strays(before: list[int], stamps: list[int], period_ms: int, size: int) -> 
     phase = cmath.phase(sum(cmath.rect(1, math.tau * each) for each in known)) / math.tau
     if sum(_off_beat(each - phase) > BEAT_SHARE for each in known) > len(known) // 5:
         return 0
-    ticks, others = set[int](), []
+    ticks, others = dict[int, float](), []
     for place in sorted((stamp / period_ms - phase for stamp in stamps), key=_off_beat):
         if _off_beat(place) <= BEAT_SHARE and round(place) not in ticks:
-            ticks.add(round(place))
+            ticks[round(place)] = place - round(place)
         else:
             others.append(place)
     slack = JITTER_SHARE / 2
-    missing = set(range(math.ceil(-slack - phase), math.floor(size + slack - phase) + 1)) - ticks
-    return sum(all(abs(place - tick) > 1 + BEAT_SHARE for tick in missing) for place in others)
+    missing = set(range(math.ceil(-slack - phase), math.floor(size + slack - phase) + 1)) - ticks.keys()
+
+    def is_stray(place: float) -> bool:
+        # After a stall, a late tick comes together with the next, which is then as far off its own time.
+        late = max(slack, min(ticks.get(round(place), 0.0) + TOGETHER_SHARE, BEAT_SHARE))
+        return not any(-1 - slack <= place - tick <= 1 + late for tick in missing)
+
+    return sum(map(is_stray, others))
 
 
 def _off_beat(place: float) -> float:
