@@ -27,7 +27,7 @@
   Letting every stamp reach that far made a stray 1.2 periods from a delayed reading stand in for it, as the same tester
   showed. So a stamp reaches further only if the next tick came as late. The table is from before that change. In the
   tester's own 14,520 mixed windows, 929 were exact and wrong on 0.3.2, 820 before it and 821 after it.
-  `test_a_tick_that_is_stamped_with_the_next_is_no_stray` shows it.
+  `test_two_ticks_that_come_together_after_a_stall_are_no_strays` shows it.
 - **Still open:** A stray beside the delayed reading, one that is itself delayed, one of an uneven sensor, and the other two
   cases.
 - **Why no fix is complete:** Until the delayed reading comes, the gateway has heard just what a sensor sends that lost

@@ -182,10 +182,17 @@ def test_a_stray_reading_anywhere_in_the_beat_does_not_stand_in_at_the_windows_f
 
 
 @pytest.mark.parametrize("held", [0, 4, 8])
-@pytest.mark.parametrize("held_s", [0.8, 0.98, 1.02, 1.2])
+@pytest.mark.parametrize("held_s", [0.8, 0.98, 1.02])
 def test_a_tick_that_is_stamped_with_the_next_is_no_stray(tmp_path, held, held_s):
     street, stamps = Street(tmp_path), [k + 0.5 + held_s * (k == 20 + held) for k in range(40)]
     street.play([(s, s, k) for k, s in enumerate(stamps)], 50)
+    assert street.exact == {0: 4.5, 1: 14.5, 2: 24.5, 3: 34.5}
+
+
+@pytest.mark.parametrize("held", [20, 24, 28])
+def test_two_ticks_that_come_together_after_a_stall_are_no_strays(tmp_path, held):
+    street, stalled = Street(tmp_path), {held: held + 1.7, held + 1: held + 1.705}
+    street.play([(s := stalled.get(k, k + 0.5), s, k) for k in range(40)], 50)
     assert street.exact == {0: 4.5, 1: 14.5, 2: 24.5, 3: 34.5}
 
 
