@@ -3,6 +3,9 @@
 The output of `python -m benchmarks.accuracy.coverage` for seeds from 970000, which nothing was tuned on and which were run
 once, at `9e55fac`. `benchmarks.alerts.levels` was run on the same code. Four later fixes were not in it: suspects as
 witnesses, the doubt for sensors that take turns, a step that most gateways lost, and both sides of an edge. Each only widens bounds.
+On the estimator of 0.3.3 there was time for 231 of the 330 runs of seed 920000, of 60 to 200 gateways. All held over
+all estimates and for districts apart, and 227 for each kind and scope: 160 of 161 without a fire and 67 of 70 with one.
+In 33 of them, run again without the rule for edges, that rule raised the 95% interval score by 0.2% for districts.
 A run is named by generator, scenario, gateways, minutes and seed. `coverage-runs.csv` has the worst result of each run.
 Earlier campaigns are in this file at `a3f2484`, `d22ccaa`, `f1a5c4b` and `08ca50a`.
 
