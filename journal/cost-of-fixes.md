@@ -15,6 +15,15 @@ fixes alone.
 | Nodes' core-seconds a window | 5.1 (4.9–5.5) | 3.5 (3.4–3.7) |
 | Reads' p99 | 37 ms (29–37) | 43 ms (42–48) |
 
+The same at 1304421, which is 0.3.3 but for one fix to sums that was then undone. No run broke a promise, and the waits were
+not recorded.
+
+| | 0.2.0 | 1304421 |
+|---|---|---|
+| Nodes' core-seconds a window | 5.3 (4.5–5.9) | 3.6 (3.6–3.9) |
+| Reads' p99 | 36 ms (29–45) | 37 ms (36–57) |
+| A gateway's share of a core | 0.088% (0.081–0.095) | 0.112% (0.112–0.118) |
+
 With `--fault stall` in place of the kill, which pauses all nodes for 20 s. No run broke a promise.
 
 | | 0.2.0 | d42d373 (part of 0.3.2) |

@@ -461,3 +461,34 @@ cores to itself, on a machine whose disk and other cores were in use. Fixes land
 That is 261 faults of 46 kinds, out of 46. 425 windows were held to their deadline, and 175 had no majority. In 14 cases a
 fault struck before publishing had resumed. The whole test suite ran on other cores during seeds 9191 and 4003.
 The aim of 300 faults was not reached.
+
+## Release 0.3.3
+
+Each run had `--gateways 800`, ten minutes of faults and eight cores to itself, on a machine whose disk and other cores were
+in use. Fixes landed between runs, and those for alerts are in the last seven. The machine was shut down after the first five,
+so a run that had begun by then has no record.
+
+| Seed | Commit | Options | Faults | Worst wait | Slowest alert | Verdict |
+|---|---|---|---|---|---|---|
+| 4006 | `1200057` | `--cells 2` | 25 | 7.0 s | 10.2 s | Failed by [the check's own error](bugs/chaos-blames-nodes-for-its-own-hold.md), and passed when judged again |
+| 4010 | `e74683a` | `--nodes 4 --cells 4` | 29 | 6.2 s | 8.2 s | Passed |
+| 832 | `cd54305` | `--cells 2 --recuts` | 23 | 6.2 s | 11.4 s | Passed |
+| 834 | `9eee35f` | `--cells 3` | 27 | 5.0 s | 9.1 s | Passed |
+| 835 | `a1c5cf0` | | 22 | 4.6 s | 6.9 s | Passed |
+| 9187 | `1048609` | `--cells 3` | 24 | 4.9 s | 9.5 s | Passed |
+| 4003 | `5a9bb99` | `--cells 2` | 25 | 7.5 s | 12.6 s | Passed |
+| 9185 | `5a9bb99` | `--recuts` | 25 | 9.0 s | 37.0 s | Failed after `restore-all`: [repeats held up warnings](bugs/restored-nodes-repeat-an-hour-of-messages.md), [missed windows' alerts were late](bugs/alert-in-missed-window-is-late.md), and [a resolved alert fired again](bugs/returning-node-fires-a-resolved-alert-again.md) |
+| 4010 | `ad072e6` | `--nodes 4 --cells 4` | 28 | 6.3 s | 7.6 s | Passed |
+| 9183 | `6353e15` | `--cells 2` | 26 | 5.1 s | 7.0 s | Passed |
+| 9191 | `6353e15` | `--cells 2 --recuts` | 26 | 5.1 s | 12.8 s | Passed |
+| 4006 | `6353e15` | `--cells 2` | 26 | 5.4 s | 6.7 s | Passed |
+
+That is 306 faults. The check's nodes run in folders that hold the site's key, so it does not exercise
+[the wait of restored nodes](bugs/one-stale-gateway-releases-restored-nodes.md).
+
+A model tester also checked its own record of clients' requests, on three nodes and twelve gateways at `1048609`. Five runs
+had 103 faults and 43 changes. None of 33,305 acknowledged reports was lost, and no exact value was wrong. Two runs, which
+shared their cores with other sites, had late windows. Both seeds passed on cores of their own at `9c9ec10`.
+
+At `9c9ec10`, sites of 0.1.0, 0.2.0 and 0.3.2 were upgraded under load with their old gateways, and their backups restored.
+Nothing was lost.

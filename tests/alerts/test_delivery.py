@@ -19,6 +19,8 @@ from msgspec.structs import replace as edit
 
 from tests.alerts.site import Reads, just_after, make_site, replan
 from tests.alerts.town import HEAT, UNKNOWN, WARY, broken
+from tests.storage.contract import BASE, value_of
+from tests.storage.test_disk import use
 from vicinal.alerts.notify import dispatcher
 from vicinal.alerts.notify.alertmanager import post_of
 from vicinal.alerts.notify.context import Intervals
@@ -26,6 +28,8 @@ from vicinal.alerts.notify.dispatcher import Dispatcher, Host
 from vicinal.alerts.notify.receiver import DeliveryLog, Receiver
 from vicinal.alerts.notify.test_message import send_test
 from vicinal.site.alerts_file import AlertSettings
+from vicinal.storage.datadir import claim
+from vicinal.storage.maintenance.backup import back_up, restore
 
 INTERVALS = Intervals(resend_s=0.3, rank_s=0.5, retry_s=0.02, retry_s_max=0.1, post_s_max=5)
 ALERTMANAGER = shutil.which("prometheus-alertmanager") or shutil.which("alertmanager")
@@ -382,6 +386,26 @@ async def test_a_restarted_node_repeats_nothing_and_a_refused_message_blocks_no_
     assert hook.events() == ["warned", "opened", "cleared"]
 
 
+@pytest.mark.xfail(strict=False, reason="a backup leaves out what webhooks accepted")
+@with_webhook
+async def test_after_all_nodes_are_restored_a_new_warning_waits_behind_no_repeats(hook, nodes):
+    name, data_dir = nodes.names[0], nodes.path / "0"
+    with claim(data_dir, nodes.site.id, name):
+        await asyncio.to_thread(use, data_dir, lambda store: store.commit([value_of(BASE)]))
+    nodes.cell.run(3, mean=36)
+    nodes.cell.run(6)
+    nodes.start(0)
+    await nodes.all_know(hook, 3)
+    await nodes.stop()
+    back_up(nodes.site, name, data_dir, nodes.path / "backup")
+    shutil.rmtree(data_dir)
+    restore(nodes.site, name, nodes.path / "backup", data_dir)
+    nodes.cell.run(1, mean=36)
+    nodes.start(0)
+    await until(lambda: len(hook.accepted) > 3)
+    assert hook.accepted[3]["key"] != hook.accepted[0]["key"]
+
+
 @with_webhook
 async def test_a_notice_names_its_sensors_and_only_corrections_that_are_news_are_sent(hook, nodes):
     nodes.start(0)
@@ -555,6 +579,29 @@ def test_a_node_that_returns_does_not_fire_again_what_its_peers_have_resolved(tm
             nodes.cells = {nodes.name: old}
             nodes.start(0)
             await asyncio.sleep(3 * INTERVALS.resend_s)
+            accepted = DeliveryLog(tmp_path / "0").read(0, 2e9)
+            await nodes.stop()
+            assert not list(accepted)
+
+    asyncio.run(story())
+
+
+@pytest.mark.xfail(strict=False, reason="it cannot tell slow peers from dead ones")
+def test_a_node_that_returns_fires_nothing_again_even_if_its_peers_answer_too_late(tmp_path):
+    async def story():
+        async with alertmanagers(tmp_path, 1) as (urls, _):
+            nodes = Nodes(tmp_path, alertmanagers=tuple(urls))
+            nodes.cell.run(5, mean=36)
+            old = SimpleNamespace(summaries=dict(nodes.cell.summaries))
+            nodes.start(1)
+            await all_firing(urls, "heat")
+            nodes.cell.run(3)
+            await all_firing(urls)
+            nodes.running[1][0].progress = lambda receiver, keys: ([], {})  # As after a timeout.
+            nodes.cells = {nodes.name: old}
+            nodes.start(0)
+            [receiver] = nodes.running[0][0].receivers
+            await until(lambda: receiver.accepted_s)
             accepted = DeliveryLog(tmp_path / "0").read(0, 2e9)
             await nodes.stop()
             assert not list(accepted)

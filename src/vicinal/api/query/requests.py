@@ -129,10 +129,6 @@ class Tallied(msgspec.Struct, array_like=True, frozen=True):
     keys: list[int]
     """For each row of the tally: its owner's number times `CHANNELS`, plus its channel."""
     tally: bytes
-    windows: int = 0
-    """How many of the piece's windows the cell has published, with or without these rows."""
-    owners: tuple[int, ...] = ()
-    """Those that no other cell of the plan has. The asker fills it in."""
 
 
 class Tallies(Heavy, frozen=True, tag="Tallies"):

@@ -67,14 +67,14 @@ class _Loader:
     def load(self, first: int, end: int) -> tuple[int, Tallied | None]:
         if first // SPAN not in self._spans:
             return 0, None
-        digest, windows, found = self._from_cache(first, end) or self._from_blocks(first, end)
+        digest, found = self._from_cache(first, end) or self._from_blocks(first, end)
         if not found:
             return digest, None
         keys = np.concatenate([self._chosen(index)[1] for index, _ in found])
         tally = Tally.concatenate([tally for _, tally in found])
         if len(found) > 1:
             keys, tally = tally.merged_by(keys)
-        return digest, Tallied(keys.tolist(), tally.to_bytes(), windows)
+        return digest, Tallied(keys.tolist(), tally.to_bytes())
 
     def _choose(self, index: Index) -> tuple[Ints, Ints]:
         """The rows, rising, and their keys."""
@@ -93,32 +93,29 @@ class _Loader:
     def _key(self, span: int) -> cache.Key:
         return cache.Key(self._scope, self._cached_view, span, self._spans[span][1])
 
-    def _from_cache(self, first: int, end: int) -> tuple[int, int, Found] | None:
+    def _from_cache(self, first: int, end: int) -> tuple[int, Found] | None:
         """A view that is not kept is the same as what was read, while no row is suspect or revised."""
         span = first // SPAN
         if (part := (first - span * SPAN, end - span * SPAN)) not in cache.PARTS:
             return None
         held = cache.get(self._catalog, self._cell, self._key(span), cache.PARTS.index(part), self._rows)
-        if not held:
-            return None
-        digest, found = held
-        if self._view != self._cached_view:
-            for sums in (tally.limbs.sum(0) for _, tally in found):
+        if held and self._view != self._cached_view:
+            for sums in (tally.limbs.sum(0) for _, tally in held[1]):
                 differ = (
                     sums[:, SUSPECT] if self._view == View.SCREENED else sums[:, VERSION] - sums[:, WINDOWS]
                 )
                 if differ.any():
                     return None
-        if self._spans[span][0] == SPAN:
-            return digest, end - first, found
-        serials = self._catalog.archive(self._cell).serials(first, end)
-        return (digest, len(serials), found) if digest_of(serials.items()) == digest else None
+        return held
 
-    def _from_blocks(self, first: int, end: int) -> tuple[int, int, Found]:
+    def _from_blocks(self, first: int, end: int) -> tuple[int, Found]:
         serials, request = self._catalog.archive(self._cell).serials(first, end), self._request
         whose = (self._cell, self._scope, tuple(request.ids.values()), request.selection)
-        digest, count, found = 0, 0, Found()
-        step = SPAN if len(serials) == SPAN and self._scope == "district" else BLOCK
+        digest, found, step = (
+            0,
+            Found(),
+            SPAN if len(serials) == SPAN and self._scope == "district" else BLOCK,
+        )
         for _, group in itertools.groupby(sorted(serials.items()), lambda pair: pair[0] // step):
             pairs = tuple(group)
             if (known := _recent.get((whose, pairs))) is None:
@@ -129,6 +126,5 @@ class _Loader:
                     (run.index, cache.tally_of(run, self._scope)) for run in runs
                 ]
             digest ^= digest_of(pairs)
-            count += len(pairs)
             found += known
-        return digest, count, found
+        return digest, found

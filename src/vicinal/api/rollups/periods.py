@@ -1,14 +1,11 @@
 """Results over hours, days and rolling periods, from confirmed tallies."""
 
-import dataclasses
 import itertools
 import math
-from collections import Counter, defaultdict
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Iterator
+from dataclasses import dataclass
 from datetime import datetime, timedelta
-from functools import partial
 from operator import eq
-from typing import NamedTuple
 from zoneinfo import ZoneInfo
 
 import numpy as np
@@ -25,19 +22,15 @@ from vicinal.core.arrays import Ints
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.kinds import CHANNELS
 from vicinal.core.timing import DAY_S, Timing, time_text
-from vicinal.results.rollup import GAP_SHARE_MAX, WINDOWS, Rolled, Tally
+from vicinal.results.rollup import Rolled, Tally
 from vicinal.results.selection import Selection
 from vicinal.results.table import STATUSES, Values
-from vicinal.site.plan import Plan
-from vicinal.site.site import Site
 
 HOUR_S = 3600
 COLLECTS_MAX = 4
 
 Period = tuple[int, int]
 """[start, end) in Unix seconds. It holds the windows that start in it, and its rows give their extent."""
-Source = Callable[[], Awaitable[list[list[Tallied]]]]
-"""Fetches some of each period's tallies."""
 
 
 def hours_from(start_s: float) -> Iterator[Period]:
@@ -75,7 +68,7 @@ async def _oldest_s(node: ReadNode) -> float:
     return max(deleted_s, status.now_s - site.retention_days(status.now_s) * DAY_S + HOUR_S)
 
 
-@dataclasses.dataclass(frozen=True)
+@dataclass(frozen=True)
 class Subject:
     """Whose history is wanted."""
 
@@ -91,120 +84,36 @@ async def collect(
 ) -> list[list[Tallied]]:
     """The tallies that make up each period. All of a period's held at one instant; with `joint`, all did.
 
-    The states of a period then form a chain, so a sum over its windows can be its version.
+    The states of a period then form a chain, so the sum of its rows' versions can be its version.
     """
     timing, oldest_s = node.site.settings.timing, await _oldest_s(node)
     whole = [(periods[0] if joint else period)[0] >= oldest_s for period in periods]
     ranges = [windows_of(timing, p) if kept else (0, 0) for p, kept in zip(periods, whole, strict=True)]
-    asked: dict[Source, str] = {}
-    homes = Counter((node.site.span(cell), owner) for cell, ids in subject.homes.items() for owner in ids)
+    asked = []
     for cell, ids in subject.homes.items():
         start, stop = node.site.span(cell)
         pieces = [pieces_of(max(first, start), min(end, stop)) for first, end in ranges]
         groups = [group for group in ([list(itertools.chain(*pieces))] if joint else pieces) if group]
         if groups:
-            owners = tuple(owner for owner in ids if homes[(start, stop), owner] == 1)
-            request = Tallies(groups, subject.scope, ids, subject.selection, final)
-            asked[partial(_from_home, node, cell, pieces, request, owners)] = cell
+            asked.append((cell, pieces, Tallies(groups, subject.scope, ids, subject.selection, final)))
     if not asked:
         return [[] for _ in periods]
     recuts = [plan.first_window for plan in node.site.plans[1:]]
     shared = [any(first < recut < end for recut in recuts) for first, end in ranges]
-    lacking = [
-        _lacking(node.site, subject, *each) if cut else [] for each, cut in zip(ranges, shared, strict=True)
-    ]
-    others = partial(_from_other_plans, node, subject, lacking, final)
-    if any(lacking):
-        asked[others] = ""
     if joint:
         shared = [any(ranges[0][0] < recut < ranges[-1][1] for recut in recuts)] * len(ranges)
     # No one claim covers two cells, so they are asked in turn. Once all but one have repeated themselves in
     # a row, their states all held when that one answered.
-    latest: dict[Source, list[list[Tallied]]] = {}
+    latest: dict[str, list[list[Tallied]]] = {}
     repeats = 0
-    for source in [*asked] * COLLECTS_MAX:
-        before, latest[source] = latest.get(source), await source()
-        same = before and all(itertools.compress(map(eq, before, latest[source]), shared))
+    for cell, pieces, request in asked * COLLECTS_MAX:
+        answers, before = iter(await _ask(node, cell, request)), latest.get(cell)
+        latest[cell] = [list(filter(None, itertools.islice(answers, len(wanted)))) for wanted in pieces]
+        same = before and all(itertools.compress(map(eq, before, latest[cell]), shared))
         repeats = repeats + 1 if same else 0
         if len(latest) == len(asked) and (repeats >= len(asked) - 1 or not any(shared)):
-            break
-    else:
-        raise Unavailable("this period spans a change of plan and is being revised; try again")
-    # What a plan's cells have counted together, a home that an edit gave does not count again.
-    for at, counts in enumerate(latest.get(others, ())):
-        for (lack, count), source in itertools.product(zip(lacking[at], counts, strict=True), asked):
-            if asked[source] in lack.cells:
-                latest[source][at] = [
-                    replace(part, owners=tuple(set(part.owners) - set(count.owners)))
-                    for part in latest[source][at]
-                ]
-    return [list(itertools.chain(*parts)) for parts in zip(*latest.values(), strict=True)]
-
-
-async def _from_home(
-    node: ReadNode, cell: str, pieces: list[list[Piece]], request: Tallies, owners: tuple[int, ...]
-) -> list[list[Tallied]]:
-    answers = iter(await _ask(node, cell, request))
-    return [
-        [replace(part, owners=owners) for part in itertools.islice(answers, len(wanted)) if part]
-        for wanted in pieces
-    ]
-
-
-class _Lack(NamedTuple):
-    """Windows of a plan that was cut without some owners."""
-
-    windows: Piece
-    ids: dict[int, str]
-    cells: tuple[str, ...]
-    """Those that an edit could add them to. None can before their first plan."""
-
-
-def _lacking(site: Site, subject: Subject, first: int, end: int) -> list[_Lack]:
-    """It goes by the plans as they were cut, since a node may not know of an edit that brings an id back.
-
-    Owners are left out if those plans have over a quarter of the range.
-    """
-
-    def lists(plan: Plan, name: str) -> bool:
-        if subject.scope == "sensor":
-            return bool(plan.districts_of(name))
-        return any(name in cell.districts for cell in plan.cells)
-
-    lacks = defaultdict[tuple[Piece, tuple[str, ...]], dict[int, str]](dict)
-    for owner, name in enumerate(subject.ids):
-        born = min(site.span(cell) for cell, ids in subject.homes.items() if owner in ids)
-        others = []
-        for plan in site.plans:
-            span = site.span(plan.cells[0].id)
-            windows = max(first, span[0]), min(end, span[1])
-            if range(*windows) and span != born and not lists(plan, name):
-                others.append((windows, tuple(cell.id for cell in plan.cells if span > born)))
-        if sum(len(range(*windows)) for windows, _ in others) <= GAP_SHARE_MAX * (end - first):
-            for each in others:
-                lacks[each][owner] = name
-    return [_Lack(windows, ids, cells) for (windows, cells), ids in lacks.items()]
-
-
-async def _from_other_plans(
-    node: ReadNode, subject: Subject, lacking: list[list[_Lack]], final: bool
-) -> list[list[Tallied]]:
-    """A count for each lack, by the cell that has published fewest. An id that is back goes by its own."""
-
-    async def counted(lack: _Lack) -> Tallied:
-        request = Tallies([pieces_of(*lack.windows)], subject.scope, lack.ids, Selection(), final)
-        answers = await gather(_ask(node, cell, request) for cell in lack.cells)
-        away, counts = set(lack.ids), []
-        for cell, parts in zip(lack.cells, answers, strict=True):
-            back = {key // CHANNELS for part in parts if part for key in part.keys}
-            if back.difference(subject.homes.get(cell, ())):
-                raise Unavailable("this node has yet to learn of a change to the sensors; try again")
-            away -= back
-            counts.append(sum(part.windows for part in parts if part))
-        windows = min(counts, default=len(range(*lack.windows)))
-        return Tallied([], Tally.empty(0).to_bytes(), windows, tuple(sorted(away)))
-
-    return [[await counted(lack) for lack in lacks] for lacks in lacking]
+            return [list(itertools.chain(*parts)) for parts in zip(*latest.values(), strict=True)]
+    raise Unavailable("this period spans a change of plan and is being revised; try again")
 
 
 async def _ask(node: ReadNode, cell: str, request: Tallies) -> list[Tallied | None]:
@@ -223,35 +132,14 @@ async def _ask(node: ReadNode, cell: str, request: Tallies) -> list[Tallied | No
 def rolled_of(
     timing: Timing, periods: list[Period], tallies: list[list[Tallied]]
 ) -> tuple[Ints, Ints, Rolled]:
-    """A row for each period and key that has a window: the period's place, the key, and the result.
-
-    A window that was published without the row is no gap, as the row had no readings then. Each adds one to
-    the version, since it changes the result. A row that is in too few windows stays unknown.
-    """
+    """A row for each period and key that has a window: the period's place, the key, and the result."""
     parts = [(at, part) for at, each in enumerate(tallies) for part in each]
     keys: Ints = np.array([at << 32 | key for at, part in parts for key in part.keys], np.int64)
     tally = Tally.concatenate([Tally.empty(0), *(Tally.from_bytes(part.tally) for _, part in parts)])
-    absent = _absent(parts, keys, tally)
     keys, tally = tally.merged_by(keys)
     period, key = np.divmod(keys, 1 << 32)
     lengths = np.array([max(end - first, 1) for first, end in (windows_of(timing, p) for p in periods)], int)
-    absent *= tally.limbs[0, :, WINDOWS] >= (1 - GAP_SHARE_MAX) * lengths[period]
-    rolled = tally.roll(lengths[period] - absent, key % CHANNELS, timing.readings)
-    return period, key, dataclasses.replace(rolled, version=rolled.version + absent)
-
-
-def _absent(parts: list[tuple[int, Tallied]], keys: Ints, tally: Tally) -> Ints:
-    """For each of the distinct keys, rising: how many windows its owner's cells published without it."""
-    published, counted = Counter[tuple[int, int]](), list[bool]()
-    for at, part in parts:
-        owners = set(part.owners)
-        published.update({(at, owner): part.windows for owner in owners})
-        counted += (key // CHANNELS in owners for key in part.keys)
-    distinct, place = np.unique(keys, return_inverse=True)
-    present = np.bincount(place, tally.limbs[0, :, WINDOWS] * counted, len(distinct))
-    rows = (divmod(key, 1 << 32) for key in distinct.tolist())
-    windows = [published[at, key // CHANNELS] for at, key in rows]
-    return np.array(windows, np.int64) - present.astype(np.int64)
+    return period, key, tally.roll(lengths[period], key % CHANNELS, timing.readings)
 
 
 def render(

@@ -1,0 +1,9 @@
+# A node that came back from a pause fired a resolved alert again
+
+- **Found by:** `vicinal chaos --gateways 800 --seed 9185 --recuts` at `5a9bb99`. A model read its records.
+- **How it showed:** The node posted an old block to Alertmanager, which for 1.7 s showed alerts that its peers had resolved.
+- **Cause:** Inferred, and not shown: its question to its peers timed out, and it cannot tell slow peers from dead ones.
+  That code is the same in 0.3.2.
+- **Fix:** **Open,** and not tried, for lack of time.
+- **Test:** `tests/alerts/test_delivery.py::test_a_node_that_returns_fires_nothing_again_even_if_its_peers_answer_too_late`,
+  an expected failure
