@@ -17,7 +17,7 @@
   before rows share their curves, it narrowed 0.5% of the offsets by over a tenth, so it is applied after.
 - **Cost, at `5c1b16d`:** With 60 of 800 gateways silent (`synth-substation-800-30-920042`), it took 5 ms of the estimator's
   89 ms a window, and nothing was unknown. In the 36 runs of `benchmarks.alerts.levels --seeds 2000-2005`, each had the same
-  missed and false minutes, and as many alerts and all-clears, as on 0.3.2. Of 9,600 minutes, 27 more were undecided.
+  missed and false minutes, and as many alerts and all-clears, as on 0.3.2. Of 9,500 minutes, 27 more were undecided.
 - **Cost beside a sudden plume:** The rule cannot tell a steep slope from an edge. In a calm made-up town, a smooth plume took
   a half-silent district to 101 µg/m³ in 40 s. Its 95% lower bound was 50 in place of 76, which leaves a warning short of an
   alert. With smoke of 200 µg/m³ next door, a clean district's upper bound was 127 in place of 27, which would hold an
