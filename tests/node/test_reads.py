@@ -51,9 +51,9 @@ def test_with_one_node_down_and_another_restarted_the_feed_and_final_rows_are_se
             assert any("degraded" in problem for problem in client.status()["problems"])
             tier.processes["n3"].send_signal(signal.SIGCONT)
             until(lambda: not any("degraded" in problem for problem in client.status()["problems"]))
-            assert (
-                next(client.changes(form="notice", cursor=change.cursor)).window_start > change.window_start
-            )
+            # Windows that the pair could not decide are filled in now, and may be announced first.
+            starts = (each.window_start for each in client.changes(form="notice", cursor=change.cursor))
+            assert next(start for start in starts if start >= change.window_start) > change.window_start
     finally:
         tier.kill()
 
