@@ -11,7 +11,7 @@ import pytest
 
 CORES = len(os.sched_getaffinity(0)) if psutil.LINUX else psutil.cpu_count()
 WORKERS_MAX = 8
-"""It divides LINK_OFFSET, so a link port is in the same worker's share as its reader port."""
+"""No more than the shares in `ports.py`."""
 COMPUTING = [Path(__file__).with_name(name) for name in ("estimator", "replay")]
 """Their tests wait for nothing but a core."""
 WAITING = [Path(__file__).parent / "gateway" / f"test_{name}.py" for name in ("service", "inputs")]
@@ -32,12 +32,10 @@ def pytest_xdist_auto_num_workers():
 
 @pytest.fixture(scope="session", autouse=True)
 def own_ports():
-    """A stopped node's ports look free, so each worker's sites choose from a share of their own."""
-    from vicinal.site.provisioning import port_allocation
+    from tests.ports import keep_to_share
 
-    worker = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(port_allocation, "PORTS", port_allocation.PORTS[worker % WORKERS_MAX :: WORKERS_MAX])
+        keep_to_share(patch)
         yield
 
 

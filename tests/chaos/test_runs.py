@@ -3,19 +3,19 @@
 import json
 import os
 import subprocess
-import sys
 
 import psutil
 import pytest
 
 from benchmarks.recovery import backlog
+from tests.ports import VICINAL
 from vicinal.chaos.checkers.verdict import Promise
 
 pytestmark = pytest.mark.live
 
 
 def chaos(folder, *options):
-    command = [sys.executable, "-m", "vicinal", "chaos", "--json", "--gateways", "8", *options]
+    command = [*VICINAL, "chaos", "--json", "--gateways", "8", *options]
     return subprocess.run(command, capture_output=True, text=True, env=os.environ | {"TMPDIR": str(folder)})
 
 

@@ -14,6 +14,7 @@ import pytest
 
 from tests.gateway.broker import Mosquitto, needs_mosquitto
 from tests.node.tier import until
+from tests.ports import VICINAL
 from vicinal.gateway.inputs.settings import read_inputs
 from vicinal.site.site import Site
 
@@ -41,7 +42,7 @@ def test_its_other_settings_are_valid(tmp_path):
 def test_a_gis_export_and_a_broker_lead_to_a_map_and_an_alert(tmp_path):
     init, up, publish = map(shlex.split, blocks("sh"))
     (tmp_path / "sensors.csv").write_text(blocks("csv")[0])
-    subprocess.run([sys.executable, "-m", *init], cwd=tmp_path, check=True)
+    subprocess.run([*VICINAL, *init[1:]], cwd=tmp_path, check=True)
     url = Site.open(tmp_path / "site").reader_urls()[0]
     with Mosquitto(tmp_path) as broker:
         (tmp_path / "site/inputs.toml").write_text(blocks("toml")[0].replace("1883", str(broker.port)))

@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import itertools
 import os
 import shutil
 import subprocess
@@ -11,6 +12,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.ports import TURNS
 from vicinal.chaos.checkers import checker
 from vicinal.chaos.checkers.verdict import Promise
 from vicinal.chaos.cluster import VICINAL, Field
@@ -38,6 +40,7 @@ def released(tmp_path):
 def test_an_upgrade_under_load_loses_nothing(tmp_path, released):
     site, backup = tmp_path / "site", tmp_path / "backup"
     command = [sys.executable, "-P", HERE / "released_city.py", site, f"http://{loopback_addresses(1)[0]}/"]
+    command += map(str, itertools.islice(TURNS, 100))
     with contextlib.ExitStack() as stack:
         old = stack.enter_context(
             subprocess.Popen(command, env=released, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)

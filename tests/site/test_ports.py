@@ -1,6 +1,13 @@
 """The ports that a site on one machine gets."""
 
+import socket
+from itertools import chain
+
+from tests.ports import SHARE, TURNS
+from tests.site.cities import grid_city
+from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.provisioning import port_allocation
+from vicinal.site.provisioning.create import create_site
 
 
 def test_nodes_keep_below_a_low_ephemeral_range(tmp_path, monkeypatch):
@@ -10,3 +17,28 @@ def test_nodes_keep_below_a_low_ephemeral_range(tmp_path, monkeypatch):
         node for _ in range(20) for node in port_allocation.name_nodes(port_allocation.loopback_addresses(3))
     ]
     assert max(port for node in nodes for port in (node.port, node.link_port)) < 16384
+
+
+def test_a_gateway_gets_no_port_that_its_http_input_could_not_take(monkeypatch):
+    (address,) = port_allocation.loopback_addresses(1)
+    with socket.create_server(port_allocation.parse_address(address)) as busy:
+        port = busy.getsockname()[1]
+        monkeypatch.setattr(port_allocation, "_from_random_start", lambda _: chain([port], TURNS))
+        assert port_allocation.radio_ports(1, nodes=[]) != [port]
+
+
+def test_a_gateway_gets_no_port_of_a_node_that_is_not_running(tmp_path, monkeypatch):
+    addresses = port_allocation.loopback_addresses(3)
+    ports = [port for node in port_allocation.name_nodes(addresses) for port in (node.port, node.link_port)]
+    monkeypatch.setattr(port_allocation, "_from_random_start", lambda _: chain(ports, TURNS))
+    city = grid_city(6)
+    site = create_site(tmp_path / "site", city, addresses)
+    assert {GatewayFile.load(site.path, name).udp_port for name in city.gateway_ids}.isdisjoint(ports)
+
+
+def test_the_sites_of_these_tests_keep_to_their_workers_share(tmp_path):
+    city = grid_city(6)
+    sites = [create_site(tmp_path / name, city) for name in "ab"]
+    ports = [node.port for site in sites for node in site.settings.nodes]
+    ports += [GatewayFile.load(site.path, name).udp_port for site in sites for name in city.gateway_ids]
+    assert len(set(ports) & set(SHARE)) == 18

@@ -16,7 +16,8 @@ from vicinal.site import paths
 from vicinal.site.cells import CELL_SENSORS, REPLICAS, NeedsRecut, cut_cells, districts_ever, edited_cells
 from vicinal.site.plan import Cell, Configuration, Contents, Header
 from vicinal.site.provisioning import port_allocation
-from vicinal.site.provisioning.create import check_city, check_contents, is_local
+from vicinal.site.provisioning.create import check_city, check_contents
+from vicinal.site.provisioning.port_allocation import is_local
 from vicinal.site.settings import Node, is_loopback
 from vicinal.site.site import Site
 

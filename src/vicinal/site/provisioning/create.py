@@ -26,7 +26,7 @@ from vicinal.site.plan import (
     write_configuration,
 )
 from vicinal.site.provisioning import port_allocation
-from vicinal.site.settings import Node, Settings, is_loopback, write_settings
+from vicinal.site.settings import Settings, write_settings
 from vicinal.site.site import Site
 
 
@@ -51,7 +51,7 @@ def create_site(
     named = port_allocation.name_nodes(
         port_allocation.loopback_addresses(REPLICAS) if nodes is None else nodes
     )
-    local = is_local(named)
+    local = port_allocation.is_local(named)
     settings = Settings(
         named,
         timing=timing or Timing(),
@@ -124,7 +124,7 @@ def check_contents(contents: Contents, kinds: Kinds) -> None:
 
 
 def _write_gateways(folder: Path, plan: Header, city: City, settings: Settings, ca_pem: str) -> list[Grant]:
-    udp_ports = port_allocation.radio_ports(len(city.gateway_ids), is_local(settings.nodes))
+    udp_ports = port_allocation.radio_ports(len(city.gateway_ids), settings.nodes)
     grants = []
     for gateway, replicas in enumerate(gateway_replicas(city, plan.cells)):
         file, grant = new_gateway(plan, city.roster(gateway), replicas, udp_ports[gateway], settings, ca_pem)
@@ -161,7 +161,3 @@ def new_gateway(
         enrolled_s=int(time.time()),
     )
     return file, grant
-
-
-def is_local(nodes: Sequence[Node]) -> bool:
-    return all(is_loopback(node.host) for node in nodes)

@@ -16,7 +16,7 @@ from vicinal.site.files import SECRET, write_atomic
 from vicinal.site.gateway_file import GatewayFile, links_to
 from vicinal.site.provisioning import port_allocation
 from vicinal.site.provisioning.bundle import holders
-from vicinal.site.provisioning.create import is_local, new_gateway
+from vicinal.site.provisioning.create import new_gateway
 from vicinal.site.settings import Node, append_nodes, read_settings
 from vicinal.site.site import Site
 
@@ -60,7 +60,7 @@ def update_gateways(site: Site) -> list[str]:
     _update_retired(site)
     if new:
         ca_pem = (site.path / paths.AUTHORITY).read_text(encoding="latin-1")
-        udp_ports = port_allocation.radio_ports(len(new), is_local(settings.nodes), taken)
+        udp_ports = port_allocation.radio_ports(len(new), settings.nodes, taken)
         made = [
             new_gateway(newest, *each, port, settings, ca_pem)
             for each, port in zip(new, udp_ports, strict=True)

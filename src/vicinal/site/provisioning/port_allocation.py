@@ -57,19 +57,26 @@ def parse_address(address: str) -> tuple[str, int]:
     return host[1:-1] if bracketed else host, int(port)
 
 
-def radio_ports(count: int, loopback: bool, taken: Collection[int] = ()) -> list[int]:
-    """A UDP port for each gateway, so that any of them can share a machine."""
-    if not loopback:
+def is_local(nodes: Sequence[Node]) -> bool:
+    return all(is_loopback(node.host) for node in nodes)
+
+
+def radio_ports(count: int, nodes: Sequence[Node], given: Collection[int] = ()) -> list[int]:
+    """A port for each gateway's datagrams and HTTP input, so that it can share any part's machine."""
+    taken = {*given, *(port for node in nodes for port in (node.port, node.link_port))}
+    if not is_local(nodes):
         return list(itertools.islice(itertools.cycle([p for p in PORTS if p not in taken] or PORTS), count))
     free = (
         port
         for port in _from_random_start(PORTS)
-        if port not in taken and _is_free(LOOPBACK, port, socket.SOCK_DGRAM)
+        if port not in taken
+        and _is_free(LOOPBACK, port, socket.SOCK_DGRAM)
+        and _is_free(LOOPBACK, port, socket.SOCK_STREAM)
     )
     ports = list(itertools.islice(free, count))
     if len(ports) < count:
         raise InputError(
-            f"this machine has UDP ports for {len(ports)} gateways, not {count}; name real hosts in --nodes"
+            f"this machine has ports for {len(ports)} gateways, not {count}; name real hosts in --nodes"
         )
     return ports
 
