@@ -99,6 +99,27 @@ def test_smoke_is_believed_at_four_quick_sensors_of_which_some_are_broken(count)
     assert set(town.suspects) <= set(broken)
 
 
+@pytest.mark.parametrize("crossing", [0, 1], ids=["at once", "in turn"])
+def test_a_round_that_agreed_with_a_suspect_does_not_refute_the_smoke_that_follows(crossing):
+    town = SlowTown(air=20, quick=[0, 4, 12, 16, 28])
+    town.read(19)
+    town.read(3, 400, town.quick[:3])
+    town.read(3)
+    assert town.suspects == town.quick[:3]
+    town.read(crossing, 400, town.quick[:3])
+    town.air = 400
+    assert "under" not in verdicts(town.read(20)[6:]) and not town.suspects
+
+
+def test_smoke_is_believed_at_five_quick_sensors_beside_two_stuck_ones_and_a_wild_one():
+    town = SlowTown(air=20)
+    wild, stuck = town.quick[:1], [8, 20]
+    town.read(30, 3000, wild)
+    town.air = np.where(np.isin(town.sensor, stuck), 20, 400)
+    assert "under" not in verdicts(town.read(20, 3000, wild)[6:])
+    assert set(town.suspects) <= {*wild, *stuck}
+
+
 def test_quick_sensors_that_read_nothing_do_not_make_broken_ones_a_majority():
     town = SlowTown(air=20)
     town.read(63, 0.4, dead := town.quick[4:7])

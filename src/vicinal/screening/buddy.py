@@ -91,11 +91,11 @@ class BuddyCheck:
     def _gateway_neighbours(self) -> GatewayNeighbours:
         return GatewayNeighbours(self._xy_m, self._gateway)
 
-    def has_moved(self, values: Floats, age: Ints, suspect_for: Ints, strikes: Ints) -> bool:
+    def has_moved(self, values: Floats, age: Ints, suspect_for: Ints, strikes: Ints, sound_ago: Ints) -> bool:
         """Whether most fresh values, on too many gateways for a fault, have left the older ones behind.
 
-        A sensor is left out if witnesses that were heard since it turned odd have not moved with it.
-        `age` and `suspect_for` are in windows.
+        A sensor is left out if witnesses that were heard since it last turned odd have not moved with it.
+        `age`, `suspect_for` and `sound_ago` are in windows.
         """
         x = self._compared(values)
         new, old = np.flatnonzero((age == 0) & (x == x)), x[(age > 0) & (x == x)]
@@ -106,15 +106,15 @@ class BuddyCheck:
         gone = new[way[new] != 0]
         # A gross fault turns suspect at once, and a lesser one only after its strikes.
         gross = (suspect_for[gone] > 0) & (np.abs(change[gone]) > GROSS * self.margin)
-        odd_for, near = suspect_for[gone] + strikes[gone] * ~gross, self.neighbours.of(gone)
+        odd_for = np.minimum(suspect_for[gone] + strikes[gone] * ~gross, sound_ago[gone])
+        near = self.neighbours.of(gone)
         against = (x[near] == x[near]) & (age[near] <= odd_for[:, None]) & (way[near] != way[gone, None])
         refuted = against.sum(axis=1) >= QUORUM
         for same in (way[gone] > 0, way[gone] < 0):
             moved = gone[same & ~refuted]
             # The air can move at a broken sensor too, so those count for their gateways unless they are most.
             gateways = np.unique(self._gateway[gone[same] if 2 * len(moved) >= same.sum() else moved])
-            most = same.sum() >= MOVED * len(new) and len(moved) >= MOVED * (len(new) - refuted.sum())
-            if most and len(gateways) >= WHOLE_GATEWAYS:
+            if same.sum() >= MOVED * len(new) and len(gateways) >= WHOLE_GATEWAYS:
                 return True
         return False
 

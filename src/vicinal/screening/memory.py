@@ -41,6 +41,8 @@ class Memory:
     strikes: Ints
     cause: Ints
     since: Ints
+    eased: Ints
+    """The newest window in which a sound reading took strikes off."""
 
     @classmethod
     def blank(cls, layout: Layout) -> "Memory":
@@ -57,6 +59,7 @@ class Memory:
             strikes=np.zeros(size, np.uint8),
             cause=np.zeros(size, np.uint8),
             since=np.zeros(size, np.int64),
+            eased=np.zeros(size, np.int64),
         )
 
     def observe(self, window: int, values: Floats, standing: Standing, made_up: Bools | bool = False) -> None:
@@ -66,6 +69,7 @@ class Memory:
         strikes, cause, since = standing.spread(len(values))
         # A silent sensor's standing is taken too, so that a replica that has just started learns of it.
         taken = new | later & ((cause > 0) | (self.cause == Cause.MUTED))
+        np.copyto(self.eased, window, where=new & (strikes < self.strikes))
         for kept, now in ((self.strikes, strikes), (self.cause, cause), (self.since, since)):
             np.copyto(kept, now, where=taken)
         unheard = np.isnan(self.value[standing.sensor])

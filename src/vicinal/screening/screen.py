@@ -114,7 +114,8 @@ class Screen:
                 continue
             if current.any():
                 suspect_for = (window - memory.since[sensors]).clip(0) * (memory.cause[sensors] > 0)
-                if check.has_moved(own, age[sensors], suspect_for, memory.strikes[sensors]):
+                sound_ago = window - 1 - memory.eased[sensors]
+                if check.has_moved(own, age[sensors], suspect_for, memory.strikes[sensors], sound_ago):
                     own[age[sensors] > 0] = np.nan
             known = suspect.take(sensors), stopped.take(sensors), memory.value.take(sensors)
             found = check.scores(own, wanted, *known)

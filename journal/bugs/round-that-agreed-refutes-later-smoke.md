@@ -1,0 +1,8 @@
+# A round that agreed with a sensor refuted its later smoke
+
+- **Found by:** A model tester, during the work on 0.3.3. 0.3.2 does not do it.
+- **How it showed:** A puff made three of five quick sensors suspect. The slow ones sent while that wore off, and agreed
+  with them. Smoke then covered the town, and the verdict was `under` until their next round.
+- **Cause:** A witness refuted a sensor if it had been heard since the suspicion began, and not since the sensor last left it.
+- **Fix:** The screen remembers when a sound reading last took strikes off, and only later witnesses refute.
+- **Test:** `tests/alerts/test_slow_towns.py::test_a_round_that_agreed_with_a_suspect_does_not_refute_the_smoke_that_follows`
