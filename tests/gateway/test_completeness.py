@@ -181,6 +181,27 @@ def test_a_stray_reading_anywhere_in_the_beat_does_not_stand_in_at_the_windows_f
     assert street.exact == {0: 20, 1: 20, 2: 21, 3: 20}
 
 
+def test_a_stray_reading_is_not_taken_for_a_tick_that_the_window_before_has(tmp_path):
+    street = Street(tmp_path)
+    ticks = [(k + 0.88 + 12 * (k == 26), k + 0.88, 41 if k == 26 else 20) for k in range(40)]
+    street.play([*ticks, (21.04, 21.04, 10)], 75)
+    assert street.exact == {0: 20, 1: 20, 2: 21, 3: 20}
+
+
+def test_a_stray_reading_is_known_in_a_short_window_whose_beat_has_just_shifted(tmp_path):
+    street, stamps = Street(tmp_path, 5), [k + (0.9 if k < 10 else 0.4) for k in range(20)]
+    ticks = [(s + 12 * (k == 10), s, 36 if k == 10 else 20) for k, s in enumerate(stamps)]
+    street.play([*ticks, (13.9, 13.9, 10)], 75)
+    assert street.exact == {0: 20, 1: 20, 2: 21, 3: 20}
+
+
+@pytest.mark.xfail(strict=True, reason="the later of the two ticks is as far from its time as a stray")
+def test_a_stall_of_a_period_and_a_quarter_leaves_a_window_exact(tmp_path):
+    street, stalled = Street(tmp_path), {22: 23.42, 23: 23.54}
+    street.play([(s := stalled.get(k, k + 0.2), s, k) for k in range(40)], 50)
+    assert street.exact == {0: 4.5, 1: 14.5, 2: 24.5, 3: 34.5}
+
+
 @pytest.mark.parametrize("held", [0, 4, 8])
 @pytest.mark.parametrize("held_s", [0.8, 0.98, 1.02])
 def test_a_tick_that_is_stamped_with_the_next_is_no_stray(tmp_path, held, held_s):

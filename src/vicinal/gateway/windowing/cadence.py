@@ -205,11 +205,10 @@ def is_next_tick(known: list[int], stamp: int, period_ms: int) -> bool:
 def _strays(before: list[int], stamps: list[int], period_ms: int, size: int) -> int:
     """How many `stamps` are no tick of a steady beat, as every tick that they could be is there.
 
-    An uneven sensor has none. A short window's beat is judged with the stamps `before` it.
+    An uneven sensor has none. A short window's beat is judged with the stamps `before` it, if they share it.
     """
-    known = [stamp / period_ms for stamp in (before + stamps)[-max(BEAT_STAMPS_MIN, len(stamps)) :]]
-    phase = cmath.phase(sum(cmath.rect(1, math.tau * each) for each in known)) / math.tau
-    if sum(_off_beat(each - phase) > BEAT_SHARE for each in known) > len(known) // 5:
+    phase = _beat((before + stamps)[-max(BEAT_STAMPS_MIN, len(stamps)) :], period_ms)
+    if phase is None and (phase := _beat(stamps, period_ms)) is None:
         return 0
     ticks, others = dict[int, float](), []
     for place in sorted((stamp / period_ms - phase for stamp in stamps), key=_off_beat):
@@ -219,6 +218,8 @@ def _strays(before: list[int], stamps: list[int], period_ms: int, size: int) -> 
             others.append(place)
     slack = JITTER_SHARE / 2
     missing = set(range(math.ceil(-slack - phase), math.floor(size + slack - phase) + 1)) - ticks.keys()
+    last = (stamp / period_ms - phase for stamp in before[-1:])
+    missing -= {round(place) for place in last if _off_beat(place) <= BEAT_SHARE}
 
     def is_stray(place: float) -> bool:
         # After a stall, a late tick comes together with the next, which is then as far off its own time.
@@ -226,6 +227,13 @@ def _strays(before: list[int], stamps: list[int], period_ms: int, size: int) -> 
         return not any(-1 - slack <= place - tick <= 1 + late for tick in missing)
 
     return sum(map(is_stray, others))
+
+
+def _beat(stamps: list[int], period_ms: int) -> float | None:
+    """Its phase, in periods, if it is steady."""
+    known = [stamp / period_ms for stamp in stamps]
+    phase = cmath.phase(sum(cmath.rect(1, math.tau * each) for each in known)) / math.tau
+    return phase if sum(_off_beat(each - phase) > BEAT_SHARE for each in known) <= len(known) // 5 else None
 
 
 def _off_beat(place: float) -> float:
