@@ -386,7 +386,6 @@ async def test_a_restarted_node_repeats_nothing_and_a_refused_message_blocks_no_
     assert hook.events() == ["warned", "opened", "cleared"]
 
 
-@pytest.mark.xfail(strict=False, reason="a backup leaves out what webhooks accepted")
 @with_webhook
 async def test_after_all_nodes_are_restored_a_new_warning_waits_behind_no_repeats(hook, nodes):
     name, data_dir = nodes.names[0], nodes.path / "0"
