@@ -585,7 +585,6 @@ def test_a_node_that_returns_does_not_fire_again_what_its_peers_have_resolved(tm
     asyncio.run(story())
 
 
-@pytest.mark.xfail(strict=False, reason="it cannot tell slow peers from dead ones")
 def test_a_node_that_returns_fires_nothing_again_even_if_its_peers_answer_too_late(tmp_path):
     async def story():
         async with alertmanagers(tmp_path, 1) as (urls, _):
