@@ -34,6 +34,14 @@ def test_four_quick_sensors_that_break_in_turn_open_nothing():
     assert town.suspects == town.quick and not town.story() + town.story("d1")
 
 
+@pytest.mark.xfail(strict=True, reason="it reads as smoke does at two sound sensors beside two broken ones")
+def test_two_quick_sensors_that_break_beside_two_known_suspects_open_nothing():
+    town = SlowTown(gateways=12, quick=[0, 12, 24, 44])
+    town.read(30, 3000, town.quick[:2])
+    town.read(20, 3000, town.quick)
+    assert town.suspects == town.quick and not town.story() + town.story("d1")
+
+
 @pytest.mark.parametrize(("rule", "air", "level"), [(SMOKE, 12, 3000), (HEAT, 25, 31)])
 def test_quick_sensors_that_break_at_once_stay_suspect_once_the_slow_ones_have_sent(rule, air, level):
     town = SlowTown(rule, air, quick=[0, 4, 8, 12])
@@ -166,3 +174,10 @@ def test_four_neighbouring_quick_sensors_that_break_at_once_are_suspect(gateways
 def test_smoke_at_only_two_quick_sensors_is_not_under():
     town = SlowTown(gateways=4)
     assert verdicts(town.read(20, 400, range(8)))[-1] != "under"
+
+
+@pytest.mark.xfail(strict=True, reason="a poll of readings overrides the estimates, which may lag")
+def test_old_readings_do_not_say_under_where_the_districts_own_results_are_far_over():
+    town = SlowTown(air=20, gateways=12, every_s=600, quick=[0, 4, 8, 12, 16])
+    town.air = 400
+    assert "under" not in verdicts(town.read(30)[12:], district=1)
