@@ -22,8 +22,6 @@ TRUTH = "truth"
 DEFAULT_READER = "default"
 LEARNED = "site"
 """In a node's data folder: the plans and credentials that have reached it since its bundle was made."""
-RECEIPTS = "webhook-{}.json"
-"""In a node's data folder: what the webhook with that id has accepted."""
 
 
 def node_key(site: Path, node: str) -> Path:

@@ -7,9 +7,8 @@ watchdog is left to expire.
 """
 
 import asyncio
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Iterator
-from dataclasses import replace
 from datetime import UTC, datetime
 from typing import Any
 
@@ -29,8 +28,6 @@ CORRECTION_SHOWN_S = 3600
 FORGET_S = 30 * RECENT_S
 """What was posted for a district that has moved to other nodes is dropped after this long."""
 LOGGED_MAX = 8 * RECENT_MAX
-ASKS_FOR_NEWS, ASKS_FOR_REPEATS = 4, 120
-"""How often silent peers are asked before an old block is posted. A repeat waits until the block is stale."""
 
 Due = dict[str | None, Head | None]
 """The districts to post now. None stands for the watchdog, and for the head of a retired district."""
@@ -75,8 +72,6 @@ class AlertmanagerSender:
         """For each district, the number of the head that was last accepted, and when."""
         self._logged: LRUCache[str, str | None] = LRUCache(LOGGED_MAX)
         """The outcome of each recent message."""
-        self._unanswered: Counter[str] = Counter()
-        """For each cell whose block may be out of date, how many questions in a row no peer has answered."""
 
     def close(self) -> None:
         if self._firing.keys() != self._kept:
@@ -110,11 +105,13 @@ class AlertmanagerSender:
         self._posted |= {district: (_number(head), snapshot.now_s) for district, head in due.items()}
         self._firing = firing
         await self._keep()
-        return intervals.retry_s if self._unanswered else intervals.resend_s / 3
+        return intervals.resend_s / 3
 
     def _due(self, snapshot: Snapshot) -> Due:
         """A block that may not be the newest is posted only once, as it could undo a peer's all-clear."""
-        heads = dict.fromkeys(track.district for track in snapshot.status.ended) | snapshot.status.heads
+        status, by_head = snapshot.status, defaultdict[Head | None, list[str]](list)
+        for name, head in (dict.fromkeys(track.district for track in status.ended) | status.heads).items():
+            by_head[head].append(name)
 
         def is_due(name: str | None, head: Head | None) -> bool:
             if head and snapshot.now_s >= snapshot.views.timing.close_s(head.end):
@@ -126,40 +123,22 @@ class AlertmanagerSender:
             return number != _number(head) and snapshot.is_current(name)
 
         due: Due = {None: None} if snapshot.now_s < snapshot.publishing_until_s and is_due(None, None) else {}
-        return due | {name: head for name, head in heads.items() if is_due(name, head)}
+        return due | {
+            name: head for head, names in by_head.items() if is_due(names[0], head) for name in names
+        }
 
     async def _unless_behind(self, due: Due, snapshot: Snapshot) -> Due:
         """A node that has been away must not fire again what its peers have resolved."""
-        firing = {
-            name: head for _, alert in snapshot.status.open if (head := due.get(name := alert.district))
-        }
         doubted = {
             name: head
-            for name, head in firing.items()
-            if not (name in self._posted and snapshot.is_newest(name) and head.is_checkpoint)
+            for _, alert in snapshot.status.open
+            if (head := due.get(name := alert.district))
+            and not (name in self._posted and snapshot.is_newest(name) and head.is_checkpoint)
         }
         peers = (peer for name in doubted for peer in self._context.replicas(name))
         answers = await self._context.ask_all(peers, self.receiver.id, [])
         behind = {head for head in doubted.values() if any(is_behind(head, each) for _, each in answers)}
-        snapshot = replace(snapshot, now_s=self._context.now_s())  # The node may have been paused meanwhile.
-        unsure = {
-            name: head
-            for name, head in firing.items()
-            if not snapshot.is_newest(name) and set(self._context.replicas(name)) - {self._context.node}
-            if not any(head.cell in each for _, each in answers)
-        }
-        held = self._held(unsure, snapshot)
-        return {name: head for name, head in due.items() if head not in behind and name not in held}
-
-    def _held(self, unsure: dict[str, Head], snapshot: Snapshot) -> set[str]:
-        """Silent peers may be slow, and know better. They may also be dead, so news never waits for long."""
-        self._unanswered = Counter({head.cell: self._unanswered[head.cell] + 1 for head in unsure.values()})
-        news = {a.district for _, a in snapshot.status.open if self._logged.get(_key(a), "") is not None}
-
-        def asks(name: str) -> int:
-            return ASKS_FOR_REPEATS if name not in news else 0 if snapshot.is_fresh(name) else ASKS_FOR_NEWS
-
-        return {name for name, head in unsure.items() if self._unanswered[head.cell] < asks(name)}
+        return {name: head for name, head in due.items() if head not in behind}
 
     def _posts(
         self, snapshot: Snapshot, due: Due, firing: dict[str, _Firing]
@@ -254,13 +233,6 @@ def _resolved(post: Post, starts: datetime, ends: datetime, going_on: bool) -> t
     return Post(labels, notes, min(starts, ends), ends, post.generator_url), about
 
 
-def _event(alert: Alert) -> str:
-    return (alert.opening or alert.steps[0] if alert.is_open else alert.steps[-1]).event
-
-
-def _key(alert: Alert) -> str:
-    return f"{alert.id}.{_event(alert)}"
-
-
 def _about(alert: Alert, view: AlertView) -> About:
-    return _key(alert), _event(alert), view.rule, view.district
+    event = (alert.opening or alert.steps[0] if alert.is_open else alert.steps[-1]).event
+    return f"{alert.id}.{event}", event, view.rule, view.district

@@ -34,7 +34,6 @@ class SenderContext:
     log: DeliveryLog
     session: aiohttp.ClientSession
     intervals: Intervals
-    now_s: Callable[[], float]
     snapshot: Callable[[], Awaitable[Snapshot]]
     replicas: Callable[[str | None], Sequence[str]]
     """The nodes that speak for a district, in order. For None, those that send the watchdog."""

@@ -82,7 +82,6 @@ class Dispatcher:
                 self.log,
                 session,
                 self._intervals,
-                host.now_s,
                 self._read,
                 self._replicas,
                 self._replicas_at,

@@ -22,7 +22,6 @@ from vicinal.alerts.notify.snapshot import RECENT_S, Snapshot, is_behind
 from vicinal.alerts.state import ENDINGS, Alert, Correction, Event, Key, Link, public_rule
 from vicinal.alerts.views import AlertView, CorrectionView
 from vicinal.core.rules import CORRECTION, WATCHDOG
-from vicinal.site import paths
 
 BACKLOG_S = 3600
 """A node that has never used a webhook tells it of alerts that ended up to this long ago."""
@@ -101,7 +100,7 @@ class _Item(NamedTuple):
 class WebhookSender:
     def __init__(self, receiver: Receiver, context: SenderContext) -> None:
         self.receiver, self._context = receiver, context
-        self._path = context.data_dir / paths.RECEIPTS.format(receiver.id)
+        self._path = context.data_dir / f"webhook-{receiver.id}.json"
         self._receipts = recall(self._path, Receipts) or Receipts(math.inf)
         self._ours_s: dict[str, float] = {}
         """When each owed message falls to this node, by the monotonic clock."""

@@ -96,7 +96,6 @@ def back_up(
         keep_configurations(site.configurations, draft)
         _copy_started(data_dir, draft)
         _copy_timeline(data_dir, draft)
-        _copy_receipts(data_dir, draft)
         write_floor(draft, read_floor(data_dir))
         write_new(draft / MANIFEST, wrap(_MAGIC, FORMAT, msgspec.json.encode(manifest)), SECRET)
     return manifest
@@ -157,7 +156,6 @@ def restore(site: Site, node: str, backup: Path, data_dir: Path, progress: Progr
         losses += [f"{path} is damaged or missing: {_CURE}" for path in copy_learned(backup, draft)]
         _copy_started(backup, draft)
         _copy_timeline(backup, draft)
-        _copy_receipts(backup, draft)
         write_floor(draft, read_floor(backup))
         note_restoration(draft, manifest.taken_s)
         if manifest.credentials:
@@ -280,12 +278,6 @@ def _copy_started(source: Path, target: Path) -> None:
 
 def _copy_timeline(source: Path, target: Path) -> None:
     _salvage(source / TIMELINE, target / TIMELINE)
-
-
-def _copy_receipts(source: Path, target: Path) -> None:
-    """Without them, new warnings wait behind an hour of repeats. Damage to them costs no more than that."""
-    for path in source.glob(paths.RECEIPTS.format("*")):
-        _salvage(path, target / path.name)
 
 
 def _salvage(source: Path, target: Path) -> None:
