@@ -5,4 +5,6 @@
   with them. Smoke then covered the town, and the verdict was `under` until their next round.
 - **Cause:** A witness refuted a sensor if it had been heard since the suspicion began, and not since the sensor last left it.
 - **Fix:** The screen remembers when a sound reading last took strikes off, and only later witnesses refute.
+- **Cost:** A broken sensor that gives one sound reading counts as newly broken until the next round. So two that flicker
+  beside two others [are believed](quick-sensors-that-break-together-look-like-smoke.md), as on 0.3.2.
 - **Test:** `tests/alerts/test_slow_towns.py::test_a_round_that_agreed_with_a_suspect_does_not_refute_the_smoke_that_follows`

@@ -7,6 +7,7 @@
   only together with the stamps before it, which had the old phase.
 - **Fix:** A tick that the window before has is not missing. A beat that the two windows do not share is the window's own.
   In the tester's 31,752 mixed windows on the gateway's core, 80 are no longer exact and wrong, and one newly is.
-- **Cost:** 12 of those windows went from exact to partial, and 7 the other way.
+- **Cost:** 12 of those windows went from exact to partial, and 7 the other way. A second tester showed a short window
+  with no stray that [stays partial](stall-leaves-a-complete-window-partial.md), as its stamps ran up to 0.9 periods late.
 - **Test:** In `tests/gateway/test_completeness.py`, `test_a_stray_reading_is_not_taken_for_a_tick_that_the_window_before_has`
   and `test_a_stray_reading_is_known_in_a_short_window_whose_beat_has_just_shifted`

@@ -34,6 +34,14 @@ def test_four_quick_sensors_that_break_in_turn_open_nothing():
     assert town.suspects == town.quick and not town.story() + town.story("d1")
 
 
+@pytest.mark.parametrize(("quick", "broken"), [(5, 2), (8, 3)])
+def test_known_suspects_lend_no_gateways_to_as_many_new_faults_while_others_stay_sound(quick, broken):
+    town = SlowTown(quick=[0, 12, 16, 28, 4, 24, 8, 20][:quick])
+    town.read(30, 3000, town.quick[:broken])
+    town.read(20, 3000, town.quick[: 2 * broken])
+    assert town.suspects == sorted(town.quick[: 2 * broken]) and not town.story() + town.story("d1")
+
+
 @pytest.mark.xfail(strict=True, reason="it reads as smoke does at two sound sensors beside two broken ones")
 def test_two_quick_sensors_that_break_beside_two_known_suspects_open_nothing():
     town = SlowTown(gateways=12, quick=[0, 12, 24, 44])

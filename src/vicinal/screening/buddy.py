@@ -112,8 +112,9 @@ class BuddyCheck:
         refuted = against.sum(axis=1) >= QUORUM
         for same in (way[gone] > 0, way[gone] < 0):
             moved = gone[same & ~refuted]
-            # The air can move at a broken sensor too, so those count for their gateways unless they are most.
-            gateways = np.unique(self._gateway[gone[same] if 2 * len(moved) >= same.sum() else moved])
+            # The air can move at a broken sensor too, so a few count for their gateways if the rest agree.
+            agreed = len(moved) >= max(same.sum() / 2, MOVED * (len(new) - refuted.sum()))
+            gateways = np.unique(self._gateway[gone[same] if agreed else moved])
             if same.sum() >= MOVED * len(new) and len(gateways) >= WHOLE_GATEWAYS:
                 return True
         return False
