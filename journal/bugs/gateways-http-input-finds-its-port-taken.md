@@ -8,4 +8,6 @@
   The log does not say who held the port; these are the ways that the code allowed.
 - **Fix:** A gateway's port must be free for TCP too, and none of the nodes'. Each worker hands out its own ports in turn,
   also to the `chaos`, `init` and 0.1.0 processes whose sites it runs.
-- **Test:** `tests/site/test_ports.py`, whose last three tests each fail without their part of the fix.
+  A model tester then showed the reverse: an added node's link port could be a stopped gateway's. It now avoids those.
+- **Test:** `tests/site/test_ports.py`, whose last three tests each fail without their part of the fix, and
+  `tests/admin/test_changes.py::test_an_added_nodes_link_port_is_not_that_of_a_stopped_gateway`

@@ -8,6 +8,8 @@
 - **An attempt that failed:** `442e1fb` kept that file in backups, which cut the repeats of a chaos run from 10,787 to 1. But a
   model tester took a backup during an alert, which then cleared, and restored all nodes in new smoke. The alert went on
   under its old id, its receipt said that the opening had been told, and the webhook was left on `cleared`. An old backup
-  also lifted the limit of an hour on repeats. A missing alert is worse than a late one, so it was undone.
+  also lifted the limit of an hour on repeats. A missing alert is worse than a late one, so it was undone. Keeping only
+  the receipts of ended alerts passed the tester's cases as a sketch, and was not built.
+- **Related:** That alert's opening is sent again under its old key, so a webhook that drops repeats still misses it.
 - **Test:** `tests/alerts/test_delivery.py::test_after_all_nodes_are_restored_a_new_warning_waits_behind_no_repeats`, an
   expected failure

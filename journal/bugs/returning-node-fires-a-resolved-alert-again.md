@@ -9,5 +9,7 @@
   processes. But a model tester showed two worse ones, so it was undone:
   - With two nodes dead, an Alertmanager that restarted never got the open alert again.
   - Peers that have no receivers looked silent, and with short windows an all-clear came 33 to 50 s late.
+- **The other side:** An old block is posted only once. So if two nodes die at once, an Alertmanager that restarts may lack
+  the open alert, as that tester saw once on 0.3.2.
 - **Test:** `tests/alerts/test_delivery.py::test_a_node_that_returns_fires_nothing_again_even_if_its_peers_answer_too_late`,
   an expected failure

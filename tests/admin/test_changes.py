@@ -20,6 +20,7 @@ from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.plan import Contents
 from vicinal.site.provisioning import enrolment
 from vicinal.site.provisioning.create import create_site
+from vicinal.site.provisioning.port_allocation import LINK_OFFSET
 from vicinal.site.shared import wanted_settings
 from vicinal.site.site import Site
 
@@ -270,3 +271,11 @@ def test_a_retired_node_that_never_held_a_cell_is_gone_at_once(tmp_path):
     assert not site.cells_of(spare)
     decide(site, 1, retire_nodes=(holder, spare))
     assert site.gone == Site.open(site.path).gone == {spare}
+
+
+def test_an_added_nodes_link_port_is_not_that_of_a_stopped_gateway(site):
+    ports = [GatewayFile.read(site.path, name).udp_port for name in site.newest.city.gateway_ids]
+    nodes = {port for node in site.settings.nodes for port in (node.port, node.link_port)}
+    port = next(port for port in ports if port - LINK_OFFSET not in nodes)
+    added = proposed(site, add_nodes=[f"127.0.0.1:{port - LINK_OFFSET}"]).nodes[-1]
+    assert added.port == port - LINK_OFFSET and added.link_port not in ports

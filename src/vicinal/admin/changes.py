@@ -14,6 +14,7 @@ from vicinal.core.kinds import Kinds
 from vicinal.core.rules import check_districts
 from vicinal.site import paths
 from vicinal.site.cells import CELL_SENSORS, REPLICAS, NeedsRecut, cut_cells, districts_ever, edited_cells
+from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.plan import Cell, Configuration, Contents, Header
 from vicinal.site.provisioning import port_allocation
 from vicinal.site.provisioning.create import check_city, check_contents
@@ -176,6 +177,16 @@ def _check_settings(site: Site, request: Request, old: SharedSettings, new: Shar
         )
 
 
+def _local_gateway_ports(site: Site) -> set[int]:
+    """On one machine, their HTTP inputs listen beside the nodes."""
+    names = site.newest.city.gateway_ids if is_local(site.settings.nodes) else ()
+    return {
+        GatewayFile.read(site.path, name).udp_port
+        for name in names
+        if paths.gateway_file(site.path, name).exists()
+    }
+
+
 def _chosen_nodes(site: Site, add: Sequence[str], retire: Sequence[str]) -> list[Node]:
     """The nodes after the change. An address that the site already has means that node."""
     known = {(node.host, node.port): node for node in site.settings.nodes}
@@ -184,7 +195,9 @@ def _chosen_nodes(site: Site, add: Sequence[str], retire: Sequence[str]) -> list
     if is_local(site.settings.nodes) and not all(is_loopback(places[address][0]) for address in unknown):
         raise InputError("this site is on loopback, where a node on another machine could not reach it")
     added = [known[place] for place in places.values() if place in known]
-    added += port_allocation.name_nodes(unknown, site.settings.nodes)
+    added += port_allocation.name_nodes(
+        unknown, site.settings.nodes, _local_gateway_ports(site) if unknown else ()
+    )
     retired = [site.node(name) for name in retire]
     nodes = [node for node in dict.fromkeys([*site.placed_on(), *added]) if node not in retired]
     if retired and len(nodes) < REPLICAS:

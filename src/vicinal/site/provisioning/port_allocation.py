@@ -27,8 +27,13 @@ def loopback_addresses(count: int) -> list[str]:
     return [f"{LOOPBACK}:{port}" for port in itertools.islice(free, count)]
 
 
-def name_nodes(addresses: Sequence[str], existing: Sequence[Node] = ()) -> list[Node]:
-    """Makes nodes of addresses. They are named n1, n2, ..., after any that exist, and get link ports."""
+def name_nodes(
+    addresses: Sequence[str], existing: Sequence[Node] = (), reserved: Collection[int] = ()
+) -> list[Node]:
+    """Makes nodes of addresses. They are named n1, n2, ..., after any that exist, and get link ports.
+
+    No link port is one of the `reserved`.
+    """
     places = [parse_address(address) for address in addresses]
     used = {(_machine(node.host), port) for node in existing for port in (node.port, node.link_port)}
     taken = used | {(_machine(host), port) for host, port in places}
@@ -42,6 +47,7 @@ def name_nodes(addresses: Sequence[str], existing: Sequence[Node] = ()) -> list[
             candidate
             for candidate in _link_ports(port)
             if (_machine(host), candidate) not in taken
+            and candidate not in reserved
             and (not is_loopback(host) or _is_free(host, candidate, socket.SOCK_STREAM))
         )
         taken.add((_machine(host), link_port))
