@@ -122,6 +122,19 @@ def test_peers_that_hold_all_its_cells_between_them_confirm_it(tmp_path, clock):
     assert may_act(check)
 
 
+def test_most_gateways_of_one_cell_do_not_speak_for_its_other_cells(tmp_path, clock):
+    site = bundle_of(tmp_path, 4, len(grid_city(8).sensor_ids) // 4)
+    check = started(site, "n1")
+    *others, last = (cell for cell in site.newest.cells if "n1" in cell.replicas)
+    early = [gateway for cell in others for gateway in cell.gateways] + [last.gateways[0]]
+    assert len(set(early)) > len(last.gateways) > 1
+    for gateways, wait_s, sure in (early, 20, False), (last.gateways, 4, True):
+        for gateway in gateways:
+            check.hear_gateway(gateway, 1)
+        clock.now_s += wait_s
+        assert may_act(check) == bool(check.confirmed()) == sure
+
+
 def test_the_operators_word_outweighs_the_gateways_and_outlasts_a_restart(bundle, clock):
     hear(bundle, started(bundle, "n1"), 9)
     check = started(bundle, "n1", restored=False)

@@ -1,8 +1,8 @@
 """Keeps a restored node from storing, voting or serving until it is sure that it lacks no edit.
 
 Its peers may have been restored too, and a window keeps the configuration that it is first published under.
-Gateways remember the newest edit that concerns results, unless they were out of touch, so most of them must
-be heard. They carry no signature of it, so their word holds back only a restored node.
+Gateways remember the newest edit that concerns results, unless they were out of touch, so most of each
+cell's must be heard. They carry no signature of it, so their word holds back only a restored node.
 """
 
 import math
@@ -26,8 +26,8 @@ class EditCheck:
         self._waiting = is_unconfirmed(data_dir) and not (site.path / paths.AUTHORITY_KEY).exists()
         self._heard_of = 0
         self._unvouched = [cell for cell in site.newest.cells if name in cell.replicas]
-        self._unheard = {each for cell in self._unvouched for each in cell.gateways}
-        self._half = len(self._unheard) / 2
+        self._unheard = [(set(cell.gateways), len(cell.gateways) / 2) for cell in self._unvouched]
+        """For each of its cells, the gateways that it has yet to hear, and half of all."""
         self._heard_enough_s = math.inf
 
     def require(self) -> None:
@@ -54,8 +54,10 @@ class EditCheck:
 
     def hear_gateway(self, gateway: str, number: int) -> None:
         self._heard_of = max(self._heard_of, number)
-        self._unheard.discard(gateway)
-        self._wait_at_most(GATEWAY_WAIT_S if len(self._unheard) < self._half else MOST_GATEWAYS_WAIT_S)
+        for unheard, _ in self._unheard:
+            unheard.discard(gateway)
+        most = self._unheard and all(len(unheard) < half for unheard, half in self._unheard if unheard)
+        self._wait_at_most(GATEWAY_WAIT_S if most else MOST_GATEWAYS_WAIT_S)
 
     def hear_peer(self, peer: str, confirmed: int) -> None:
         """A peer speaks only for its own cells' gateways. For the others it counts as one gateway."""
