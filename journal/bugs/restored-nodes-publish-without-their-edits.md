@@ -9,8 +9,8 @@
 - **Tried and failed:** The first fix listened to gateways for a minute after each start. A second model tester brought
   them in late, and had them stop the site again at every restart. Always waiting for `apply` would stop sites that
   follow the earlier manuals. Taking a gateway's word on an empty disk would let one gateway stop a new site, so three
-  empty disks on old bundles are **still open**. So is a calibration that only gateways of 0.2.0 or earlier lived
-  through.
+  empty disks on old bundles are **still open**, though [one is not](empty-disk-joins-a-node-that-missed-an-edit.md).
+  So is a calibration that only gateways of 0.2.0 or earlier lived through.
 - **Cost:** Nodes that were all restored [wait for gateways](one-stale-gateway-releases-restored-nodes.md).
 - **Test:** `tests/node/test_edit_check.py`, with the expected failure `test_a_node_on_an_empty_disk_waits_too`
 - **Script:** `restored-nodes-publish-without-their-edits.py`, `restored-nodes-ignore-late-gateways.py`,

@@ -49,7 +49,7 @@ def started(bundle, name, restored=True):
     (data := bundle.path / name).mkdir(exist_ok=True)
     if restored:
         note_restoration(data, time.time())
-    return EditCheck(bundle, name, data)
+    return EditCheck(bundle, name, data, lambda: False)
 
 
 def hear(bundle, check, number, gateways=4):

@@ -29,6 +29,7 @@ from vicinal.replication.peers import IDLE_S
 from vicinal.replication.reconfiguration import protocol
 from vicinal.replication.reconfiguration.messages import Notes, Poll
 from vicinal.replication.reconfiguration.protocol import Reconfiguration
+from vicinal.replication.recovery.voting_floor import GATEWAY_WAIT_S
 from vicinal.replication.store import FOREVER
 from vicinal.site import paths
 from vicinal.site.auth.tokens import Access
@@ -66,7 +67,7 @@ class ConfigState:
         self._touched = -1
         """The newest window that a cell has stored or voted on since the boot."""
         self._plan_check = PlanCheck(site, name, data_dir, self._reconfiguration)
-        self._edit_check = EditCheck(site, name, data_dir)
+        self._edit_check = EditCheck(site, name, data_dir, self._emptied)
         self._refused_by: set[str] = set()
         """Peers that do not accept this node's certificate."""
         self._file_problems: list[str] = []
@@ -294,6 +295,11 @@ class ConfigState:
             return [f"an edit is not decided, and no other can be made, until {unheard} runs again"]
         return []
 
+    def _emptied(self) -> bool:
+        """Whether its lost disk may have shared an edit only with a peer that it has yet to hear."""
+        emptied = any(cell.emptied() for cell in self._cells.values())
+        return emptied and not self._reconfiguration.has_heard_peers()
+
     def _has_no_window(self) -> bool:
         return all(cell.states and cell.states[0].newest_window < 0 for cell in self._cells.values())
 
@@ -416,7 +422,9 @@ class ConfigState:
             if self.resends:
                 self.resends.hear(peer, news.outages)
             self._foundings[peer] = news.founding
-            self._edit_check.hear_peer(peer, news.confirmed)
+            # A peer that was cut off is sure of itself until gateways reach it, or this node.
+            if self._reconfiguration.has_heard_peers() or monotonic_s() - self.booted_s >= GATEWAY_WAIT_S:
+                self._edit_check.hear_peer(peer, news.confirmed)
             self.retention.hear(peer, news.deleted_before, news.retention_days)
             await self.adopt(news.grants, confirms=True)
 

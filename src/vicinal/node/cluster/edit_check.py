@@ -1,11 +1,13 @@
-"""Keeps a restored node from storing, voting or serving until it is sure that it lacks no edit.
+"""Keeps a node that lost its disk from storing, voting or serving until it is sure that it lacks no edit.
 
-Its peers may have been restored too, and a window keeps the configuration that it is first published under.
+Its peers may lack the edit too, and a window keeps the configuration that it is first published under.
 Gateways remember the newest edit that concerns results, unless they were out of touch, so most of each
-cell's must be heard. They carry no signature of it, so their word holds back only a restored node.
+cell's must be heard. They carry no signature of it, so their word holds back only a node that was
+restored, or of which `emptied` is true.
 """
 
 import math
+from collections.abc import Callable
 from pathlib import Path
 
 from vicinal.aio import monotonic_s
@@ -20,10 +22,11 @@ MOST_GATEWAYS_WAIT_S = 60.0
 
 
 class EditCheck:
-    def __init__(self, site: Site, name: str, data_dir: Path) -> None:
-        self._site, self._data_dir = site, data_dir
+    def __init__(self, site: Site, name: str, data_dir: Path, emptied: Callable[[], bool]) -> None:
+        self._site, self._data_dir, self._emptied = site, data_dir, emptied
+        self._restored = is_unconfirmed(data_dir)
         # The operator's own folder is rewritten by every change.
-        self._waiting = is_unconfirmed(data_dir) and not (site.path / paths.AUTHORITY_KEY).exists()
+        self._unsure = not (site.path / paths.AUTHORITY_KEY).exists()
         self._heard_of = 0
         self._unvouched = [cell for cell in site.newest.cells if name in cell.replicas]
         self._unheard = [(set(cell.gateways), len(cell.gateways) / 2) for cell in self._unvouched]
@@ -39,12 +42,12 @@ class EditCheck:
             return None
         if self._heard_of > self._site.newest.number:
             return (
-                f"gateways know of change {self._heard_of}, which this node's backup lacked; unless a peer "
-                "has it, this node publishes and serves nothing until you run `vicinal apply`"
+                f"gateways know of change {self._heard_of}, which this node lacks; unless a peer has it, "
+                "this node publishes and serves nothing until you run `vicinal apply`"
             )
         return (
-            "this node was restored, and publishes and serves nothing until gateways are heard, or you run "
-            "`vicinal apply`"
+            f"this node {'was restored' if self._restored else 'started on an empty disk'}, and publishes "
+            "and serves nothing until gateways are heard, or you run `vicinal apply`"
         )
 
     def confirmed(self) -> int:
@@ -69,14 +72,14 @@ class EditCheck:
                 self.confirm()
 
     def confirm(self) -> None:
-        if self._waiting:
-            self._waiting = False
+        if self._unsure and self._restored:
             note_confirmed(self._data_dir)
+        self._unsure = False
 
     def _wait_at_most(self, wait_s: float) -> None:
         self._heard_enough_s = min(self._heard_enough_s, monotonic_s() + wait_s)
 
     def _waits(self) -> bool:
-        if self._waiting and self.confirmed():
+        if self._unsure and self.confirmed():
             self.confirm()
-        return self._waiting
+        return self._unsure and (self._restored or self._emptied())

@@ -48,6 +48,12 @@ class LossFinder:
             if heartbeat.blank_s is not None:
                 self._blanks[peer] = monotonic_s() - heartbeat.running_s, heartbeat.blank_s
 
+    def emptied(self) -> bool:
+        """Whether it is blank since a start on an empty disk, before which the cell had published."""
+        if (since_s := self.blank_s) is None or self._config.restored_s or self._oldest == FOREVER:
+            return False
+        return self._config.timing.close_s(self._oldest) < since_s
+
     def take(self) -> list[str]:
         """Once, a majority that were blank although the cell had published before they started."""
         published_s = self._config.timing.close_s(self._oldest)
