@@ -6,6 +6,7 @@ import time
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from tests.admin.editing import decide
 from tests.node.changing import city_of, rows_of
@@ -133,6 +134,25 @@ def test_most_gateways_of_one_cell_do_not_speak_for_its_other_cells(tmp_path, cl
             check.hear_gateway(gateway, 1)
         clock.now_s += wait_s
         assert may_act(check) == bool(check.confirmed()) == sure
+
+
+@pytest.mark.parametrize("word", ["peer", "gateways"])
+def test_it_goes_by_its_cells_in_a_plan_that_it_fetches_after_its_start(tmp_path, clock, word):
+    site = bundle_of(tmp_path, 6, len(grid_city(8).sensor_ids) // 2)
+    own, other = site.newest.cells
+    fetched = SimpleNamespace(path=site.path, newest=site.newest)
+    check = started(fetched, own.replicas[0])
+    check.hear_gateway(other.gateways[0], 2)
+    moved = replace(other, replicas=(own.replicas[0], *other.replicas[1:]))
+    fetched.newest = SimpleNamespace(number=2, cells=[moved])
+    assert not may_act(check)
+    if word == "peer":
+        check.hear_peer(other.replicas[1], 2)
+    else:
+        for gateway in other.gateways[1 : len(other.gateways) // 2 + 1]:
+            check.hear_gateway(gateway, 2)
+        clock.now_s += 4
+    assert may_act(check)
 
 
 def test_the_operators_word_outweighs_the_gateways_and_outlasts_a_restart(bundle, clock):

@@ -14,6 +14,7 @@ from vicinal.aio import monotonic_s
 from vicinal.core.errors import Unavailable
 from vicinal.replication.recovery.voting_floor import GATEWAY_WAIT_S
 from vicinal.site import paths
+from vicinal.site.plan import Cell
 from vicinal.site.site import Site
 from vicinal.storage.maintenance.restoration import is_unconfirmed, note_confirmed
 
@@ -23,14 +24,16 @@ MOST_GATEWAYS_WAIT_S = 60.0
 
 class EditCheck:
     def __init__(self, site: Site, name: str, data_dir: Path, emptied: Callable[[], bool]) -> None:
-        self._site, self._data_dir, self._emptied = site, data_dir, emptied
+        self._site, self._name, self._data_dir, self._emptied = site, name, data_dir, emptied
         self._restored = is_unconfirmed(data_dir)
         # The operator's own folder is rewritten by every change.
         self._unsure = not (site.path / paths.AUTHORITY_KEY).exists()
         self._heard_of = 0
-        self._unvouched = [cell for cell in site.newest.cells if name in cell.replicas]
-        self._unheard = [(set(cell.gateways), len(cell.gateways) / 2) for cell in self._unvouched]
-        """For each of its cells, the gateways that it has yet to hear, and half of all."""
+        self._gateways: set[str] = set()
+        self._vouchers: set[str] = set()
+        self._counted = 0
+        self._unheard: list[tuple[set[str], float]] = []
+        """For each of its cells in configuration `_counted`, the unheard gateways, and half of all."""
         self._heard_enough_s = math.inf
 
     def require(self) -> None:
@@ -57,6 +60,10 @@ class EditCheck:
 
     def hear_gateway(self, gateway: str, number: int) -> None:
         self._heard_of = max(self._heard_of, number)
+        self._gateways.add(gateway)
+        if self._counted != self._site.newest.number:
+            self._counted = self._site.newest.number
+            self._unheard = [(set(c.gateways) - self._gateways, len(c.gateways) / 2) for c in self._cells()]
         for unheard, _ in self._unheard:
             unheard.discard(gateway)
         most = self._unheard and all(len(unheard) < half for unheard, half in self._unheard if unheard)
@@ -65,8 +72,8 @@ class EditCheck:
     def hear_peer(self, peer: str, confirmed: int) -> None:
         """A peer speaks only for its own cells' gateways. For the others it counts as one gateway."""
         if 0 < confirmed <= self._site.newest.number and self._heard_of <= self._site.newest.number:
-            self._unvouched = [cell for cell in self._unvouched if peer not in cell.replicas]
-            if self._unvouched:
+            self._vouchers.add(peer)
+            if any(self._vouchers.isdisjoint(cell.replicas) for cell in self._cells()):
                 self._wait_at_most(MOST_GATEWAYS_WAIT_S)
             else:
                 self.confirm()
@@ -75,6 +82,9 @@ class EditCheck:
         if self._unsure and self._restored:
             note_confirmed(self._data_dir)
         self._unsure = False
+
+    def _cells(self) -> list[Cell]:
+        return [cell for cell in self._site.newest.cells if self._name in cell.replicas]
 
     def _wait_at_most(self, wait_s: float) -> None:
         self._heard_enough_s = min(self._heard_enough_s, monotonic_s() + wait_s)
