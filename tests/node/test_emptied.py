@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from verification.simulation.changes import run as changes
+from verification.simulation.changes.machine import FakeWorker, named_by
 from verification.simulation.world import TIMING, true_s
 from vicinal.node.cluster import edit_check
 
@@ -34,6 +35,13 @@ async def empty(host):
     host.boot()
 
 
+async def edit(world, host):
+    while host.site.newest.number == 1:
+        await world.propose(world.an_edit(), 2)
+        await asyncio.sleep(1)
+    await asyncio.sleep(20)
+
+
 async def publishes(world, wait_s):
     since = TIMING.window_at(true_s())
     await asyncio.sleep(wait_s)
@@ -51,10 +59,7 @@ def test_they_publish_nothing_until_the_node_that_has_the_edit_is_back(play, gat
         else:
             world.cut.update(pair for name in world.hosts for pair in ((name, "n3"), ("n3", name)))
             third.registry.hear_gateway = lambda *_: None
-        while first.site.newest.number == 1:
-            await world.propose(world.an_edit(), 2)
-            await asyncio.sleep(1)
-        await asyncio.sleep(20)
+        await edit(world, first)
         assert third.site.newest.number == 1
         await second.crash()
         await empty(first)
@@ -72,6 +77,34 @@ def test_they_publish_nothing_until_the_node_that_has_the_edit_is_back(play, gat
     seen = []
     play(story)
     assert seen == [False, True, True]
+
+
+def test_a_block_that_was_built_before_the_edit_was_fetched_is_not_published(play, monkeypatch):
+    build, named = FakeWorker.build, set()
+
+    async def slow_build(*arguments):
+        built = await build(*arguments)
+        await asyncio.sleep(1)
+        return built
+
+    async def story(world, first, second, third):
+        await asyncio.sleep(10)
+        await third.crash()
+        await edit(world, first)
+        await second.crash()
+        await empty(first)
+        third.boot()
+        monkeypatch.setattr(FakeWorker, "build", slow_build)
+        await asyncio.sleep(20)
+        second.boot()
+        await asyncio.sleep(40)
+        monkeypatch.setattr(FakeWorker, "build", build)
+        first_window = second.site.newest.first_window
+        for platter in second.platters.values():
+            named.update(named_by(v.summary) for w, v in platter.values.items() if w >= first_window)
+
+    play(story)
+    assert named == {2}
 
 
 def test_with_no_edit_they_publish_without_the_third_node(play):

@@ -62,8 +62,8 @@ async def _skip_accept(original, self, request):
 
 
 @mutant("4: a block forgets the reports of the one before", Proposer, "_try")
-async def _forget_previous(original, self, value):
-    return await original(self, Value(value.window, value.serial, value.used[-8:], b"", value.detail))
+async def _forget_previous(original, self, value, due):
+    return await original(self, Value(value.window, value.serial, value.used[-8:], b"", value.detail), due)
 
 
 @mutant("5: a repeated report is acknowledged from one copy", Replica, "_replicate")

@@ -52,6 +52,7 @@ def replica_config(site: Site, cell: str, node: str) -> ReplicaConfig:
         process=_PROCESS,
         raise_versions=raised,
         handed_over=site.cell(cell).replicas != first.replicas,
+        due=lambda window: site.due(window).number,
     )
 
 

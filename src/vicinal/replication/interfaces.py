@@ -81,6 +81,8 @@ class ReplicaConfig:
     """When an earlier boot started on an empty or restored disk, if it never caught up."""
     restored_s: float = 0.0
     """When the node's files were restored from a backup, if they were."""
+    due: Callable[[int], int] = lambda _: 0
+    """The number of the configuration that a window's first block would now be built under."""
 
     @cached_property
     def peers(self) -> tuple[str, ...]:

@@ -80,6 +80,7 @@ class Proposer:
         if previous and not reports and previous.serial + 1 not in state.votes.get(window, ()):
             await state.settle(previous)
             return
+        due = None if previous else self._config.due(window)
         summary, detail = await self._builder.build(window, previous, [one.body for one in reports])
         if stands and not await stands():
             return
@@ -89,7 +90,7 @@ class Proposer:
             summary, detail = self._config.raise_versions(summary, detail, last)
         value = Value(window, last + 1, ids, summary, detail)
         for attempt in range(TRIES):
-            nack = await self._try(value)
+            nack = await self._try(value, due)
             if nack is None:
                 return
             self._round = max(self._round, nack.promised[0])
@@ -109,8 +110,10 @@ class Proposer:
         ballot = self._ballot(window, serial)
         return ballot, await self._majority(Prepare(window, serial, ballot))
 
-    async def _try(self, value: Value) -> Nack | None:
+    async def _try(self, value: Value, due: int | None) -> Nack | None:
         ballot, replies = await self._promises(value.window, value.serial)
+        if due is not None and due != self._config.due(value.window):
+            raise Unavailable("the block was built before an edit of its window was fetched")
         if isinstance(replies[-1], Promise):
             promises = [reply for reply in replies if isinstance(reply, Promise)]
             value = acceptor.value_to_propose(promises, value)
