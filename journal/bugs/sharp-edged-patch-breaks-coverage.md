@@ -21,7 +21,8 @@
 - **Cost beside a sudden plume:** The rule cannot tell a steep slope from an edge. In a calm made-up town, a smooth plume took
   a half-silent district to 101 µg/m³ in 40 s. Its 95% lower bound was 50 in place of 76, which leaves a warning short of an
   alert. With smoke of 200 µg/m³ next door, a clean district's upper bound was 127 in place of 27, which would hold an
-  all-clear. The fix stays, since coverage comes first and means do not move.
+  all-clear. The fix stays, since coverage comes first and means do not move. [A far edge](far-edge-holds-back-alert.md)
+  no longer counts.
 - **Still open:** Where all of the patch is silent, the live sensors read just what they would if it had moved with them, so
   only a bound that never trusts its neighbours could hold. Nor does it help if the patch's live part lies beyond the 40
   nearest clusters, or its step is under some eight times the usual range of changes, or the history lacks the time just

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.estimator.towns import assert_run_holds, hole, layout_at, seen, taught, town, weather
+from tests.estimator.towns import assert_run_holds, hole, judge, layout_at, seen, taught, town, weather
 from vicinal.core.kinds import Kind, Kinds
 from vicinal.estimator.intervals import edges
 from vicinal.estimator.intervals.curves import at_least
@@ -66,3 +66,30 @@ def test_bounds_hold_when_a_wide_patch_is_live_only_in_its_far_corner():
     patch = layout.city.district == 0
     values = 38 + 0.1 * weather(layout, 52) - 25 * patch * (WINDOWS >= 41)
     assert_run_holds(layout, values[:46], patch & ~np.isin(layout.city.gateway, (0, 1, 16, 17)), first=40)
+
+
+@pytest.mark.parametrize("silent", [(0,), (0, 1, 6)])
+def test_an_edge_that_live_clusters_screen_off_does_not_lower_the_bounds(silent, monkeypatch):
+    """All of the town warms but for the column that is furthest from the outage."""
+    layout = town(6, 6)
+    values = 0.1 * weather(layout, 52) + 6 * (layout.city.gateway < 30) * (WINDOWS >= 41)
+    dark = np.isin(layout.city.gateway, silent)
+    assert_run_holds(layout, values, dark, first=40)
+
+    def widths():
+        estimates = taught(layout, values[:48], dark & (WINDOWS >= 40)).estimate(48, seen(values[48], dark))
+        return judge(layout, estimates, values[48]).width
+
+    found = widths()
+    monkeypatch.setattr(edges, "SLACK", 0)
+    assert found.mean() < 1.1 * widths().mean()
+
+
+def test_bounds_hold_when_a_silent_patch_joins_its_live_part_across_empty_land():
+    """A strip steps. It runs between two rows of gateways, and has its own only at each end."""
+    block = np.array([(x, y) for x in range(8) for y in range(-2, 3) if y or x in (0, 6, 7)])
+    gateway = np.repeat(np.arange(len(block)), 6)
+    xy_m = 300 * block[gateway] + np.random.default_rng(0).normal(0, 30, (len(gateway), 2))
+    layout, strip = layout_at(xy_m, gateway, gateway % 2, Kind.PM25), block[gateway, 1] == 0
+    values = 38 + 0.1 * weather(layout, 52) - 25 * strip * (WINDOWS >= 41)
+    assert_run_holds(layout, values, strip & (block[gateway, 0] == 0), first=40, confidences=CONFIDENCES)
