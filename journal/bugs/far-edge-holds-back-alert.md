@@ -11,8 +11,12 @@
   Joining dark clusters into a hole only by their seven nearest lost one town of uneven density. A rim of the eight
   nearest lost one whose levels moved apart. A rim of the twelve nearest alone lost two, where a strip ran across empty land,
   so clusters in plain sight count too.
+- **Checks:** In those towns and 420 new ones, no coverage that fell short was lower than before. None of 30 runs of the
+  campaign at 60 gateways missed, before or after.
 - **Cost:** A wholly silent patch that moves like another, screened-off patch is missed again, as on 0.3.2.
 - **Still open:** An edge on the rim still delays an alert. In a town of 16 gateways, or where rims join across scattered
-  outages, most live clusters are on the rim.
+  outages, most live clusters are on the rim. In one such town a heat alert that 0.3.2 opened at minute 38 was still a warning
+  at minute 70.
+- **Expected failure:** The first test below, in its town of 16.
 - **Test:** `tests/estimator/test_edges.py::test_an_edge_that_live_clusters_screen_off_does_not_lower_the_bounds` and
   `tests/estimator/test_edges.py::test_bounds_hold_when_a_silent_patch_joins_its_live_part_across_empty_land`.

@@ -10,6 +10,7 @@ from vicinal.estimator.intervals.curves import at_least
 
 WINDOWS = np.arange(52)[:, None]
 CONFIDENCES = (0.5, 0.8, 0.95, 0.99)
+ALL_RIM = pytest.mark.xfail(strict=True, reason="in so small a town, every live cluster is near the outage")
 
 
 def stepped_disc(side, step):
@@ -68,11 +69,13 @@ def test_bounds_hold_when_a_wide_patch_is_live_only_in_its_far_corner():
     assert_run_holds(layout, values[:46], patch & ~np.isin(layout.city.gateway, (0, 1, 16, 17)), first=40)
 
 
-@pytest.mark.parametrize("silent", [(0,), (0, 1, 6)])
-def test_an_edge_that_live_clusters_screen_off_does_not_lower_the_bounds(silent, monkeypatch):
+@pytest.mark.parametrize(
+    ("side", "silent"), [(6, (0,)), (6, (0, 1, 6)), pytest.param(4, (0,), marks=ALL_RIM)]
+)
+def test_an_edge_that_live_clusters_screen_off_does_not_lower_the_bounds(side, silent, monkeypatch):
     """All of the town warms but for the column that is furthest from the outage."""
-    layout = town(6, 6)
-    values = 0.1 * weather(layout, 52) + 6 * (layout.city.gateway < 30) * (WINDOWS >= 41)
+    layout = town(side, 6)
+    values = 0.1 * weather(layout, 52) + 6 * (layout.city.gateway < side**2 - side) * (WINDOWS >= 41)
     dark = np.isin(layout.city.gateway, silent)
     assert_run_holds(layout, values, dark, first=40)
 
