@@ -429,6 +429,20 @@ def test_only_a_blank_replica_of_a_cell_that_had_published_was_emptied_and_a_res
         runner.run(main())
 
 
+@pytest.mark.parametrize("first_window", [0, 5])
+def test_a_blank_replica_of_a_later_plans_cell_counts_as_emptied_though_no_peer_shows_a_window(first_window):
+    async def main():
+        (world := World(0)).settings = {"first_window": first_window}
+        first, second, _ = world.hosts.values()
+        first.boot()
+        second.boot()
+        await asyncio.sleep(20)
+        assert first.replica.losses.emptied() == bool(first_window)
+
+    with asyncio.Runner(loop_factory=VirtualLoop) as runner:
+        runner.run(main())
+
+
 def restart_marked(world, host):
     world.settings = {"blank_s": host.replica.losses.next_blank_s()}
     host.crash()

@@ -49,9 +49,11 @@ class LossFinder:
                 self._blanks[peer] = monotonic_s() - heartbeat.running_s, heartbeat.blank_s
 
     def emptied(self) -> bool:
-        """Whether it is blank since a start on an empty disk, before which the cell had published."""
-        if (since_s := self.blank_s) is None or self._config.restored_s or self._oldest == FOREVER:
+        """Whether it is blank since a start on an empty disk, before which the site had published."""
+        if (since_s := self.blank_s) is None or self._config.restored_s:
             return False
+        if self._oldest == FOREVER:  # Only the cells of a site's first plan begin at zero.
+            return self._config.first_window > 0
         return self._config.timing.close_s(self._oldest) < since_s
 
     def take(self) -> list[str]:
