@@ -145,7 +145,7 @@ def test_status_shows_nodes_silent_gateways_backlog_and_coverage(tmp_path):
         ahead = int(time.time()) // 10 + 60
         rig.publish(ahead, silent=[DARK])
         rig.stop("n3")
-        said = vicinal("status", rig.site.path)
+        said = vicinal("status", rig.site.path, code=1)
         for words in (
             "down:",
             "3 of 4 windows",
@@ -156,7 +156,7 @@ def test_status_shows_nodes_silent_gateways_backlog_and_coverage(tmp_path):
             "97.0% of 40",
         ):
             assert words in said
-        found = json.loads(vicinal("status", rig.site.path, "--json"))
+        found = json.loads(vicinal("status", rig.site.path, "--json", code=1))
         assert (found["healthy"], found["backlog"], found["cells"][0]["delay_s"]) == (False, 12, 0.25)
         rig.cut |= {"n1", "n2"}
         assert "no majority" in vicinal("status", rig.site.path, code=1)

@@ -10,9 +10,10 @@ import pytest
 from msgspec.structs import replace
 
 from tests.admin.editing import decide
-from tests.api.rig import DARK, Rig, W, small_city, until
+from tests.api.rig import DARK, Protocol, Rig, W, small_city, until
 from tests.site.cities import vicinal
 from vicinal.core.timing import time_text
+from vicinal.schema.upstream import GatewayStatus
 from vicinal.site.settings import write_settings
 from vicinal.site.site import Site
 
@@ -57,8 +58,31 @@ def test_a_folder_that_lacks_a_node_still_finds_it_down(tmp_path):
         write_settings(older, replace(rig.site.settings, nodes=rig.site.settings.nodes[:3]))
         assert json.loads(vicinal("status", older, "--json"))["healthy"]
         rig.stop("n4")
-        found = json.loads(vicinal("status", older, "--json"))
+        found = json.loads(vicinal("status", older, "--json", code=1))
         assert not found["healthy"] and [node["name"] for node in found["nodes"] if node["error"]] == ["n4"]
+
+
+@pytest.mark.parametrize(
+    ("change", "words"),
+    [
+        ({"problems": ["acknowledged reports were lost"]}, "n1: acknowledged reports were lost"),
+        ({"gateways": [GatewayStatus("g0", 0.0, 0, [], withheld=7)]}, "g0: 7 reports are withheld"),
+    ],
+)
+def test_any_problem_of_a_node_or_a_gateway_makes_it_exit_1(tmp_path, monkeypatch, change, words):
+    sound = Protocol.status
+
+    async def troubled(self):
+        return replace(await sound(self), **change)
+
+    with Rig(tmp_path / "site") as rig:
+        rig.publish(now_window() + 60)
+        assert "The site is healthy" in vicinal("status", rig.site.path)
+    monkeypatch.setattr(Protocol, "status", troubled)
+    with Rig(tmp_path / "troubled") as rig:
+        rig.publish(now_window() + 60)
+        said = vicinal("status", rig.site.path, code=1)
+        assert "The site is not healthy" in said and words in said
 
 
 def test_a_node_with_no_cell_is_not_ready_while_it_cannot_read(tmp_path):

@@ -239,7 +239,7 @@ def test_cells_move_to_new_nodes(make_tier):
     assert tier.refusals == []
     assert tier.seen == sorted(tier.seen)
     assert {alert["id"] for alert in tier.client("n5").alerts()["open"]} == alerts
-    status = vicinal("status", tier.site.path)
+    status = vicinal("status", tier.site.path, code=None)
     assert "n5" in status and "p2-c2" in status
     tier.kill("n1", "n2")
     tier.start("n1")

@@ -73,7 +73,8 @@ def test_a_revoked_node_stays_out_and_both_sides_say_why(make_tier):
     until(lambda: "the certificate of n3 is revoked" in problems(tier, "n1"))
     lose_disk(tier, "n3")
     until(lambda: "n1 does not accept this node's certificate" in problems(tier, "n3"))
-    assert "does not accept this node's certificate" in " ".join(vicinal("status", tier.site.path).split())
+    said = vicinal("status", tier.site.path, code=1)
+    assert "does not accept this node's certificate" in " ".join(said.split())
     assert not any(tier.published("n3").values())
 
     vicinal("credentials", "rotate", tier.site.path, "--node", "n3")

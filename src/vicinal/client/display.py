@@ -17,6 +17,7 @@ NAMES_MAX = 8
 
 def display(survey: Survey) -> Iterator[RenderableType]:
     """Ids and notices come from outside, so all is plain text and never markup."""
+    yield Text("The site is healthy" if survey.healthy else "The site is not healthy", "bold")
     yield _table(("Node", "Address", "State"), map(_node, survey.nodes))
     if not survey.cells:
         return
@@ -28,7 +29,9 @@ def display(survey: Survey) -> Iterator[RenderableType]:
     yield from _section(f"Backlog: {survey.backlog:,} reports on {len(behind):,} gateways", behind)
     if notices := [f"{each.gateway}: {notice}" for each in survey.gateways for notice in each.notices]:
         yield from _section("Notices from gateways", notices)
-    if problems := [f"{n.name}: {text}" for n in survey.nodes if n.status for text in n.status.problems]:
+    problems = [f"{n.name}: {text}" for n in survey.nodes if n.status for text in n.status.problems]
+    problems += [f"{each.gateway}: {text}" for each in survey.gateways for text in each.problems()]
+    if problems:
         yield from _section("Problems", problems)
     if warnings := {text: None for n in survey.nodes if n.status for text in n.status.warnings}:
         yield from _section("Warnings", list(warnings))

@@ -41,12 +41,13 @@ class CellView(msgspec.Struct):
 
 class Survey(msgspec.Struct):
     healthy: bool
-    """Every node is up, hears its peers, has caught up and has no problem, and every cell is on time."""
+    """Every node is up, hears its peers and has caught up, every cell is on time, and no node or gateway has
+    a problem."""
     nodes: list[NodeView]
     cells: list[CellView]
     silent_gateways: list[SilentGateway]
     gateways: list[GatewayStatus]
-    """Those with a backlog or a notice."""
+    """Those with a backlog, a notice or a problem."""
     backlog: int
 
 
@@ -90,9 +91,11 @@ def survey(transport: Transport, names: list[str]) -> Survey:
         (gateway for status in statuses for gateway in status.gateways), key=lambda each: each.heard_s
     )
     latest = {each.gateway: each for each in heard}.values()
-    gateways = sorted((g for g in latest if g.backlog or g.notices), key=lambda each: -each.backlog)
+    gateways = sorted((g for g in latest if not g.is_quiet()), key=lambda each: -each.backlog)
     return Survey(
-        healthy=len(statuses) == len(nodes)
+        healthy=bool(cells)
+        and len(statuses) == len(nodes)
+        and not any(gateway.problems() for gateway in gateways)
         and not any(status.problems or not all(status.peers.values()) for status in statuses)
         and all(cell.majority and cell.caught_up for _, cell in views)
         and all(cell.majority and not cell.overdue for cell in cells),

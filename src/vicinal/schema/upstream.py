@@ -26,12 +26,23 @@ class CellStatus(msgspec.Struct, frozen=True):
 
 
 class GatewayStatus(msgspec.Struct, frozen=True):
-    """What a gateway last told this node. Only gateways with a backlog or a notice are listed."""
+    """What a gateway last told this node. Only gateways with something to report are listed."""
 
     gateway: str
     heard_s: float
     backlog: int
     notices: list[str]
+    withheld: int = 0
+    """Reports that it keeps back until the operator acts."""
+
+    def is_quiet(self) -> bool:
+        return not (self.backlog or self.notices or self.problems())
+
+    def problems(self) -> list[str]:
+        """What keeps readings that the gateway received from being published."""
+        if not self.withheld:
+            return []
+        return [f"{self.withheld:,} reports are withheld; see its notices, and `vicinal release`"]
 
 
 class ReceiverStatus(msgspec.Struct, frozen=True):

@@ -12,7 +12,7 @@ def command(
         bool, typer.Option("--json", help="Print one JSON object, with nothing left out.")
     ] = False,
 ) -> None:
-    """Show nodes, silent gateways, backlog, delay and live coverage. Exits 1 if a cell is not publishing."""
+    """Show nodes, silent gateways, backlog, delay and live coverage. Exits 1 unless all is healthy."""
     import msgspec
     from rich.console import Console
 
@@ -31,5 +31,5 @@ def command(
             console.width = 200
         for part in display(found):
             console.print(part)
-    if not found.cells or any(cell.overdue or not cell.majority for cell in found.cells):
+    if not found.healthy:
         raise typer.Exit(1)

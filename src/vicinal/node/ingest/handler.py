@@ -302,13 +302,12 @@ class Ingest:
             ours = f"a report was refused: {submission.refusal}"
         else:
             ours = self._routes.trouble(batch)
-        if ours or any(batch.notices) or batch.backlog > 0:
-            notices = [each[:NOTICE_CHARACTERS_MAX] for each in (ours, *batch.notices[:NOTICES_MAX]) if each]
-            self._statuses[batch.gateway] = GatewayStatus(batch.gateway, now_s, batch.backlog, notices)
-        elif batch.gateway in self._statuses:  # It outdates what a node that the gateway has left still says.
-            last = self._statuses[batch.gateway]
-            if last.backlog or last.notices:
-                self._statuses[batch.gateway] = GatewayStatus(batch.gateway, now_s, 0, [])
+        notices = [each[:NOTICE_CHARACTERS_MAX] for each in (ours, *batch.notices[:NOTICES_MAX]) if each]
+        status = GatewayStatus(batch.gateway, now_s, max(batch.backlog, 0), notices, max(batch.withheld, 0))
+        last = self._statuses.get(batch.gateway)
+        # The first quiet status is kept too, to outdate what a node that the gateway has left still says.
+        if not status.is_quiet() or (last and not last.is_quiet()):
+            self._statuses[batch.gateway] = status
 
     def _answer(self, submissions: list[_Submission]) -> None:
         now_s, plan = self._clock.now_s(monotonic_s()) or 0.0, self._site.newest.number

@@ -15,7 +15,7 @@ OPERATOR = "the operator"
 """The name in the operator's certificate. No node can have it, as it holds a space."""
 PEER_MARK = "vicinal-peer"
 """In the hello of a peer or the operator, so that a node can serve them before a crowd of gateways."""
-PEER_PROTOCOL = f"{PEER_MARK}/6"
+PEER_PROTOCOL = f"{PEER_MARK}/7"
 """Raise its number in a release that changes the messages between nodes."""
 _Context = TypeVar("_Context", bound=ssl.SSLContext)
 
