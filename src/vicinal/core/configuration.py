@@ -30,6 +30,19 @@ class Mute(msgspec.Struct, frozen=True):
     end_s: float
 
 
+class TimeEntry(msgspec.Struct, frozen=True):
+    """The operator's word on the time. Nodes act on it as soon as they have it."""
+
+    at_s: float
+    """The time that was accepted as right."""
+    step_s: float
+    """How far that was ahead of the site's time."""
+    retracted: tuple[int, int] | None = None
+    """The first and the end of the windows that are taken back."""
+    void: int = 0
+    """Their serials up to this one are void. It outweighs them all in the version of an hour or a day."""
+
+
 class Correction(msgspec.Struct, frozen=True, array_like=True, order=True):
     """A sensor's calibration. In windows from `from_s` on, its value is `gain * reading + offset`."""
 

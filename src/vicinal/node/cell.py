@@ -176,7 +176,7 @@ class HeldCell:
 
     def status(self) -> CellStatus:
         if self._boot is None:
-            return CellStatus(self.config.cell, False, False, 0, 0, None, None, 0.0, 0, {})
+            return CellStatus(self.config.cell, False, False, 0, 0, None, None, 0.0, 0, {}, not self._trouble)
         _, replica, builder = self._boot
         newest = replica.state.newest_window
         return CellStatus(
@@ -190,6 +190,7 @@ class HeldCell:
             grace_s=replica.gatherer.arrivals.grace_s,
             pending_reports=replica.state.waiting_reports,
             estimator=builder.worker.health,
+            blank=replica.losses.lacks_history(),
         )
 
     def warnings(self) -> list[str]:

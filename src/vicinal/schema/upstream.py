@@ -23,6 +23,8 @@ class CellStatus(msgspec.Struct, frozen=True):
     pending_reports: int
     estimator: dict[str, Any]
     """`Estimator.health()`"""
+    blank: bool = False
+    """Whether it started on an empty or restored disk, and may still lack history that its peers have."""
 
 
 class GatewayStatus(msgspec.Struct, frozen=True):

@@ -20,7 +20,7 @@ import numpy as np
 
 from vicinal.core.arrays import Ints
 from vicinal.core.city import City
-from vicinal.core.configuration import Correction, District, Name, SharedSettings
+from vicinal.core.configuration import Correction, District, Name, SharedSettings, TimeEntry
 from vicinal.core.errors import Damaged, InputError
 from vicinal.core.kinds import Kinds
 from vicinal.core.timing import Timing
@@ -30,8 +30,8 @@ from vicinal.site.files import SECRET, make_folder, unwrap, wrap, write_atomic
 from vicinal.site.settings import Node
 
 log = logging.getLogger(__name__)
-FORMAT = 4
-"""Format 3 lacks `founding`, and 2 `made_s` too. Format 1 ends at `proof`, and always lists the sensors."""
+FORMAT = 5
+"""Format 4 lacks `time`, 3 `founding` too, and 2 `made_s`. Format 1 ends at `proof`, and lists sensors."""
 PARTS = ("city", "retired", "corrections", "districts")
 """Also the suffixes of their files."""
 NAME_BYTES = 8
@@ -85,6 +85,8 @@ class Header(msgspec.Struct, frozen=True):
     """When it was proposed, by the nodes' clocks."""
     founding: SharedSettings | None = None
     """The shared settings that held before the first `apply`, for nodes that were not there. Given once."""
+    time: TimeEntry | None = None
+    """Only in an edit by `vicinal time accept`, which changes nothing else."""
 
 
 class Contents(msgspec.Struct, frozen=True):
@@ -143,6 +145,7 @@ class Configuration:
     handed_over: dict[str, tuple[str, ...]]
     made_s: float
     founding: SharedSettings | None
+    time: TimeEntry | None
     name: Name
     path: Path = field(repr=False)
     parts: Mapping[str, _Part] = field(repr=False)

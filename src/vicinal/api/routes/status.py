@@ -2,10 +2,12 @@
 
 import asyncio
 import contextlib
+from functools import partial
 
 import msgspec
 from aiohttp import web
 
+from vicinal.aio import Background, first_good
 from vicinal.api.history.silence import silent_since
 from vicinal.api.http.routing import TEXT, Route, json_response
 from vicinal.api.node import ReadNode
@@ -15,8 +17,10 @@ from vicinal.core.errors import Unavailable, VicinalError
 from vicinal.core.report import CONTENT_TYPE, content_type
 from vicinal.core.timing import time_text
 from vicinal.schema.health import SilentGateway, Status
+from vicinal.schema.upstream import NodeStatus
 from vicinal.site.auth.tokens import Role
 
+PROBE_STAGGER_S = 0.2
 SILENCE_WAIT_S = 5.0
 CROWDED_WAIT_S = 0.5
 """Behind a queue of heavy reads, the status goes out without the silent gateways."""
@@ -59,7 +63,7 @@ async def healthz(node: ReadNode, request: web.Request) -> web.StreamResponse:
 
 
 async def readyz(node: ReadNode, request: web.Request) -> web.StreamResponse:
-    """Borrows nothing for its own cells, so that an operator can wait on it before stopping the next node.
+    """Succeeds if the node serves reads, and is not itself what any of its cells lacks.
 
     A receiver that is down is counted, but fails no probe: that would take every node's reads away at once.
     """
@@ -67,14 +71,32 @@ async def readyz(node: ReadNode, request: web.Request) -> web.StreamResponse:
     try:
         async with asyncio.timeout(Fetch.deadline_s):
             own = await node.replica_status()
-            cells = node.current_cells(own if len(node.site.plans) > 1 else None)
-            await gather(node.replica(cell).answer(Fetch(None, False)) for cell in cells)
-            if not cells:
-                await node.reads.newest(next(iter(node.planned_cells(own))))
+            if blank := [cell.cell for cell in own.cells if cell.blank]:
+                raise Unavailable(f"node {node.name} has yet to catch up with cell {', '.join(blank)}")
+            await _confirm_reads(node, own)
     except TimeoutError:
         raise Unavailable(f"node {node.name} hears no majority") from None
     failing = sum(receiver.error is not None for receiver in own.receivers)
     return json_response({"node": node.name} | ({"failing_receivers": failing} if failing else {}))
+
+
+async def _confirm_reads(node: ReadNode, own: NodeStatus) -> None:
+    """Borrows nothing for its own cells, so that a rollout waits until the node carries its share again.
+
+    A cell that has lost its other replicas is left out, as long as any other cell can be read.
+    """
+    held = node.current_cells(own if len(node.site.plans) > 1 else None)
+    peers = {cell: set(node.site.cell(cell).replicas) - {node.name} for cell in held}
+    if manned := [cell for cell in held if any(map(own.peers.get, peers[cell]))]:
+        await gather(node.replica(cell).answer(Fetch(None, False)) for cell in manned)
+        return
+    reads = [partial(node.replica(cell).answer, Fetch(None, False)) for cell in held]
+    others = [partial(node.reads.newest, cell) for cell in node.planned_cells(own) if cell not in held]
+    background = Background()
+    try:
+        await first_good(background, [*reads, *others], lambda _: True, PROBE_STAGGER_S)
+    finally:
+        await background.stop()
 
 
 async def reports(node: ReadNode, request: web.Request) -> web.StreamResponse:
@@ -93,7 +115,7 @@ async def reports(node: ReadNode, request: web.Request) -> web.StreamResponse:
 ROUTES = [
     Route("/v1/status", status, "This node's view of its peers, cells and gateways", answer=Status),
     Route("/healthz", healthz, "Succeeds while the process runs", public=True),
-    Route("/readyz", readyz, "Succeeds if a peer confirms this node's own replicas", public=True),
+    Route("/readyz", readyz, "Succeeds if this node has its history, and serves reads", public=True),
     Route(
         "/v1/reports",
         reports,

@@ -149,7 +149,7 @@ class ConfigState:
     def _check_date(self, header: Header) -> None:
         """A published window keeps its configuration, so none can begin in the past."""
         closed_s = self._site.settings.timing.close_s(header.first_window)
-        if header.made_s and self._now_s() > max(closed_s, header.made_s + STALE_S):
+        if header.made_s and not header.time and self._now_s() > max(closed_s, header.made_s + STALE_S):
             raise Unavailable(f"{self._name} was held up until the change's date had passed")
 
     def admit(self, window: int) -> None:
@@ -362,7 +362,7 @@ class ConfigState:
             if any(s.newest_window >= plan.first_window for c in self._cells.values() for s in c.states):
                 self.superseded = self._site.settings.timing.start_s(plan.first_window), self._now_s()
         self.note_window(self._newest_used)
-        if plan.handed_over:
+        if plan.handed_over or plan.time:
             self.edit_in_use = plan.number
         log.info(
             "%s %d applies from window %d", "edit" if plan.edit else "plan", plan.number, plan.first_window

@@ -56,6 +56,14 @@ class LossFinder:
             return self._config.first_window > 0
         return self._config.timing.close_s(self._oldest) < since_s
 
+    def lacks_history(self) -> bool:
+        """Whether it is blank, and its peers had published before it started, or have yet to say."""
+        if (since_s := self.blank_s) is None:
+            return False
+        return not self._heard or (
+            self._oldest != FOREVER and self._config.timing.close_s(self._oldest) < since_s
+        )
+
     def take(self) -> list[str]:
         """Once, a majority that were blank although the cell had published before they started."""
         published_s = self._config.timing.close_s(self._oldest)

@@ -1,0 +1,56 @@
+"""`/readyz` fails for what is wrong with the node itself."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from tests.api.rig import Protocol, Rig, W, small_city
+from tests.replication.test_recovery import play
+from verification.simulation.disk import Platter
+from verification.simulation.world import true_s
+
+
+def test_a_blank_node_is_not_ready_though_its_newest_window_is_confirmed(tmp_path, monkeypatch):
+    async def status(protocol, original=Protocol.status):
+        own = await original(protocol)
+        return replace(own, cells=[replace(cell, blank=own.node == "n1") for cell in own.cells])
+
+    monkeypatch.setattr(Protocol, "status", status)
+    with Rig(tmp_path / "site") as rig:
+        rig.publish(W)
+        rig.get("/v1/districts")
+        assert "yet to catch up" in rig.get("/readyz", expect=503)["detail"]
+        rig.get("/readyz", "n2")
+
+
+def test_a_node_stays_ready_when_one_of_its_cells_loses_its_other_replicas(tmp_path):
+    with Rig(tmp_path / "site", nodes=6, city=small_city(10), sensors_max=12) as rig:
+        rig.publish(W)
+        survivor, *others = rig.site.newest.cells[0].replicas
+        rig.cut.update(others)
+        rig.get("/readyz", survivor)
+        rig.cut.update(set(rig.names) - {survivor})
+        rig.get("/readyz", survivor, expect=503)
+
+
+@pytest.mark.parametrize("disk", ["sound", "empty", "restored"])
+def test_only_an_empty_or_restored_disk_lacks_history_until_it_has_caught_up(disk):
+    async def story(world, restarted, _, down):
+        backup = restarted.platter.copy()
+        await asyncio.sleep(20)
+        down.crash()
+        restarted.crash()
+        if disk != "sound":
+            restarted.platter, restarted.lost = Platter() if disk == "empty" else backup, True
+        world.settings = {"restored_s": true_s() * (disk == "restored")}
+        restarted.boot()
+        await asyncio.sleep(30)
+        assert restarted.replica.majority()
+        assert restarted.replica.losses.lacks_history() == (disk != "sound")
+        world.settings = {}
+        down.boot()
+        await asyncio.sleep(30)
+        assert not restarted.replica.losses.lacks_history()
+
+    play(story)
