@@ -119,6 +119,14 @@ class _Part:
     def forget(self) -> None:
         vars(self).pop("value", None)
 
+    @cached_property
+    def district_index(self) -> tuple[Ints, Ints, list[str]]:
+        """Of a sensor list: the sorted hashes of its ids, each one's district, and the districts' ids."""
+        city = self.read()
+        hashes = np.fromiter(map(hash, city.sensor_ids), np.int64, len(city))
+        order = np.argsort(hashes)
+        return hashes[order], city.district[order], city.district_ids
+
 
 _TYPES = dict(zip(PARTS, (City, dict[str, str], tuple[Correction, ...], dict[str, District]), strict=True))
 
@@ -156,6 +164,7 @@ class Configuration:
         fields = msgspec.structs.asdict(header := _header(data, path))
         own = {part: _Part(path.with_suffix(f".{part}"), _TYPES[part]) for part in _own_parts(header)}
         fields["parts"] = {**previous.parts, **own} if previous else own
+        fields["cells"] = _sharing(header.cells, previous.cells) if previous else header.cells
         fields["signed_settings"] = fields.pop("settings")
         return cls(**fields, name=(header.number, hashlib.sha256(data).digest()[:NAME_BYTES]), path=path)
 
@@ -212,18 +221,27 @@ class Configuration:
 
         It uses an index of 12 bytes a sensor, so old lists need not stay loaded.
         """
-        hashes, districts, names = self._district_index
+        hashes, districts, names = self.parts["city"].district_index
         found = districts[hashes.searchsorted(wanted := hash(sensor)) : hashes.searchsorted(wanted, "right")]
         if not len(found) and sensor in self.retired:
             return {self.retired[sensor]}
         return {names[district] for district in found.tolist()}
 
-    @cached_property
-    def _district_index(self) -> tuple[Ints, Ints, list[str]]:
-        city = self.read_city()
-        hashes = np.fromiter(map(hash, city.sensor_ids), np.int64, len(city))
-        order = np.argsort(hashes)
-        return hashes[order], city.district[order], city.district_ids
+
+def _sharing(cells: list[Cell], earlier: list[Cell]) -> list[Cell]:
+    """The same cells, made of the earlier ones' objects where equal, since every process keeps the chain."""
+    if cells == earlier:
+        return earlier
+    kept = {names: names for cell in earlier for names in (cell.districts, cell.gateways, cell.halo)}
+    return [
+        msgspec.structs.replace(
+            cell,
+            districts=kept.get(cell.districts, cell.districts),
+            gateways=kept.get(cell.gateways, cell.gateways),
+            halo=kept.get(cell.halo, cell.halo),
+        )
+        for cell in cells
+    ]
 
 
 Plan = Configuration

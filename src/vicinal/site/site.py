@@ -63,6 +63,8 @@ class Site:
         self._cells: dict[str, tuple[int, Cell]] = {}
         self._layouts: WeakValueDictionary[tuple[str, int, Kinds], Layout] = WeakValueDictionary()
         self._of_cells: dict[tuple[str, int], CellConfiguration] = {}
+        self._present_nodes: tuple[list[Cell], dict[str, tuple[str, ...]]] = [], {}
+        """The cells that a scheduled recut will end, and each gateway's nodes among them."""
         self.extend(configurations)
 
     @classmethod
@@ -233,11 +235,21 @@ class Site:
         """The nodes that the newest plan may give cells to."""
         return [self.node(node.name) for node in self.newest.nodes or self.settings.nodes]
 
-    def links_for(self, replicas: tuple[str, ...], now_s: float) -> tuple[str, ...]:
-        """A gateway's nodes. These need not run long before their plan begins, so the present ones follow."""
+    def links_for(self, gateway: str, replicas: tuple[str, ...], now_s: float) -> tuple[str, ...]:
+        """A gateway's nodes. `replicas` need not run long before their plan begins, so present ones follow.
+
+        Those are the nodes of its own cells, so that it depends on no other cell meanwhile.
+        """
         present = self.plan_at(self.settings.timing.window_at(now_s + SOON_S))
-        standing_in = () if present.number == self.plans[-1].number else present.cells[0].replicas
-        return tuple(dict.fromkeys(replicas + standing_in))
+        if present.number == self.plans[-1].number:
+            return replicas
+        cells = self.last_of(present).cells
+        if self._present_nodes[0] is not cells:
+            nodes: dict[str, tuple[str, ...]] = {}
+            for cell in cells:
+                nodes |= {name: nodes.get(name, ()) + cell.replicas for name in cell.gateways}
+            self._present_nodes = cells, nodes
+        return tuple(dict.fromkeys(replicas + self._present_nodes[1].get(gateway, cells[0].replicas)))
 
     def plan_at(self, window: int) -> Plan:
         return self.plans[bisect_right(self.plans, window, lo=1, key=lambda plan: plan.first_window) - 1]

@@ -131,7 +131,7 @@ class Routes:
         with suppress(Unavailable):
             route = self.under(listing, batch.gateway) or self._retired(batch.gateway)
             if route and route.roster().format() <= batch.format:
-                nodes = site.links_for(route.replicas, now_s)
+                nodes = site.links_for(batch.gateway, route.replicas, now_s)
                 links = tuple((link.name, link.host, link.port) for link in links_to(nodes, site.settings))
                 kinds = site.shared.kinds if batch.format > 1 else None
                 proof = site.gateway_proof()

@@ -45,7 +45,8 @@ def update_gateways(site: Site) -> list[str]:
     city, proof, new, taken = newest.city, site.gateway_proof(), [], set()
     limits = site.shared.kinds, site.shared.lateness_days
     for gateway, own in enumerate(gateway_replicas(city, newest.cells)):
-        roster, replicas = city.roster(gateway), site.links_for(own, time.time())
+        roster = city.roster(gateway)
+        replicas = site.links_for(roster.gateway, own, time.time())
         path = paths.gateway_file(site.path, roster.gateway)
         if not path.exists():
             new.append((roster, replicas))
@@ -84,7 +85,7 @@ def _update_retired(site: Site) -> None:
             continue
         file = GatewayFile.read(site.path, name)
         if not holding.issuperset(link.name for link in file.links):
-            links = links_to(site.links_for(newest.cells[0].replicas, time.time()), site.settings)
+            links = links_to(site.links_for(name, newest.cells[0].replicas, time.time()), site.settings)
             file = file.assigned(newest.number, site.gateway_proof(), newest.first_window, file.roster, links)
             write_atomic(path, file.encode(), SECRET)
 
