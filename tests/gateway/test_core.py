@@ -257,7 +257,7 @@ def test_lost_readings_delay_no_close_unless_readings_have_lately_come_that_late
     assert core.step(START + 90) == ([], pytest.approx(START + 90.08))
 
 
-@pytest.mark.parametrize("error_s", [-60, 8])
+@pytest.mark.parametrize("error_s", [-60, -20, -5, 8])
 def test_a_sensor_with_a_wrong_clock_is_named_and_flagged(core, error_s):
     wrong = [(s + 0.3, s + 0.3 + error_s, 0, 20.0) for s in range(90)]
     found = play(core, steady(range(90)) + wrong, 92)

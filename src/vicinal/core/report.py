@@ -135,7 +135,12 @@ class Batch(msgspec.Struct, frozen=True, omit_defaults=True):
     disk: str = ""
     """The last `Receipt.disk` that it was given."""
     gained_s: int = 0
-    """How far `sent_s` is ahead of the last `Receipt.now_s`, run on by a monotonic clock. Only a long way."""
+    """How far `sent_s` is ahead of the last `Receipt.now_s`, run on by a monotonic clock. Only a long way.
+
+    Releases that send `steady` leave it out.
+    """
+    steady: bool | None = None
+    """Whether a node has agreed with the clock, and it has not jumped or been slewed since."""
 
 
 class Outcome(StrEnum):
@@ -213,6 +218,8 @@ class Receipt(msgspec.Struct, frozen=True):
     """The boot of the node's machine, and the seconds since then. Gateways measure leaps by it."""
     unwritten: bool = False
     """Whether it surely passed no report of the batch to any disk. Else one to retry may be published."""
+    retractions: tuple[tuple[int, int, int], ...] = ()
+    """The operator's latest ones: the number of the configuration, and the first and the end window."""
 
 
 def content_type(answer: bytes) -> str:

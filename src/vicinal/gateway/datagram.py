@@ -9,6 +9,7 @@ import numpy as np
 from vicinal.core.arrays import Floats
 from vicinal.core.errors import InputError
 from vicinal.core.timing import TIME_S_MAX, Timing
+from vicinal.gateway.stamper import Stamper
 
 FORMAT = 1
 BYTES_MAX = 65_000
@@ -41,6 +42,9 @@ class Datagram:
     """For a piece of a longer message: the first and last stamps of the whole."""
     qualified: bool = False
     """Whether its one name is surely `ID/KIND`, even if another sensor's id reads the same."""
+    stamper: Stamper = Stamper.EITHER
+    delay_s: float = 0.0
+    """How long its input allows a message to take."""
 
     @property
     def last_s(self) -> float:
@@ -64,9 +68,8 @@ class Datagram:
             rows = max(PIECE_READINGS // (end - first), 1)
             for row in range(0, len(self.sensors), rows):
                 values = self.values[row : row + rows, first:end]
-                yield Datagram(
-                    self.sensors[row : row + rows], time_s, self.step_s, values, self.simulated, span_s
-                )
+                sensors, timed = self.sensors[row : row + rows], (self.stamper, self.delay_s)
+                yield Datagram(sensors, time_s, self.step_s, values, self.simulated, span_s, False, *timed)
             first = end
 
 

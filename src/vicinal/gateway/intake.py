@@ -19,9 +19,11 @@ from vicinal.gateway.clock import Basis
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.inputs.frames import Frames
 from vicinal.gateway.inputs.readings import Message
+from vicinal.gateway.inputs.settings import UdpSettings
 from vicinal.gateway.inputs.strangers import Strangers
 from vicinal.gateway.spool.message_log import LogFile, Logged, MessageLog, RawDatagram, Readings
 from vicinal.gateway.spool.spool import sync
+from vicinal.gateway.stamper import BY_SETTING, Stamper
 from vicinal.gateway.windowing.fair_queue import BYTES_MAX, MESSAGE_BYTES, Job
 from vicinal.site.gateway_file import GatewayFile
 
@@ -54,8 +56,9 @@ class _Progress:
 class Intake:
     """`nudge` is called when the core has something to do sooner than it last said."""
 
-    def __init__(self, core: GatewayCore, nudge: Callable[[], None]) -> None:
+    def __init__(self, core: GatewayCore, nudge: Callable[[], None], udp: UdpSettings | None = None) -> None:
         self.core, self._nudge = core, nudge
+        self._udp = (BY_SETTING[udp.stamped_by], udp.delay_s) if udp else (Stamper.EITHER, 0.0)
         self.frames = Frames(core.spool.data_dir)
         self._strangers: Strangers[GatewayFile] = Strangers(core, "udp")
         self.held: list[Strangers[Any]] = [self._strangers]
@@ -75,7 +78,10 @@ class Intake:
 
     def hear(self, data: bytes, now_s: float) -> None:
         if readings := self.core.decode(data):
-            self._take(self.core.job_of(readings, len(data), now_s), RawDatagram(now_s, data), now_s)
+            readings.stamper, readings.delay_s = self._udp
+            self._take(
+                self.core.job_of(readings, len(data), now_s), RawDatagram(now_s, data, *self._udp), now_s
+            )
             if unlisted := self.core.unlisted(readings):
                 self._strangers.hold(Message(unlisted, now_s), self.core.file)
 
@@ -84,7 +90,7 @@ class Intake:
         if held := self._strangers.take(self.core.file, now_s):
             message = held[0]
             if data := datagram.decode(message.payload).part(self.core.knows):
-                known = RawDatagram(message.received_s, data)
+                known = RawDatagram(message.received_s, data, *self._udp)
                 self._take(self._job(known, kept=False), known, now_s)
                 self.core.tally.retract("unknown_sensor", self.core.notices)
         return held is not None

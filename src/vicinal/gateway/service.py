@@ -99,7 +99,7 @@ class Gateway(asyncio.DatagramProtocol):
             set_trial_aside(self._data_dir, self._file, self._notices)
             spool = Spool(self._data_dir, self._notices, site=self._file.site)
             core = GatewayCore(self._file, spool, self._notices, time.time())
-            self._intake = intake = Intake(core, self._nudge.set)
+            self._intake = intake = Intake(core, self._nudge.set, self._inputs.udp)
             intake.adopt_draft()
             intake.replay(time.time())
             stack.callback(lambda: self._uplink.link.close())

@@ -28,7 +28,16 @@ class Field(_Table, frozen=True):
     offset: float = 0.0
 
 
-class PayloadSettings(_Table, frozen=True):
+class TimeSettings(_Table, frozen=True, kw_only=True):
+    """What the times in an input's messages mean."""
+
+    stamped_by: Literal["sensor", "gateway"] | None = None
+    """Whose clock makes them. Without it, a time that a wrong gateway clock may have made is withheld."""
+    delay_s: Annotated[float, msgspec.Meta(ge=0)] = 0.0
+    """How long messages may take to come. A sensor that is steadily later has a wrong clock."""
+
+
+class PayloadSettings(TimeSettings, frozen=True):
     """Paths are keys joined by dots. Those that are not given come from the format's preset."""
 
     format: Literal["senml", "json", "chirpstack", "tts"] = "senml"
@@ -74,7 +83,7 @@ class HttpSettings(PayloadSettings, frozen=True):
             )
 
 
-class UdpSettings(_Table, frozen=True):
+class UdpSettings(TimeSettings, frozen=True):
     host: str | None = None
 
 
@@ -138,4 +147,5 @@ def read_inputs(site_path: Path, mqtt_url: str = "", udp_host: str = "") -> Inpu
     mqtt = msgspec.structs.replace(
         mqtt, url=mqtt_url or mqtt.url, shared=shared if mqtt.shared is None else mqtt.shared
     )
-    return Inputs(UdpSettings(udp_host or inputs.udp.host), mqtt if mqtt.url else None, inputs.http)
+    udp = msgspec.structs.replace(inputs.udp, host=udp_host or inputs.udp.host)
+    return Inputs(udp, mqtt if mqtt.url else None, inputs.http)

@@ -16,6 +16,7 @@ from vicinal.gateway.clock import Basis
 from vicinal.gateway.datagram import Datagram
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool.records import Framing
+from vicinal.gateway.stamper import Stamper
 from vicinal.site.files import safe_name, write_atomic
 
 FOLDER = "messages"
@@ -39,6 +40,8 @@ class Heading(msgspec.Struct, array_like=True, frozen=True, tag=0):
 class RawDatagram(msgspec.Struct, array_like=True, frozen=True, tag=1):
     came_s: float
     data: bytes
+    stamper: Stamper = Stamper.EITHER
+    delay_s: float = 0.0
 
     def size(self) -> int:
         return len(self.data)
@@ -47,7 +50,9 @@ class RawDatagram(msgspec.Struct, array_like=True, frozen=True, tag=1):
         return datagram.decode(self.data).sensors[0]
 
     def pieces(self, timing: Timing) -> Iterator[Datagram]:
-        yield from datagram.decode(self.data).pieces(timing)
+        readings = datagram.decode(self.data)
+        readings.stamper, readings.delay_s = self.stamper, self.delay_s
+        yield from readings.pieces(timing)
 
 
 class Readings(msgspec.Struct, array_like=True, frozen=True, tag=2):
@@ -59,11 +64,20 @@ class Readings(msgspec.Struct, array_like=True, frozen=True, tag=2):
     table: bytes
     """For each reading, oldest first: its name's place, its time and its value."""
     simulated: bool = False
+    stampers: bytes = b""
+    """A `Stamper` for each reading. Version 1 does not say."""
+    delay_s: float = 0.0
 
     @classmethod
     def of(
-        cls, came_s: float, readings: Sequence[tuple[str, str, float, float]], simulated: bool = False
+        cls,
+        came_s: float,
+        readings: Sequence[tuple[str, str, float, float]],
+        simulated: bool = False,
+        stampers: Sequence[Stamper] = (),
+        delay_s: float = 0.0,
     ) -> Self:
+        order = sorted(range(len(readings)), key=lambda place: readings[place][2])
         places: dict[str, int] = {}
         rows = [
             (
@@ -71,9 +85,10 @@ class Readings(msgspec.Struct, array_like=True, frozen=True, tag=2):
                 time_s,
                 min(max(value, -_FLOAT32_MAX), _FLOAT32_MAX),
             )
-            for sensor, kind, time_s, value in sorted(readings, key=lambda each: each[2])
+            for sensor, kind, time_s, value in (readings[place] for place in order)
         ]
-        return cls(came_s, list(places), np.array(rows, _ROW).tobytes(), simulated)
+        by_time = bytes(stampers[place] for place in order) if stampers else b""
+        return cls(came_s, list(places), np.array(rows, _ROW).tobytes(), simulated, by_time, delay_s)
 
     def size(self) -> int:
         return len(self.table) + sum(NAME_BYTES + len(name) for name in self.names)
@@ -97,12 +112,14 @@ class Readings(msgspec.Struct, array_like=True, frozen=True, tag=2):
                 self.simulated,
                 spans_s[devices[place]],
                 True,
+                Stamper(self.stampers[number]) if self.stampers else Stamper.EITHER,
+                self.delay_s,
             )
 
 
 Logged = RawDatagram | Readings
 _ROW = np.dtype([("place", "<u2"), ("time_s", "<f8"), ("value", "<f4")])
-_FRAMING: Framing[Heading | Logged] = Framing((b"\xc1VM1",), Heading | Logged)
+_FRAMING: Framing[Heading | Logged] = Framing((b"\xc1VM1", b"\xc1VM2"), Heading | Logged)
 
 
 @dataclass(eq=False)

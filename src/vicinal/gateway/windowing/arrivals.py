@@ -15,8 +15,6 @@ WAIT_WINDOWS = 6
 SLACK_S = 3.0
 """A reading is on time from this long before its stamp until this long after its period's length."""
 STEADY_S = 5.0
-MISDATED_S = 30.0
-"""A sensor that is steadily this late, or any early, while most are on time, has a wrong clock."""
 CADENCE_S_MAX = 900.0
 """The gap that is allowed to a sensor which has been heard only once."""
 OVERDUE_GAPS = 2.5
@@ -30,7 +28,9 @@ class Arrivals:
         self._timing = timing
         self._prompt_s, self._off_s, self._since_s = np.full((3, sensors), -np.inf)
         """When it was last on time, when it last was not, and since when it has had `lag_s`."""
-        self.lag_s = np.zeros(sensors)
+        self.lag_s, self._allowed_s = np.zeros((2, sensors))
+        self.delay_s = 0.0
+        """What the input of the message that is being noted allows."""
         self.latest_lag_s = np.full(sensors, np.inf)
         """That of the newest reading in its last message."""
         self.all_prompt = True
@@ -63,7 +63,7 @@ class Arrivals:
         )
         self._since_s[rows] = np.where(steady, self._since_s[rows], now_s)
         self.lag_s[rows] = np.where(steady, self.lag_s[rows], lag_s)
-        self._off_s[rows] = now_s
+        self._off_s[rows], self._allowed_s[rows] = now_s, self.delay_s
         self.all_prompt = False
 
     def wait_s(self) -> float:
@@ -107,6 +107,7 @@ class Arrivals:
 
     def misdated(self, now_s: float) -> Bools:
         """Those of them whose own clock is the likely cause, since most of the others are on time."""
-        wrong = self.offset(now_s) & ((self.lag_s < 0) | (self.lag_s >= MISDATED_S + self._timing.period_s))
+        late_s = self._allowed_s + self._timing.period_s + SLACK_S
+        wrong = self.offset(now_s) & ((self.lag_s < 0) | (self.lag_s > late_s))
         prompt = (self._prompt_s > self._off_s) & (self._prompt_s >= now_s - CADENCE_S_MAX)
         return np.asarray(wrong & (np.count_nonzero(prompt) > np.count_nonzero(wrong)))

@@ -13,6 +13,7 @@ from vicinal.core.roster import Roster
 from vicinal.core.timing import Timing
 from vicinal.gateway.datagram import Datagram
 from vicinal.gateway.notices import Tally
+from vicinal.gateway.stamper import Stamper
 from vicinal.gateway.windowing.arrivals import Arrivals
 from vicinal.gateway.windowing.cadence import JITTER_SHARE, Around, Cadences, is_next_tick
 from vicinal.gateway.windowing.sheet import COPY_MS, Sheet
@@ -61,6 +62,8 @@ class ReadingBuffer:
         )
         self.filings = 0
         """How many readings have been taken one by one, which is most of the work."""
+        self.stamper: int = Stamper.EITHER
+        """Of the readings that are being filed."""
         self._extras = 0
         self._endings_seen = False
 
@@ -75,6 +78,9 @@ class ReadingBuffer:
         """Files the readings that belong to `allowed` windows. A run of them must be a period apart."""
         window, stamp = divmod(round(1000 * piece.time_s), self._window_ms)
         rows = self.full_rows if piece.qualified else self.rows
+        self.stamper = piece.stamper & Stamper.EITHER
+        # A stamp of the gateway's own clock is late only by its journey.
+        self.arrivals.delay_s = piece.delay_s if piece.stamper & Stamper.SENSOR else math.inf
         if window not in allowed:
             cause = "too_old" if window < allowed.start else "too_early"
             self._tally.add(cause, piece.sensors[0], piece.values.size)
@@ -307,6 +313,7 @@ class ReadingBuffer:
     ) -> None:
         self.sheets[window], sheet.touched_s = sheet, now_s
         sheet.simulated |= simulated
+        sheet.stampers[rows] |= self.stamper
         if sheet.lags_s is not None:
             most_s, least_s = (now_s - self._timing.start_s(window) - stamp / 1000 for stamp in stamps)
             sheet.lags_s[rows, 0] = np.fmin(sheet.lags_s[rows, 0], least_s)

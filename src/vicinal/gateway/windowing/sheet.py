@@ -10,6 +10,7 @@ import numpy as np
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.roster import Roster
 from vicinal.core.timing import Timing
+from vicinal.gateway.stamper import Stamper
 
 UNDATED = -(2**31)
 """The stamp of a reading from a spool of format 1, which kept none. It stands for its whole period."""
@@ -28,6 +29,7 @@ class _Stored(msgspec.Struct, array_like=True):
     spent: bytes = b""
     spent_endings: bytes = b""
     beyond: dict[int, tuple[int | None, int | None]] = {}
+    stampers: bytes = b""
 
 
 @dataclass(slots=True)
@@ -41,6 +43,8 @@ class Sheet:
     """Rows whose readings were let go once they were reported as complete."""
     spent_endings: Bools
     """What `endings` said of those rows."""
+    stampers: Ints
+    """For each row, the bits of every `Stamper` of its readings."""
     extra: dict[int, dict[int, float]] = field(default_factory=dict)
     """By row and stamp: readings that found their period taken, through jitter or a faster rate."""
     doubtful: set[int] = field(default_factory=set)
@@ -61,7 +65,8 @@ class Sheet:
     @classmethod
     def blank(cls, shape: tuple[int, int]) -> "Sheet":
         spent, spent_endings = np.zeros((2, shape[0]), bool)
-        return cls(np.full(shape, np.nan, "<f4"), np.zeros(shape, "<i4"), spent, spent_endings)
+        stampers = np.zeros(shape[0], np.uint8)
+        return cls(np.full(shape, np.nan, "<f4"), np.zeros(shape, "<i4"), spent, spent_endings, stampers)
 
     @classmethod
     def from_bytes(cls, data: bytes, shape: tuple[int, int]) -> "Sheet":
@@ -80,6 +85,7 @@ class Sheet:
             sheet.stamps[:] = np.frombuffer(stored.stamps, "<i4").reshape(shape)
         sheet.extra, sheet.doubtful, sheet.simulated = stored.extra, stored.doubtful, stored.simulated
         sheet.beyond = stored.beyond
+        sheet.stampers[:] = np.frombuffer(stored.stampers, np.uint8) if stored.stampers else Stamper.EITHER
         sheet.lags_s = np.frombuffer(stored.lags, "<f8").reshape(-1, 2).copy() if stored.lags else None
         sheet.final = np.frombuffer(stored.final, bool) if stored.final else None
         for flags, bits in ((sheet.spent, stored.spent), (sheet.spent_endings, stored.spent_endings)):
@@ -91,6 +97,7 @@ class Sheet:
         arrays = self.values.tobytes(), self.stamps.tobytes()
         spent = _bits(self.spent), _bits(self.spent_endings)
         stored = _Stored(*arrays, self.extra, self.doubtful, self.simulated, lags, final, *spent, self.beyond)
+        stored.stampers = self.stampers.tobytes()
         return msgspec.msgpack.encode(stored)
 
     def to_spent_bytes(self, period_ms: int) -> bytes:
@@ -117,7 +124,7 @@ class Sheet:
         old, new, sheet = list(places), list(places.values()), Sheet.blank((len(rows), self.values.shape[1]))
         sheet.values[new], sheet.stamps[new] = self.values[old], self.stamps[old]
         sheet.spent[new], sheet.spent_endings[new] = self.spent[old], self.spent_endings[old]
-        sheet.simulated = self.simulated
+        sheet.simulated, sheet.stampers[new] = self.simulated, self.stampers[old]
         sheet.early_report = self.early_report if len(places) == len(self.spent) else b""
         sheet.extra = {places[row]: extra for row, extra in self.extra.items() if row in places}
         sheet.beyond = {places[row]: stamps for row, stamps in self.beyond.items() if row in places}
