@@ -67,6 +67,7 @@ def test_a_folder_that_lacks_a_node_still_finds_it_down(tmp_path):
     [
         ({"problems": ["acknowledged reports were lost"]}, "n1: acknowledged reports were lost"),
         ({"gateways": [GatewayStatus("g0", 0.0, 0, [], withheld=7)]}, "g0: 7 reports are withheld"),
+        ({"gateways": [GatewayStatus("g0", 0.0, 0, [], dropped=["3 were lost"])]}, "last hour, 3 were lost"),
     ],
 )
 def test_any_problem_of_a_node_or_a_gateway_makes_it_exit_1(tmp_path, monkeypatch, change, words):

@@ -12,6 +12,7 @@ import pytest
 from tests.gateway.pole import KINDS, ROSTER, START, Pole
 from vicinal.core.timing import Timing
 from vicinal.gateway import intake
+from vicinal.gateway.inputs.frames import Frame
 from vicinal.gateway.spool.message_log import Readings
 from vicinal.gateway.windowing import fair_queue
 from vicinal.site.files import wrap
@@ -262,10 +263,11 @@ def test_a_torn_log_gives_its_intact_messages_and_another_sites_gives_none(make_
 
 def test_a_frame_is_known_again_after_a_power_cut(make_pole):
     pole = make_pole()
-    pole.intake.frames.first_time_s(("s000", 17), START, START)
+    frame = Frame(("s000",), 17, "AQI=")
+    pole.intake.frames.date(frame, START, START, 1)
     pole.post([("s000", START, 21)])
     pole.cut_power()
-    assert pole.intake.frames.first_time_s(("s000", 17), START + 100, START + 100) == START
+    assert pole.intake.frames.date(frame, START + 100, START + 100, 1)[0] == START
 
 
 @pytest.mark.parametrize("period_s", [60, 30])

@@ -366,7 +366,8 @@ def test_a_name_means_what_it_did_in_the_window_of_its_reading(pole, senml):
         payload = json.dumps([{"n": "box", "t": time_s, "v": 7}] if senml else mapped).encode()
         parsed = parse(Message(payload, START + 100), Sensors(file))
         found.append(([each.kind for each in parsed.readings], parsed.unknown))
-    assert found == [(["temperature"], []), (["pm25"], []), ([], ["box"])]
+    early = [] if senml else ["box/pm25"]
+    assert found == [(["temperature"], early), (["pm25"], []), ([], ["box"])]
 
 
 @pytest.mark.parametrize("seed", range(8))
@@ -405,7 +406,7 @@ def test_a_message_with_a_kind_that_its_device_may_have_been_given_is_marked_to_
     plain, more = (
         Message(json.dumps(sent | {own: 20} | rest).encode(), START + 21) for rest in ({}, {"no2": 9})
     )
-    assert [receiver.parse(each).unlisted_kind for each in (plain, more)] == [False, True]
+    assert [receiver.parse(each).unlisted_kinds for each in (plain, more)] == [[], ["s0/no2"]]
 
 
 @pytest.mark.parametrize("scheduled", [0, 1])
@@ -471,3 +472,12 @@ def test_a_list_that_came_with_no_schedule_is_not_forgotten_at_the_next(pole, se
     for begun in (0, 2):
         pole.send("s0", begun, START + 50, range(5, 10))
     assert pole.counts(START + 60) == {("s0", 0): 10, ("s0", 2): 10}
+
+
+def test_a_new_gateway_knows_which_of_its_sensors_have_no_past(pole):
+    pole.rows |= {name: ["late", *pole.rows["s0"][1:]] for name in ("s0", "new")}
+    pole.change(5, add=["spare"])
+    enrolment.update_gateways(pole.site)
+    sensors = Sensors(GatewayFile.load(pole.site.path, "late"))
+    listed = [[bool(sensors.kinds_at(name, START + each)) for each in (49, 50)] for name in ("s0", "new")]
+    assert listed == [[True, True], [False, True]]

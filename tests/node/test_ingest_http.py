@@ -4,7 +4,7 @@ from types import SimpleNamespace
 import pytest
 
 from vicinal.node.ingest.http import Inlet
-from vicinal.site.auth.tokens import bearer_proof
+from vicinal.site.auth.bearer import bearer_proof
 
 POST = b"POST /v1/reports HTTP/1.1\r\nHost: n1\r\nAuthorization: Bearer x\r\n"
 

@@ -23,6 +23,8 @@ BATCH_REPORTS_MAX = 64
 BATCH_BYTES_MAX = 1 << 20
 REPORT_BYTES_MAX = BATCH_BYTES_MAX - (1 << 14)
 """The room for reports in a batch, beside its notices and other fields."""
+DROPPED_S = 3600.0
+"""How long a gateway's refusal of a reading keeps the site unhealthy."""
 SKEW_S_MAX = 2.0
 """A batch whose `sent_s` is further than this ahead of the central clock is refused."""
 
@@ -141,6 +143,9 @@ class Batch(msgspec.Struct, frozen=True, omit_defaults=True):
     """
     steady: bool | None = None
     """Whether a node has agreed with the clock, and it has not jumped or been slewed since."""
+    """How far `sent_s` is ahead of the last `Receipt.now_s`, run on by a monotonic clock. Only a long way."""
+    dropped: list[str] = []
+    """What it has refused or dropped within `DROPPED_S`, with a text for each cause."""
 
 
 class Outcome(StrEnum):

@@ -17,7 +17,7 @@ from vicinal.gateway.clock import JUMP_S, Basis, Clock
 from vicinal.gateway.datagram import Datagram
 from vicinal.gateway.drift import Drifts
 from vicinal.gateway.leaps import Leaps
-from vicinal.gateway.notices import Notices, Tally, listed
+from vicinal.gateway.notices import DROPS, Notices, Tally, listed
 from vicinal.gateway.spool.message_log import NAME_BYTES
 from vicinal.gateway.spool.segment import is_misdated
 from vicinal.gateway.spool.spool import UNSAVED_BYTES_MAX, Entry, Spool
@@ -150,6 +150,7 @@ class GatewayCore:
             return datagram.decode(data)
         except InputError as error:
             self.counters["malformed"] += 1
+            self.tally.losses.add("datagrams could not be read", str(error))
             self.notices.tell("malformed", f"dropped a datagram: {error}")
             return None
 
@@ -488,6 +489,13 @@ class GatewayCore:
                     spool.drop_refiled(entries)
                     self._made[:] = [one for one in self._made if one.key not in {e.key for e in entries}]
                 windows.buffer.forget(self._next - 2, now_s)
+
+    def dropped(self) -> list[str]:
+        """What it has lately refused. A sensor that is now listed, or that was retired, is no loss."""
+        self.tally.losses.retract(
+            DROPS["unknown_sensor"], lambda name: any(name in each.buffer.rows for each in self.lists)
+        )
+        return self.tally.losses.current()
 
     def withheld(self) -> int:
         return sum(self.spool.releasable().values())

@@ -57,6 +57,11 @@ class Datagram:
         sensors, values = tuple(self.sensors[row] for row in rows), self.values[rows].tobytes()
         return _encode(_Wire(FORMAT, sensors, self.time_s, self.step_s, values, self.simulated))
 
+    def renamed(self, sensors: tuple[str, ...]) -> bytes:
+        return _encode(
+            _Wire(FORMAT, sensors, self.time_s, self.step_s, self.values.tobytes(), self.simulated)
+        )
+
     def pieces(self, timing: Timing) -> Iterator["Datagram"]:
         """Cuts it into small parts that each lie in one window, with readings that are a period apart."""
         instants, regular, first = self.values.shape[1], self.step_s == timing.period_s, 0

@@ -17,6 +17,7 @@ from vicinal.core.errors import VicinalError
 from vicinal.gateway import datagram, draft
 from vicinal.gateway.clock import Basis
 from vicinal.gateway.core import GatewayCore
+from vicinal.gateway.inputs.datagram_names import DatagramNames
 from vicinal.gateway.inputs.frames import Frames
 from vicinal.gateway.inputs.readings import Message
 from vicinal.gateway.inputs.settings import UdpSettings
@@ -61,6 +62,7 @@ class Intake:
         self._udp = (BY_SETTING[udp.stamped_by], udp.delay_s) if udp else (Stamper.EITHER, 0.0)
         self.frames = Frames(core.spool.data_dir)
         self._strangers: Strangers[GatewayFile] = Strangers(core, "udp")
+        self._names = DatagramNames(core)
         self.held: list[Strangers[Any]] = [self._strangers]
         """Those that `save` saves."""
         self._log = MessageLog(core.spool.data_dir, core.site, core.notices)
@@ -78,6 +80,8 @@ class Intake:
 
     def hear(self, data: bytes, now_s: float) -> None:
         if readings := self.core.decode(data):
+            if respelled := self._names.check(readings):
+                readings, data = datagram.decode(respelled), respelled
             readings.stamper, readings.delay_s = self._udp
             self._take(
                 self.core.job_of(readings, len(data), now_s), RawDatagram(now_s, data, *self._udp), now_s

@@ -4,6 +4,8 @@ import logging
 import time
 from collections import Counter
 
+from vicinal.gateway.losses import Losses
+
 LIFE_S = 600.0
 LENGTH_MAX = 300
 NAMES_MAX = 3
@@ -20,8 +22,14 @@ _TROUBLES = {
     "undated": "readings were dropped because they have no time, and may have waited long",
     "old": "windows of over a day ago were given readings, so check these clocks",
     "flood": "readings or messages were dropped because a sensor sends too much",
+    "unlisted_kind": "values were passed over because the sensor list lacks their kinds",
+    "unauthorized": "messages were refused because they lack the token or key of inputs.toml",
 }
-DROPS = {event: text for event, text in _TROUBLES.items() if event not in ("fast", "old")}
+DROPS = {
+    event: text
+    for event, text in _TROUBLES.items()
+    if event not in ("fast", "old", "unlisted_kind", "unauthorized")
+}
 """The troubles by which a reading does not count."""
 
 log = logging.getLogger("vicinal.gateway")
@@ -61,12 +69,16 @@ class Tally:
 
     def __init__(self) -> None:
         self.counts: Counter[str] = Counter()
+        self.losses = Losses()
         self.drop = ""
         """The latest of `DROPS`, until its reader clears it."""
         self._sensors: dict[str, list[str]] = {}
 
-    def add(self, event: str, sensor: str = "", count: int = 1) -> None:
+    def add(self, event: str, sensor: str = "", count: int = 1, lost: bool = True) -> None:
+        """Unless `lost` is cleared, one of `DROPS` makes the site unhealthy for an hour."""
         self.counts[event] += count
+        if lost and event in DROPS:
+            self.losses.add(DROPS[event], sensor, count)
         self.drop = event if event in DROPS else self.drop
         named = self._sensors.setdefault(event, [])
         if len(named) < NAMES_MAX and sensor not in named:

@@ -36,15 +36,16 @@ class GatewayStatus(msgspec.Struct, frozen=True):
     notices: list[str]
     withheld: int = 0
     """Reports that it keeps back until the operator acts."""
+    dropped: list[str] = []
+    """What it has refused or dropped in the last hour, with a text for each cause."""
 
     def is_quiet(self) -> bool:
         return not (self.backlog or self.notices or self.problems())
 
     def problems(self) -> list[str]:
         """What keeps readings that the gateway received from being published."""
-        if not self.withheld:
-            return []
-        return [f"{self.withheld:,} reports are withheld; see its notices, and `vicinal release`"]
+        withheld = f"{self.withheld:,} reports are withheld; see its notices, and `vicinal release`"
+        return [withheld] * bool(self.withheld) + [f"within the last hour, {each}" for each in self.dropped]
 
 
 class ReceiverStatus(msgspec.Struct, frozen=True):

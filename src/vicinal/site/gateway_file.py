@@ -75,6 +75,10 @@ class GatewayFile(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
     """The site's table, where it is more than the shipped one with `ranges`."""
     enrolled_s: int = 0
     """When the site got this gateway. Releases before 0.3.0 do not say."""
+    added_window: int = 0
+    """The first window of a gateway that was added to a running site."""
+    newcomers: tuple[str, ...] = ()
+    """The sensors that came to the site with it, which can have no readings before that window."""
     revoked: tuple[str, ...] = ()
     """The serial numbers of nodes' revoked certificates. Releases before 0.3.0 pass over them."""
     schedule: Schedule | None = None

@@ -2,7 +2,10 @@
 
 import contextlib
 import hashlib
+import math
+from enum import Enum, auto
 from pathlib import Path
+from typing import NamedTuple
 
 from vicinal.gateway.spool.records import Framing
 from vicinal.site.files import write_atomic
@@ -10,8 +13,30 @@ from vicinal.site.files import write_atomic
 NAME = "frames"
 MEMORY_S = 3600.0
 FRAMES_MAX = 150_000
+FIRST_COUNTER_MAX = 1
+"""A counter restarts at 0 or at 1, depending on the firmware."""
+WATCHED_COUNTERS = 16
 _SWEEP_MIN = 1000
 _FRAMING: Framing[dict[int, float]] = Framing((b"\xc1VF1",), dict[int, float])
+
+
+class Frame(NamedTuple):
+    session: tuple[object, ...]
+    """The device's id, and then whatever tells its sessions apart."""
+    counter: object
+    data: object
+
+
+class Doubt(Enum):
+    """Whether a frame that was taken for a repeat may be a new one."""
+
+    NONE = auto()
+    FIRST = auto()
+    AGAIN = auto()
+
+
+def _key(fact: tuple[object, ...]) -> int:
+    return int.from_bytes(hashlib.blake2b(ascii(fact).encode(), digest_size=8).digest())
 
 
 class Frames:
@@ -30,15 +55,41 @@ class Frames:
             for _, _, frames in _FRAMING.unpack(self._path.read_bytes()):
                 self._first_s |= frames or {}
 
-    def first_time_s(self, frame: tuple[object, ...], time_s: float, now_s: float) -> float:
-        key = int.from_bytes(hashlib.blake2b(ascii(frame).encode(), digest_size=8).digest())
-        if abs(time_s - (first_s := self._first_s.get(key, -MEMORY_S))) <= MEMORY_S:
-            return first_s
-        self._first_s.pop(key, None)
+    def date(self, frame: Frame, time_s: float, now_s: float, gap_s: float) -> tuple[float, Doubt]:
+        """The time of its readings. Two frames of a device are taken to be at least `gap_s` apart.
+
+        A device whose counter restarts sends equal frames whenever its values are equal. It shows itself by
+        using a counter again for other bytes. Until then, such a frame cannot be told from one that returns.
+        """
+        restarts, doubted = (*frame.session, "restarts"), (*frame.session, "doubted")
+        whole = frame.session[0], frame.data, frame.counter, *frame.session[1:]
+        counter = frame.counter if isinstance(frame.counter, int) else 0
+        if (first_s := self._recall(whole, time_s)) is None:
+            if counter < WATCHED_COUNTERS:
+                if self._recall((*frame.session, counter), time_s) is not None:
+                    self._note(restarts, time_s, now_s)
+                self._note((*frame.session, counter), time_s, now_s)
+        elif abs(time_s - first_s) < gap_s:
+            return first_s, Doubt.NONE
+        elif self._recall(restarts, time_s) is not None:
+            self._note(restarts, time_s, now_s)
+        elif (doubted_s := self._recall(doubted, time_s)) is not None or counter <= FIRST_COUNTER_MAX:
+            self._note(doubted, time_s, now_s)
+            return first_s, Doubt.FIRST if doubted_s in (None, time_s) else Doubt.AGAIN
+        else:
+            return first_s, Doubt.NONE
+        self._note(whole, time_s, now_s)
+        return time_s, Doubt.NONE
+
+    def _recall(self, fact: tuple[object, ...], time_s: float) -> float | None:
+        noted_s = self._first_s.get(_key(fact), -math.inf)
+        return noted_s if abs(time_s - noted_s) <= MEMORY_S else None
+
+    def _note(self, fact: tuple[object, ...], time_s: float, now_s: float) -> None:
+        self._first_s.pop(key := _key(fact), None)
         self._first_s[key] = self.unsaved[key] = time_s
         if len(self._first_s) >= self._sweep_at:
             self._sweep(min(time_s, now_s) - MEMORY_S)
-        return time_s
 
     def save(self) -> None:
         """Appends the new ones, or raises `OSError`. To make them durable, sync `take_unsynced()`."""

@@ -14,10 +14,11 @@ from aiohttp import web
 from vicinal.aio import Background
 from vicinal.core.errors import InputError
 from vicinal.gateway.inputs.certificates import RenewingContext
-from vicinal.gateway.inputs.readings import MESSAGE_BYTES_MAX, Message
+from vicinal.gateway.inputs.readings import MESSAGE_BYTES_MAX, Message, Parsed
 from vicinal.gateway.inputs.receiver import AGE_S_MAX, Receiver, elapsed_s
 from vicinal.gateway.inputs.settings import HttpSettings
 from vicinal.gateway.spool.message_log import Readings
+from vicinal.site.auth.bearer import bearer_proof, token_proof
 from vicinal.site.settings import authority
 
 PROBLEMS_SHOWN = 10
@@ -28,8 +29,9 @@ BEAT_S = 0.5
 
 
 class _Endpoint:
-    def __init__(self, token: str, receiver: Receiver) -> None:
-        self._expected, self._receiver = f"Bearer {token}".encode(), receiver
+    def __init__(self, settings: HttpSettings, receiver: Receiver) -> None:
+        self._expected, self._shared = token_proof(settings.token.strip()), bool(settings.shared)
+        self._receiver = receiver
         self._beats_s = [elapsed_s()] * 3
         """A request may have waited since the first, as the loop needs a few turns to reach it."""
 
@@ -40,9 +42,8 @@ class _Endpoint:
 
     async def take(self, request: web.Request) -> web.Response:
         receiver, intake = self._receiver, self._receiver.intake
-        shown = request.headers.get("Authorization", "").encode(errors="surrogateescape")
-        if not hmac.compare_digest(shown, self._expected):
-            intake.core.counters["unauthorized"] += 1
+        if not hmac.compare_digest(bearer_proof(request.headers.get("Authorization")), self._expected):
+            intake.core.tally.add("unauthorized", request.remote or "")
             problem = "send the token of inputs.toml as `Authorization: Bearer TOKEN`"
             return _refusal(401, problem, {"WWW-Authenticate": "Bearer"})
         began_s = elapsed_s()
@@ -50,17 +51,19 @@ class _Endpoint:
         try:
             body = _inflated(await request.read(), request.headers.get("Content-Encoding", "identity"))
         except InputError as error:
-            return _refusal(400, str(error), {})
+            return self._unreadable(400, str(error))
+        except web.HTTPRequestEntityTooLarge:
+            return self._unreadable(413, f"a message has {MESSAGE_BYTES_MAX:,} bytes at most; split it")
         message = Message(body, time.time() - (elapsed_s() - began_s), replayed=waited)
-        parsed = receiver.parse(message)
-        problems = parsed.problems + [f"{name!r} is not on this gateway's list" for name in parsed.unknown]
+        parsed = receiver.parse(message, self._shared)
+        problems = parsed.problems + receiver.unlisted(parsed, self._shared)
         if parsed.undated:
             problems.append(
                 f"{parsed.undated:,} readings have no time, and waited while the gateway was paused"
             )
         counted = len(parsed.readings)
+        later = {"Retry-After": str(RETRY_AFTER_S)}
         if parsed.readings:
-            later = {"Retry-After": str(RETRY_AFTER_S)}
             if not intake.core.has_room(parsed.readings[0].sensor):
                 intake.core.counters["held_back"] += 1
                 return _refusal(429, "too many readings wait to be filed; send these again later", later)
@@ -70,14 +73,23 @@ class _Endpoint:
                 )
             except OSError as error:
                 return _refusal(503, f"the gateway's disk fails ({error.strerror}); send this again", later)
-            receiver.hold(message, parsed, told=True)
+            receiver.hold(message, parsed, told=not self._shared)
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(FILING_WAIT_S):
                     while not taken.job.done:
                         await asyncio.sleep(0.02)
             problems += receiver.drops(parsed, taken)
+        elif self._shared:
+            receiver.hold(message, parsed)
+        if self._shared and not await receiver.strangers.save():
+            return _refusal(503, "the gateway's disk fails; send this again", later)
         answer = {"readings": counted, "problems": problems[:PROBLEMS_SHOWN]}
         return web.json_response(answer, status=422 if problems else 202)
+
+    def _unreadable(self, status: int, problem: str) -> web.Response:
+        (parsed := Parsed()).lose(problem)
+        self._receiver.count_problems(Message(b"", 0.0), parsed)
+        return _refusal(status, problem, {})
 
 
 def _refusal(status: int, problem: str, headers: dict[str, str]) -> web.Response:
@@ -104,7 +116,7 @@ def _inflated(body: bytes, encoding: str) -> bytes:
 @contextlib.asynccontextmanager
 async def serving(settings: HttpSettings, receiver: Receiver) -> AsyncIterator[None]:
     """Serves `POST /v1/readings`. A 202 or 422 means that the message's sound readings are on disk."""
-    core, endpoint = receiver.intake.core, _Endpoint(settings.token, receiver)
+    core, endpoint = receiver.intake.core, _Endpoint(settings, receiver)
     port, tls = settings.port or core.file.udp_port, None
     if settings.cert_file:
         files, complain = [settings.cert_file, settings.key_file], partial(core.notices.tell, "certificate")

@@ -1,19 +1,25 @@
 """Reads one device's JSON message by a mapping of its fields, with presets for LoRaWAN network servers."""
 
 import re
+from collections import deque
+from collections.abc import Collection
 from contextlib import suppress
 from dataclasses import dataclass, replace
+from itertools import islice
 from typing import Any
 
 from vicinal.core.errors import InputError
 from vicinal.core.iso_time import parse_iso
 from vicinal.core.kinds import KIND_NAME, Kinds, KindSpec
 from vicinal.core.timing import TIME_S_MAX
-from vicinal.gateway.inputs.frames import Frames
-from vicinal.gateway.inputs.readings import Message, Parsed, Reading, Sensors, is_number
+from vicinal.gateway.inputs.frames import Doubt, Frame, Frames
+from vicinal.gateway.inputs.missing_kinds import NAMES_MAX, Contents
+from vicinal.gateway.inputs.readings import Message, Parsed, Reading, Sensors, number_in
 from vicinal.gateway.inputs.settings import Field, PayloadSettings
 
+PATH_CHARACTERS_MAX = 200
 _TOPIC_LEVEL = re.compile(r"topic\[(-?\d+)\]")
+_MISSING: Any = object()
 _ALIASES = {"pm2_5": "pm25", "pm2.5": "pm25", "o3": "ozone"}
 
 
@@ -26,7 +32,8 @@ class _Paths:
     history: str = "history"
     history_time: str = "timestamp"
     port: str = ""
-    """Where it is given, a message without it is the network's own business, and not an uplink."""
+    events: tuple[str, ...] = ()
+    """With no port, bytes or values, any of these marks a message as the network's own business."""
     lower_case: bool = False
     """Whether the network writes every id so, however the sensor list has it."""
     frame: tuple[str, ...] = ()
@@ -40,6 +47,20 @@ _PRESETS = {
         "time",
         "object",
         port="fPort",
+        events=(
+            "fPort",
+            "fCnt",
+            "devAddr",
+            "margin",
+            "batteryLevel",
+            "externalPowerSource",
+            "queueItemId",
+            "acknowledged",
+            "downlinkId",
+            "level",
+            "location",
+            "integrationName",
+        ),
         frame=("data", "fCnt", "devAddr"),
     ),
     "tts": _Paths(
@@ -47,6 +68,21 @@ _PRESETS = {
         "uplink_message.received_at",
         "uplink_message.decoded_payload",
         port="uplink_message.f_port",
+        events=(
+            "uplink_message.f_cnt",
+            "uplink_message.rx_metadata",
+            "uplink_message.session_key_id",
+            "uplink_normalized",
+            "join_accept",
+            "downlink_ack",
+            "downlink_nack",
+            "downlink_sent",
+            "downlink_failed",
+            "downlink_queued",
+            "downlink_queue_invalidated",
+            "location_solved",
+            "service_data",
+        ),
         lower_case=True,
         frame=(
             "uplink_message.frm_payload",
@@ -59,7 +95,9 @@ _PRESETS = {
 
 
 class MappedParser:
-    def __init__(self, settings: PayloadSettings, kind_table: Kinds, frames: Frames) -> None:
+    def __init__(
+        self, settings: PayloadSettings, kind_table: Kinds, frames: Frames, period_s: float = 1.0
+    ) -> None:
         names = "time", "values", "history", "history_time"
         given: dict[str, Any] = {
             name: path for name in names if (path := getattr(settings, name)) is not None
@@ -74,7 +112,7 @@ class MappedParser:
         }
         for each in self._fields.values():
             kind_table.named(each.kind)
-        self._frames = frames
+        self._frames, self._period_s = frames if settings.deduplicate else None, period_s
         self._all_fields = self._fields_for({each.name: each for each in kind_table})
 
     def __call__(self, message: Message, sensors: Sensors) -> Parsed:
@@ -84,7 +122,7 @@ class MappedParser:
             try:
                 self._add_device(parsed, each, message, sensors)
             except InputError as error:
-                parsed.problems.append(str(error))
+                parsed.lose(str(error))
         return parsed
 
     def _add_device(self, parsed: Parsed, document: Any, message: Message, sensors: Sensors) -> None:
@@ -93,8 +131,9 @@ class MappedParser:
             str(name) for path in paths.ids if (name := _id_at(document, path, message.topic)) is not None
         ]
         if not names:
-            raise InputError(f"the message has no {paths.ids[0]!r} to name its device")
-        if paths.port and not _at(document, paths.port):
+            parsed.cannot_read(f"the message has no {paths.ids[0]!r} to name its device")
+            return
+        if self._is_network_event(document):
             return
         if (
             device := next(filter(None, (sensors.device(each, paths.lower_case) for each in names)), None)
@@ -102,48 +141,85 @@ class MappedParser:
             parsed.unknown.append(names[0])
             return
         if _at(document, "simulated") is True:
-            raise InputError(f"{device!r} sent a simulated message")
+            parsed.problems.append(f"{device!r} sent a simulated message")
+            return
         if not isinstance(values := _at(document, paths.values), dict):
-            raise InputError(f"{device!r} sent no {paths.values!r}: its decoder is missing, or failed")
-        stamp = _at(document, paths.time)
-        if paths.frame and _at(document, paths.frame[0]) is not None and (time_s := _time_s(stamp)):
-            frame = device, *(_at(document, path) for path in paths.frame)
-            stamp = self._frames.first_time_s(frame, time_s, message.received_s)
-        self._add_values(parsed, device, values, stamp, message, sensors)
+            raise InputError(
+                f"{device!r} sent no {paths.values!r}: its decoder is missing or failed, "
+                "or the network's filter drops it"
+            )
+        before = len(parsed.readings), len(parsed.problems), len(parsed.unknown), parsed.undated
+        stamp = self._stamp(parsed, device, document, message)
+        kinds = self._add_entries(parsed, device, "", [(values, stamp)], message, sensors)
+        if isinstance(history := _at(values, paths.history) if paths.history else None, list) and history:
+            entries = [(each, _at(each, paths.history_time)) for each in history]
+            kinds |= self._add_entries(parsed, device, paths.history, entries, message, sensors)
+        self._check_arrays(parsed, device, values, kinds)
+        if not kinds:
+            parsed.unknown += [device] * (device not in parsed.unknown)
+        elif before == (len(parsed.readings), len(parsed.problems), len(parsed.unknown), parsed.undated):
+            parsed.problems.append(
+                f"{device!r} sent a number for none of its kinds ({', '.join(kinds)}), "
+                f"only {list(values)!r:.80}"
+            )
 
-    def _add_values(
+    def _is_network_event(self, document: Any) -> bool:
+        """A join, a status or an uplink on port 0. A missing port does not say so, as filters drop it too."""
+        paths = self._paths
+        if not paths.port or (port := _at(document, paths.port)) or _at(document, paths.values):
+            return False
+        if port is None and _at(document, paths.frame[0]):
+            return False
+        return any(_at(document, path) is not None for path in paths.events)
+
+    def _stamp(self, parsed: Parsed, device: str, document: Any, message: Message) -> Any:
+        stamp = _at(document, self._paths.time)
+        if not (self._frames and self._paths.frame and (time_s := _time_s(stamp))):
+            return stamp
+        data, counter, *session = (_at(document, path) for path in self._paths.frame)
+        if data is None:
+            return stamp
+        frame = Frame((device, *session), counter, data)
+        first_s, doubt = self._frames.date(frame, time_s, message.received_s, self._period_s / 2)
+        if doubt is not Doubt.NONE:
+            (parsed.lose if doubt is Doubt.AGAIN else parsed.problems.append)(
+                f"{device!r} sent the frame of {abs(time_s - first_s):,.0f} s before, which counts once; "
+                "if its counter restarts, set `deduplicate = false` in inputs.toml"
+            )
+        return first_s
+
+    def _add_entries(
         self,
         parsed: Parsed,
         device: str,
-        values: dict[str, Any],
-        stamp: Any,
+        part: str,
+        entries: list[tuple[Any, Any]],
         message: Message,
         sensors: Sensors,
-    ) -> None:
-        paths, history = self._paths, _at(values, self._paths.history) if self._paths.history else None
-        entries = [(values, stamp, paths.time, self._needs_time)]
-        if isinstance(history, list):
-            entries += [(each, _at(each, paths.history_time), paths.history_time, True) for each in history]
-        found, listed = False, dict[str, KindSpec]()
-        for entry, stamp, time_path, needs_time in entries:
-            dated = needs_time or stamp is not None
+    ) -> dict[str, KindSpec]:
+        """Adds the present values or, with the path of a `part`, the stored ones. Returns their kinds."""
+        paths, listed, found, unread = self._paths, dict[str, KindSpec](), set[str](), dict[str, None]()
+        time_path = paths.history_time if part else paths.time
+        for entry, stamp in entries:
+            dated = bool(part) or self._needs_time or stamp is not None
             time_s = _time_s(stamp) if dated else message.received_s
             listed |= (kinds := sensors.kinds_at(device, time_s or message.received_s))
-            parsed.unlisted_kind |= any(
-                field.kind not in kinds and _at(entry, path) is not None
-                for path, field in self._all_fields.items()
-            )
+            self._note_unlisted(parsed, device, entry, kinds, time_s or message.received_s, sensors)
             parsed.other_field |= self._has_other_field(entry, kinds, time_path)
-            for path, field in self._fields_for(kinds).items():
-                if field.kind not in kinds or (value := _at(entry, path)) is None:
+            fields = self._fields_for(kinds)
+            if len(unread) < NAMES_MAX:
+                known = {*fields, *self._all_fields, time_path, paths.history, *paths.ids}
+                unread |= dict.fromkeys(_other_numbers(entry, known))
+            for path, field in fields.items():
+                if field.kind not in kinds or (value := _at(entry, path, _MISSING)) is _MISSING:
                     continue
-                found = True
-                if (number := _number(value)) is None:
-                    parsed.problems.append(
-                        f"{device!r} sent {path!r} as {value!r:.40}, which is not a number"
-                    )
+                found.add(field.kind)
+                if value is None:
+                    continue
+                if (number := number_in(value)) is None:
+                    parsed.lose(f"{device!r} sent {path!r} as {value!r:.40}, which is not a number")
                 elif time_s is None:
-                    parsed.problems.append(
+                    parsed.lose(
                         f"{device!r} sent {time_path!r} as {stamp!r:.40}, "
                         "and not a time since 1970, as Unix time or ISO 8601 with a zone"
                     )
@@ -154,19 +230,39 @@ class MappedParser:
                     parsed.readings.append(
                         Reading(device, field.kind, time_s, number * field.scale + field.offset)
                     )
-        if not listed:
-            parsed.unknown.append(device)
-        elif not found and not values.keys() & self._fields_for(listed).keys():
-            raise InputError(
-                f"{device!r} sent none of its kinds ({', '.join(listed)}), only {list(values)!r:.80}"
-            )
+        parsed.contents.append(Contents(device, part, frozenset(listed), frozenset(found), tuple(unread)))
+        return listed
+
+    def _note_unlisted(
+        self, parsed: Parsed, device: str, entry: Any, kinds: Collection[str], time_s: float, sensors: Sensors
+    ) -> None:
+        for path, field in self._all_fields.items():
+            if field.kind not in kinds and _at(entry, path) is not None:
+                if (name := f"{device}/{field.kind}") not in parsed.unlisted_kinds:
+                    parsed.unlisted_kinds.append(name)
+                name = name if kinds else device
+                if (
+                    not kinds or sensors.gains_later(device, field.kind, time_s)
+                ) and name not in parsed.unknown:
+                    parsed.unknown.append(name)
+
+    def _check_arrays(self, parsed: Parsed, device: str, values: Any, kinds: dict[str, KindSpec]) -> None:
+        """Stored readings may come under another name than `history` gives."""
+        for key, array in values.items():
+            first = array[0] if isinstance(array, list) and array and key != self._paths.history else None
+            if isinstance(first, dict) and first.keys() & {self._paths.history_time, "time", "ts"}:
+                fields = self._fields_for(kinds).items()
+                if any(field.kind in kinds and _at(first, path) is not None for path, field in fields):
+                    parsed.lose(
+                        f"{device!r} sent readings in {key!r:.40}; name it as `history` in inputs.toml"
+                    )
 
     def _has_other_field(self, entry: Any, kinds: dict[str, KindSpec], time_path: str) -> bool:
         """Without `fields` in the settings, a field is read as the kind of its name."""
         if self._fields or not isinstance(entry, dict):
             return False
         others = entry.keys() - kinds.keys() - self._all_fields.keys() - {time_path, *self._paths.ids}
-        return any(KIND_NAME.fullmatch(name) and _number(entry[name]) is not None for name in others)
+        return any(KIND_NAME.fullmatch(name) and number_in(entry[name]) is not None for name in others)
 
     def _fields_for(self, kinds: dict[str, KindSpec]) -> dict[str, Field]:
         return self._fields or {
@@ -174,16 +270,38 @@ class MappedParser:
         }
 
 
-def _at(document: Any, path: str) -> Any:
-    """The value at a dotted path, or None. A key may itself hold a dot, and a number picks from an array."""
+def _at(document: Any, path: str, default: Any = None) -> Any:
+    """The value at a dotted path. Any key may itself hold dots, and a number picks from an array."""
     if not path:
         return document
-    if isinstance(document, dict) and path in document:
-        return document[path]
-    key, _, rest = path.partition(".")
-    if isinstance(document, list) and key.isdecimal() and int(key) < len(document):
-        return _at(document[int(key)], rest)
-    return _at(document[key], rest) if isinstance(document, dict) and key in document else None
+    keys = path.split(".")
+    for count in range(len(keys), 0, -1):
+        key = ".".join(keys[:count])
+        if isinstance(document, dict) and key in document:
+            inner = document[key]
+        elif isinstance(document, list) and key.isdecimal() and int(key) < len(document):
+            inner = document[int(key)]
+        else:
+            continue
+        if (value := _at(inner, ".".join(keys[count:]), _MISSING)) is not _MISSING:
+            return value
+    return default
+
+
+def _other_numbers(document: Any, known: Collection[str]) -> list[str]:
+    """The paths of its numbers, apart from those at or under a known path. It looks at the first few."""
+    found, waiting = [], deque([("", document)])
+    for _ in range(NAMES_MAX):
+        if not waiting:
+            break
+        path, value = waiting.popleft()
+        if isinstance(value, dict | list):
+            pairs = islice(value.items() if isinstance(value, dict) else enumerate(value), NAMES_MAX)
+            inner = ((f"{path}.{key}".removeprefix(".")[:PATH_CHARACTERS_MAX], each) for key, each in pairs)
+            waiting.extend(pair for pair in inner if pair[0] not in known)
+        elif number_in(value) is not None:
+            found.append(path)
+    return found
 
 
 def _id_at(document: Any, path: str, topic: str) -> str | int | None:
@@ -194,16 +312,9 @@ def _id_at(document: Any, path: str, topic: str) -> str | int | None:
     return name if isinstance(name, str | int) else None
 
 
-def _number(value: Any) -> float | None:
-    """Many devices send their numbers as text."""
-    with suppress(ValueError):
-        value = float(value) if isinstance(value, str) else value
-    return float(value) if is_number(value) else None
-
-
 def _time_s(stamp: Any) -> float | None:
     """Parses Unix seconds or milliseconds, whose ranges do not overlap, or ISO 8601 with a zone."""
-    if (number := _number(stamp)) is not None and 0 < number < 1000 * TIME_S_MAX:
+    if (number := number_in(stamp)) is not None and 0 < number < 1000 * TIME_S_MAX:
         return number if number < TIME_S_MAX else number / 1000
     with suppress(ValueError, TypeError, OverflowError):
         if (moment := parse_iso(stamp)).tzinfo and 0 < moment.timestamp() < TIME_S_MAX:

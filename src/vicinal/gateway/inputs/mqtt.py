@@ -200,7 +200,7 @@ class Subscriber:
         # Time that it may have waited within its own period changes nothing.
         fresh = age_s <= self._probe_gap_s + AGE_S_MAX + received_s % period_s
         replayed = bool(message.retain or message.dup) or not fresh
-        content = Message(bytes(message.payload), received_s, message.topic, replayed)
+        content = Message(bytes(message.payload), received_s, message.topic, replayed, bool(message.retain))
         parsed = self._receiver.parse(content, bool(self._settings.shared))
         self._receiver.hold(content, parsed)
         taken = self._receiver.take(parsed, now_s, kept=message.qos > 0) if parsed.readings else None

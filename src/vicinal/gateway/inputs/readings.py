@@ -2,18 +2,21 @@
 
 import json
 import re
+from collections.abc import Callable, Iterable
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple, TypeGuard
 
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import KindSpec
 from vicinal.core.schedule import place_of
+from vicinal.gateway.inputs.missing_kinds import Contents
 from vicinal.site.gateway_file import GatewayFile
 
 MESSAGE_BYTES_MAX = 256 << 10
 _TEXT_OR_NAN = re.compile(r'("(?:[^"\\]++|\\.)*+"?)|[-+]?\b(?:nan|inf(?:inity)?)\b', re.IGNORECASE)
-_EUI = re.compile(r"[0-9a-f]{2}(?:[:-]?[0-9a-f]{2}){5,7}", re.IGNORECASE)
-"""An EUI-64 or a MAC address."""
+_EUI = re.compile(r"(?<![0-9a-z])[0-9a-f]{2}(?:[:-]?[0-9a-f]{2}){5,7}(?![0-9a-z])", re.IGNORECASE)
+"""An EUI-64 or a MAC address, which may be part of a name such as `urn:dev:mac:0024befffe804ff1:dust`."""
 
 
 class Message(NamedTuple):
@@ -22,6 +25,8 @@ class Message(NamedTuple):
     topic: str = ""
     replayed: bool = False
     """It was retained, delivered again, or may have waited, so `received_s` says nothing of its age."""
+    retained: bool = False
+    """It is the broker's copy of an earlier message, which every subscription is sent."""
 
     def json(self) -> Any:
         """Reads it as firmware writes it: a failed probe's bare NaN is null, and a C string's end is cut."""
@@ -46,10 +51,15 @@ class Parsed:
     readings: list[Reading] = field(default_factory=list)
     problems: list[str] = field(default_factory=list)
     """Why parts of the message were left out."""
+    lost: list[str] = field(default_factory=list)
+    """Those of them that cost a listed device a reading."""
+    unreadable: list[str] = field(default_factory=list)
+    """Those of them that leave it open whose message it was."""
     unknown: list[str] = field(default_factory=list)
-    """Names that are not on the gateway's list."""
-    unlisted_kind: bool = False
-    """Whether a device sent a value of a kind that the list does not give it."""
+    """Names that were not on the gateway's list at the time of their readings."""
+    unlisted_kinds: list[str] = field(default_factory=list)
+    """As `ID/KIND`, the values of kinds that the list does not give their device."""
+    contents: list[Contents] = field(default_factory=list)
     other_field: bool = False
     """Whether it sent any other number, under a name that a new kind could have."""
     undated: int = 0
@@ -57,6 +67,14 @@ class Parsed:
     received_s: float = 0.0
     by_arrival: bool = False
     """Whether any reading is dated by its arrival, and so would count again if it were sent again."""
+
+    def lose(self, problem: str) -> None:
+        self.problems.append(problem)
+        self.lost.append(problem)
+
+    def cannot_read(self, problem: str) -> None:
+        self.problems.append(problem)
+        self.unreadable.append(problem)
 
 
 class Sensors:
@@ -70,11 +88,25 @@ class Sensors:
             for sensor, code in zip(term.roster.sensors, term.roster.kinds, strict=True):
                 kinds.setdefault(sensor, {})[term.kinds[code].name] = term.kinds[code]
         self._ids = set[str]().union(*self._kinds)
-        self._folded = {sensor.lower(): sensor for sensor in sorted(self._ids)}
+        self._lowered, self._folded = _spellings(self._ids, str.lower), _spellings(self._ids, _fold)
+        self._added_window, self._newcomers = file.added_window, frozenset(file.newcomers)
 
     def kinds_at(self, sensor: str, time_s: float) -> dict[str, KindSpec]:
         """By name. Empty if the gateway did not have the sensor then."""
-        return self._kinds[place_of(self._timing.window_at(time_s), self._terms)].get(sensor, {})
+        if self.precedes_gateway(sensor, time_s):
+            return {}
+        return self._kinds[self._place(time_s)].get(sensor, {})
+
+    def precedes_gateway(self, sensor: str, time_s: float) -> bool:
+        """Whether the sensor came to the site with this gateway, and after that time."""
+        return sensor in self._newcomers and self._timing.window_at(time_s) < self._added_window
+
+    def gains_later(self, sensor: str, kind: str, time_s: float) -> bool:
+        """For a kind that the sensor lacked at that time."""
+        return any(kind in each.get(sensor, ()) for each in self._kinds[self._place(time_s) :])
+
+    def _place(self, time_s: float) -> int:
+        return place_of(self._timing.window_at(time_s), self._terms)
 
     def has_gained(self, sensor: str, kind: str) -> bool:
         """Whether some term lists the sensor without this kind."""
@@ -82,19 +114,49 @@ class Sensors:
 
     def named(self, name: str, time_s: float) -> tuple[str, KindSpec] | None:
         """The sensor that `ID` or `ID/KIND` names."""
-        if kinds := self.kinds_at(name, time_s):
+        if kinds := self.kinds_at(sensor := self.device(name) or name, time_s):
             if len(kinds) > 1:
                 raise InputError(f"{name!r} has several kinds, so name it as in '{name}/{min(kinds)}'")
-            return name, next(iter(kinds.values()))
+            return sensor, next(iter(kinds.values()))
         sensor, _, kind = name.rpartition("/")
-        spec = self.kinds_at(sensor, time_s).get(kind)
+        spec = self.kinds_at(sensor := self.device(sensor) or sensor, time_s).get(kind)
         return (sensor, spec) if spec else None
 
-    def device(self, name: str, any_case: bool) -> str | None:
-        """The id. An EUI always matches in either case, as network servers differ in how they write one."""
+    def device(self, name: str, any_case: bool = False) -> str | None:
+        """The id. An EUI always matches in either case, as senders differ in how they write one."""
         if name in self._ids:
             return name
-        return self._folded.get(name.lower()) if any_case or _EUI.fullmatch(name) else None
+        return self._lowered.get(name.lower()) if any_case else self._folded.get(_fold(name))
+
+    def owner(self, name: str) -> str | None:
+        """The id in `ID` or `ID/ANYTHING`, if any of the gateway's lists has it."""
+        return self.device(name) or self.device(name.rpartition("/")[0])
+
+    def as_listed(self, name: str) -> str:
+        """`ID` or `ID/KIND`, with the id as the list spells it."""
+        if sensor := self.device(name):
+            return sensor
+        start, _, kind = name.rpartition("/")
+        return f"{sensor}/{kind}" if (sensor := self.device(start)) else name
+
+
+def _fold(name: str) -> str:
+    return _EUI.sub(lambda found: found[0].lower(), name)
+
+
+def _spellings(ids: Iterable[str], spell: Callable[[str], str]) -> dict[str, str | None]:
+    """A spelling that two ids share names neither."""
+    found: dict[str, str | None] = {}
+    for sensor in ids:
+        found[spell(sensor)] = None if spell(sensor) in found else sensor
+    return found
+
+
+def number_in(value: Any) -> float | None:
+    """Many devices send their numbers as text."""
+    with suppress(ValueError):
+        value = float(value) if isinstance(value, str) else value
+    return float(value) if is_number(value) else None
 
 
 def is_number(value: object) -> TypeGuard[float]:

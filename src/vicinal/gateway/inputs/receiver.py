@@ -1,10 +1,12 @@
 """Parses the messages of one input, hands their readings to the gateway, and accounts for the rest."""
 
 import asyncio
+import re
 import time
 
 from vicinal.core.errors import InputError
 from vicinal.gateway.inputs.mapping import MappedParser
+from vicinal.gateway.inputs.missing_kinds import MissingKinds
 from vicinal.gateway.inputs.readings import Message, Parsed, Sensors
 from vicinal.gateway.inputs.senml import parse_senml
 from vicinal.gateway.inputs.settings import PayloadSettings
@@ -16,6 +18,11 @@ from vicinal.gateway.spool.message_log import Readings
 AGE_S_MAX = 2.5
 """A message that is known to have waited no longer than this may be dated by its arrival."""
 HELD_GAP_S = 0.005
+REFUSED = "messages had readings that were refused"
+UNLISTED = "times a message named a sensor that is not on this gateway's list"
+UNREADABLE = "messages could not be read"
+MISSING_KIND = "times a listed kind was not found"
+_DIGIT = re.compile(rb"\d")
 
 
 class Receiver:
@@ -25,9 +32,9 @@ class Receiver:
         self._parse = (
             parse_senml
             if settings.format == "senml"
-            else MappedParser(settings, self._file.kind_table, intake.frames)
+            else MappedParser(settings, self._file.kind_table, intake.frames, self.core.timing.period_s)
         )
-        self._heard_own = False
+        self._heard_own, self._missing = False, MissingKinds()
         self.strangers: Strangers[Sensors] = Strangers(self.core, source)
         """Messages with unknown sensors or unlisted kinds, whose senders are not told of those."""
         self._unread: Strangers[Sensors] = Strangers(self.core, f"{source}-fields")
@@ -44,36 +51,71 @@ class Receiver:
         try:
             parsed = self._parse(message, self._sensors)
         except InputError as error:
-            parsed = Parsed(problems=[str(error)])
+            (parsed := Parsed()).cannot_read(str(error))
         parsed.received_s = message.received_s
         core.counters["messages"] += 1
-        if parsed.problems:
-            core.counters["bad_messages"] += 1
-            where = f" on {message.topic[:80]!r}" if message.topic else ""
-            count = core.counters["bad_messages"]
-            core.notices.tell("message", f"{count:,} bad messages, the last{where}: {parsed.problems[0]}")
-        if parsed.undated:
-            core.tally.add("undated", message.topic or "/v1/readings", parsed.undated)
-        if parsed.readings:
-            if shared and not self._heard_own:
-                core.tally.retract("unknown_sensor", core.notices)
+        if parsed.contents and not self._heard_own:
             self._heard_own = True
+            if shared:
+                core.tally.retract("unknown_sensor", core.notices)
+                core.tally.losses.retract(UNREADABLE)
+        self._check_kinds(parsed)
+        self.count_problems(message, parsed, shared)
+        if parsed.undated:
+            core.tally.add("undated", message.topic or "/v1/readings", parsed.undated, not message.retained)
         for name in parsed.unknown:
-            core.tally.add("not_ours" if shared and self._heard_own else "unknown_sensor", name)
+            others = shared and self._heard_own and not self._sensors.owner(name)
+            core.tally.add("not_ours" if others else "unknown_sensor", name, lost=False)
+            if not (shared or self._sensors.owner(name)):
+                core.tally.losses.add(UNLISTED, name)
+        for name in parsed.unlisted_kinds:
+            core.tally.add("unlisted_kind", name)
         return parsed
+
+    def _check_kinds(self, parsed: Parsed) -> None:
+        losses, doubts = self.core.tally.losses, self._missing.doubts
+        for contents in parsed.contents:
+            before = {doubts.get((contents.device, contents.part, kind)) for kind in contents.found}
+            for text in self._missing.check(contents):
+                parsed.problems.append(f"{text}: check `fields` in inputs.toml, and the sensor list")
+                losses.add(MISSING_KIND, text)
+            if any(before):
+                losses.retract(MISSING_KIND, before.__contains__)
+
+    def count_problems(self, message: Message, parsed: Parsed, shared: bool = False) -> None:
+        if not parsed.problems:
+            return
+        core, where = self.core, f" on {message.topic[:80]!r}" if message.topic else ""
+        core.counters["bad_messages"] += 1
+        count, worst = core.counters["bad_messages"], (parsed.lost or parsed.problems)[0]
+        core.notices.tell("message", f"{count:,} bad messages, the last{where}: {worst}")
+        if parsed.lost:
+            core.tally.losses.add(REFUSED, worst)
+        # Without a digit it held no reading. Many devices publish words such as `online`.
+        elif parsed.unreadable and _DIGIT.search(message.payload) and not (shared and self._heard_own):
+            core.tally.losses.add(UNREADABLE, parsed.unreadable[0] + where)
+
+    def unlisted(self, parsed: Parsed, shared: bool) -> list[str]:
+        """Says which of its names were not on the list, apart from other gateways' on a `shared` input."""
+        return [
+            f"{name!r} is not on this gateway's list" + " at the time of its reading" * bool(owner)
+            for name in parsed.unknown
+            if (owner := self._sensors.owner(name)) or not shared
+        ]
 
     def _follow_file(self) -> None:
         if self.core.file is not self._file:
             self._file, self._sensors = self.core.file, Sensors(self.core.file)
+            self.core.tally.losses.retract(UNLISTED, lambda name: bool(self._sensors.owner(name)))
 
     def hold(self, message: Message, parsed: Parsed, told: bool = False) -> None:
         """Keeps a message that a change of sensors may make more of.
 
         A sender that is `told` of unknown sensors may send their readings again, so those are left out.
         """
-        if not told and (parsed.unknown or parsed.unlisted_kind):
+        if not told and (parsed.unknown or parsed.unlisted_kinds):
             self.strangers.hold(message, self._sensors)
-        elif parsed.unlisted_kind or parsed.other_field:
+        elif parsed.unlisted_kinds or parsed.other_field:
             self._unread.hold(message, self._sensors)
 
     async def keep_taking_held(self) -> None:

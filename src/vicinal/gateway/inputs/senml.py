@@ -5,7 +5,8 @@ from typing import Any
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import KindSpec
 from vicinal.core.timing import TIME_S_MAX
-from vicinal.gateway.inputs.readings import Message, Parsed, Reading, Sensors, is_number
+from vicinal.gateway.inputs.missing_kinds import Contents
+from vicinal.gateway.inputs.readings import Message, Parsed, Reading, Sensors, is_number, number_in
 
 RELATIVE_S = 2**28
 """A time under this counts from now."""
@@ -15,6 +16,7 @@ SECONDARY_UNITS = 1 << 4
 """The one feature of RFC 9100 that a version may add."""
 _TEXTS, _NUMBERS = ("bn", "bu", "n", "u"), ("bt", "bv", "t", "v")
 _LABELS = {*_TEXTS, *_NUMBERS, "bver", "bs", "s", "vs", "vb", "vd"}
+_BASES = {"bn", "bt", "bu", "bv", "bs", "bver"}
 _UNITS: dict[str, dict[str, tuple[float, float]]] = {
     "°C": {"Cel": (1, 0), "K": (1, -273.15)},
     "dB": {"Bspl": (10, 0), "dBA": (1, 0)},
@@ -35,18 +37,52 @@ def parse_senml(message: Message, sensors: Sensors) -> Parsed:
             "not SenML, which is an array of records; for other JSON, set a format in inputs.toml"
         )
     bases: dict[str, Any] = {"bn": "", "bt": 0, "bv": 0}
+    found: dict[str, dict[str, float]] = {}
+    valueless = []
     for record in pack:
         if not isinstance(record, dict):
-            parsed.problems.append(f"{record!r:.40} is not a record")
+            parsed.cannot_read(f"{record!r:.40} is not a record")
             continue
         _check_understood(record)
         bases |= {label: record[label] for label in ("bn", "bt", "bv", "bu") if label in record}
-        if "v" in record:
-            try:
-                _add_record(parsed, bases | record, message, sensors)
-            except InputError as error:
-                parsed.problems.append(str(error))
+        name, whole = f"{bases['bn']}{record.get('n', '')}", bases | record
+        try:
+            if "v" in record:
+                _add_record(parsed, name, whole, message, sensors)
+            elif record.keys() - _BASES and sensors.owner(name):
+                _check_valueless(name, whole, message, sensors)
+                valueless.append(name)
+        except InputError as error:
+            failed_probe = record.get("v", 0) is None
+            (parsed.problems.append if failed_probe else parsed.lose)(str(error))
+        if "v" in record and (device := sensors.owner(name)):
+            found.setdefault(device, {})[sensors.as_listed(name)] = _stamp_s(whole, message)
+    if valueless and not (parsed.readings or parsed.problems or parsed.undated):
+        parsed.problems.append(f"{valueless[0]!r:.60} sent no number under the label 'v'")
+    parsed.contents = [_contents(device, names, sensors) for device, names in found.items()]
     return parsed
+
+
+def _contents(device: str, stamps_s: dict[str, float], sensors: Sensors) -> Contents:
+    listed = frozenset(sensors.kinds_at(device, max(stamps_s.values())))
+    ends = [name.removeprefix(f"{device}/") for name in stamps_s if name != device]
+    found = listed if device in stamps_s else listed.intersection(ends)
+    return Contents(device, "", listed, found, tuple(end for end in ends if end not in listed))
+
+
+def _check_valueless(name: str, record: dict[str, Any], message: Message, sensors: Sensors) -> None:
+    """Text, a switch or data is no reading. A number in any place but `v` is one that would be lost."""
+    for label in record.keys() - _BASES - {"n", "t", "ut"}:
+        if number_in(record[label]) is not None and sensors.named(name, _stamp_s(record, message)):
+            raise InputError(f"{name!r:.60} sent its number under the label {label!r:.40}, and not 'v'")
+
+
+def _time_s(record: dict[str, Any]) -> float:
+    return float(sum(part for part in (record["bt"], record.get("t", 0)) if is_number(part)))
+
+
+def _stamp_s(record: dict[str, Any], message: Message) -> float:
+    return (time_s := _time_s(record)) + message.received_s * (time_s < RELATIVE_S)
 
 
 def _check_understood(record: dict[str, Any]) -> None:
@@ -68,12 +104,12 @@ def _check_type(record: dict[str, Any], name: str, *labels: str) -> None:
             raise InputError(f"in {name!r:.60}, the label {label!r} must be {wanted}")
 
 
-def _add_record(parsed: Parsed, record: dict[str, Any], message: Message, sensors: Sensors) -> None:
+def _add_record(
+    parsed: Parsed, name: str, record: dict[str, Any], message: Message, sensors: Sensors
+) -> None:
     """`record` includes its bases, so a bad base spoils the records that it applies to."""
-    name = f"{record['bn']}{record.get('n', '')}"
     _check_type(record, name, "bn", "n")
-    time_s = sum(part for part in (record["bt"], record.get("t", 0)) if is_number(part))
-    stamp_s = time_s + message.received_s * (time_s < RELATIVE_S)
+    time_s, stamp_s = _time_s(record), _stamp_s(record, message)
     if (found := sensors.named(name, stamp_s)) is None:
         parsed.unknown.append(name)
         return

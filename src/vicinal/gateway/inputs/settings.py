@@ -47,6 +47,10 @@ class PayloadSettings(TimeSettings, frozen=True):
     fields: dict[str, str | Field] | None = None
     history: str | None = None
     history_time: str | None = None
+    deduplicate: bool = True
+    """Whether a LoRaWAN frame that returns under a new time counts once."""
+    shared: bool | None = None
+    """Whether other gateways' sensors come too. By default, if the file gives all one MQTT wildcard."""
 
     def __post_init__(self) -> None:
         mapping = self.id, self.time, self.values, self.fields, self.history, self.history_time
@@ -61,8 +65,6 @@ class MqttSettings(PayloadSettings, frozen=True):
     ca_file: str | None = None
     cert_file: str | None = None
     key_file: str | None = None
-    shared: bool | None = None
-    """Whether the topic has other gateways' sensors too. By default, if the file gives all one wildcard."""
 
 
 class HttpSettings(PayloadSettings, frozen=True):

@@ -222,6 +222,7 @@ class Uplink:
                 FORMAT,
                 core.withheld(),
                 core.schedule_number,
+                dropped=core.dropped(),
             )
             started_s = time.monotonic()
             receipt = await link.post(replica, batch)
@@ -236,6 +237,7 @@ class Uplink:
         router.ended(replica, time.monotonic() - asked_s, answered=True)
         now_s, router.patience_s = time.monotonic(), receipt.patience_s
         core.notices.heard(notices)
+        core.tally.losses.heard()
         core.spool.note_turned_away(entries if receipt.unwritten else [])
         returning = self._is_returning()
         ahead_s = clock.judge(batch.sent_s, now_s - started_s, receipt.now_s)

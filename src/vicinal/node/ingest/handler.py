@@ -303,7 +303,9 @@ class Ingest:
         else:
             ours = self._routes.trouble(batch)
         notices = [each[:NOTICE_CHARACTERS_MAX] for each in (ours, *batch.notices[:NOTICES_MAX]) if each]
-        status = GatewayStatus(batch.gateway, now_s, max(batch.backlog, 0), notices, max(batch.withheld, 0))
+        dropped = [each[:NOTICE_CHARACTERS_MAX] for each in batch.dropped[:NOTICES_MAX]]
+        backlog, withheld = max(batch.backlog, 0), max(batch.withheld, 0)
+        status = GatewayStatus(batch.gateway, now_s, backlog, notices, withheld, dropped)
         last = self._statuses.get(batch.gateway)
         # The first quiet status is kept too, to outdate what a node that the gateway has left still says.
         if not status.is_quiet() or (last and not last.is_quiet()):

@@ -13,7 +13,7 @@ import httptools
 from vicinal.core.report import BATCH_BYTES_MAX, content_type
 from vicinal.node.ingest.handler import UNKNOWN_TOKEN, Ingest
 from vicinal.node.ingest.server import Stream
-from vicinal.site.auth.tokens import bearer_proof
+from vicinal.site.auth.bearer import bearer_proof
 
 log = logging.getLogger(__name__)
 HEAD_BYTES_MAX = 16 << 10

@@ -1,6 +1,5 @@
 """Who may send, read and replicate. Nodes keep only hashes of tokens."""
 
-import hashlib
 import logging
 import secrets
 import time
@@ -15,6 +14,7 @@ from vicinal.core.errors import InputError
 from vicinal.core.report import Revocation, digest_of_serials
 from vicinal.core.timing import time_text
 from vicinal.site import paths
+from vicinal.site.auth.bearer import bearer_proof, token_proof
 from vicinal.site.auth.grants import Grant, Signed
 from vicinal.site.auth.grants import Role as Role
 from vicinal.site.auth.tls import serial_of
@@ -182,13 +182,3 @@ class Access:
         if grant and grant.role is role and (grant.until_s is None or grant.holds(self.now_s())):
             return grant.name
         return None
-
-
-def bearer_proof(authorization: str | None) -> str:
-    """What the credentials hold in place of the token in this header."""
-    scheme, _, token = (authorization or "").partition(" ")
-    return token_proof(token.strip()) if scheme.lower() == "bearer" else ""
-
-
-def token_proof(token: str) -> str:
-    return hashlib.sha256(token.encode(errors="replace")).hexdigest()

@@ -8,9 +8,9 @@ import msgspec
 
 from vicinal.core.errors import InputError
 from vicinal.site import paths
+from vicinal.site.auth.bearer import token_proof
 from vicinal.site.auth.ca import names_host
 from vicinal.site.auth.grants import Role, read_grants, read_signed
-from vicinal.site.auth.tokens import token_proof
 from vicinal.site.files import PUBLIC, SECRET, new_folder, safe_name, write_new
 from vicinal.site.gateway_file import GatewayFile
 from vicinal.site.site import Site

@@ -70,8 +70,14 @@ def update_gateways(site: Site) -> list[str]:
             ended = {each.name for each in read_signed(site.path).merged.ended if each.role is Role.GATEWAY}
             revoked = ended - holders(site, Role.GATEWAY)
             write_grants(site.path, grants + [grant for _, grant in made if grant.name not in revoked])
+        before = site.due(newest.first_window - 1)
         for file, grant in made:
-            file = msgspec.structs.replace(file.with_limits(*limits), proof=proof)
+            newcomers = tuple(
+                name for name in dict.fromkeys(file.roster.sensors) if not before.districts_of(name)
+            )
+            file = msgspec.structs.replace(
+                file.with_limits(*limits), proof=proof, added_window=newest.first_window, newcomers=newcomers
+            )
             write_atomic(paths.gateway_file(site.path, grant.name), file.encode(), SECRET)
     return sorted(holders(site, Role.GATEWAY).intersection(roster.gateway for roster, _ in new))
 
