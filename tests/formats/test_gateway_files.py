@@ -18,7 +18,7 @@ from vicinal.gateway.inputs.settings import PayloadSettings
 SAMPLES = Path(__file__).parent / "released"
 
 
-@pytest.fixture(params=["a3f2484", "0.3.2"])
+@pytest.fixture(params=["a3f2484", "0.3.2", "c7dd648"])
 def pole(request, tmp_path, monkeypatch):
     pole = Pole(tmp_path / "before", monkeypatch, Timing(10, 1))
     pole.folder = tmp_path / "data"
