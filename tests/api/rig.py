@@ -30,6 +30,8 @@ from vicinal.site.site import Site
 from vicinal.storage.store import SqliteStore
 from vicinal.web import page
 
+PERIOD = 2**40
+"""What the version of an hour or a day has on top of its windows' versions."""
 START_S = 1_700_006_400
 """Midnight, UTC."""
 W = START_S // 10

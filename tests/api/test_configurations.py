@@ -5,7 +5,7 @@ import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
-from tests.api.rig import START_S, Rig, Stream, W, small_city, until
+from tests.api.rig import PERIOD, START_S, Rig, Stream, W, small_city, until
 from tests.publisher.town import make_readings
 from tests.site.cities import vicinal
 from vicinal.api.query.catalog import Catalog
@@ -62,7 +62,11 @@ def test_history_follows_a_sensor_through_an_edit(rig):
     rows = rig.client().sensor_history("s20", START_S, START_S + 3600, stat="avg")
     assert rows["mean"].to_pylist() == pytest.approx(wanted)
     (hour,) = rig.get(f"/v1/sensors/s20/history?step=hour&stat=avg&to={START_S + 3600}")["results"]
-    assert (hour["mean"], hour["status"], hour["version"]) == (pytest.approx(np.mean(wanted)), "exact", 360)
+    assert (hour["mean"], hour["status"], hour["version"]) == (
+        pytest.approx(np.mean(wanted)),
+        "exact",
+        PERIOD + 360,
+    )
 
 
 def test_cached_hours_follow_it_too(rig):
@@ -74,7 +78,7 @@ def test_cached_hours_follow_it_too(rig):
         lambda: list(cache.folder_of(Catalog(rig.site, rig.site.data_dir("n2")), rig.cell).glob("sensor-*"))
     )
     assert rig.get(path, "n2") == computed
-    versions = {(row["id"], row["kind"]): row["version"] for row in computed["results"][::-1]}
+    versions = {(row["id"], row["kind"]): row["version"] - PERIOD for row in computed["results"][::-1]}
     assert (versions["s8", "noise"], versions["new", "noise"], versions["s9", "temperature"]) == (
         102,
         258,

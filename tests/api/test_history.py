@@ -12,7 +12,7 @@ import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
-from tests.api.rig import DARK, ODD_IDS, START_S, Protocol, Rig, W, until
+from tests.api.rig import DARK, ODD_IDS, PERIOD, START_S, Protocol, Rig, W, until
 from vicinal.api.history import pages
 from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.requests import Tallies
@@ -60,11 +60,15 @@ def test_an_hour_is_made_of_its_windows(hours, owner):
         assert (exact["window_end"], exact["status"], exact["version"]) == (
             "2023-11-15T01:00:00Z",
             "exact",
-            360,
+            PERIOD + 360,
         )
         assert estimated["lo"] < estimated["mean"] < estimated["hi"]
         assert (estimated["status"], estimated["observed"]) == ("partial", 0.75 if owner == DISTRICT else 0.5)
-        assert (unfinished["status"], unfinished["reason"], unfinished["version"]) == ("unknown", "gaps", 60)
+        assert (unfinished["status"], unfinished["reason"], unfinished["version"]) == (
+            "unknown",
+            "gaps",
+            PERIOD + 60,
+        )
 
 
 def test_a_rolling_hour_ends_with_the_newest_window(hours):
@@ -89,7 +93,7 @@ def test_the_nowcast_weighs_whole_hours(hours):
     assert cast["mean"] == pytest.approx((latest + weight * earlier) / (1 + weight))
     assert (cast["aqi"], cast["category"]) == aqi(cast["mean"])
     assert cast["aqi_lo"] <= cast["aqi"] <= cast["aqi_hi"]
-    assert (cast["window_end"], cast["version"]) == ("2023-11-15T02:00:00Z", 720)
+    assert (cast["window_end"], cast["version"]) == ("2023-11-15T02:00:00Z", PERIOD + 720)
     assert hours.client().nowcast("d/0", at=START_S + 3600)["status"] == "unknown"
 
 
@@ -117,8 +121,8 @@ def test_cached_and_computed_hours_agree_to_the_bit_and_late_data_revises_both(r
         new = rig.get(path)
         assert new == rig.get(path, "n2")
         assert [(each["results"][0]["status"], each["results"][0]["version"]) for each in (old, new)] == [
-            ("partial", 360),
-            ("exact", 720),
+            ("partial", PERIOD + 360),
+            ("exact", PERIOD + 720),
         ]
 
 
@@ -215,13 +219,35 @@ def test_a_day_of_25_hours_holds_25_hours_of_windows(tmp_path):
         rig.publish(range(first, first + 6 * 73))
         rows = rig.get(f"{DISTRICT}/history?step=day&tz=Europe/Dublin&kind=pm25&stat=sum")["results"]
         assert [(row["window_start"][5:16], row["version"], row["status"]) for row in rows] == [
-            ("10-27T23:00", 144, "exact"),
-            ("10-28T23:00", 150, "exact"),
-            ("10-30T00:00", 144, "exact"),
+            ("10-27T23:00", PERIOD + 144, "exact"),
+            ("10-28T23:00", PERIOD + 150, "exact"),
+            ("10-30T00:00", PERIOD + 144, "exact"),
         ]
         assert rows[1]["mean"] == pytest.approx(rows[0]["mean"] * 25 / 24)
         (day,) = rig.get(f"{DISTRICT}/rolling?period=day&kind=pm25&stat=sum")["results"]
         assert day == rows[2]
+
+
+@pytest.mark.parametrize(
+    ("zone", "day", "hours"),
+    [
+        ("Asia/Kolkata", 29, 24),
+        ("Asia/Kathmandu", 29, 24),
+        ("America/St_Johns", 29, 24),
+        ("Australia/Lord_Howe", 1, 23),
+    ],
+)
+def test_the_hours_of_any_zone_make_up_its_day(tmp_path, zone, day, hours):
+    with Rig(tmp_path / "site", timing=Timing(900, 90)) as rig:
+        first = int(datetime(2023, 10, day, tzinfo=UTC).timestamp()) // 900 - 60
+        rig.publish(range(first, first + 200))
+        path = (
+            f"{DISTRICT}/history?tz={zone}&kind=pm25&stat=sum&from=2023-10-{day:02}&to=2023-10-{day + 1:02}"
+        )
+        (whole,), parts = (rig.get(f"{path}&step={step}")["results"] for step in ("day", "hour"))
+    assert len(parts) == hours
+    assert (parts[0]["window_start"], parts[-1]["window_end"]) == (whole["window_start"], whole["window_end"])
+    assert sum(part["mean"] for part in parts) == pytest.approx(whole["mean"])
 
 
 def test_a_step_that_is_shorter_than_the_window_is_refused(tmp_path):

@@ -33,7 +33,6 @@ def total_of(rig, subject, kind):
     return sum(row["mean"] for row in rig.get(f"/v1/{subject}/history?{HOUR}&kind={kind}")["results"])
 
 
-@pytest.mark.xfail(strict=True, reason="a window without the row is taken for a gap")
 @pytest.mark.parametrize(
     ("subject", "kind", "at", "recut"),
     [
@@ -51,3 +50,17 @@ def test_an_hour_with_a_change_sums_only_the_readings_that_there_were(tmp_path, 
         rig.publish(range(W + at, W + 360))
         hour = hour_of(rig, subject, kind)
         assert hour["mean"] == pytest.approx(total_of(rig, subject, kind))
+        assert hour["lo"] <= hour["mean"] < hour["mean"] * 1.19 < hour["hi"]
+
+
+@pytest.mark.parametrize("published", [270, 300, 359])
+def test_the_sum_of_an_unfinished_hour_is_the_sum_so_far_and_its_bound_holds_the_whole(tmp_path, published):
+    with Rig(tmp_path / "site") as rig:
+        rig.publish(range(W, W + published))
+        early = hour_of(rig, "sensors/s20", "noise")
+        assert early["mean"] == pytest.approx(total_of(rig, "sensors/s20", "noise"))
+        rig.publish(range(W + published, W + 360))
+        whole = hour_of(rig, "sensors/s20", "noise")
+    assert (early["status"], whole["status"]) == ("partial", "exact")
+    assert early["lo"] <= early["mean"] < whole["lo"] == whole["mean"] == whole["hi"] <= early["hi"]
+    assert early["version"] < whole["version"]

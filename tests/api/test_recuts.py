@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from tests.admin.editing import decide
-from tests.api.rig import DARK, Rig, Stream, W, small_city, until
+from tests.api.rig import DARK, PERIOD, Rig, Stream, W, small_city, until
 from tests.api.test_degraded import at, ends
 from tests.node.changing import city_of, rows_of
 from vicinal.api.feed import sse
@@ -157,7 +157,7 @@ def test_the_rolling_hour_of_a_sensor_that_a_recut_dropped_can_end_after_that(tm
         path = "/v1/sensors/s9/rolling?stat=avg"
         assert [row["window_end"] for row in rig.get(path)["results"]] == [at(RECUT)]
         (row,) = rig.get(f"{path}&at={at(FRESH + 1)}")["results"]
-        assert (row["window_end"], row["version"]) == (at(FRESH + 1), 2)
+        assert (row["window_end"], row["version"]) == (at(FRESH + 1), PERIOD + 2)
         assert rig.get(f"{path}&at={at(FRESH + 2)}", expect=404)["error"] == "not_published"
 
 
@@ -176,7 +176,7 @@ def test_a_day_with_a_recut_is_served_while_one_of_its_cells_is_revised(tmp_path
         rig.publish(RECUT)
         monkeypatch.setattr(periods, "_ask", ask_and_revise)
         (row,) = rig.get("/v1/sensors/s9/history?step=day&stat=avg")["results"]
-        assert row["version"] > 2
+        assert row["version"] > PERIOD + 2
 
 
 def test_a_day_with_a_recut_is_not_made_of_states_that_never_held_together(tmp_path, monkeypatch):

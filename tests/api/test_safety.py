@@ -10,7 +10,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from tests.api.rig import START_S, Rig, W, small_city, until
+from tests.api.rig import PERIOD, START_S, Rig, W, small_city, until
 from verification.simulation.loop import VirtualLoop
 from vicinal.api.query import local_replica
 from vicinal.api.query.coalescer import Coalescer
@@ -64,7 +64,7 @@ def test_a_block_that_only_one_node_holds_is_not_served(rig):
     rig.publish(W)
     rig.publish([W, W + 1], on=["n1"])
     for path in READS:
-        assert {version for _, version in versions(rig.get(path))} == {1}
+        assert {version % PERIOD for _, version in versions(rig.get(path))} == {1}
     assert rig.get(f"/v1/windows/{START_S + 10}", expect=404)["error"] == "not_published"
 
 
@@ -325,4 +325,4 @@ def test_cells_are_looked_up_by_window_across_a_change_of_plan(tmp_path):
         assert len(rig.get("/v1/sensors/s9/history?stat=avg")["results"]) == 360
         assert len(rig.get("/v1/sensors/s40/history?stat=avg")["results"]) == 180
         (hour,) = rig.get("/v1/sensors/s9/history?stat=avg&step=hour")["results"]
-        assert (hour["status"], hour["version"]) == ("exact", 360)
+        assert (hour["status"], hour["version"]) == ("exact", PERIOD + 360)

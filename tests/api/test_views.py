@@ -3,7 +3,7 @@
 import pyarrow.parquet as pq
 import pytest
 
-from tests.api.rig import DARK, START_S, Rig
+from tests.api.rig import DARK, PERIOD, START_S, Rig
 from tests.publisher.town import make_publisher, make_readings, reports
 from tests.site.cities import vicinal
 from vicinal.core.configuration import CellConfiguration, Mute, SharedSettings
@@ -48,7 +48,7 @@ def test_every_read_offers_every_view(rig, more):
     assert (newest(STUCK, "read")["mean"], newest(STUCK, "screened")["mean"]) == (1000, pytest.approx(12))
     first, read = newest(LATE, "first"), newest(LATE, "read")
     assert (first["status"], first["observed"], read["status"]) == ("partial", 0, "exact")
-    assert 2 * first["version"] == read["version"]
+    assert 2 * (first["version"] % PERIOD) == read["version"] % PERIOD
 
 
 def test_a_suspect_says_why(rig):

@@ -7,12 +7,16 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from tests.api.rig import START_S, Rig, W
+from tests.api.rig import PERIOD, START_S, Rig, W
 from tests.site.cities import vicinal
 
 VERSION, WINDOWS = 2**32 - 1, 361
 """The highest that a window can have. They fill an hour, and begin the next."""
-VERSIONS = {"window": {VERSION}, "hour": {360 * VERSION, VERSION}, "day": {WINDOWS * VERSION}}
+VERSIONS = {
+    "window": {VERSION},
+    "hour": {PERIOD + 360 * VERSION, PERIOD + VERSION},
+    "day": {PERIOD + WINDOWS * VERSION},
+}
 
 
 @pytest.fixture(scope="module")
@@ -53,4 +57,4 @@ def test_they_survive_the_newest_results_and_the_feed(rig):
     assert change.serial == VERSION
     for table in client.latest("sensor"), client.districts(), change.results:
         assert set(table["version"].to_pylist()) == {VERSION}
-    assert set(client.rolling("district", "d/1", "hour")["version"].to_pylist()) == {360 * VERSION}
+    assert set(client.rolling("district", "d/1", "hour")["version"].to_pylist()) == {PERIOD + 360 * VERSION}

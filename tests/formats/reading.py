@@ -19,7 +19,7 @@ from vicinal.gateway.spool.spool import Spool, read_spool
 from vicinal.node.cluster.fence_file import read_notes
 from vicinal.replication.store import FOREVER
 from vicinal.results import codec
-from vicinal.results.rollup import Tally
+from vicinal.results.rollup import VERSION_BASE, Tally
 from vicinal.results.rollup_aqi import nowcast
 from vicinal.site.auth.tokens import Access, reader_token
 from vicinal.site.gateway_file import GatewayFile
@@ -161,7 +161,10 @@ def rollups(path):
         nowcast([hour.roll(8, layout.total_channel[rows], layout.timing.readings) for hour in hours])
     )
     return plain(
-        [[r.status, r.mean, r.observed, r.version, r.readings, *map(r.bound, CONFIDENCES)] for r in found]
+        [
+            [r.status, r.mean, r.observed, r.version % VERSION_BASE, r.readings, *map(r.bound, CONFIDENCES)]
+            for r in found
+        ]
     )
 
 

@@ -9,6 +9,7 @@ import json
 import math
 import shutil
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime, timedelta
 from pathlib import Path
 
 import pytest
@@ -22,7 +23,7 @@ LASTING = ("type", "id", "rule", "district", "severity", "state", "opened", "clo
 """Of an open alert. The rest moves on with each new window."""
 
 
-@pytest.fixture(params=["08ca50a", "f1a5c4b", "d22ccaa", "a3f2484", "1200057"])
+@pytest.fixture(params=["08ca50a", "f1a5c4b", "d22ccaa", "a3f2484", "1200057", "c7dd648"])
 def expected(request, tmp_path):
     shutil.unpack_archive(FIXTURE.with_name(f"{request.param}.tar.xz"), tmp_path)
     return json.loads((tmp_path / "expected.json").read_text())
@@ -45,6 +46,21 @@ def same(old, new):
     return old == new
 
 
+def as_now(old, new):
+    """What an old row should be today: an hour's version has the formula's number on top.
+
+    A sum no longer fills in the windows that lack its row, but its bound must still hold the old one.
+    """
+    start, end = (datetime.fromisoformat(old[name]) for name in ("window_start", "window_end"))
+    if end - start < timedelta(hours=1):
+        return old
+    old = old | {"version": old["version"] + 2**40}
+    if (old["stat"], old["status"]) == ("sum", "partial") and new["mean"] < old["mean"] * 0.999:
+        assert new["lo"] <= new["mean"] and new["lo"] <= old["lo"] and same(old["hi"], new["hi"]), (old, new)
+        return old | {"mean": new["mean"], "lo": new["lo"]}
+    return old
+
+
 def check_results(site, expected, *stages):
     """Windows and hours over HTTP, from each node in turn, and every sensor through `vicinal export`."""
 
@@ -52,7 +68,7 @@ def check_results(site, expected, *stages):
         wanted = {key(row): row for stage in stages for row in to_rows(expected[stage][path])}
         rows = site.exported(expected["end_s"]) if path == "export" else site.rows(path, node)
         assert sorted(map(key, rows)) == sorted(wanted), path
-        changed = [(wanted[key(row)], row) for row in rows if not same(wanted[key(row)], row)]
+        changed = [(wanted[key(row)], row) for row in rows if not same(as_now(wanted[key(row)], row), row)]
         assert not changed, f"{path}: {len(changed)} rows differ. The first was, and is: {changed[0]}"
 
     paths = sorted(expected["before"], key=lambda path: path != "export")

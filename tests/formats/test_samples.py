@@ -1,6 +1,7 @@
 """Every release reads the files of every earlier one, and gives each version of a result its old value.
 
-Hours, days and NowCasts are computed when they are read, so their arithmetic is pinned here too.
+Hours, days and NowCasts are computed when they are read, so their arithmetic is pinned here too. If that
+changes on purpose, raise `rollup.FORMULA`.
 """
 
 import json

@@ -10,7 +10,7 @@ from vicinal.core.kinds import LEQ
 from vicinal.core.spread import CONFIDENCES, NORMAL_CURVE
 from vicinal.results import exact
 from vicinal.results.block import DistrictRows, SensorRows
-from vicinal.results.rollup import Samples, Tally
+from vicinal.results.rollup import VERSION_BASE, Samples, Tally
 from vicinal.results.rollup_aqi import aqi, nowcast
 
 LAYOUT = town(("north",))
@@ -51,7 +51,7 @@ def test_exact_windows_make_an_exact_hour_whose_version_is_their_sum():
     assert hour.status == ["exact"] * 4
     assert hour.mean[TEMPERATURE] == pytest.approx(37.95, abs=1e-7)
     assert all(np.array_equal(end, hour.mean) for end in hour.bound(0.999))
-    assert (hour.version[0], hour.observed[0], hour.readings[0]) == (361, 1, 360 * 4 * 10)
+    assert (hour.version[0], hour.observed[0], hour.readings[0]) == (VERSION_BASE + 361, 1, 360 * 4 * 10)
 
 
 def test_noise_is_averaged_as_energy_only_for_leq():
@@ -152,19 +152,17 @@ def test_an_hour_of_low_levels_is_their_energy_average(level):
 
 
 @pytest.mark.parametrize(("value", "kept"), [(1.5761e-7, False), (0.0021234567, False), (0.21234567, True)])
-def test_an_exact_hour_keeps_its_old_bits_or_else_has_a_higher_version(value, kept):
+def test_an_exact_hour_is_rounded_unless_that_would_spoil_it(value, kept):
     hour = rolled([rows(LAYOUT, value)] * 6)
     expected = round(value * 2**24) / 2**24 if kept else pytest.approx(value, rel=1e-12, abs=0)
-    assert (hour.mean[0], hour.version[0]) == (expected, 6 if kept else 7)
+    assert (hour.mean[0], hour.version[0]) == (expected, VERSION_BASE + 6)
 
 
-@pytest.mark.xfail(strict=True, reason="one late report would take a raised version for another value")
 def test_an_estimated_hour_of_small_numbers_keeps_its_old_bits_or_else_has_a_higher_version():
     hour = rolled([rows(LAYOUT, 1.5761e-7, sd=1e-8, observed=0.5)] * 6)
     assert hour.version[0] > 6 or hour.mean[0] == round(1.5761e-7 * 2**24) / 2**24
 
 
-@pytest.mark.xfail(strict=True, reason="one late report would take a raised version for another value")
 def test_an_hour_that_a_grown_district_once_made_known_stays_so_or_else_has_a_higher_version():
     hour = grown(unknown=4)
     assert hour.version[0] > 12 or hour.status[0] == "partial"
@@ -269,7 +267,7 @@ def hours(*means, sd=0.0):
 def test_nowcast_of_two_hours():
     result = nowcast(hours(40.0, 20.0))
     assert result.mean[0] == pytest.approx(33.333, abs=0.001)
-    assert (aqi(result.mean[0])[0], result.status, result.version[0]) == (96, ["partial"], 2)
+    assert (aqi(result.mean[0])[0], result.status, result.version[0]) == (96, ["partial"], VERSION_BASE + 2)
 
 
 def test_nowcast_needs_two_of_the_latest_three_hours():
@@ -310,6 +308,17 @@ def test_a_rolled_bound_stays_within_the_possible_readings_of_its_blocks():
     assert (Tally.merge([old, new]).roll(2, channel, 10).bound(0.95)[0][:3] < -90).all()
 
 
-@pytest.mark.xfail(strict=True, reason="0.2.0 gave such an hour another value under that version")
-def test_the_version_of_an_exact_hour_of_small_numbers_is_the_sum_of_its_windows():
-    assert rolled([rows(LAYOUT, 0.0021234567)] * 6).version[0] == 6
+@pytest.mark.parametrize("offset", [-15.0, 0.0, 20.0])
+def test_a_sums_bound_holds_that_of_its_own_windows_and_that_of_the_filled_in_hour(offset):
+    windows = [rows(LAYOUT, offset + at / 100, sd=3 * (at % 2), observed=1 - at % 2) for at in range(280)]
+    tally, channel = Tally.of_districts(LAYOUT, windows), LAYOUT.total_channel
+    own, filled = tally.roll(280, channel, 10), tally.roll(360, channel, 10)
+    mean, lo, hi = (each[TEMPERATURE] for each in tally.sums(filled, channel, 10, 0.95))
+    assert mean == pytest.approx((own.mean * own.readings)[TEMPERATURE])
+    ends = [(end * each.readings)[TEMPERATURE] for each in (own, filled) for end in each.bound(0.95)]
+    assert (lo, hi) == pytest.approx((min(ends), max(ends)))
+
+
+def test_the_index_of_a_stored_tenth_is_that_of_the_tenth():
+    for tenths in range(10_000):
+        assert aqi(float(np.float32(tenths / 10))) == aqi(tenths / 10 + 0.05)

@@ -12,7 +12,7 @@ import numpy as np
 import pyarrow as pa
 
 from vicinal.api.query.entry import Entry
-from vicinal.core.arrays import Ints
+from vicinal.core.arrays import Floats, Ints
 from vicinal.core.channels import is_leq
 from vicinal.core.configuration import District
 from vicinal.core.kinds import Kinds
@@ -54,27 +54,35 @@ class Results(msgspec.Struct):
 
 
 def results_of(
-    ids: Sequence[str], kinds: Kinds, periods: Iterable[tuple[int, int]], values: Values, stats: Sequence[str]
+    ids: Sequence[str],
+    kinds: Kinds,
+    periods: Iterable[tuple[int, int]],
+    values: Values,
+    stats: Sequence[str],
+    sums: Sequence[Floats] = (),
 ) -> list[Result]:
-    """`periods` has each value's start and end. Unknown numbers stay NaN, which is encoded as null."""
+    """`periods` has each value's start and end. Unknown numbers stay NaN, which is encoded as null.
+
+    `sums` has the mean, lo and hi of `sum`, where they are not the average's times the readings.
+    """
     scope, confidence = values.scope, values.confidence
     plain, leq = [stat for stat in stats if stat != "leq"], [stat for stat in stats if stat == "leq"]
     columns = (
         *(values.owner, values.channel, values.readings, values.status, values.mean, values.lo, values.hi),
-        *(values.observed, values.version, values.suspect, values.reason),
+        *(values.observed, values.version, values.suspect, values.reason, *sums),
     )
     results = []
-    for period, owner, channel, readings, status, mean, lo, hi, observed, version, suspect, reason in zip(
-        periods, *(column.tolist() for column in columns), strict=True
-    ):
+    for period, row in zip(periods, zip(*(column.tolist() for column in columns), strict=True), strict=True):
+        owner, channel, readings, status, mean, lo, hi, observed, version, suspect, reason, *summed = row
         start, end = map(time_text, period)
         kind = kinds[channel]
         why = REASONS[reason] if status == Status.UNKNOWN else None
         for stat in leq if is_leq(channel) else plain:
             scale = readings if stat == "sum" else 1
+            numbers = summed if summed and stat == "sum" else (mean * scale, lo * scale, hi * scale)
             fields: tuple[Any, ...] = (
                 *(start, end, scope, ids[owner], kind.name, stat, kind.unit, STATUSES[status]),
-                *(mean * scale, lo * scale, hi * scale, confidence, observed, version, suspect, why),
+                *(*numbers, confidence, observed, version, suspect, why),
             )
             results.append(Result(*fields))
     return results

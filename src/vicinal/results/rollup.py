@@ -32,6 +32,13 @@ from vicinal.results.block import DistrictRows, Rows, SensorRows
 from vicinal.results.exact import USUAL_LIMBS, alike, decibels, energy, limbs_of, log, trimmed
 
 FORMAT = b"VT\x00\x00\x00\x00\x00\x03"
+FORMULA = 1
+"""Raise it with any change to the arithmetic of periods, here or in `rollup_aqi`.
+
+Periods are computed when they are read, so without that a new release would give an old version a new value.
+"""
+VERSION_BASE = FORMULA << 40
+"""A period's version is this, plus the sum of its windows' versions."""
 SMALL, TINY = 2.0**-2, 2.0**-10
 """Sums keep more digits of values under the first. Estimated spans under the second use them."""
 SPOILT = 1e-6
@@ -151,11 +158,11 @@ class Rolled:
     offsets: Floats
     exact: Bools
     readings: Floats
-    """How many the span should hold. A sum, and its bound, is the average's times this."""
+    """How many the span would hold if every window had the row."""
     observed: Floats
     suspect: Bools
     version: Ints
-    """The sum of the windows' versions. Zero if the span holds no window at all."""
+    """It rises with any window's version. Zero if the span holds no window at all."""
     limits: Floats | None = None
     """(rows, 2): the possible readings, which bounds are clipped to."""
 
@@ -258,8 +265,7 @@ class Tally:
     def roll(self, windows: int | Ints, channel: Ints, readings: int) -> Rolled:
         """The results for a span of `windows` windows. Those that the tally lacks are gaps.
 
-        They are rounded to 2^-24, as in every release, unless that would spoil them. An exact one then has
-        a version that is one higher than earlier releases gave it. It is final, so that cannot fall again.
+        They are rounded to 2^-24, unless that would spoil them.
         """
         seen, leq, limits = self.extremes[:, :2], is_leq(channel), self.extremes[:, 2:] * SIDES
         with np.errstate(divide="ignore", invalid="ignore"):  # A faint energy rounds to zero.
@@ -277,9 +283,19 @@ class Tally:
             fine,
             mean=np.where(precise, fine.mean, mean),
             offsets=np.where(precise[:, None, None], fine.offsets, offsets),
-            version=fine.version + spoilt,
+            version=with_base(fine.version),
             limits=limits,
         )
+
+    def sums(self, rolled: Rolled, channel: Ints, readings: int, confidence: float) -> tuple[Floats, ...]:
+        """The `sum` of each row of `rolled`, and the two ends of its bound.
+
+        It adds the windows that have the row. A tally cannot tell whether the others are still to be
+        published, or whether the sensor did not exist in them, so the bound reaches to both.
+        """
+        held = self.roll(np.maximum(self.limbs[0, :, WINDOWS], 1).astype(np.int64), channel, readings)
+        ends = [end * np.rint(each.readings) for each in (held, rolled) for end in each.bound(confidence)]
+        return rolled.mean * np.rint(held.readings), np.min(ends, 0), np.max(ends, 0)
 
     def to_bytes(self) -> bytes:
         limbs = trimmed(self.limbs) + 0.0  # No minus zero.
@@ -339,6 +355,11 @@ def roll(
         suspect=sums[:, SUSPECT] > 0,
         version=sums[:, VERSION].astype(np.int64),
     )
+
+
+def with_base(summed: Ints) -> Ints:
+    """The version of a period whose windows' versions add up to `summed`."""
+    return np.where(summed > 0, summed + VERSION_BASE, 0)
 
 
 def gap_offsets(level: Floats, extremes: Floats, channel: Ints) -> Floats:

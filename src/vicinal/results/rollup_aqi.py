@@ -7,10 +7,12 @@ import numpy as np
 
 from vicinal.core.arrays import Floats
 from vicinal.core.kinds import DEFAULT_KINDS
-from vicinal.results.rollup import SIDES, Rolled, gap_offsets
+from vicinal.results.rollup import SIDES, VERSION_BASE, Rolled, gap_offsets, with_base
 
 PM25 = DEFAULT_KINDS.named("pm25")
 NOWCAST_HOURS = 12
+STORAGE_ERROR = 2.0**-22
+"""Readings and results are float32, so 33.6 comes as 33.599998. That must not be truncated to 33.5."""
 BANDS = (
     # Concentration in tenths of a µg/m³, then the index, at each end of the band.
     (0, 90, 0, 50, "Good"),
@@ -24,7 +26,7 @@ BANDS = (
 
 def aqi(concentration: float) -> tuple[int, str]:
     """The index and category of a 24-hour mean or a NowCast. The last band's slope goes on past 500."""
-    tenths = max(0, math.floor(concentration * 10 + 1e-5))
+    tenths = max(0, math.floor(concentration * 10 * (1 + STORAGE_ERROR) + 1e-5))
     low, high, index_low, index_high, name = next((band for band in BANDS if tenths <= band[1]), BANDS[-1])
     return math.floor(index_low + (index_high - index_low) * (tenths - low) / (high - low) + 0.5), name
 
@@ -64,7 +66,7 @@ def nowcast(hours: Sequence[Rolled]) -> Rolled:
         readings=hours[0].readings * NOWCAST_HOURS,
         observed=np.cumsum([hour.observed for hour in hours], 0)[-1] / NOWCAST_HOURS,
         suspect=np.any([hour.suspect for hour in hours], 0),
-        version=np.sum([hour.version for hour in hours], 0),
+        version=with_base(np.sum([np.maximum(hour.version - VERSION_BASE, 0) for hour in hours], 0)),
         limits=np.max(limits, 0) * SIDES if limits else None,
     )
 

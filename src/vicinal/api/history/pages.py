@@ -68,7 +68,7 @@ async def published_until(node: ReadNode, subject: Subject) -> int:
 
 def periods_from(node: ReadNode, step: str, zone: ZoneInfo, start_s: float) -> Iterator[Period]:
     if step != "window":
-        return periods.hours_from(start_s) if step == "hour" else periods.days_from(start_s, zone)
+        return (periods.hours_from if step == "hour" else periods.days_from)(start_s, zone)
     timing = node.site.settings.timing
     return itertools.pairwise(map(timing.start_s, itertools.count(timing.window_at(start_s))))
 

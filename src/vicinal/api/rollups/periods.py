@@ -4,7 +4,7 @@ import itertools
 import math
 from collections.abc import Iterator
 from dataclasses import dataclass
-from datetime import datetime, timedelta
+from datetime import UTC, datetime, timedelta, tzinfo
 from operator import eq
 from zoneinfo import ZoneInfo
 
@@ -26,16 +26,18 @@ from vicinal.results.rollup import Rolled, Tally
 from vicinal.results.selection import Selection
 from vicinal.results.table import STATUSES, Values
 
-HOUR_S = 3600
+HOUR_S, QUARTER_S = 3600, 900
 COLLECTS_MAX = 4
 
 Period = tuple[int, int]
 """[start, end) in Unix seconds. It holds the windows that start in it, and its rows give their extent."""
 
 
-def hours_from(start_s: float) -> Iterator[Period]:
-    """The hours from the one that holds `start_s` on."""
-    return itertools.pairwise(itertools.count(int(start_s // HOUR_S) * HOUR_S, HOUR_S))
+def hours_from(start_s: float, zone: tzinfo = UTC) -> Iterator[Period]:
+    """The hours of the local clock, from the one that holds `start_s` on. Its offset may be half an hour."""
+    quarters = itertools.count(int(start_s // HOUR_S - 2) * HOUR_S, QUARTER_S)
+    full = (at_s for at_s in quarters if datetime.fromtimestamp(at_s, zone).minute < 15)
+    return itertools.dropwhile(lambda hour: hour[1] <= start_s, itertools.pairwise(full))
 
 
 def days_from(start_s: float, zone: ZoneInfo) -> Iterator[Period]:
@@ -131,26 +133,32 @@ async def _ask(node: ReadNode, cell: str, request: Tallies) -> list[Tallied | No
 
 def rolled_of(
     timing: Timing, periods: list[Period], tallies: list[list[Tallied]]
-) -> tuple[Ints, Ints, Rolled]:
-    """A row for each period and key that has a window: the period's place, the key, and the result."""
+) -> tuple[Ints, Ints, Rolled, Tally]:
+    """A row for each period and key that has a window: the period's place, the key, the result, its tally."""
     parts = [(at, part) for at, each in enumerate(tallies) for part in each]
     keys: Ints = np.array([at << 32 | key for at, part in parts for key in part.keys], np.int64)
     tally = Tally.concatenate([Tally.empty(0), *(Tally.from_bytes(part.tally) for _, part in parts)])
     keys, tally = tally.merged_by(keys)
     period, key = np.divmod(keys, 1 << 32)
     lengths = np.array([max(end - first, 1) for first, end in (windows_of(timing, p) for p in periods)], int)
-    return period, key, tally.roll(lengths[period], key % CHANNELS, timing.readings)
+    return period, key, tally.roll(lengths[period], key % CHANNELS, timing.readings), tally
 
 
 def render(
     catalog: Catalog, subject: Subject, periods: list[Period], tallies: list[list[Tallied]], final: bool
 ) -> bytes:
     """A JSON fragment. A period with no published window has no rows. Runs in a worker."""
-    period, key, rolled = rolled_of(catalog.site.settings.timing, periods, tallies)
-    low, high = rolled.bound(subject.selection.confidence)
+    timing, confidence, stats = (
+        catalog.site.settings.timing,
+        subject.selection.confidence,
+        subject.selection.stats,
+    )
+    period, key, rolled, tally = rolled_of(timing, periods, tallies)
+    low, high = rolled.bound(confidence)
+    sums = tally.sums(rolled, key % CHANNELS, timing.readings, confidence) if "sum" in stats else ()
     values = Values(
         scope=subject.scope,
-        confidence=subject.selection.confidence,
+        confidence=confidence,
         owner=key // CHANNELS,
         channel=key % CHANNELS,
         readings=np.rint(rolled.readings).astype(np.int64),
@@ -163,11 +171,10 @@ def render(
         suspect=rolled.suspect,
         reason=np.full_like(key, GAPS),
     )
-    timing = catalog.site.settings.timing
     held = [windows_of(timing, each) for each in periods]
     spans = [(timing.start_s(first), timing.start_s(end)) for first, end in held]
     each = [spans[at] for at in period.tolist()]
-    results = results_of(subject.ids, catalog.kinds, each, values, subject.selection.stats)
+    results = results_of(subject.ids, catalog.kinds, each, values, stats, sums)
     # Earlier releases let a kind change its unit once its sensors were retired.
     tables = {
         time_text(timing.start_s(end)): catalog.site.shared_settings(catalog.site.due(end - 1)).kinds

@@ -120,7 +120,7 @@ HISTORY = (
     Param("from", "A time, or a date in `tz`. By default an hour, a day or 30 days before `to`, by step"),
     Param("to", "RFC 3339, or Unix seconds or milliseconds. By default the close of the newest window"),
     Param("step", "The length of each result's period", choice(*STEPS)),
-    Param("tz", "The IANA time zone whose midnights bound days", {"type": "string", "default": "UTC"}),
+    Param("tz", "The IANA time zone whose clock bounds hours and days", {"type": "string", "default": "UTC"}),
     Param("raw", "For sensors by window: undo their gain and offset", {"type": "boolean"}),
     format_param("json", "arrow", "csv"),
 )
