@@ -15,6 +15,7 @@ from vicinal.core.errors import InputError
 from vicinal.core.timing import Timing
 from vicinal.recording.sensors import read_sensors
 from vicinal.recording.tables.batches import TableBatch
+from vicinal.recording.tables.decimal_marks import DecimalMarks
 
 ARCHIVE = (
     "sensor_id;lat;lon;timestamp;{};spare\n"
@@ -184,6 +185,10 @@ def import_times(folder, times, suffix, options="", ids=None):
         ([202506161000, 202506161001], "--time-format %Y%m%d%H%M"),
         (["2025-06-16 05:00-05:00", "2025-06-16 05:01-05:00"], ""),
         (["2025-06-16T05:00-05:00"], ""),
+        (["2025-06-16 24:00:00"], "--timezone Pacific/Kiritimati"),
+        (["2025-06-16T24:00+14:00"], ""),
+        (["16.06.2025_24:00"], "--time-format %d.%m.%Y_%H:%M --timezone Pacific/Kiritimati"),
+        (["2025061624"], "--time-format %Y%m%d%H --timezone Pacific/Kiritimati"),
         (["2025-06-16 05:00:00-05:00"], ""),
         (["2025-06-16 05:00:00-05"], ""),
         (["2025-06-16 05:00 -0500"], ""),
@@ -207,6 +212,9 @@ def test_the_options_for_times_apply_to_every_kind_of_file(tmp_path, suffix, tim
         (["2025-06-16 10:00-11:00", "2025-06-17 10:00-11:00"], "span of time"),
         (["2025-06-16 08:00-09:00", "2025-06-16 22:00-06:00"], "span of time"),
         ([2506160100, 2506160200], "run together"),
+        ([1806160100, 1806160200], "run together"),
+        ([250616, 250617], "run together"),
+        (["2025-06-16 24:01", "2025-06-16 24:02"], "not a time"),
         ([1806160000 + 100 * hour for hour in range(24)], "run together"),
         ([1606202501, 1606202502], "run together"),
         (["2025-06-16 10.30", "2025-06-16 11.30"], "not a time"),
@@ -240,11 +248,13 @@ def test_a_pattern_that_leaves_the_time_open_is_refused(tmp_path, text, pattern,
 
 
 @pytest.mark.parametrize("step_s", [1, 10, 60, 120, 300, 600, 3600])
-def test_unix_times_that_look_like_dates_by_chance_are_taken(step_s):
-    times_s = [1701010000 + step_s * at for at in range(60)]
-    for size in range(1, 61):
-        batch = TableBatch(Path("a.csv"), {"time": pa.array(times_s[:size])}, np.arange(size), False)
-        assert (batch.times_us("time") // 10**6).tolist() == times_s[:size]
+@pytest.mark.parametrize("written", [int, str])
+def test_unix_times_are_taken_once_one_is_no_date_or_the_format_says_so(step_s, written):
+    times_s = [1701010000 + step_s * at for at in range(61)]
+    for size, pattern in (61, None), (1, "%s"), (2, "%s"):
+        column = pa.array(map(written, times_s[:size]))
+        batch = TableBatch(Path("a.csv"), {"time": column}, np.arange(size), DecimalMarks())
+        assert (batch.times_us("time", pattern=pattern) // 10**6).tolist() == times_s[:size]
 
 
 def test_it_refuses_ids_that_replay_would_take_for_two_spellings_of_a_gateway(tmp_path):

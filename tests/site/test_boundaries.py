@@ -1,12 +1,14 @@
 import json
+from itertools import pairwise
 
 import pytest
 
 from tests.site.cities import grid_city, vicinal
 from vicinal.core.configuration import District
 from vicinal.core.errors import InputError
-from vicinal.recording.sensors import write_sensors
-from vicinal.site.boundaries import read_districts
+from vicinal.core.rings import as_geojson, distance_m
+from vicinal.recording.sensors import city_of, write_sensors
+from vicinal.site.boundaries import check_boundaries, read_districts
 from vicinal.site.site import Site
 
 RING = [(4.0, 50.0), (4.1, 50.0), (4.1, 50.1), (4.0, 50.0)]
@@ -59,3 +61,55 @@ def test_init_stores_boundaries_and_kinds(tmp_path):
     site = Site.open(tmp_path / "site")
     assert site.newest.districts == {"d0-0": District("Docks", [[RING]])}
     assert [(spec.name, spec.unit) for spec in site.shared.kinds][-2:] == [("wind", "m/s²"), ("argon", "%")]
+
+
+def square(lon, lat, size=0.02):
+    return [(lon, lat), (lon + size, lat), (lon + size, lat + size), (lon, lat + size), (lon, lat)]
+
+
+def one_sensor(lon, lat):
+    return city_of([("a", "g", "d", 0, lat, lon)])
+
+
+@pytest.mark.parametrize(
+    ("ring", "lon", "lat"),
+    [
+        (square(15.59, 47.19), 15.6, 47.2),
+        (square(15.59, 47.19)[::-1], 15.6, 47.2),
+        (square(15.602, 47.19), 15.6, 47.2),
+        ([(179.9, -17), (-179.9, -17), (-179.9, -16), (179.9, -16), (179.9, -17)], -179.99, -16.5),
+    ],
+)
+def test_a_boundary_in_or_near_which_a_sensor_stands_is_taken(ring, lon, lat):
+    assert distance_m([[ring]], lon, lat) < 200
+    check_boundaries({"d": District("d", [[ring]])}, one_sensor(lon, lat))
+
+
+@pytest.mark.parametrize(
+    ("ring", "words"),
+    [
+        ([corner[::-1] for corner in square(15.59, 47.19)], "latitude first"),
+        (square(15.62, 47.19), "check its id"),
+    ],
+)
+def test_a_boundary_that_is_elsewhere_is_refused(tmp_path, ring, words):
+    write_sensors(one_sensor(15.6, 47.2), tmp_path / "sensors.csv")
+    path = saved(tmp_path, {"id": "d", "geometry": {"type": "Polygon", "coordinates": [ring]}})
+    said = vicinal(
+        "init", tmp_path / "site", "--sensors", tmp_path / "sensors.csv", "--districts", path, code=2
+    )
+    assert "boundary of district 'd' holds none" in said and words in said
+    assert not (tmp_path / "site").exists()
+
+
+@pytest.mark.parametrize("lon", [15.0, 179.5, -180.5])
+@pytest.mark.parametrize("turn", [1, -1])
+def test_geojson_has_only_holes_clockwise_and_is_cut_at_180(lon, turn):
+    rings = [square(lon, 10, 1.0), square(lon + 0.25, 10.25, 0.5)]
+    given = [[((x + 180) % 360 - 180, y) for x, y in ring[::turn]] for ring in rings]
+    parts = as_geojson([given])
+    areas = [
+        [sum(a[0] * b[1] - b[0] * a[1] for a, b in pairwise(ring)) / 2 for ring in part] for part in parts
+    ]
+    assert areas == [pytest.approx([1, -0.25])] if lon == 15 else areas == [pytest.approx([0.5, -0.125])] * 2
+    assert all(ring[0] == ring[-1] and abs(x) <= 180 for part in parts for ring in part for x, _ in ring)

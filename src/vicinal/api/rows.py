@@ -5,6 +5,7 @@ brackets, the messages of an Arrow stream without its schema and end, or lines o
 """
 
 from collections.abc import Iterable, Mapping, Sequence
+from functools import cache
 from typing import Any, Literal
 
 import msgspec
@@ -16,6 +17,7 @@ from vicinal.core.arrays import Floats, Ints
 from vicinal.core.channels import is_leq
 from vicinal.core.configuration import District
 from vicinal.core.kinds import Kinds
+from vicinal.core.rings import as_geojson
 from vicinal.core.timing import time_text
 from vicinal.results import table
 from vicinal.results.index import Index
@@ -111,11 +113,15 @@ def fragment(
     places = dict(zip(names, index.positions[scope][values.owner].tolist(), strict=True))
     known = districts or {} if scope == "district" else {}
 
+    boundary_of = cache(
+        lambda district: msgspec.Raw(msgspec.json.encode(as_geojson(known[district].polygons)))
+    )
+
     def feature(row: Result) -> dict[str, Any]:
         district = known.get(row.id)
-        geometry = {"type": "Point", "coordinates": places[row.id, row.kind]}
+        geometry: dict[str, Any] = {"type": "Point", "coordinates": places[row.id, row.kind]}
         if district and district.polygons:
-            geometry = {"type": "MultiPolygon", "coordinates": district.polygons}
+            geometry = {"type": "MultiPolygon", "coordinates": boundary_of(row.id)}
         properties = msgspec.structs.asdict(row) | {"name": district.name} if district else row
         return {"type": "Feature", "geometry": geometry, "properties": properties}
 

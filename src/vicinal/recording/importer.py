@@ -23,6 +23,7 @@ from vicinal.recording.rows import Readings
 from vicinal.recording.sensors import SensorRow, city_of, misspelled, parse_sensor, write_sensors
 from vicinal.recording.tables.batches import NO_TIME, TableBatch, header_of, read_batches
 from vicinal.recording.tables.table import Mistakes, column_name, read_rows
+from vicinal.recording.units import FAHRENHEIT, SAME, UNIT_COLUMNS, conversion_of, is_by_volume, unit_in_name
 from vicinal.recording.writer import RowWriter, new_recording
 
 DEFAULT_DISTRICT = "city"
@@ -144,7 +145,10 @@ def import_files(
 
 
 def _notices(tables: list["_Table"], conflicts: Conflicts) -> list[str]:
-    notices = []
+    notices = [
+        f"Readings of {kind} were converted from {unit} to {own}" + ", at 20 °C" * is_by_volume(unit)
+        for kind, unit, own in sorted({each for table in tables for each in table.converted})
+    ]
     if unclear := sorted({time for table in tables for time in table.unclear}):
         notices.append(
             f"Rows at {len(unclear):,} local times from {unclear[0]} count as missing, "
@@ -170,6 +174,11 @@ class _Table:
         self._quantities: dict[str, set[str]] = {
             name: set() for name in QUANTITY_COLUMNS if name in names and name not in chosen
         }
+        named = map(column_name, filter(None, [dialect.id, dialect.gateway, dialect.district]))
+        free = set(names).difference(named)
+        self._unit_columns = {kind: _unit_column(name, free) for kind, name in self.values.items()}
+        self.converted: set[tuple[str, str, str]] = set()
+        """Each kind whose readings were converted, with the file's unit and the kind's."""
         place = "name it with --lat and --lon, or give --position or --positions"
         needed = [
             (dialect.time, "name it with --time"),
@@ -188,6 +197,7 @@ class _Table:
         self.columns = [name for name, _ in needed if name is not None] + [
             *self.values.values(),
             *self._quantities,
+            *filter(None, self._unit_columns.values()),
         ]
 
     def _batches(self) -> Iterator[TableBatch]:
@@ -197,6 +207,33 @@ class _Table:
                 batch = batch.only(np.array([text == wanted for text in texts.to_pylist()], bool)[which])
             if len(batch.rows):
                 yield batch
+
+    def _converted(self, batch: TableBatch, code: int) -> Floats:
+        """A kind's readings in its own unit, from that in the row, the column's name or the options."""
+        kind, name, column = DEFAULT_KINDS[code], self.values[code], self._unit_columns[code]
+        value, usual = batch.numbers(name), unit_in_name(kind.name, column_name(name))
+        units = [usual]
+        which: Ints = np.zeros(len(value), np.intp)
+        if column:
+            texts, which = batch.distinct(column)
+            shared = sum(each == column for each in self._unit_columns.values()) > 1
+            own = (text if not shared or conversion_of(kind.name, text) else "" for text in texts.to_pylist())
+            units = [text or usual for text in own]
+        stated = self.dialect.fahrenheit if code == Kind.TEMPERATURE else None
+        table = np.tile(FAHRENHEIT if stated else SAME, (len(units), 1))
+        for at in np.flatnonzero(np.bincount(which, np.isfinite(value))).tolist():
+            if not (unit := units[at]):
+                continue
+            found, row = conversion_of(kind.name, unit), int(np.argmax(which == at))
+            if found is None:
+                remedy = f"choose rows with --where, or rename the column {column or name!r} if it is wrong"
+                raise batch.mistake(row, f"{kind.name} cannot be converted from {unit!r}; {remedy}")
+            if stated is not None and found != (FAHRENHEIT if stated else SAME):
+                raise batch.mistake(row, f"the file gives the unit {unit!r}; drop --fahrenheit or --celsius")
+            if found != SAME:
+                self.converted.add((kind.name, unit, kind.unit))
+            table[at] = found
+        return np.asarray(value * table[which, 0] + table[which, 1])
 
     def _refuse_mixed_quantities(self, batch: TableBatch) -> None:
         for name, seen in self._quantities.items():
@@ -214,10 +251,11 @@ class _Table:
         for batch in self._batches():
             self._refuse_mixed_quantities(batch)
             devices, which = self._devices(batch)
-            place = [batch.numbers(self.dialect.lat), batch.numbers(self.dialect.lon)] if self.placed else []
+            axes = (self.dialect.lat, self.dialect.lon) if self.placed else ()
+            place = [batch.numbers(name, degrees=True) for name in axes]
             located = np.isfinite(sum(place, np.zeros(len(which))))
-            for kind, name in self.values.items():
-                value = batch.numbers(name)
+            for kind in self.values:
+                value = self._converted(batch, kind)
                 if kind == Kind.TEMPERATURE:
                     temperatures += int(np.isfinite(value).sum())
                     too_hot += int((value > CELSIUS_USUAL_MAX).sum())
@@ -234,7 +272,9 @@ class _Table:
                     homes = {i: found[devices[i], kind][2] for i in np.unique(which[rows]).tolist()}
                     self._refuse_other_districts(batch, self.dialect.district, rows, which, homes)
                 if place:
-                    self._refuse_moves(batch, np.abs(np.column_stack(place) - known[which]))
+                    self._refuse_moves(
+                        batch, np.abs((np.column_stack(place) - known[which] + 180) % 360 - 180)
+                    )
         if self.dialect.fahrenheit is None and too_hot > temperatures / 2:
             raise InputError(
                 f"most temperatures in {self.path} are over {CELSIUS_USUAL_MAX:g}; "
@@ -249,13 +289,12 @@ class _Table:
             try:
                 time_us = batch.times_us(dialect.time, dialect.zone, dialect.time_pattern, self.unclear)
             except InputError as error:
-                raise InputError(f"{error}. --time-format and --timezone describe a file's times") from None
+                remedy = "--time-format and --timezone describe a file's times; the format %s is Unix time"
+                raise InputError(f"{error}. {remedy}") from None
             timed = time_us != NO_TIME
             time_us = time_us + round(dialect.shift_s * 1e6)
-            for kind, name in self.values.items():
-                value = batch.numbers(name)
-                if kind == Kind.TEMPERATURE and dialect.fahrenheit:
-                    value = (value - 32) / 1.8
+            for kind in self.values:
+                value = self._converted(batch, kind)
                 low, high = DEFAULT_KINDS.of(kind)
                 keep = (low <= value) & (value <= high) & timed
                 sensor = np.array([index.get((device, kind), -1) for device in devices])[which]
@@ -304,6 +343,12 @@ class _Table:
         if moved.any():
             remedy = "give each place its own id, or fix one with --positions"
             raise batch.mistake(int(moved.argmax()), f"this sensor was somewhere else before; {remedy}")
+
+
+def _unit_column(values: str, names: set[str]) -> str | None:
+    """The column that gives the unit of another: its own, or else one for all."""
+    values = column_name(values)
+    return next((n for n in (f"{values}_unit", f"{values}_units", *UNIT_COLUMNS) if n in names), None)
 
 
 def _cell(batch: TableBatch, row: int, name: str) -> str:

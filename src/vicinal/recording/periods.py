@@ -81,7 +81,7 @@ def write_phases(phases: Iterable[Phase], path: Path) -> None:
 
 
 def _span(start: str, end: str) -> tuple[float, float]:
-    start_s, end_s = parse_lone_time_s(start), parse_lone_time_s(end)
+    start_s, end_s = (parse_lone_time_s(each, short_year=False) for each in (start, end))
     if end_s < start_s:
         raise InputError(f"it ends at {end}, before it starts at {start}")
     return start_s, end_s

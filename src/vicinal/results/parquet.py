@@ -32,7 +32,6 @@ def write_results(tables: Iterable[pa.Table], timing: Timing, path: Path) -> int
                 stored,
                 compression="zstd",
                 use_dictionary=[name for name in stored.names if name not in NUMBERS],
-                use_byte_stream_split=list(NUMBERS),
                 write_batch_size=BATCH_ROWS,
                 max_rows_per_page=2 * BATCH_ROWS,
                 write_statistics=["window_start"],

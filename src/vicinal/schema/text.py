@@ -1,14 +1,18 @@
 """Reads choices, numbers and times from text, for requests and for commands alike."""
 
 import math
+import time
 from collections.abc import Sequence
 from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
 from vicinal.core.errors import InputError
 from vicinal.core.iso_time import parse_iso
+from vicinal.core.packed_dates import looks_packed
 
 YEAR_3000_S = 32_503_680_000
 """The latest time that a reader may name. A larger number is in milliseconds."""
+YEAR_2001_S, YEAR_S = 1e9, 366 * 86_400
+"""From then until a year ahead, a number is Unix time whatever else it looks like."""
 
 
 def some_of(name: str, text: str, allowed: Sequence[str]) -> tuple[str, ...]:
@@ -38,6 +42,10 @@ def time_s(text: str, name: str = "a time", zone: ZoneInfo | None = None) -> flo
     try:
         value = float(text)
         value /= 1000 if value >= YEAR_3000_S else 1
+        if not YEAR_2001_S <= value <= time.time() + YEAR_S and looks_packed(text.strip()):
+            raise InputError(
+                f"{name} {text} looks like a date run together; write it like 2027-01-05T13:50:00Z"
+            )
     except ValueError:
         try:
             moment = parse_iso(text.upper())
@@ -49,7 +57,11 @@ def time_s(text: str, name: str = "a time", zone: ZoneInfo | None = None) -> flo
             raise InputError(
                 f"{name} must be a Unix time, or like 2027-01-05T13:50:00Z{hint}, not {text!r}"
             ) from None
-        value = moment.replace(tzinfo=moment.tzinfo or zone).timestamp()
+        value, second = (moment.replace(tzinfo=moment.tzinfo or zone, fold=f).timestamp() for f in (0, 1))
+        if value != second and len(text) > len("2027-01-05"):  # A date begins at its first moment.
+            raise InputError(
+                f"{name} {text} is repeated or skipped when the clocks change in {zone}; add its offset"
+            ) from None
     if not 0 <= value < YEAR_3000_S:
         raise InputError(f"{name} must lie between the years 1970 and 3000, not {text!r}")
     return value

@@ -1,18 +1,25 @@
 """Reads districts' names and boundaries from GeoJSON."""
 
+import unicodedata
 from collections.abc import Collection
 from pathlib import Path
 from typing import Any
 
 import msgspec
+import numpy as np
 
+from vicinal.core.city import City
 from vicinal.core.configuration import District, Ring
 from vicinal.core.errors import InputError
+from vicinal.core.rings import distance_m
+from vicinal.recording.tables.table import NOT_TEXT
 
 ID_PROPERTIES = ("district_id", "district", "id")
 NAME_PROPERTIES = ("district_name", "name")
 DECIMALS = 6
 """About 10 cm."""
+OUTSIDE_M_MAX = 500.0
+"""A district's sensors may stand beyond its boundary, but at least one must be this near."""
 
 
 class _Geometry(msgspec.Struct):
@@ -34,6 +41,8 @@ def read_districts(
     path: Path, id_property: str | None = None, name_property: str | None = None
 ) -> dict[str, District]:
     """Reads the districts, by id. Features with the same id are parts of one district."""
+    if what := NOT_TEXT.get(path.suffix.lower()):
+        raise InputError(f"{path} is {what}")
     try:
         features = msgspec.json.decode(path.read_text("utf-8-sig"), type=_Collection).features
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
@@ -56,10 +65,30 @@ def read_districts(
     return districts
 
 
+def check_boundaries(districts: dict[str, District], city: City) -> None:
+    """Refuses a boundary that is far from all its district's sensors: alerts would name the wrong area."""
+    order = np.argsort(city.district, kind="stable")
+    members = np.split(order, np.cumsum(np.bincount(city.district))[:-1])
+    for name, sensors in zip(city.district_ids, members, strict=True):
+        if not (polygons := districts.get(name, District(name)).polygons):
+            continue
+        points = list(zip(city.lon[sensors].tolist(), city.lat[sensors].tolist(), strict=True))
+        if any(distance_m(polygons, *point) <= OUTSIDE_M_MAX for point in points[:: len(points) // 500 + 1]):
+            continue
+        cause = "check its id, and that it is in WGS 84 (EPSG:4326)"
+        if distance_m(polygons, *points[0][::-1]) < distance_m(polygons, *points[0]) / 10:
+            cause = "it seems to have latitude first, and GeoJSON has longitude first"
+        raise InputError(
+            f"the boundary of district {name!r} holds none of its sensors, and is "
+            f"{distance_m(polygons, *points[0]) / 1000:,.1f} km from {city.sensor_ids[sensors[0]]!r}; {cause}"
+        )
+
+
 def _text(properties: dict[str, Any], names: Collection[str]) -> str:
     """The first of these properties that is set, as text. GIS tools write the id 7 as 7, 7.0 or "7"."""
     value = next((properties[n.lower()] for n in names if properties.get(n.lower()) is not None), "")
-    return str(int(value) if isinstance(value, float) and value.is_integer() else value).strip()
+    text = str(int(value) if isinstance(value, float) and value.is_integer() else value).strip()
+    return unicodedata.normalize("NFC", text)
 
 
 def _polygons(geometry: _Geometry | None) -> list[list[Ring]]:

@@ -33,7 +33,7 @@ CONFIDENCE = 0.95
 SUSPECT, MISSED = 4, 8
 """Bits of a sensor's `flags`, above the two that hold its status. MISSED: the truth is outside its bound."""
 TRUTH_WINDOWS_MAX = 400
-ID = Param("id", "A browser cannot put every id in a path: it drops `.` and `..`")
+ID = Param("id", "A browser cannot put every id in a path: it drops `.` and `..`", required=True)
 
 
 async def overview(node: ReadNode, request: web.Request) -> web.StreamResponse:

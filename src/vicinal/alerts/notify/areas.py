@@ -7,6 +7,7 @@ from scipy.spatial import ConvexHull, QhullError
 
 from vicinal.core.arrays import Floats
 from vicinal.core.city import EARTH_RADIUS_M
+from vicinal.core.rings import cut_at_180, unwrapped
 from vicinal.site.plan import Configuration
 
 MARGIN_KM = 0.1
@@ -29,7 +30,7 @@ def shapes_of(configuration: Configuration, district: str) -> list[Shape]:
 
 def outline(lat: Floats, lon: Floats) -> list[Shape]:
     """The convex hull of the points, or a circle if they do not span one."""
-    points = np.column_stack([_unwrapped(lon), lat]).round(5)
+    points = np.column_stack([unwrapped(lon), lat]).round(5)
     if np.ptp(points[:, 0]) < POLAR_DEGREES:
         try:
             return _polygons(points[ConvexHull(points - points[0]).vertices])
@@ -45,24 +46,5 @@ def outline(lat: Floats, lon: Floats) -> list[Shape]:
 
 def _polygons(ring: Floats) -> list[Shape]:
     """`ring` is (corners, 2) of longitude and latitude. One that crosses the 180th meridian is cut there."""
-    ring = np.column_stack([_unwrapped(ring[:, 0]), ring[:, 1]])
-    ring[:, 0] += 360 * (ring[:, 0].min() < -180)
-    parts = [ring] if ring[:, 0].max() <= 180 else [_cut(ring, -1), _cut(ring, 1) - (360, 0)]
-    closed = ([*part.tolist(), part[0].tolist()] for part in parts if len(part) >= 3)
+    closed = ([*part.tolist(), part[0].tolist()] for (part,) in cut_at_180([ring]))
     return [("polygon", " ".join(f"{lat:.5f},{lon:.5f}" for lon, lat in part)) for part in closed]
-
-
-def _cut(ring: Floats, side: int) -> Floats:
-    """The part that is west of longitude 180 if `side` is -1, or east if it is 1."""
-    kept = []
-    for here, there in zip(ring, np.roll(ring, -1, axis=0), strict=True):
-        if side * (here[0] - 180) >= 0:
-            kept.append(here)
-        if (here[0] - 180) * (there[0] - 180) < 0:
-            kept.append(here + (there - here) * (180 - here[0]) / (there[0] - here[0]))
-    return np.array(kept).reshape(-1, 2)
-
-
-def _unwrapped(lon: Floats) -> Floats:
-    """The longitudes, each shifted to within 180 degrees of the first."""
-    return np.asarray(lon - 360 * np.round((lon - lon[0]) / 360))

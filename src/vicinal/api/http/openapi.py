@@ -54,6 +54,7 @@ def _operation(route: Route, answer: dict[str, Any], statuses: list[str]) -> dic
     ]
     in_query = [
         {"name": param.name, "in": "query", "description": param.description, "schema": param.schema}
+        | ({"required": True} if param.required else {})
         for param in (route.params if route.public else (CONFIDENCE, *route.params))
     ]
     content = {media: {"schema": answer} if media == JSON else {} for media in route.media}

@@ -132,8 +132,8 @@ ROUTES = [
         blocks,
         "Published blocks as they are stored, for bulk export: a list of [window, serial, summary, detail]",
         (
-            Param("from", "RFC 3339 or Unix seconds"),
-            Param("to", "RFC 3339 or Unix seconds"),
+            Param("from", "RFC 3339 or Unix seconds", required=True),
+            Param("to", "RFC 3339 or Unix seconds", required=True),
             Param("detail", "Adds the sensors' rows", {"type": "boolean", "default": False}),
         ),
         media=(MSGPACK,),

@@ -16,13 +16,14 @@ import pyarrow.parquet as pq
 
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.errors import InputError
+from vicinal.core.packed_dates import looks_packed
+from vicinal.recording.tables.decimal_marks import DecimalMarks
 from vicinal.recording.tables.table import OPEN_QUOTE, TableHeader, column_name, not_utf8, read_header
 from vicinal.recording.tables.times import (
+    UNIX_PATTERN,
     YEAR_2255_S,
     UnclearTime,
-    are_packed,
     are_spans,
-    may_be_packed,
     may_be_span,
     parse_time_s,
 )
@@ -33,7 +34,6 @@ NO_TIME = -(1 << 62)
 
 _UTC_US = pa.timestamp("us", "UTC")
 _MEANT_AS_NUMBER = re.compile(r"[-+−'(]?[.,]?\d")
-_MAYBE_THOUSANDS = re.compile(r"-?[1-9]\d{0,2},\d{3}")
 
 
 @dataclass(frozen=True)
@@ -43,7 +43,7 @@ class TableBatch:
     path: Path
     columns: dict[str, pa.Array]
     rows: Ints  # as a spreadsheet numbers them; in Parquet, from 1
-    decimal_comma: bool
+    marks: DecimalMarks
     leading: bool = True  # whether it is the table's first
 
     def mistake(self, index: int, problem: object) -> InputError:
@@ -72,7 +72,9 @@ class TableBatch:
             pattern = None
         elif not pattern:
             self._refuse_look_alikes(name)
-        if not pattern and (pa.types.is_integer(column.type) or pa.types.is_floating(column.type)):
+        if pattern in (None, "", UNIX_PATTERN) and (
+            pa.types.is_integer(column.type) or pa.types.is_floating(column.type)
+        ):
             return self._counts_us(name, column.to_numpy())
         if pa.types.is_timestamp(column.type) and (column.type.tz or zone is UTC):
             ticks = column.cast(pa.int64()).to_numpy()
@@ -105,12 +107,12 @@ class TableBatch:
         column = self.columns[name]
         first = str(column[0].as_py()).removesuffix(".0") if len(column) else ""
         iso_date = len(first) == 8 and isinstance(column[0].as_py(), str)
-        packed = self.leading and may_be_packed(first) and not iso_date
+        packed = self.leading and looks_packed(first) and not iso_date
         if packed or may_be_span(first):
             texts = [str(each).removesuffix(".0") for each in column.unique().to_pylist()]
-            if packed and are_packed(texts):
+            if packed and all(map(looks_packed, texts)):
                 raise self.mistake(
-                    0, f"{name} {first} looks like a date run together, and not like Unix time"
+                    0, f"{name} {first} may be a date run together, or Unix time; write it as ISO 8601"
                 )
             if (self.leading or len(texts) > 1) and are_spans(texts):
                 raise self.mistake(
@@ -123,24 +125,26 @@ class TableBatch:
         columns = {name: column.filter(chosen) for name, column in self.columns.items()}
         return replace(self, columns=columns, rows=self.rows[chosen])
 
-    def numbers(self, name: str) -> Floats:
+    def numbers(self, name: str, degrees: bool = False) -> Floats:
         """A column as floats, with NaN for an empty cell or a word such as NA.
 
-        An unclear number is refused.
+        An unclear number is refused. `degrees` says that the column holds latitudes or longitudes.
         """
         column = self.columns[name]
         if pa.types.is_floating(column.type) or pa.types.is_integer(column.type):
             return np.asarray(column.to_numpy(zero_copy_only=False), np.float64)
         text = self._cast(name, column, pa.string())
         text = pc.if_else(pc.equal(text, ""), None, text)
-        quick = _try_cast(pc.replace_substring(text, ",", ".") if self.decimal_comma else text, pa.float64())
+        self.marks.note(name, text, self.rows, degrees)
+        if unclear := self.marks.unclear():
+            raise InputError(f"{self.path} row {unclear[0]}: {unclear[1]}")
+        if (quick := _try_cast(text, pa.float64())) is None:
+            quick = _try_cast(pc.replace_substring(text, ",", "."), pa.float64())
         if quick is not None:
             return np.asarray(quick.to_numpy(zero_copy_only=False))
         return self._parsed(name, lambda cell: self._number(name, cell))
 
     def _number(self, name: str, text: str) -> float:
-        if not self.decimal_comma and _MAYBE_THOUSANDS.fullmatch(text):
-            raise InputError(f"{name} {text!r} could be thousands or decimals; write it with no comma")
         try:
             return float(text.replace(",", ".").replace("−", "-"))
         except ValueError:
@@ -222,11 +226,11 @@ def _parquet_batches(
     spelled = pq.read_schema(path).names
     stored = {name: spelled[position] for name, position in positions.items()}
     coded = list({stored[name] for name in repetitive} & dictionary_columns(path))
-    first = 1
+    first, marks = 1, DecimalMarks()
     with pq.ParquetFile(path, read_dictionary=coded, buffer_size=BATCH_BYTES, pre_buffer=False) as file:
         for batch in file.iter_batches(BATCH_ROWS, columns=list(set(stored.values()))):
             columns = {name: batch[column] for name, column in stored.items()}
-            yield TableBatch(path, columns, np.arange(first, first + len(batch)), decimal_comma=False)
+            yield TableBatch(path, columns, np.arange(first, first + len(batch)), marks)
             first += len(batch)
 
 
@@ -239,7 +243,7 @@ def _csv_batches(path: Path, header: TableHeader, positions: dict[str, int]) -> 
 
     names = [str(position) for position in range(len(header.names))]
     types = dict.fromkeys(names, pa.binary()) | {names[at]: pa.string() for at in positions.values()}
-    first = header.lines + 1
+    first, marks = header.lines + 1, DecimalMarks(comma_is_usual=header.separator == ";")
     try:
         with pv.open_csv(
             path,
@@ -268,7 +272,7 @@ def _csv_batches(path: Path, header: TableHeader, positions: dict[str, int]) -> 
                         rows[filled],
                     )
                 if len(rows):
-                    yield TableBatch(path, cells, rows, decimal_comma=header.separator == ";")
+                    yield TableBatch(path, cells, rows, marks)
     except pa.ArrowInvalid as error:
         if ragged and "columns, got" in str(error):
             row = ragged[-1]

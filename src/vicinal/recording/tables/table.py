@@ -2,8 +2,10 @@
 
 import codecs
 import csv
+import gzip
 import math
 import re
+import zlib
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from itertools import islice
@@ -16,6 +18,15 @@ SEPARATORS = ",;\t|"
 TITLE_ROWS_MAX = 30
 MISTAKES_SHOWN = 20
 OPEN_QUOTE = "a cell runs on over the next rows; remove its line breaks, or close the quote left open"
+NOT_TEXT = {
+    **dict.fromkeys((".xlsx", ".xlsm", ".xls", ".ods"), 'a workbook; save its sheet as "CSV UTF-8"'),
+    **dict.fromkeys((".zip", ".7z", ".bz2", ".xz", ".zst", ".tgz"), "compressed; unpack it, or use gzip"),
+    **dict.fromkeys((".shp", ".dbf"), "part of a shapefile; export it as GeoJSON or CSV, in WGS 84"),
+    **dict.fromkeys((".kmz", ".fgb"), "a GIS file; export it as GeoJSON or CSV, in WGS 84"),
+    ".gpkg": "a GeoPackage; export its layer as GeoJSON or CSV, in WGS 84",
+    ".parquet": "Parquet, which only readings may be; save it as CSV",
+}
+"""What a file that is not text may be, by its suffix, and the remedy."""
 
 
 class TableHeader(NamedTuple):
@@ -23,6 +34,7 @@ class TableHeader(NamedTuple):
     separator: str  # empty for Parquet
     lines: int  # up to and including the one with the names
     encoding: str = "utf-8-sig"
+    written: Sequence[str] = ()  # the names as a text file has them
 
     def position(self, path: Path, name: str) -> int:
         wanted = column_name(name)
@@ -69,17 +81,21 @@ def text_lines(path: Path, encoding: str) -> Iterator[Iterator[str]]:
     except LookupError:
         raise InputError(f"there is no encoding {encoding!r}; Windows usually saves cp1252") from None
     try:
-        with path.open(encoding=encoding, newline="") as file:
+        with (gzip.open if path.suffix == ".gz" else open)(path, "rt", encoding=encoding, newline="") as file:
             yield file
     except UnicodeError:
         raise not_utf8(path) if encoding == "utf-8-sig" else InputError(f"{path} is not {encoding}") from None
     except (FileNotFoundError, IsADirectoryError):
         raise InputError(f"there is no file {path}") from None
+    except (gzip.BadGzipFile, EOFError, zlib.error) as error:
+        raise InputError(f"{path} is not a whole gzip file: {error}") from None
     except csv.Error as error:
         raise InputError(f"{path} is not valid CSV ({error}); look for a quote left open") from None
 
 
 def not_utf8(path: Path) -> InputError:
+    if what := NOT_TEXT.get(path.suffix.lower()):
+        return InputError(f"{path} is {what}")
     return InputError(
         f'{path} is not UTF-8 text; save it as "CSV UTF-8". For a sensor list, `init` and `apply` also take '
         "--encoding cp1252, as Excel saves on Windows, or --encoding utf-16"
@@ -109,7 +125,7 @@ def read_header(
                 names = [column_name(cell) for cell in cells]
                 score = len(keys.intersection(names)), sum(map(bool, names))
                 if score > best_score:
-                    best, best_score = TableHeader(names, separator, number, encoding), score
+                    best, best_score = TableHeader(names, separator, number, encoding, cells), score
             if best_score[0] >= (enough or len(keys)):
                 break
     if best is None:

@@ -7,9 +7,12 @@ from datetime import UTC, datetime, timedelta, tzinfo
 
 from vicinal.core.errors import InputError
 from vicinal.core.iso_time import parse_iso
+from vicinal.core.packed_dates import looks_packed
 
 YEAR_2255_S = 9e9
 """The latest time that a table may hold. A larger count since 1970 is in a finer unit."""
+UNIX_PATTERN = "%s"
+"""The pattern of a count since 1970."""
 
 _COUNT = re.compile(r"\d{10}(\d{3}){0,3}([.,]\d*)?")
 _YEAR_FIRST = re.compile(r"^(\d{4})[-/.](\d\d?)[-/.](\d\d?)(?:[ T]+(\d\d?)(?=:))?")
@@ -17,12 +20,6 @@ _MISLEADING = re.compile(r"^\d{4}-?\d\d-?\d\d[^T _]")
 """Python would take any character for the `T`."""
 _CLOCK = r"((\d\d?)(?::?(\d\d)(?::?\d\d)?)?)"
 _SPAN = re.compile(rf"([Tt _]){_CLOCK} ?-{_CLOCK}$")
-_YEAR, _MONTH, _DAY = r"(19|20)\d\d", r"(0[1-9]|1[0-2])", r"(0[1-9]|[12]\d|3[01])"
-_HOUR_ON = r"([01]\d|2[0-4])([0-5]\d){0,2}"
-_PACKED = re.compile(rf"({_YEAR}{_MONTH}{_DAY}|{_DAY}{_MONTH}{_YEAR}|{_MONTH}{_DAY}{_YEAR})({_HOUR_ON})?")
-_PACKED_SHORT_YEAR = re.compile(rf"(\d\d{_MONTH}{_DAY}|{_DAY}{_MONTH}\d\d|{_MONTH}{_DAY}\d\d){_HOUR_ON}")
-_CHANCE_MATCHES_MAX = 12
-"""Unix times at a usual cadence can look packed for a minute, or for this many in a row."""
 _OFFSETS = timedelta(hours=-12), timedelta(hours=14)
 
 
@@ -36,14 +33,14 @@ def parse_time_s(text: str, zone: tzinfo = UTC, pattern: str | None = None) -> f
     A time with no offset is in `zone`. Without a pattern, day-first and month-first dates are refused,
     since they look alike.
     """
-    if pattern is None and _COUNT.fullmatch(text):
+    if pattern in (None, UNIX_PATTERN) and _COUNT.fullmatch(text):
         count = float(text.replace(",", "."))
         while count > YEAR_2255_S:
             count /= 1000
         return count
     try:
         moment = _by_pattern(text, pattern) if pattern else _iso(_padded(text))
-    except (ValueError, re.error):
+    except (ValueError, OverflowError, re.error):
         example = f"it must match {pattern!r}" if pattern else "write it like 2025-06-16T10:00:00Z"
         raise InputError(f"{text!r} is not a time; {example}") from None
     if moment.tzinfo is None:
@@ -58,21 +55,32 @@ def parse_time_s(text: str, zone: tzinfo = UTC, pattern: str | None = None) -> f
     return moment.timestamp()
 
 
-def parse_lone_time_s(text: str) -> float:
-    """`parse_time_s`, for a time that has no column around it to tell a date from a count."""
-    if _COUNT.fullmatch(text) and text.isdecimal() and are_packed([text]):
+def parse_lone_time_s(text: str, short_year: bool = True) -> float:
+    """`parse_time_s`, for a time that has no column around it to tell a date from a count.
+
+    Without `short_year`, a Unix time from 2001 to 2033 is believed although it reads as YYMMDDhhmm too.
+    """
+    if _COUNT.fullmatch(text) and looks_packed(text, short_year or not re.fullmatch(r"1\d{9}", text)):
         raise InputError(f"{text} looks like a date run together; write it like 2025-06-16T10:00:00Z")
     return parse_time_s(text)
 
 
 def _by_pattern(text: str, pattern: str) -> datetime:
     """`strptime`, which alone would make up a year, take any hour for a.m., and drop a zone's name."""
+    if pattern == UNIX_PATTERN:
+        raise ValueError(text)
     fields = set(re.findall("%(.)", pattern))
     if fields.isdisjoint("YyGcx"):
         raise InputError(f"the pattern {pattern!r} has no year; add it to the times")
     if "I" in fields and "p" not in fields:
         raise InputError(f"the pattern {pattern!r} has %I without %p; for hours up to 23, write %H")
-    moment = datetime.strptime(text, pattern)
+    try:
+        moment = datetime.strptime(text, pattern)
+    except ValueError:
+        pattern = pattern.replace("%H", "24")  # The end of a day.
+        moment = datetime.strptime(text, pattern) + timedelta(days=1)
+        if moment.minute or moment.second or moment.microsecond:
+            raise
     if "p" in fields and moment.strftime("%p").upper() not in text.upper():
         raise InputError(f"{text!r} has hours up to 12; in the pattern, write %I for %H")
     if "Z" not in fields or moment.tzinfo:
@@ -105,27 +113,6 @@ def are_spans(texts: Sequence[str]) -> bool:
         return True
     alike = all(m[1] in " _" and " -" not in m[0] and m[2].count(":") == m[5].count(":") for m in found)
     return alike and len(pairs) == len(ends) > 0
-
-
-def may_be_packed(text: str) -> bool:
-    """Whether a number may be a date and time run together, such as 2025061610 or 2506161000."""
-    return any(form.fullmatch(_with_leading_zero(text)) for form in (_PACKED, _PACKED_SHORT_YEAR))
-
-
-def are_packed(texts: Sequence[str]) -> bool:
-    """Whether different numbers are such dates. A few Unix times can look like ones with a short year."""
-    if all(_PACKED.fullmatch(_with_leading_zero(text)) for text in texts):
-        return True
-    if not all(_PACKED_SHORT_YEAR.fullmatch(_with_leading_zero(text)) for text in texts):
-        return False
-    counts = [int(text) for text in texts]
-    if not all(1e9 <= count < 2e9 for count in counts):  # As Unix time, not between 2001 and 2033.
-        return True
-    return len(counts) > _CHANCE_MATCHES_MAX and max(counts) - min(counts) >= 60
-
-
-def _with_leading_zero(text: str) -> str:
-    return text.zfill(len(text) + len(text) % 2)
 
 
 def format_time(time_s: float) -> str:

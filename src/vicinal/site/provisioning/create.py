@@ -16,6 +16,7 @@ from vicinal.core.timing import Timing
 from vicinal.site import gateway_file, paths
 from vicinal.site.auth.grants import Grant, Role, write_grants
 from vicinal.site.auth.tokens import new_token
+from vicinal.site.boundaries import check_boundaries
 from vicinal.site.cells import CELL_SENSORS, REPLICAS, cut_cells, gateway_replicas
 from vicinal.site.files import SECRET, new_folder, write_new
 from vicinal.site.gateway_file import GatewayFile
@@ -121,6 +122,8 @@ def check_contents(contents: Contents, kinds: Kinds) -> None:
             f"the boundaries have ids such as {min(contents.districts)!r}, and the sensor list has districts "
             f"such as {contents.city.district_ids[0]!r}; name the property with --district-id-property"
         )
+    if contents.city and contents.districts:
+        check_boundaries(contents.districts, contents.city)
 
 
 def _write_gateways(folder: Path, plan: Header, city: City, settings: Settings, ca_pem: str) -> list[Grant]:
