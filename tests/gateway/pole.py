@@ -9,7 +9,7 @@ from pathlib import Path
 import numpy as np
 
 from tests.gateway.street import make_file, make_roster
-from vicinal.core.report import Outcome, decode_report
+from vicinal.core.report import Outcome, decode_report, received_counts
 from vicinal.gateway import clock, datagram, recovery
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.intake import Intake
@@ -30,8 +30,8 @@ class Pole:
         self.true_s, self.error_s, self._booted_s, self._boots = float(START), 0.0, START - 50.0, 0
         self.disk_full, self.receipts_lost, self.syncs = False, False, 0
         self.published = {}
-        """By sensor and window: the count and the mean of the fullest report that the centre has."""
-        self._durable, open_file = {}, Path.open
+        """By sensor and window: the count and the mean of the latest report that the centre has."""
+        self.ranks, self._durable, open_file = {}, {}, Path.open
 
         def synced(descriptor):
             self.syncs += 1
@@ -66,7 +66,11 @@ class Pole:
         self.tidy()
 
     def cut_power(self, for_s=20.0, error_s=0.0):
-        for path in [*self.folder.rglob("*.log"), *self.folder.rglob("*.spool")]:
+        for path in [
+            *self.folder.rglob("*.log"),
+            *self.folder.rglob("*.spool"),
+            *self.folder.rglob("*.sheets"),
+        ]:
             os.truncate(path, self._durable.get(str(path), 0))
         self.true_s += for_s
         self.error_s, self._booted_s, self._boots = error_s, self.true_s - 3, self._boots + 1
@@ -116,9 +120,11 @@ class Pole:
             for report in (decode_report(entry.report) for entry in entries):
                 [roster] = {t.roster for t in self.file.terms if t.roster.digest() == report.roster}
                 counts, means = np.frombuffer(report.counts, "<u2"), np.frombuffer(report.means, "<f4")
-                for sensor, count, mean in zip(roster.sensors, counts.tolist(), means.tolist(), strict=True):
-                    if count > self.published.get((sensor, report.window), (0,))[0]:
-                        self.published[sensor, report.window] = count, mean
+                ranks = zip(received_counts([report]).tolist(), counts.tolist(), strict=True)
+                for sensor, rank, mean in zip(roster.sensors, ranks, means.tolist(), strict=True):
+                    key = sensor, report.window
+                    if rank > (self.ranks[key] if key in self.published else (0, 0)):
+                        self.ranks[key], self.published[key] = rank, (rank[1], mean)
             if self.receipts_lost:
                 return
             self.core.spool.settle([(entry, Outcome.STORED) for entry in entries], self.true_s)

@@ -1,10 +1,10 @@
-"""A sensor is reported as complete only when no reading is missing or misplaced, and then it always is."""
+"""A sensor whose readings have all come ends up exact with all of them, and one that shows a gap does not."""
 
 import numpy as np
 import pytest
 
 from tests.gateway.street import make_file, make_roster, unpack
-from vicinal.core.report import part_filled
+from vicinal.core.report import part_filled, received_counts
 from vicinal.core.timing import Timing
 from vicinal.gateway import datagram
 from vicinal.gateway.core import GatewayCore
@@ -20,7 +20,7 @@ class Street:
 
     def __init__(self, path, window_s=10, period_s=1, row=1):
         self.path, self.timing, self.row, self.now_s = path, Timing(window_s, period_s), row, 0.0
-        self.exact, self.partial, self.sds = {}, {}, {}
+        self.exact, self.partial, self.sds, self.ranks = {}, {}, {}, {}
         self.start()
 
     def start(self, verified=True):
@@ -53,11 +53,15 @@ class Street:
         for entry in entries:
             report, counts, means = unpack(entry.report, ROSTER, self.timing)
             window = report.window - START // self.timing.window_s
-            if part_filled([report], counts, self.timing.readings)[self.row]:
-                self.partial[window] = float(means[self.row])
+            whole = not part_filled([report], counts, self.timing.readings)[self.row]
+            rank = received_counts([report])[self.row], counts[self.row], whole
+            if not counts[self.row] or rank <= self.ranks.get(window, (0,)):
+                continue
+            self.ranks[window] = rank
+            (self.partial if whole else self.exact).pop(window, None)
+            (self.exact if whole else self.partial)[window] = float(means[self.row])
+            if not whole:
                 self.sds[window] = np.sqrt(np.frombuffer(report.covariance, "<f4")[0])
-            elif counts[self.row]:
-                self.exact.setdefault(window, float(means[self.row]))
 
 
 @pytest.mark.parametrize("early_from", [6, 10])
@@ -86,7 +90,7 @@ def test_an_extra_reading_that_comes_late_is_not_averaged_into_the_next_window(
 ):
     street = Street(tmp_path, 30, 30)
     street.play([(came_s, extra_s, 500), *((s + phase_s, s + phase_s, 20) for s in range(0, 150, 30))], 160)
-    assert street.exact == dict.fromkeys(range(5), 20)
+    assert street.exact == {0: 260} | dict.fromkeys(range(1, 5), 20)
 
 
 @pytest.mark.parametrize(
@@ -195,7 +199,6 @@ def test_a_stray_reading_is_known_in_a_short_window_whose_beat_has_just_shifted(
     assert street.exact == {0: 20, 1: 20, 2: 21, 3: 20}
 
 
-@pytest.mark.xfail(strict=True, reason="the later of the two ticks is as far from its time as a stray")
 def test_a_stall_of_a_period_and_a_quarter_leaves_a_window_exact(tmp_path):
     street, stalled = Street(tmp_path), {22: 23.42, 23: 23.54}
     street.play([(s := stalled.get(k, k + 0.2), s, k) for k in range(40)], 50)
@@ -230,7 +233,6 @@ def test_an_uneven_sensor_that_loses_nothing_is_not_taken_to_have_a_stray(tmp_pa
     assert 1 in street.exact
 
 
-@pytest.mark.xfail(strict=True, reason="a reading off the sensor's beat looks like its tick, stamped late")
 def test_an_extra_reading_does_not_stand_in_for_a_delayed_one(tmp_path):
     street = Street(tmp_path)
     ticks = [(k + 0.3 + 12 * (k == 5), k + 0.3, 130 if k == 5 else 20) for k in range(20)]
@@ -283,6 +285,7 @@ def test_the_report_of_a_stop_within_a_window_gives_way_to_the_whole_one(tmp_pat
     street.restart(verified)
     street.play([each for each in readings if each[0] > stop_s], 31)
     street.exact.clear()
+    street.ranks.clear()
     street.core.spool.trust(street.core.clock.origin)
     street.deliver(street.core.due(9, START + 31, set()))
     assert street.exact == {0: 55}

@@ -103,8 +103,11 @@ def test_late_readings_give_a_fuller_report_and_repeats_give_none(tmp_path, core
     [(report, counts, means)] = [found for found in reports(core, now_s + 1) if found[0].window == WINDOW]
     assert (counts == 10).all() and not report.covariance
     np.testing.assert_allclose(means, TRUTH.mean(axis=1), rtol=1e-6)
-    send(core, START, TRUTH + 1, now_s + 2)
+    send(core, START, TRUTH, now_s + 2)
     assert WINDOW not in [report.window for report, _, _ in reports(core, now_s + 4)]
+    send(core, START, TRUTH + 1, now_s + 4)
+    counts, means, _ = fullest(core, now_s + 6)[0]
+    assert (counts == 9).all() and means == pytest.approx(TRUTH.mean(axis=1))
 
 
 def test_a_long_backlog_of_readings_is_reported_whole_in_bounded_memory(core):

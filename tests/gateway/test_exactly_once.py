@@ -191,7 +191,11 @@ def test_over_a_leap_that_the_nodes_share_no_reading_counts_twice(tmp_path, monk
         pole.published = {key: each for key, each in pole.published.items() if key[1] < first}
     for _ in range(20):
         window()
-    counted = Counter((sensor, mean) for (sensor, _), (_, mean) in pole.published.items())
+    counted = Counter()
+    for (sensor, at), (_, mean) in pole.published.items():
+        own = at - START // 10  # A window may have its own reading, and one that the leap dated.
+        values = {1: [mean], 2: [own, 2 * mean - own]}[pole.ranks[sensor, at][0]]
+        counted.update((sensor, value) for value in values)
     assert set(counted.values()) == {1}
     assert pole.result("s001", pole.true_s - 20)
 

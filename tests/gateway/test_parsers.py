@@ -105,7 +105,8 @@ def floats(*values):
 @pytest.mark.parametrize(
     ("change", "message"),
     [
-        ({"format": 4}, "format 4"),
+        ({"format": 5}, "format 5"),
+        ({"extra": b"\0\0\0\0"}, "extra readings"),
         ({"short": b"\xff\0"}, "short sensors"),
         ({"gateway": "other"}, "cannot report for"),
         ({"roster": 1}, "another list"),

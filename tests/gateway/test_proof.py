@@ -504,20 +504,20 @@ def test_a_step_back_to_a_time_that_the_nodes_never_kept_moves_no_earlier_boots_
     assert not errors_s(pole, -3600, -3500)
 
 
-def test_only_the_first_hours_after_a_reboot_keep_the_readings_of_complete_windows(pole):
-    def report_bytes():
-        before = pole.core.spool.size()
+def test_only_the_first_hours_after_a_reboot_spool_the_readings_of_complete_windows_with_their_reports(pole):
+    def spooled_readings():
+        start_s = time.time() // 10 * 10 - 10
         for sensor in KINDS:
-            pole.send(sensor, time.time() // 10 * 10 - 9.5, [20.0] * 10)
+            pole.send(sensor, start_s + 0.5, [20.0] * 10)
         pole.run(10)
-        return pole.core.spool.size() - before
+        return pole.core.spool.newest(int(start_s // 10), pole.core.clock.origin).sheet
 
-    usual = report_bytes()
+    assert not spooled_readings()
     pole.cut_power()
     pole.prove()
-    assert report_bytes() > 2 * usual
+    assert spooled_readings()
     pole.true_s += 6 * 3600
-    assert report_bytes() < 1.2 * usual
+    assert not spooled_readings()
 
 
 def test_a_clock_that_is_slow_at_every_boot_does_not_move_what_it_filed_once_it_was_set(pole):

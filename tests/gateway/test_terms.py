@@ -155,8 +155,10 @@ def test_a_complete_window_under_an_outdated_list_still_takes_an_added_sensor(po
     pole.change(0, add=["new"])
     pole.ask(START + 60)
     pole.send("new", 0, START + 61)
-    pole.send("s0", 0, START + 61, value=30.0)
-    assert pole.counts(START + 70)["new", 0] == 10 and pole.core.counters["repeats"] == 10
+    pole.send("s0", 0, START + 61, range(9))
+    pole.send("s0", 0, START + 61, [9], value=30.0)
+    counts, counters = pole.counts(START + 70), pole.core.counters
+    assert (counts["new", 0], counts["s0", 0], counters["repeats"], counters["conflicts"]) == (10, 9, 9, 1)
 
 
 def test_lateness_comes_from_the_configuration_in_force(pole):

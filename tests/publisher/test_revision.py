@@ -1,6 +1,7 @@
 """Revision against a slow, obvious twin, for reports that come in any order and any grouping."""
 
 import math
+from itertools import permutations
 
 import numpy as np
 import pytest
@@ -18,6 +19,7 @@ from tests.publisher.town import (
 )
 from vicinal.core.kinds import LEQ
 from vicinal.core.spread import normal_half_width
+from vicinal.gateway.windowing.aggregate import Aggregator, Tallied
 from vicinal.results import codec
 
 Z = normal_half_width(0.95)
@@ -180,3 +182,35 @@ def test_a_districts_leq_adds_energy_and_its_bound_is_lopsided():
             expected = 10 * np.log10(np.mean(10 ** (levels / 10)))
             assert row[name] == pytest.approx(expected, abs=1e-4 + 0.004 * abs(error_db))
         assert row["hi"] - row["mean"] > row["mean"] - row["lo"]
+
+
+def with_more(layout, body, place, values, lacking=0):
+    """Gateway 0's report, once that sensor has given these readings. One that it lacks is a conflict."""
+    size, closer = len(layout.city.members[0]), Aggregator(layout.city.roster(0), layout.timing, layout.kinds)
+    received = np.where(np.arange(size) == place, len(values) + lacking, layout.timing.readings)
+    return closer.amended(body, {place: Tallied(values, lacking)}, np.zeros(size, bool), received)
+
+
+@pytest.mark.parametrize("order", permutations(range(4)))
+def test_the_report_that_has_heard_most_stands_even_against_an_exact_one(order):
+    layout = make_layout()
+    readings, publisher, sensor = make_readings(layout), make_publisher(layout), layout.city.members[0][2]
+    whole, own = reports(layout, readings), readings[sensor].tolist()
+    stages = [(own, 0), ([*own, own[0] + 2], 0), ([*own, own[0] + 2], 1), ([*own, own[0] + 2, own[0] + 3], 1)]
+    kind = layout.kinds[layout.city.kind[sensor]].name
+    key = "sensor", layout.city.sensor_ids[sensor], kind, "avg"
+    district = "district", layout.city.district_ids[layout.city.district[sensor]], kind, "avg"
+    block, latest, version = None, -1, 0
+    for stage in order:
+        block = publisher.build(
+            WINDOW, block, [with_more(layout, whole[0], 2, *stages[stage]), *whole[1:]], []
+        )
+        latest, version = max(latest, stage), version + (stage > latest)
+        seen, (values, lacking) = seen_by_reader(layout, block), stages[latest]
+        others = layout.row_total[: layout.owned] == layout.row_total[sensor]
+        means = np.where(np.arange(len(readings)) == sensor, np.mean(values), readings.mean(axis=1))
+        for row, mean in ((seen[key], np.mean(values)), (seen[district], means[others].mean())):
+            assert (row["status"], row["version"]) == ("partial" if lacking else "exact", version)
+            assert row["mean"] == pytest.approx(mean) and (row["lo"] < row["hi"]) == bool(lacking)
+        assert {each[1] for each, row in seen.items() if row["version"] > 1} <= {key[1], district[1]}
+    assert publisher.errors.total() == 0

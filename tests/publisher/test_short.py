@@ -22,7 +22,9 @@ def test_its_result_is_partial_until_a_complete_report_replaces_it(place):
     readings, members = make_readings(LAYOUT), LAYOUT.city.members[0]
     whole, sensor = reports(LAYOUT, readings), members[place]
     closer, first = Aggregator(LAYOUT.city.roster(0), LAYOUT.timing, LAYOUT.kinds), readings[sensor, 0] + 1
-    short = closer.amended(whole[0], {place: Tallied([first], 1)}, np.zeros(len(members), bool))
+    short = closer.amended(
+        whole[0], {place: Tallied([first], 1)}, np.zeros(len(members), bool), np.ones(len(members), int)
+    )
     publisher, rows = Publisher(LAYOUT, DEFAULT_RULES), np.flatnonzero(LAYOUT.row_sensor == sensor)
     blocks = [publisher.build(WINDOW, None, [short, *whole[1:]], [])]
     for late in (short, whole[0], short):

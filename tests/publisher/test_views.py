@@ -6,6 +6,7 @@ from dataclasses import replace
 from itertools import pairwise
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -13,6 +14,7 @@ from tests.publisher.test_revision import random_reports
 from tests.publisher.town import WINDOW, make_layout, make_publisher, make_readings, reports
 from vicinal.core.configuration import CellConfiguration, Correction, Mute, SharedSettings
 from vicinal.core.estimates import Reason
+from vicinal.core.report import decode_report
 from vicinal.results import codec
 from vicinal.results.block import Cause, View
 from vicinal.results.table import Status, district_values, sensor_values
@@ -172,3 +174,58 @@ def test_a_block_of_format_1_has_a_screened_view_and_no_limits():
     assert block.summary.suspects.cause.tolist() == [Cause.UNRECORDED]
     assert block.sensors.limits is block.summary.districts.limits is None
     np.testing.assert_array_equal(seen(layout, revised, View.FIRST), seen(layout, parts, View.READ))
+
+
+def flags_and_versions(layout, block, sensor):
+    """Of a sensor and its district, which must be the same in the screened view unless they are suspect."""
+    total, summary = layout.row_total[sensor], block.summary
+    for read, screened, row in (
+        (block.sensors, block.view(View.SCREENED), sensor),
+        (summary.districts, summary.view(View.SCREENED), total),
+    ):
+        assert (screened.count[row] == read.count[row]) != read.suspect[row]
+        assert screened.version[row] == read.version[row]
+        yield bool(read.suspect[row]), int(read.version[row])
+    assert (sensor in summary.suspects.row) == block.sensors.suspect[sensor]
+
+
+def test_a_flag_that_late_witnesses_overturn_is_cleared_under_a_new_version():
+    layout = make_layout(each=24, districts=1)
+    readings, publisher, city = make_readings(layout), make_publisher(layout), layout.city
+    smoky = (city.kind == 1) & (city.gateway < 2)
+    first = np.flatnonzero(smoky & (city.gateway == 1))[0]
+    readings[smoky] += 900
+    early = np.where((smoky & (np.arange(len(smoky)) != first))[:, None], np.nan, readings)
+    block = publisher.build(WINDOW, None, reports(layout, early), [])
+    assert list(flags_and_versions(layout, codec.decode(*block), first)) == [(True, 1)] * 2
+    block = publisher.build(WINDOW, block, reports(layout, readings), [])
+    assert list(flags_and_versions(layout, codec.decode(*block), first)) == [(False, 2)] * 2
+    assert codec.decode(*block).view(View.FIRST).suspect[first]
+    assert publisher.build(WINDOW, block, reports(layout, readings), []) == block
+
+
+def test_a_liar_that_only_late_witnesses_show_is_flagged_under_a_new_version():
+    layout = make_layout(each=24, districts=1)
+    readings, publisher, city = make_readings(layout), make_publisher(layout), layout.city
+    liar = np.flatnonzero(city.kind == 1)[0]
+    readings[liar] += 900
+    early = np.where(((city.kind == 1) & (np.arange(len(readings)) != liar))[:, None], np.nan, readings)
+    block = publisher.first(WINDOW, reports(layout, early), [])
+    assert list(flags_and_versions(layout, block, liar)) == [(False, 1)] * 2
+    for without, version in (((4, 5), 2), ((), 3)):
+        block = publisher.revise(block, reports(layout, readings, without))
+        assert list(flags_and_versions(layout, block, liar)) == [(True, 2), (True, version)]
+    assert block.summary.view(View.SCREENED).mean[layout.row_total[liar]] < 13
+
+
+def test_a_gateways_flag_goes_with_the_report_that_a_fuller_one_replaces():
+    layout = make_layout(each=24, districts=1)
+    readings, publisher, sensor = make_readings(layout), make_publisher(layout), layout.city.members[0][0]
+    part = readings.copy()
+    part[sensor, 3:] = np.nan
+    flagged, *rest = reports(layout, part)
+    flagged = msgspec.msgpack.encode(msgspec.structs.replace(decode_report(flagged), suspects=b"\0\0"))
+    block = publisher.first(WINDOW, [flagged, *rest], [])
+    assert list(flags_and_versions(layout, block, sensor)) == [(True, 1)] * 2
+    block = publisher.revise(block, reports(layout, readings))
+    assert list(flags_and_versions(layout, block, sensor)) == [(False, 2)] * 2

@@ -109,9 +109,15 @@ def test_backlogs_in_any_order_end_with_the_verdicts_of_data_that_came_on_time(s
     for gateway in [7, *town.rng.permutation(18)]:
         before, block = block, town.revise(block, np.where(town.gateway == gateway, values, np.nan))
         same = block.sensors.count == before.sensors.count
+        overturned = same & (block.sensors.suspect != before.sensors.suspect)
+        assert (block.sensors.mean == before.sensors.mean)[same & (block.sensors.count > 0)].all()
         for view in (View.READ, View.SCREENED):
-            for column in ("version", "suspect", "mean"):
-                assert (getattr(block.view(view), column) == getattr(before.view(view), column))[same].all()
+            old, new = before.view(view), block.view(view)
+            assert (new.version == old.version + overturned)[same].all()
+            assert (new.mean == old.mean)[same & ~overturned & (old.mean == old.mean)].all()
+        assert set(np.flatnonzero(block.sensors.suspect)) == {
+            s for s in causes(block) if block.sensors.count[s]
+        }
     wrong = (town.gateway == 7) & (not real)
     assert causes(block).keys() == causes(Town(seed=seed).publish(values)).keys() >= {*np.flatnonzero(wrong)}
     screened = district_values(town.layout, block.summary.view(View.SCREENED), 0.95)

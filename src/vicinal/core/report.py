@@ -15,14 +15,14 @@ from vicinal.core.kinds import Kinds
 from vicinal.core.roster import SENSORS_MAX, Roster
 from vicinal.core.schedule import Schedule
 
-FORMAT = 3
+FORMAT = 4
 PLAIN_FORMAT = 2
-"""That of a report with no `short` sensors, so that earlier releases read it too."""
+"""That of a report which ends before `short`, as nearly all do."""
 CONTENT_TYPE = "application/msgpack"
 BATCH_REPORTS_MAX = 64
 BATCH_BYTES_MAX = 1 << 20
 REPORT_BYTES_MAX = BATCH_BYTES_MAX - (1 << 14)
-"""The room for reports in a batch, beside its notices and other fields."""
+"""The room for reports in a batch, beside its notices and other fields, and one report's `extra`."""
 DROPPED_S = 3600.0
 """How long a gateway's refusal of a reading keeps the site unhealthy."""
 SKEW_S_MAX = 2.0
@@ -41,7 +41,7 @@ class Report(msgspec.Struct, array_like=True, frozen=True):
     window: int
     roster: int
     counts: bytes
-    """uint16 a sensor: readings received."""
+    """uint16 a sensor: the periods that have a reading."""
     means: bytes
     """float32 a sensor; NaN where the count is zero."""
     leqs: bytes
@@ -62,6 +62,11 @@ class Report(msgspec.Struct, array_like=True, frozen=True):
     """uint16: the places of sensors that have a reading in every period, and are part-filled all the same.
 
     A count that is one too low says that as well, except where the window is one period.
+    """
+    extra: bytes = b""
+    """uint32 a sensor: what it sent beyond its count, such as a second reading in a period, or a conflict.
+
+    Empty if there is none. See `received_counts`.
     """
 
 
@@ -90,6 +95,18 @@ def part_filled(reports: Sequence[Report], counts: Ints, readings: int) -> Bools
             found[start:][np.frombuffer(report.short, "<u2")] = True
         start += len(report.counts) // 2
     return found
+
+
+def received_counts(reports: Sequence[Report]) -> Ints:
+    """For the sensors of these reports, end to end: a number that rises with all that the gateway hears.
+
+    Of two reports of one sensor and window, the one with the higher number is the later.
+    """
+    counts = np.frombuffer(b"".join([report.counts for report in reports]), "<u2").astype(np.int64)
+    if any(report.extra for report in reports):
+        extra = b"".join([report.extra or bytes(2 * len(report.counts)) for report in reports])
+        counts += np.frombuffer(extra, "<u4") * (counts > 0)
+    return counts
 
 
 @lru_cache(maxsize=64)

@@ -87,6 +87,8 @@ def _check_form(report: Report, kinds: bytes, plain_kinds: bytes, timing: Timing
         raise InputError(f"the report's arrays do not fit the gateway's {size} sensors")
     if report.rejected and len(report.rejected) != 2 * size:
         raise InputError("the report's counts of rejected readings do not fit its sensors")
+    if report.extra and len(report.extra) != 4 * size:
+        raise InputError("the report's counts of extra readings do not fit its sensors")
     if report.suspects and not _are_heard(report.suspects, report):
         raise InputError("the report's suspects must be rising places of sensors that were heard")
     if report.short and not _are_heard(report.short, report):

@@ -17,7 +17,7 @@ _TROUBLES = {
     "too_old": "readings were dropped because they are stamped too long ago",
     "impossible": "readings were outside their kind's range, and count as missing",
     "conflicts": "readings were dropped because another value has the same stamp",
-    "surplus": "readings were dropped because their sensor's window was already exact",
+    "gone": "readings were withheld in uncounted.csv, as their window's earlier ones have left the disk",
     "fast": "windows had more readings than periods, and their sums count one a period",
     "undated": "readings were dropped because they have no time, and may have waited long",
     "old": "windows of over a day ago were given readings, so check these clocks",

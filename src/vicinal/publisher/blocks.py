@@ -8,7 +8,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from vicinal.core.arrays import Bools, Floats
+from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.estimates import DistrictError, Evidence, Observations, Reason
 from vicinal.publisher.district_errors import shrink_holes
 from vicinal.publisher.districts import district_rows, revised_rows, with_silent_faults
@@ -57,31 +57,41 @@ def first_block(
         received.silent_gateways(),
         b"",
     )
-    block = Block(summary, read, holes, evidence, received.pair_variance, outside)
-    return _with_screened(indices, block, districts, screened, screened_holes, standing, received)
+    block = Block(
+        summary, read, holes, evidence, received.pair_variance, outside, extra=received.stored_extra()
+    )
+    return _with_screened(indices, block, districts, screened, screened_holes, standing)
 
 
-def revised_block(before: Block, received: Received, standing: Standing) -> Block:
-    """`received` holds all that `before` does, and more. The district rows are kept if no row changes."""
-    indices, summary = received.indices, before.summary
-    read, fuller = with_received(before.sensors, received, version_step=1)
+def revised_block(before: Block, received: Received, standing: Standing, fresh: Bools) -> Block:
+    """`received` is that of `before`, with the `fresh` sensors from later reports.
+
+    A row gets a new version if it is fresh, or if late witnesses have overturned its `suspect`. The district
+    rows are kept if no row changes.
+    """
+    indices, summary, sensor = received.indices, before.summary, received.indices.layout.row_sensor
+    read, renewed = with_received(before.sensors, received, 1, fresh)
+    overturned = read.suspect != received.suspect[sensor]
+    read = replace(read, suspect=read.suspect ^ overturned, version=read.version + overturned)
+    renewed |= overturned
     block = replace(
         before,
         summary=replace(summary, silent_gateways=received.silent_gateways()),
         outside=received.outside(),
+        extra=received.stored_extra(),
     )
-    if not fuller.any():
+    if not renewed.any():
         return block
     holes = shrink_holes(indices, before.holes, before.sensors, read)
-    fresh = district_rows(indices, read, holes, received.pair_variance)
-    changed = np.bincount(indices.layout.row_total[fuller], minlength=indices.totals) > 0
+    totals = district_rows(indices, read, holes, received.pair_variance)
+    changed = np.bincount(indices.layout.row_total[renewed], minlength=indices.totals) > 0
     revised = np.flatnonzero(read.version > 1)
     block = replace(
         block,
         summary=replace(
             block.summary,
             districts=revised_rows(
-                summary.districts, with_silent_faults(indices, fresh, read, standing), changed
+                summary.districts, with_silent_faults(indices, totals, read, standing), changed
             ),
             first=summary.view(View.FIRST),
         ),
@@ -89,15 +99,18 @@ def revised_block(before: Block, received: Received, standing: Standing) -> Bloc
         holes=holes,
         evidence=[each for each in before.evidence if not received.count[each.targets].all()],
         imputed_variance=received.pair_variance,
+        screened_holes=[],
         overlays={View.FIRST: Overlay(revised, before.view(View.FIRST).take(revised))},
     )
     screened, screened_holes = read, holes
     if read.suspect.any():
         earlier = replace(before.view(View.SCREENED), curves=read.curves)
-        screened, _ = with_received(earlier, received.trusted(), version_step=0)
+        screened, _ = with_received(earlier, received.trusted(), 0, fresh)
         plain = [hole for hole in before.holes if not summary.districts.suspect[hole.total]]
         screened_holes = shrink_holes(indices, plain + before.screened_holes, earlier, screened)
-    block = _with_screened(indices, block, fresh, screened, screened_holes, standing, received)
+        believed = np.flatnonzero(read.suspect & overturned)
+        screened, screened_holes = _left_out(indices, believed, screened, screened_holes)
+    block = _with_screened(indices, block, totals, screened, screened_holes, standing)
     if block.summary.screened is None:
         return block
     districts = revised_rows(summary.view(View.SCREENED), block.summary.screened, changed)
@@ -111,7 +124,6 @@ def _with_screened(
     screened: SensorRows,
     holes: list[DistrictError],
     standing: Standing,
-    received: Received,
 ) -> Block:
     """`districts` are the rows as read, before any room is left for faults."""
     read, stand_ins, layout = block.sensors, screened.mean, indices.layout
@@ -124,15 +136,11 @@ def _with_screened(
         block = replace(block, overlays=overlays, screened_holes=holes)
     cause[sensor[rows[(strikes | cause)[sensor[rows]] == 0]]] = Cause.UNRECORDED
     listed = np.flatnonzero(cause[sensor] > 0)
-    doubted = districts.suspect.copy()
-    doubted[layout.row_total[listed[read.count[listed] > 0]]] = True
-    if doubted.any():
-        holes = holes + [h for h in block.holes if doubted[h.total] and not districts.suspect[h.total]]
-        counted, holes = _as_now_judged(received, cause > 0, screened, holes)
-        variance = _without_suspects(indices, block.imputed_variance, read, counted)
-        stand_ins = counted.mean.copy()
+    if districts.suspect.any():
+        variance = _without_suspects(indices, block.imputed_variance, read, screened)
+        stand_ins = screened.mean.copy()
         districts = revised_rows(
-            districts, district_rows(indices, counted, holes, variance, stand_ins), doubted
+            districts, district_rows(indices, screened, holes, variance, stand_ins), districts.suspect
         )
     last_read = np.full(len(layout.city), np.nan, np.float32)
     last_read[standing.sensor] = standing.last_read
@@ -151,26 +159,14 @@ def _with_screened(
     return replace(block, standing=standing, summary=summary)
 
 
-def _as_now_judged(
-    received: Received, suspect: Bools, screened: SensorRows, holes: list[DistrictError]
+def _left_out(
+    indices: Indices, rows: Ints, screened: SensorRows, holes: list[DistrictError]
 ) -> tuple[SensorRows, list[DistrictError]]:
-    """The rows and holes that districts are summed from, once later witnesses have overturned verdicts.
-
-    A sensor that was believed at first has no estimate, so its district's other sensors bound it.
-    """
-    indices, layout = received.indices, received.indices.layout
-    if (received.suspect & ~suspect).any():
-        counted, _ = with_received(screened, replace(received, suspect=suspect).trusted(), version_step=0)
-        screened, holes = counted, shrink_holes(indices, holes, screened, counted)
-    caught = np.flatnonzero(suspect[layout.row_sensor] & ~screened.suspect & (screened.count > 0))
-    if len(caught):
-        blank = replace(
-            silent_rows(indices, Reason.NOT_LIVE).take(caught),
-            suspect=np.ones(len(caught), bool),
-        )
-        screened = Overlay(caught, blank).over(screened)
-        holes = [hole for hole in holes if hole.total not in layout.row_total[caught]]
-    return screened, holes
+    """These rows were believed at first and have no estimate, so their districts' others bound them."""
+    if not len(rows):
+        return screened, holes
+    blank, totals = silent_rows(indices, Reason.NOT_LIVE).take(rows), indices.layout.row_total[rows]
+    return Overlay(rows, blank).over(screened), [hole for hole in holes if hole.total not in totals]
 
 
 def _without_suspects(

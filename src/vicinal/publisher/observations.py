@@ -9,7 +9,7 @@ import numpy as np
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.errors import InputError
 from vicinal.core.estimates import Observations
-from vicinal.core.report import Report, decode_report, part_filled
+from vicinal.core.report import Report, decode_report, part_filled, received_counts
 from vicinal.publisher.indices import Indices
 from vicinal.results.block import Block
 from vicinal.results.columns import rounded_up
@@ -25,10 +25,12 @@ Correction = tuple[Floats, Floats]
 
 @dataclass
 class Received:
-    """What a window's reports say. The first seven arrays have an entry for each sensor of the layout."""
+    """What a window's reports say. The first eight arrays have an entry for each sensor of the layout."""
 
     indices: Indices
     count: Ints
+    extra: Ints
+    """See `Report.extra`."""
     mean: Floats
     sd: Floats
     leq: Floats
@@ -47,6 +49,7 @@ class Received:
         return cls(
             indices,
             count=np.zeros(size, np.uint16),
+            extra=np.zeros(size, np.uint32),
             mean=np.full(size, np.nan, np.float32),
             sd=np.zeros(size, np.float32),
             leq=np.full(size, np.nan, np.float32),
@@ -68,6 +71,8 @@ class Received:
         received.leq[indices.leq_sensor], received.leq_sd[indices.leq_sensor] = mean[owned:], sd[owned:]
         for name in ("count", "mean", "sd", "leq", "suspect"):
             getattr(received, name)[indices.outside] = getattr(block.outside, name)
+        if block.extra is not None:
+            received.extra[:] = block.extra
         if (heard := block.summary.heard) and heard.made_up is not None:
             received.made_up[:] = heard.made_up
         elif heard:  # Format 2 marks only the rows.
@@ -85,6 +90,18 @@ class Received:
 
     def fullness(self) -> Floats:
         return fullness(self.count, self.sd, self.indices.readings)
+
+    def rank(self) -> Ints:
+        """For each sensor, a number that rises whenever it is taken from a later report."""
+        return _rank(self.count + self.extra.astype(np.int64), self.fullness())
+
+    def stored_extra(self) -> Ints | None:
+        """`Block.extra`. Halo reports are not part of a block."""
+        if not self.extra.any():
+            return None
+        extra, kept = np.zeros_like(self.extra), np.r_[: self.indices.layout.owned, self.indices.outside]
+        extra[kept] = self.extra[kept]
+        return extra if extra.any() else None
 
     def trusted(self) -> "Received":
         """A copy in which the suspect sensors are silent. `pair_variance` is still that of all."""
@@ -122,7 +139,7 @@ class Received:
         *,
         halo: bool = False,
     ) -> int:
-        """Takes each sensor from its fullest report, and returns how many were not for this layout.
+        """Takes each sensor from its latest report, and returns how many were not for this layout.
 
         A tie goes to what was heard already, and then to the report whose bytes sort first. Halo reports
         never speak for owned sensors, since this cell has not acknowledged them. Their errors are not read.
@@ -167,8 +184,8 @@ class Received:
         sensors, sizes = indices.members(gateways), indices.gateway_size[gateways]
         count = np.frombuffer(b"".join([report.counts for report in reports]), "<u2")
         inexact = part_filled(reports, count, indices.readings)
-        held = fullness(self.count.take(sensors), self.sd.take(sensors), indices.readings)
-        fuller = fullness(count, inexact, indices.readings) > held
+        received = received_counts(reports)
+        fuller = _rank(received, fullness(count, inexact, indices.readings)) > self.rank().take(sensors)
         if halo:
             fuller &= sensors >= indices.layout.owned
         else:
@@ -190,6 +207,7 @@ class Received:
             if len(part) or self.sd.any() or self.leq_sd.any():
                 self._merge_errors(reports, sizes, sensors, fuller, part, gain)
         self.count[taken], self.mean[taken] = count[kept], mean[kept]
+        self.extra[taken], self.suspect[taken] = (received - count)[kept], False
         self.leq[sensors[with_leq[kept_leq]]] = leq[kept_leq]
         if marked := [at for at, report in enumerate(reports) if report.suspects or report.rejected]:
             flagged, rejected = _marks(reports, marked, sizes)
@@ -232,6 +250,11 @@ class Received:
             kept_sd = np.where(gone > 0, subset_sd(kept_sd, before, left), kept_sd)
         self.leq_sd[taken] = 0
         self.pair_variance[:] = rounded_up((kept_sd + np.sqrt(new_variance)) ** 2)
+
+
+def _rank(received: Ints, full: Floats) -> Ints:
+    """Orders a sensor's reports: by what the gateway had heard, and then by how complete that seemed."""
+    return np.asarray(received << 18 | (2 * full).astype(np.int64))
 
 
 def sums(group: Ints, values: Floats | Ints | Bools, groups: int) -> Floats:

@@ -142,14 +142,15 @@ class Publisher:
     def revise(self, block: Block, reports: list[bytes]) -> Block:
         """Adds late reports to a block, without the estimator.
 
-        Only rows that gain readings get a new version.
+        Only rows that gain readings, or whose `suspect` is overturned, get a new version.
         """
         window, before = block.summary.window, block.summary
         received = Received.in_block(self._indices, block)
-        held = received.fullness()
+        held = received.rank()
         self.skipped_reports += received.add(window, reports, self.configuration.correction(window))
-        standing = self._screened(window, received, received.fullness() > held, block.standing)
-        block = revised_block(block, received, standing)
+        fresh = received.rank() > held
+        standing = self._screened(window, received, fresh, block.standing)
+        block = revised_block(block, received, standing, fresh)
         if block.summary.districts is not before.districts:
             with self._guard("alerts", window):
                 block = _with_alerts(self._with_heard(block, received), self.alerts.revised(before.alerts))
@@ -254,6 +255,7 @@ class Publisher:
             standing = self.screen.judge(
                 window, received.mean, received.suspect, muted, fresh, before, received.leq
             )
+            received.suspect[standing.sensor] = False  # Late witnesses may have cleared one.
             _mark(received, standing)
             count = received.fullness()
             part = np.flatnonzero(fresh & (count < self._indices.readings))

@@ -50,8 +50,13 @@ def estimated_rows(indices: Indices, estimates: Estimates, correction: Correctio
     return replace(rows, curves=curves)
 
 
-def with_received(rows: SensorRows, received: Received, version_step: int) -> tuple[SensorRows, Bools]:
-    """The rows after those that `received` has more readings of are replaced, and which those were."""
+def with_received(
+    rows: SensorRows, received: Received, version_step: int, fresh: Bools | None = None
+) -> tuple[SensorRows, Bools]:
+    """The rows after some are replaced from `received`, and which those were.
+
+    They are those that it has in more periods, and those of the `fresh` sensors, unless it has them silent.
+    """
     indices = received.indices
     layout = indices.layout
 
@@ -61,6 +66,8 @@ def with_received(rows: SensorRows, received: Received, version_step: int) -> tu
     count = received.count[layout.row_sensor]
     full = received.fullness()[layout.row_sensor]
     fuller = full > fullness(rows.count, rows.sd, indices.readings)
+    if fresh is not None:
+        fuller |= fresh[layout.row_sensor] & (count > 0)
     part = np.flatnonzero(fuller & (full < indices.readings))
     shape, curves = rows.shape * ~fuller, rows.curves
     if len(part):
@@ -70,9 +77,9 @@ def with_received(rows: SensorRows, received: Received, version_step: int) -> tu
     merged = replace(
         rows,
         mean=np.where(fuller, by_row(received.mean, received.leq), rows.mean),
-        count=np.maximum(count, rows.count),
+        count=np.where(fuller, count, rows.count),
         reason=rows.reason * ~fuller,
-        suspect=rows.suspect | (fuller & received.suspect[layout.row_sensor]),
+        suspect=np.where(fuller, received.suspect[layout.row_sensor], rows.suspect),
         version=rows.version + fuller * np.uint32(version_step),
         sd=np.where(fuller, by_row(received.sd, received.leq_sd), rows.sd),
         shape=shape,

@@ -109,7 +109,7 @@ NO_SUSPECTS = Suspects(*(np.zeros(0, kind) for kind in ("i4", "u1", "i8", "f4", 
 class Standing:
     """The screen's state: the sensors of the layout, halo included, that are suspect or have been odd.
 
-    A revision may overturn a verdict here. The row keeps its `suspect`, as an exact result never changes.
+    A revision may overturn a verdict here, and the row's `suspect` then follows under a new version.
     """
 
     sensor: Ints
@@ -219,6 +219,8 @@ class Block:
     screened_holes: list[DistrictError] = field(default_factory=list)
     """The screened view's holes, of the district rows that have a suspect reading."""
     standing: Standing = NO_STANDING
+    extra: Ints | None = None
+    """For each sensor of the layout, the `Report.extra` that it was last taken with. None if all are zero."""
 
     def view(self, view: View) -> SensorRows:
         return self.overlays[view].over(self.sensors) if view in self.overlays else self.sensors

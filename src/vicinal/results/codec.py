@@ -33,9 +33,9 @@ from vicinal.results.block import (
 )
 from vicinal.results.columns import Column, pack, unpack, unpack_at, unpack_many
 
-FORMAT = 3
-"""Format 2 lacks some columns of `Heard` and `Suspects`. Format 1 also lacks the fields that have defaults
-here, and `_lift` does the rest."""
+FORMAT = 4
+"""Format 3 lacks `extra`. Format 2 also lacks some columns of `Heard` and `Suspects`. Format 1 also lacks the
+fields that have defaults here, and `_lift` does the rest."""
 
 T = TypeVar("T")
 Columns = dict[str, Column]
@@ -90,6 +90,7 @@ class _Detail(msgspec.Struct, array_like=True):
     overlays: dict[View, tuple[_Lists, Columns]] = {}
     screened_holes: list[_Hole] = []
     standing: Columns | None = None
+    extra: Column | None = None
 
 
 def encode(block: Block) -> tuple[bytes, bytes]:
@@ -126,6 +127,7 @@ def encode(block: Block) -> tuple[bytes, bytes]:
         },
         stored_holes[len(block.holes) :],
         _pack_fields(block.standing) if len(block.standing.sensor) else None,
+        None if block.extra is None else pack(block.extra),
     )
     return _wrap(summary), _wrap(detail)
 
@@ -187,6 +189,7 @@ def decode(summary: bytes, detail: bytes) -> Block:
         {view: _unpack_overlay(*each, sensors) for view, each in stored.overlays.items()},
         holes[len(stored.holes) :],
         Standing(**_unpack_fields(stored.standing)) if stored.standing else NO_STANDING,
+        unpack(stored.extra) if stored.extra else None,
     )
 
 

@@ -1,4 +1,4 @@
-"""How much of a result has been received, which orders its versions and says whether it is exact."""
+"""How much of a result has been received, which says whether it is exact."""
 
 import numpy as np
 

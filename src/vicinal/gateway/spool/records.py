@@ -22,7 +22,7 @@ class ReportRecord(msgspec.Struct, array_like=True, frozen=True, tag=0):
     trusted: bool
     report: bytes
     sheet: bytes
-    """The readings, so that late ones can be added. Little is left of a complete window's."""
+    """The readings, so that late ones can be added. A complete window's are in `RecentReadings`."""
     basis: Basis | None = None
     """If the clock had not been verified, or was on trial."""
 
@@ -95,7 +95,7 @@ class Framing(Generic[T]):
             return None, start
 
 
-MAGIC = b"\xc1VS3"
-"""Version 1 lacks the basis and tag 3. Versions 1 and 2 lack tag 4, and a sheet for a complete window."""
-_SPOOL: Framing[Record] = Framing((b"\xc1VS1", b"\xc1VS2", MAGIC), Record)
+MAGIC = b"\xc1VS4"
+"""Version 1 lacks the basis and tag 3. Versions 1 and 2 lack tag 4. Sheets are deflated from version 4."""
+_SPOOL: Framing[Record] = Framing((b"\xc1VS1", b"\xc1VS2", b"\xc1VS3", MAGIC), Record)
 pack, unpack = _SPOOL.pack, _SPOOL.unpack

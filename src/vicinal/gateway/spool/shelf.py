@@ -2,14 +2,16 @@
 
 from pathlib import Path
 
+from vicinal.gateway.spool.departed import Departed
+
 BYTES_MAX = 256 << 20
 
 
 class Shelf:
-    """Without a window's earlier readings, the rest would only make another partial report."""
+    """Without a window's earlier readings, the rest cannot be counted."""
 
-    def __init__(self, folder: Path) -> None:
-        self._folder = folder
+    def __init__(self, folder: Path, departed: Departed) -> None:
+        self._folder, self._departed = folder, departed
         self.sizes = {int(p.stem): p.stat().st_size for p in folder.glob("*.spool") if p.stem.isdecimal()}
         """By the file's number."""
 
@@ -25,7 +27,7 @@ class Shelf:
 
     def drop_oldest(self) -> None:
         del self.sizes[oldest := min(self.sizes)]
-        self._path(oldest).unlink(missing_ok=True)
+        self._departed.replace(oldest, self._path(oldest))
 
     def _path(self, number: int) -> Path:
         return self._folder / f"{number}.spool"

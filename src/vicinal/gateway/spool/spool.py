@@ -15,6 +15,8 @@ from msgspec.structs import replace
 from vicinal.core.report import REPORT_BYTES_MAX, Outcome
 from vicinal.gateway.clock import Basis
 from vicinal.gateway.notices import Notices
+from vicinal.gateway.spool.departed import Departed
+from vicinal.gateway.spool.recent import RecentReadings
 from vicinal.gateway.spool.records import (
     MisdatedRecord,
     OutcomeRecord,
@@ -90,7 +92,9 @@ class Spool:
         self._unsaved_serial = self._lost = 0
         self._unsynced = {data_dir, data_dir.parent}
         self._trusted: set[int] = set()
-        self._site, self._shelf = site, Shelf(self._folder / "old")
+        self.recent = RecentReadings(self._folder / "recent", self.sync_again)
+        self._departed = Departed(self._folder, self.sync_again)
+        self._site, self._shelf = site, Shelf(self._folder / "old", self._departed)
         for number, segment in _segments_in(self._folder):
             self._admit(number, segment)
 
@@ -165,11 +169,13 @@ class Spool:
                 spare = [
                     number for number, segment in self._segments.items() if segment.size and _is_done(segment)
                 ]
-                if error.errno not in (errno.ENOSPC, errno.EDQUOT) or not (spare or self._shelf.sizes):
+                if error.errno not in (errno.ENOSPC, errno.EDQUOT):
                     raise
                 if self._shelf.sizes:
                     self._shelf.drop_oldest()
-                else:
+                elif not self.recent.drop_oldest():
+                    if not spare:
+                        raise
                     self._delete(min(spare))
 
     def take_unsynced(self) -> set[Path]:
@@ -200,6 +206,10 @@ class Spool:
             if item.window == window and suits(item.origin):
                 return segment.read(item)
         return None
+
+    def heard_in_deleted(self, window: int) -> dict[int, bytes] | None:
+        """See `Departed.heard`."""
+        return self._departed.heard(window // SEGMENT_WINDOWS, window)
 
     def reports_of(self, window: int) -> list[Entry]:
         """Those on the disk, in the order of writing."""
@@ -513,7 +523,7 @@ class Spool:
         return segment
 
     def _delete(self, number: int) -> None:
-        self._segments[number].path.unlink(missing_ok=True)
+        self._departed.replace(number, self._segments[number].path)
         del self._segments[number]
 
     def _tell_loss(self, segment: Segment) -> None:

@@ -5,7 +5,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from vicinal.core.arrays import Bools, Floats
+from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.channels import has_leq, limits_of
 from vicinal.core.city import project_m
 from vicinal.core.kinds import Kinds, KindSpec
@@ -74,8 +74,11 @@ class Aggregator:
             window, bytes(2 * size), nothing * size, nothing * len(self._with_leq), simulated=simulated
         )
 
-    def amended(self, body: bytes, tallied: dict[int, Tallied], suspect: Bools) -> bytes:
-        """The report with more suspects, and with the `tallied` sensors averaged over all their readings."""
+    def amended(self, body: bytes, tallied: dict[int, Tallied], suspect: Bools, received: Ints) -> bytes:
+        """The report with more suspects, and with the `tallied` sensors averaged over all their readings.
+
+        `received` is what `received_counts` is to say of it.
+        """
         report, sds = decode_report(body), np.zeros(len(suspect))
         counts = np.frombuffer(report.counts, "<u2")
         means, leqs = (np.frombuffer(data, "<f4").copy() for data in (report.means, report.leqs))
@@ -93,7 +96,11 @@ class Aggregator:
         suspect[np.frombuffer(report.suspects, "<u2")] = True
         places = suspect.nonzero()[0].astype("<u2").tobytes()
         report = msgspec.structs.replace(report, means=means.tobytes(), leqs=leqs.tobytes(), suspects=places)
-        return _encode(self._with_errors(report, sds) if sds.any() else report)
+        report = self._with_errors(report, sds) if sds.any() else report
+        counts = np.frombuffer(report.counts, "<u2")
+        if (extra := (received - counts) * (counts > 0)).any():
+            report = msgspec.structs.replace(report, format=FORMAT, extra=extra.astype("<u4").tobytes())
+        return _encode(report)
 
     def _with_errors(self, report: Report, sds: Floats) -> Report:
         """Makes part-filled the complete sensors that have an sd. They may well lack the same moments."""

@@ -28,6 +28,7 @@ class ReadingBuffer:
     """The windows that are in memory.
 
     `recall` gives what was already reported of one that is not: a blank sheet if nothing was.
+    `withhold` is given the name, time and value of a reading whose window's earlier ones are gone.
     """
 
     def __init__(
@@ -37,6 +38,7 @@ class ReadingBuffer:
         kind_table: Kinds,
         recall: Callable[[int], Sheet],
         tally: Tally,
+        withhold: Callable[[str, float, float], None],
     ) -> None:
         self.windows = range(sys.maxsize)
         """Those that this roster applies to."""
@@ -52,11 +54,13 @@ class ReadingBuffer:
         self.full_rows = {name: row for row, name in enumerate(self.full_names)}
         self.rows = self.full_rows | {name: row for row, name in enumerate(self.names)}
         self._low, self._high = limits_of(kind_table)[list(roster.kinds)].T.copy()
-        self._timing, self._recall, self._tally = timing, recall, tally
+        self._timing, self._recall, self._tally, self._withhold = timing, recall, tally, withhold
         self._period_ms, self._window_ms = 1000 * timing.period_s, 1000 * timing.window_s
         self._jitter_ms = round(JITTER_SHARE * self._period_ms)
         self._early_ms = min(self._jitter_ms, 3 * self._window_ms // 100)
         """How much too early the first reading of a window may be stamped."""
+        self._first_tick_ms = self._period_ms - self._jitter_ms
+        """A reading that is stamped before this cannot be its window's second tick, come early."""
         self._windows_max = min(
             max(OPEN_BYTES_MAX // (8 * len(self.names) * timing.readings), 6), OPEN_WINDOWS_MAX
         )
@@ -132,24 +136,25 @@ class ReadingBuffer:
             return
         self.arrivals.note(heard, *(piece.span_s or (piece.time_s, piece.time_s)), now_s)
         sheet, first, instants = self._sheet(window), stamp // self._period_ms, values.shape[1]
-        last, spent = stamp + self._period_ms * (instants - 1), np.count_nonzero(sheet.spent)
-        if spent == len(self.names) and last < self._window_ms - self._jitter_ms:
-            self._tally.add("repeats", count=count)
-            return
+        last = stamp + self._period_ms * (instants - 1)
         where = rows, slice(first, first + instants)
-        plain = distinct and not (spent or sheet.extra or self._may_straddle(stamp))
+        stamps = stamp if instants == 1 else stamp + self._period_ms * np.arange(instants)
+        plain = distinct and not (np.count_nonzero(sheet.gone) or sheet.extra or self._may_straddle(stamp))
         if plain and last >= self._window_ms - self._early_ms:
             plain = not (
                 np.isfinite(sheet.values[rows, 0]) & (sheet.stamps[rows, 0] <= self._jitter_ms)
             ).any()
         if plain and np.count_nonzero(np.isnan(sheet.values[where])) == given.size:
             sheet.values[where] = values
-            sheet.stamps[where] = stamp if instants == 1 else stamp + self._period_ms * np.arange(instants)
+            sheet.stamps[where] = stamps
             accepted = count if values is piece.values else int(np.count_nonzero(np.isfinite(values)))
             self._note(window, sheet, heard, (stamp, last), accepted, now_s, piece.simulated)
             return
+        repeated = (sheet.values[where] == values) & (sheet.stamps[where] == stamps) & (values < math.inf)
+        if count := int(np.count_nonzero(repeated)):
+            self._tally.add("repeats", count=count)
         numbers = self._numbers[rows].tolist()
-        for i, k in np.argwhere(given).tolist():
+        for i, k in np.argwhere(given & ~repeated).tolist():
             self.file(
                 numbers[i], window, stamp + self._period_ms * k, values.item(i, k), now_s, piece.simulated
             )
@@ -178,39 +183,40 @@ class ReadingBuffer:
         """Files one reading, unless it is a copy. An infinite value only marks its period as rejected."""
         self.filings += 1
         sheet, column = self._sheet(window), max(stamp, 0) // self._period_ms
-        if sheet.spent[row]:
-            if self._follows_complete(sheet, row, window, stamp):
-                self.file(row, window + 1, stamp - self._window_ms, value, now_s, simulated)
-            else:
-                self._tally.add("repeats")
+        if sheet.gone[row]:
+            if value < math.inf:
+                self._tally.add("gone", self.names[row])
+                self._withhold(self.full_names[row], self._timing.start_s(window) + stamp / 1000, value)
             return
         held = sheet.values.item(row, column)
-        taken = math.isfinite(held)
+        taken, early = math.isfinite(held), []
         if value == math.inf:
             if held == held:
                 return
         elif taken or row in sheet.extra or self._may_straddle(stamp) or self._may_be_early(window, stamp):
             if self._is_copy(sheet, row, window, stamp, value, now_s):
                 return
-            if self._is_early_tick(sheet, row, window, stamp):
+            if self._is_early_tick(sheet, row, window, stamp, now_s):
                 self.file(row, window + 1, stamp - self._window_ms, value, now_s, simulated)
                 return
             if not self._has_room(sheet, row, window, now_s):
                 return
-            if (
-                taken
-                and sheet.stamps.item(row, column) < -self._early_ms
-                and 0 <= 2 * stamp < self._period_ms
-            ):
-                # What came over from an exact window was no tick after all, as the period has its own.
-                self._tally.add("surplus", self.names[row])
-                taken = False
+            if 0 <= stamp < self._first_tick_ms and self._may_hand_back(sheet, row, window):
+                early = sheet.hand_back(row)  # They were no early ticks, as the period has its own.
+                taken = math.isfinite(sheet.values.item(row, column))
         if taken:
             sheet.extra.setdefault(row, {})[stamp] = value
             self._extras += 1
         else:
             sheet.values[row, column], sheet.stamps[row, column] = value, stamp
         self._note(window, sheet, row, (stamp, stamp), value < math.inf, now_s, simulated)
+        for early_stamp, early_value in early:
+            self._tally.counts["readings"] -= 1
+            self.file(row, window - 1, early_stamp + self._window_ms, early_value, now_s, sheet.simulated)
+
+    def _may_hand_back(self, sheet: Sheet, row: int, window: int) -> bool:
+        first = min(sheet.stamps.item(row, 0), min(sheet.extra.get(row, ()), default=0))
+        return first < 0 and window - 1 in self.windows and not self._sheet(window - 1).gone[row]
 
     def _may_straddle(self, stamp: int) -> bool:
         """Whether a copy of a reading with this stamp could be in the period before or after."""
@@ -230,29 +236,31 @@ class ReadingBuffer:
         """Two values under one stamp cannot both be right, so then the sensor's window is not exact."""
         fast = self._is_fast(sheet, row) or self._is_fast(self.sheets.get(window - 1), row)
         within_ms = 0 if fast else COPY_MS
-        near = list(sheet.near(row, stamp, within_ms, self._period_ms))
-        side = -1 if stamp < COPY_MS else 1
-        other = None
-        if self._may_be_early(window, stamp):
-            other, side = self._sheet(window + 1), 1
+        sheets = {window: sheet}
+        if stamp >= self._window_ms - self._jitter_ms and window + 1 in self.windows:
+            sheets[window + 1] = self._sheet(window + 1)  # It may have been taken for an early tick.
         elif not COPY_MS <= stamp < self._window_ms - COPY_MS:
-            other = self.sheets.get(window + side)
-        if other:
-            near += other.near(row, stamp - side * self._window_ms, within_ms, self._period_ms)
-        if any(held == value for _, held in near):
+            side = window + (-1 if stamp < COPY_MS else 1)
+            sheets |= {side: self.sheets[side]} if side in self.sheets else {}
+        near = [
+            (at, *found)
+            for at, each in sheets.items()
+            for found in each.near(row, stamp + (window - at) * self._window_ms, within_ms, self._period_ms)
+        ]
+        if any(held == value for _, _, held in near):
             self._tally.add("repeats")
             return True
-        if any(distance == 0 for distance, _ in near):
-            self._tally.add("conflicts", self.names[row])
-            self._doubt(sheet, row, window, now_s)
-            return True
+        for at, distance, _ in near:
+            if distance == 0:
+                self._tally.add("conflicts", self.names[row])
+                self._doubt(sheets[at], row, at, now_s)
+                return True
         return False
 
-    def _is_early_tick(self, sheet: Sheet, row: int, window: int, stamp: int) -> bool:
+    def _is_early_tick(self, sheet: Sheet, row: int, window: int, stamp: int, now_s: float) -> bool:
         """Whether the sensor ticks on the boundary, and this is the next window's first reading."""
-        final = sheet.final is not None and sheet.final[row]
         if not (
-            self._follows_complete(sheet, row, window, stamp) if final else self._may_be_early(window, stamp)
+            self._may_be_early(window, stamp) or self._follows_complete(sheet, row, window, stamp, now_s)
         ):
             return False
         size, period_ms, before = self._timing.readings, self._period_ms, self.sheets.get(window - 1)
@@ -269,22 +277,22 @@ class ReadingBuffer:
         )
         if last and last[-1] >= self._window_ms - self._jitter_ms:
             return False  # This window's first tick stayed in the one before, so it has a reading too many.
-        return is_next_tick([*earlier, *last, *stamps], stamp, period_ms)
+        if not is_next_tick([*earlier, *last, *stamps], stamp, period_ms):
+            return False
+        after = self._sheet(window + 1)
+        return not (after.gone[row] or after.begins(row, self._first_tick_ms))
 
-    def _follows_complete(self, sheet: Sheet, row: int, window: int, stamp: int) -> bool:
-        """Whether a reading whose window is already exact is a tick for the next one's free first period."""
+    def _follows_complete(self, sheet: Sheet, row: int, window: int, stamp: int, now_s: float) -> bool:
+        """Whether it is stamped near the end of a window that has ended with a reading in every period."""
         return (
             stamp >= self._window_ms - self._jitter_ms
             and window + 1 in self.windows
-            and row not in self.cadences.fast
-            and not sheet.endings(self._period_ms)[row]
-            and not self._sheet(window + 1).begins(row, self._period_ms)
+            and now_s >= self._timing.close_s(window)
+            and not sheet.may_end(row, self._period_ms)
+            and bool(np.isfinite(sheet.by_period(self._timing)[row]).all())
         )
 
     def _has_room(self, sheet: Sheet, row: int, window: int, now_s: float) -> bool:
-        if sheet.final is not None and sheet.final[row]:
-            self._tally.add("surplus", self.names[row])
-            return False
         if len(sheet.extra.get(row, ())) >= READINGS_PER_S_MAX * self._timing.window_s:
             self._tally.add("flood", self.names[row])
             self._doubt(sheet, row, window, now_s)
@@ -292,8 +300,8 @@ class ReadingBuffer:
         return True
 
     def _doubt(self, sheet: Sheet, row: int, window: int, now_s: float) -> None:
-        """Keeps the row from becoming exact. The window is spooled again, so that this is not forgotten."""
-        if row not in sheet.doubtful and not (sheet.final is not None and sheet.final[row]):
+        """The row is not exact from now on, even if it has been."""
+        if row not in sheet.doubtful:
             sheet.doubtful.add(row)
             self.sheets[window], sheet.touched_s = sheet, now_s
             self.changed.setdefault(window, now_s)

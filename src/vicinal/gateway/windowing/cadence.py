@@ -5,7 +5,6 @@ where a tick that comes a moment early lands in the place of the one before. Sta
 the window's start.
 """
 
-import cmath
 import math
 from collections.abc import Callable, Sequence
 from itertools import dropwhile, pairwise
@@ -29,10 +28,6 @@ HOLE_GAPS = 1.5
 PHASE_SLACK_SHARE = 0.1
 """Of the period: the jitter that is allowed to a sensor which has shown none."""
 STEADY_TICKS = 4
-BEAT_SHARE, BEAT_STAMPS_MIN = 0.25, 10
-"""A beat is steady if four in five stamps lie within the first, as a share of the period, of its ticks."""
-TOGETHER_SHARE = 0.05
-"""Stamps that are within this share of the period came together."""
 GAPS_KEPT, GAPS_MIN = 64, 10
 """A cadence is judged from up to the first. It is changed or given up on no fewer than the second."""
 
@@ -170,9 +165,7 @@ class Cadences:
         return not (begun and ended) or any(gap > most_ms for gap in _gaps(stamps))
 
     def _ticks_lack(self, around: Around, row: int, before: list[int], stamps: list[int]) -> bool:
-        period_ms, size = self._period_ms, self._size
-        if row in around.sheet.extra and len(stamps) - _strays(before, stamps, period_ms, size) < size:
-            return True
+        period_ms = self._period_ms
         offsets = _offsets(before + stamps, period_ms)
         if (2 * max(map(abs, offsets)) / period_ms) ** len(offsets) >= CHANCE_MAX:
             # One stamp that is far off makes a long gap too, but then the gap beside it is short.
@@ -186,7 +179,7 @@ class Cadences:
 
     def _began_before(self, around: Around, row: int) -> bool:
         """Whether the tick at the window's start may have been stamped in the window before."""
-        return bool((around.before or around.recall(around.window - 1)).endings(self._period_ms)[row])
+        return (around.before or around.recall(around.window - 1)).may_end(row, self._period_ms)
 
 
 def is_next_tick(known: list[int], stamp: int, period_ms: int) -> bool:
@@ -200,44 +193,6 @@ def is_next_tick(known: list[int], stamp: int, period_ms: int) -> bool:
     if len(known) >= STEADY_TICKS - 1 and max(most, own) + 3 * (max(most, own) - min(least, own)) < 0:
         return False
     return least - slack <= own <= most + slack
-
-
-def _strays(before: list[int], stamps: list[int], period_ms: int, size: int) -> int:
-    """How many `stamps` are no tick of a steady beat, as every tick that they could be is there.
-
-    An uneven sensor has none. A short window's beat is judged with the stamps `before` it, if they share it.
-    """
-    phase = _beat((before + stamps)[-max(BEAT_STAMPS_MIN, len(stamps)) :], period_ms)
-    if phase is None and (phase := _beat(stamps, period_ms)) is None:
-        return 0
-    ticks, others = dict[int, float](), []
-    for place in sorted((stamp / period_ms - phase for stamp in stamps), key=_off_beat):
-        if _off_beat(place) <= BEAT_SHARE and round(place) not in ticks:
-            ticks[round(place)] = place - round(place)
-        else:
-            others.append(place)
-    slack = JITTER_SHARE / 2
-    missing = set(range(math.ceil(-slack - phase), math.floor(size + slack - phase) + 1)) - ticks.keys()
-    last = (stamp / period_ms - phase for stamp in before[-1:])
-    missing -= {round(place) for place in last if _off_beat(place) <= BEAT_SHARE}
-
-    def is_stray(place: float) -> bool:
-        # After a stall, a late tick comes together with the next, which is then as far off its own time.
-        late = max(slack, min(ticks.get(round(place), 0.0) + TOGETHER_SHARE, BEAT_SHARE))
-        return not any(-1 - slack <= place - tick <= 1 + late for tick in missing)
-
-    return sum(map(is_stray, others))
-
-
-def _beat(stamps: list[int], period_ms: int) -> float | None:
-    """Its phase, in periods, if it is steady."""
-    known = [stamp / period_ms for stamp in stamps]
-    phase = cmath.phase(sum(cmath.rect(1, math.tau * each) for each in known)) / math.tau
-    return phase if sum(_off_beat(each - phase) > BEAT_SHARE for each in known) <= len(known) // 5 else None
-
-
-def _off_beat(place: float) -> float:
-    return abs(place - round(place))
 
 
 def _gaps(stamps: list[int]) -> list[int]:

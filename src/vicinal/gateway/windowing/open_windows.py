@@ -1,17 +1,19 @@
 """The open windows of one list of sensors, and their way into the spool."""
 
-import math
-from functools import cached_property
+from contextlib import suppress
+from functools import cached_property, partial
 
 import numpy as np
 
 from vicinal.core.arrays import Bools
 from vicinal.core.report import decode_report
+from vicinal.core.roster import Roster
 from vicinal.core.schedule import Term
 from vicinal.gateway.clock import TOLERANCE_S, Clock
 from vicinal.gateway.notices import Tally
 from vicinal.gateway.spool.records import ReportRecord
 from vicinal.gateway.spool.spool import Entry, Spool
+from vicinal.gateway.spool.uncounted import keep_uncounted
 from vicinal.gateway.windowing.aggregate import Aggregator, Tallied
 from vicinal.gateway.windowing.buffer import ReadingBuffer
 from vicinal.gateway.windowing.sheet import Sheet, complete_rows
@@ -42,7 +44,8 @@ class OpenWindows:
             term.roster.digest(),
             file,
         )
-        self.buffer = ReadingBuffer(term.roster, file.timing, term.kinds, self._recall, tally)
+        withhold = partial(keep_uncounted, spool.data_dir, spool.sync_again)
+        self.buffer = ReadingBuffer(term.roster, file.timing, term.kinds, self._recall, tally, withhold)
         self.shape = len(term.roster.sensors), file.timing.readings
         self._timing, self._spool, self._clock, self._tally, self._made = (
             file.timing,
@@ -51,7 +54,7 @@ class OpenWindows:
             tally,
             made,
         )
-        self._simulated, self._period_ms = False, 1000 * file.timing.period_s
+        self._simulated = False
 
     @cached_property
     def _aggregator(self) -> Aggregator:
@@ -91,12 +94,13 @@ class OpenWindows:
         ripe = [w for w in late if late[w] + gather_s <= now_s or (w in newest and not buffer.awaited(w))]
         for window in sorted(ripe)[:LATE_AT_ONCE_MAX]:
             self.report(window, now_s)
-            del late[window]
         buffer.forget(current - 2, now_s)
-        return [since_s + gather_s for since_s in late.values()]
+        return [since_s + gather_s for window, since_s in late.items() if window in buffer.changed]
 
     def report(self, window: int, now_s: float) -> None:
         sheet, arrivals = self.buffer.sheets[window], self.buffer.arrivals
+        if sheet.handed_back and window - 1 in self.buffer.changed:
+            self.report(window - 1, now_s)  # Or a crash could leave a reading in neither window.
         del self.buffer.changed[window]
         values, self._simulated = sheet.by_period(self._timing), sheet.simulated
         if not (report := self._aggregator.close(window, values, sheet.simulated)):
@@ -108,17 +112,21 @@ class OpenWindows:
             for row in sheet.extra.keys() | lacking.keys()
             if complete[row]
         }
-        if tallied or not arrivals.all_prompt:
-            report = self._aggregator.amended(report, tallied, arrivals.misdated(now_s))
+        if lacking or sheet.extra or sheet.doubtful or sheet.handed_back or not arrivals.all_prompt:
+            report = self._aggregator.amended(report, tallied, arrivals.misdated(now_s), sheet.received())
         for row in tallied:
             if len(tallied[row].values) > self._timing.readings + 1:
                 self._tally.add("fast", self.buffer.names[row])
         if now_s - self._timing.close_s(window) > OLD_S and not self._clock.error_s:
             self._tally.add("old", self.buffer.names[(values == values).any(axis=1).argmax()])
         complete[list(lacking)], ended = False, now_s >= self._timing.close_s(window)
-        sheet.final, sheet.short = complete if ended else None, set(lacking)
-        done = ended and (complete | sheet.spent).all() and sheet.lags_s is None
-        self._file(window, report, sheet.to_spent_bytes(self._period_ms) if done else sheet.to_bytes())
+        sheet.closed, sheet.short = ended, set(lacking)
+        kept = sheet.to_bytes()
+        if ended and (complete | sheet.gone).all() and sheet.lags_s is None:
+            with suppress(OSError):  # They then go with the report, which waits in memory if it must.
+                self._spool.recent.add(window, self.shape[1], report, kept)
+                kept = b""
+        self._file(window, report, kept)
         if sheet.early_report:
             self._spool.supersede(sheet.early_report, self._made[-1])
         sheet.early_report = b"" if ended else report
@@ -126,16 +134,14 @@ class OpenWindows:
         self._reconsider(window + 1, now_s)
 
     def _lacking(self, window: int, covered: Bools, now_s: float) -> dict[int, int]:
-        """How many readings these rows lack, though they have one in each period. A final row lacks none."""
+        """How many readings these rows lack, though they have one in each period."""
         around = self.buffer.around(window)
-        if (final := around.sheet.final) is not None:
-            covered = covered & ~final
         lacking = self.buffer.cadences.lacking(around, covered, now_s < self._timing.close_s(window + 2))
         return {row: 1 for row in around.sheet.doubtful if covered[row]} | lacking
 
     def _reconsider(self, window: int, now_s: float) -> None:
         """The readings of a neighbour can show that a window lacks none after all."""
-        if (sheet := self.buffer.sheets.get(window)) and sheet.short and sheet.final is not None:
+        if (sheet := self.buffer.sheets.get(window)) and sheet.short and sheet.closed:
             covered = np.isin(np.arange(self.shape[0]), list(sheet.short))
             if len(self._lacking(window, covered, now_s)) < len(sheet.short):
                 self.buffer.changed.setdefault(window, now_s)
@@ -173,7 +179,7 @@ class OpenWindows:
         if record and abs(record.origin - clock.origin) > 1:
             report = decode_report(record.report)
             sheet = Sheet.from_bytes(record.sheet, (len(report.counts) // 2, self.shape[1]))
-            ended_early = timing.close_s(window) > began_s and (sheet.final is not None or sheet.spent.all())
+            ended_early = timing.close_s(window) > began_s and sheet.closed
             if ended_early or self._came_too_soon(record.origin, sheet):
                 return self._spool.newest(window, clock.origin, own, others=False)
         return record
@@ -187,28 +193,43 @@ class OpenWindows:
         return bool((sheet.lags_s[:, 1] < least_s).any())
 
     def _recall(self, window: int, own: bool = True) -> Sheet:
-        """Reopens a window from its spooled readings.
-
-        Without a record, the report will hold only the new readings, and the centre keeps the fuller one.
-        """
+        """Reopens a window from its spooled readings."""
         origin, record = self._clock.origin, self._record(window, own)
         verified = not self._is_in_doubt(window)
         report = record and decode_report(record.report)
-        rosters = (self.roster, *(term.roster for term in self._gateway_file.terms))
-        roster = report and next((each for each in rosters if each.digest() == report.roster), None)
+        roster = report and self._roster_of(report.roster)
         if not (record and report and roster and (record.sheet or any(report.counts))):
             sheet = Sheet.blank(self.shape)
             sheet.lags_s = None if verified else np.full((self.shape[0], 2), np.nan)
+            sheet.gone |= self._departed(window)
             return sheet
         shape = len(roster.sensors), self.shape[1]
-        sheet = Sheet.from_bytes(record.sheet, shape)
-        if sheet.final is None and not sheet.spent.all():
+        kept = record.sheet or self._spool.recent.find(window, shape[1], record.report)
+        sheet = Sheet.from_bytes(kept, shape)
+        sheet.simulated |= report.simulated
+        if not sheet.closed:
             sheet.early_report = record.report
-        if self._clock.error_s == math.inf and not self._spool.trusts(origin):
-            sheet.final = None  # It is withheld, so the centre has called nothing exact.
         if verified:
             sheet.lags_s = None
         elif abs(record.origin - origin) > 1:  # Only the rows that this clock begins can be timed by it.
-            begun = np.isfinite(sheet.values).any(axis=1) | sheet.spent
+            begun = np.isfinite(sheet.values).any(axis=1) | sheet.gone
             sheet.lags_s = np.where(begun[:, None], [-np.inf, np.inf], np.nan)
         return sheet if report.roster == self.digest else sheet.moved(roster, self.roster)
+
+    def _roster_of(self, digest: int) -> Roster | None:
+        rosters = (self.roster, *(term.roster for term in self._gateway_file.terms))
+        return next((each for each in rosters if each.digest() == digest), None)
+
+    def _departed(self, window: int) -> Bools:
+        """The rows that had readings in a spool file which has been deleted.
+
+        There are none under a wrong clock, whose readings belong to other windows.
+        """
+        heard = {} if self._clock.error_s else self._spool.heard_in_deleted(window)
+        gone = np.full(self.shape[0], heard is None)
+        for digest, bits in (heard or {}).items():
+            if roster := self._roster_of(digest):
+                sheet = Sheet.blank((len(roster.sensors), 1))
+                sheet.gone[:] = np.unpackbits(np.frombuffer(bits, np.uint8), count=len(roster.sensors))
+                gone |= sheet.moved(roster, self.roster).gone
+        return gone

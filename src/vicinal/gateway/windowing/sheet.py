@@ -1,6 +1,7 @@
 """The readings of one window, kept so that each counts once and late ones can be added."""
 
 import math
+import zlib
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
@@ -16,6 +17,8 @@ UNDATED = -(2**31)
 """The stamp of a reading from a spool of format 1, which kept none. It stands for its whole period."""
 COPY_MS = 100
 """A reading with the value of another that is stamped this close is a restamped copy of it."""
+_PACKED = b"\xc1\xff\xff\xff"
+"""Begins a sheet of format 4, which is deflated, and has its arrays in planes of bytes."""
 
 
 class _Stored(msgspec.Struct, array_like=True):
@@ -25,11 +28,13 @@ class _Stored(msgspec.Struct, array_like=True):
     doubtful: set[int]
     simulated: bool
     lags: bytes
-    final: bytes
-    spent: bytes = b""
-    spent_endings: bytes = b""
+    closed: bytes
+    """Anything, if it is."""
+    gone: bytes = b""
+    unused: bytes = b""
     beyond: dict[int, tuple[int | None, int | None]] = {}
     stampers: bytes = b""
+    handed_back: dict[int, int] = {}
 
 
 @dataclass(slots=True)
@@ -39,21 +44,21 @@ class Sheet:
     values: Floats
     """The first reading of each period. NaN if there is none, and infinite if it was out of range."""
     stamps: Ints
-    spent: Bools
-    """Rows whose readings were let go once they were reported as complete."""
-    spent_endings: Bools
-    """What `endings` said of those rows."""
+    gone: Bools
+    """Rows whose reported readings have left the disk, so that no more can be added to them."""
     stampers: Ints
     """For each row, the bits of every `Stamper` of its readings."""
     extra: dict[int, dict[int, float]] = field(default_factory=dict)
     """By row and stamp: readings that found their period taken, through jitter or a faster rate."""
     doubtful: set[int] = field(default_factory=set)
     """Rows that had a reading which could not be kept. They are never called complete."""
+    handed_back: dict[int, int] = field(default_factory=dict)
+    """By row: how many readings were taken for early ticks of this window, and then turned out not to be."""
     simulated: bool = False
     lags_s: Floats | None = None
     """Only under an unverified clock: the least and the most lag of each sensor's readings."""
-    final: Bools | None = None
-    """Rows that have been reported as complete. The centre takes no more of those."""
+    closed: bool = False
+    """Whether it has been reported since the window ended."""
     touched_s: float = 0.0
     beyond: dict[int, tuple[int | None, int | None]] = field(default_factory=dict)
     """For a fast sensor, the stamps of its last reading before the window and its first after, if known."""
@@ -64,57 +69,75 @@ class Sheet:
 
     @classmethod
     def blank(cls, shape: tuple[int, int]) -> "Sheet":
-        spent, spent_endings = np.zeros((2, shape[0]), bool)
-        stampers = np.zeros(shape[0], np.uint8)
-        return cls(np.full(shape, np.nan, "<f4"), np.zeros(shape, "<i4"), spent, spent_endings, stampers)
+        gone, stampers = np.zeros(shape[0], bool), np.zeros(shape[0], np.uint8)
+        return cls(np.full(shape, np.nan, "<f4"), np.zeros(shape, "<i4"), gone, stampers)
 
     @classmethod
     def from_bytes(cls, data: bytes, shape: tuple[int, int]) -> "Sheet":
-        """Spools of formats 1 and 2 kept nothing of a complete window."""
+        """No bytes stand for a complete window whose readings are all gone."""
         sheet, cells = cls.blank(shape), shape[0] * shape[1]
         if not data:
-            sheet.spent[:] = sheet.spent_endings[:] = True
+            sheet.gone[:] = sheet.closed = True
             return sheet
-        if len(data) == 5 * cells and not _is_stored(data):  # format 1: the values, and a byte for each
+        if packed := data.startswith(_PACKED):
+            data = zlib.decompress(data[len(_PACKED) :])
+        elif len(data) == 5 * cells and not _is_stored(data):  # format 1: the values, and a byte for each
             sheet.values[:], sheet.stamps[:] = np.frombuffer(data, "<f4", cells).reshape(shape), UNDATED
-            sheet.final = complete_rows(sheet.values)
+            sheet.closed = True
             return sheet
         stored = msgspec.msgpack.decode(data, type=_Stored)
-        if stored.values:
+        if packed:
+            sheet.values[:] = _from_planes(stored.values, "<f4").reshape(shape)
+            steps = _from_planes(stored.stamps, "<i4").reshape(shape)
+            sheet.stamps[:] = steps.cumsum(axis=1, dtype="<i4")
+        elif stored.values:
             sheet.values[:] = np.frombuffer(stored.values, "<f4").reshape(shape)
             sheet.stamps[:] = np.frombuffer(stored.stamps, "<i4").reshape(shape)
         sheet.extra, sheet.doubtful, sheet.simulated = stored.extra, stored.doubtful, stored.simulated
-        sheet.beyond = stored.beyond
+        sheet.beyond, sheet.handed_back = stored.beyond, stored.handed_back
         sheet.stampers[:] = np.frombuffer(stored.stampers, np.uint8) if stored.stampers else Stamper.EITHER
         sheet.lags_s = np.frombuffer(stored.lags, "<f8").reshape(-1, 2).copy() if stored.lags else None
-        sheet.final = np.frombuffer(stored.final, bool) if stored.final else None
-        for flags, bits in ((sheet.spent, stored.spent), (sheet.spent_endings, stored.spent_endings)):
-            flags[:] = np.unpackbits(np.frombuffer(bits or b"\0", np.uint8), count=shape[0])
+        sheet.gone[:] = np.unpackbits(np.frombuffer(stored.gone or b"\0", np.uint8), count=shape[0])
+        sheet.closed = bool(stored.closed) or not stored.values
         return sheet
 
     def to_bytes(self) -> bytes:
-        lags, final = (b"" if each is None else each.tobytes() for each in (self.lags_s, self.final))
-        arrays = self.values.tobytes(), self.stamps.tobytes()
-        spent = _bits(self.spent), _bits(self.spent_endings)
-        stored = _Stored(*arrays, self.extra, self.doubtful, self.simulated, lags, final, *spent, self.beyond)
-        stored.stampers = self.stampers.tobytes()
-        return msgspec.msgpack.encode(stored)
+        steps = self.stamps.copy()
+        steps[:, 1:] -= self.stamps[:, :-1]
+        stored = _Stored(
+            _planes(self.values),
+            _planes(steps),
+            self.extra,
+            self.doubtful,
+            self.simulated,
+            b"" if self.lags_s is None else self.lags_s.tobytes(),
+            bytes(self.closed),
+            np.packbits(self.gone).tobytes(),
+            beyond=self.beyond,
+            stampers=self.stampers.tobytes(),
+            handed_back=self.handed_back,
+        )
+        return _PACKED + zlib.compress(msgspec.msgpack.encode(stored), 1)
 
-    def to_spent_bytes(self, period_ms: int) -> bytes:
-        """The little that is worth keeping once every row is complete."""
-        spent = _bits(np.ones_like(self.spent)), _bits(self.endings(period_ms))
-        return msgspec.msgpack.encode(_Stored(b"", b"", {}, set(), self.simulated, b"", b"", *spent))
+    def begins(self, row: int, within_ms: int) -> bool:
+        """Whether the row has a reading of its own so soon after the window's start."""
+        return any(0 <= stamp < within_ms for stamp, _ in self.readings(row))
 
-    def begins(self, row: int, period_ms: int) -> bool:
-        """Whether the row has a reading of its own in the first half of its first period."""
-        return math.isfinite(self.values.item(row, 0)) and 0 <= 2 * self.stamps.item(row, 0) < period_ms
+    def may_end(self, row: int, period_ms: int) -> bool:
+        """Whether the row may have a reading in about the last half of its last period."""
+        since = self.values.shape[1] * period_ms - period_ms // 2 - COPY_MS
+        return bool(self.gone[row]) or any(at >= since or at == UNDATED for at, _ in self.readings(row))
 
-    def endings(self, period_ms: int) -> Bools:
-        """The rows with a reading about as near to the next window's start as to their last period's."""
-        since, stamps = self.values.shape[1] * period_ms - period_ms // 2 - COPY_MS, self.stamps[:, -1]
-        endings: Bools = np.isfinite(self.values[:, -1]) & ((stamps >= since) | (stamps == UNDATED))
-        endings[[row for row, extra in self.extra.items() if max(extra) >= since]] = True
-        return endings | self.spent_endings
+    def hand_back(self, row: int) -> list[tuple[int, float]]:
+        """Removes the row's readings that are stamped before the window, and returns them."""
+        early = [(stamp, value) for stamp, value in self.readings(row) if UNDATED < stamp < 0]
+        for stamp, _ in early:
+            if self.extra.get(row, {}).pop(stamp, None) is None:
+                self.values[row, 0], self.stamps[row, 0] = np.nan, 0
+            self.handed_back[row] = self.handed_back.get(row, 0) + 1
+        if self.extra.get(row) == {}:
+            del self.extra[row]
+        return early
 
     def moved(self, made_for: Roster, roster: Roster) -> "Sheet":
         """A copy in the rows of another roster. A sensor that only `made_for` has is left out."""
@@ -123,22 +146,28 @@ class Sheet:
         places = {row: rows[key] for row, key in keys if key in rows}
         old, new, sheet = list(places), list(places.values()), Sheet.blank((len(rows), self.values.shape[1]))
         sheet.values[new], sheet.stamps[new] = self.values[old], self.stamps[old]
-        sheet.spent[new], sheet.spent_endings[new] = self.spent[old], self.spent_endings[old]
-        sheet.simulated, sheet.stampers[new] = self.simulated, self.stampers[old]
-        sheet.early_report = self.early_report if len(places) == len(self.spent) else b""
+        sheet.gone[new], sheet.simulated, sheet.closed = self.gone[old], self.simulated, self.closed
+        sheet.stampers[new] = self.stampers[old]
+        sheet.early_report = self.early_report if len(places) == len(self.gone) else b""
         sheet.extra = {places[row]: extra for row, extra in self.extra.items() if row in places}
         sheet.beyond = {places[row]: stamps for row, stamps in self.beyond.items() if row in places}
+        sheet.handed_back = {places[row]: count for row, count in self.handed_back.items() if row in places}
         sheet.doubtful = {places[row] for row in self.doubtful if row in places}
         if self.lags_s is not None:
             sheet.lags_s = np.full((len(rows), 2), np.nan)
             sheet.lags_s[new] = self.lags_s[old]
-        if self.final is not None:
-            sheet.final = np.zeros(len(rows), bool)
-            sheet.final[new] = self.final[old]
         return sheet
 
     def count(self, row: int) -> int:
         return int(np.count_nonzero(np.isfinite(self.values[row]))) + len(self.extra.get(row, ()))
+
+    def received(self) -> Ints:
+        """For each row, a number that rises whenever its result changes, and never falls."""
+        received: Ints = np.isfinite(self.values).sum(axis=1)
+        received[list(self.doubtful)] += 1
+        for row in self.extra.keys() | self.handed_back.keys():
+            received[row] += len(self.extra.get(row, ())) + self.handed_back.get(row, 0)
+        return received
 
     def readings(self, row: int) -> list[tuple[int, float]]:
         """The stamp and value of each, in order of time."""
@@ -169,8 +198,13 @@ class Sheet:
         return values
 
 
-def _bits(flags: Bools) -> bytes:
-    return np.packbits(flags).tobytes()
+def _planes(array: Floats | Ints) -> bytes:
+    """Every entry's first byte, then the second, and so on, as high bytes compress well."""
+    return array.view(np.uint8).reshape(-1, 4).T.tobytes()
+
+
+def _from_planes(data: bytes, dtype: str) -> Floats:
+    return np.frombuffer(data, np.uint8).reshape(4, -1).T.copy().view(dtype)
 
 
 def _is_stored(data: bytes) -> bool:

@@ -148,6 +148,7 @@ def translated(
             short=_moved_places(report.short, kept, filled),
             covariance=_covariance(report.covariance, old_kinds[part], kept[part]),
             leq_sds=np.frombuffer(report.leq_sds, "<f4")[kept[part & old_leq]].tobytes(),
+            extra=report.extra and _moved(report.extra, "<u4", kept, filled, 0),
             rejected=report.rejected and _moved(report.rejected, "<u2", kept, filled, 0),
         )
     )

@@ -1,0 +1,165 @@
+"""A result is the average of every reading that has come. One that cannot be counted is refused by name."""
+
+import csv
+import time
+
+import numpy as np
+import pytest
+
+from tests.gateway.pole import ROSTER, START, Pole
+from tests.gateway.test_completeness import Street
+from vicinal.core.timing import Timing
+from vicinal.gateway.spool import departed, recent, shelf
+from vicinal.gateway.spool.spool import KEEP_S
+
+
+@pytest.fixture
+def pole(tmp_path, monkeypatch):
+    pole = Pole(tmp_path, monkeypatch, Timing())
+    pole.prove()
+    return pole
+
+
+def post(pole, readings):
+    """Returns the causes for which any were refused, once the nodes have the rest."""
+    job = pole.post(readings).job
+    pole.run(15)
+    assert job.done
+    return {cause for _, cause in job.drops}
+
+
+def window_of(sensors, seconds=range(10), start_s=START):
+    return [(sensor, start_s + second + 0.5, 20.0) for sensor in sensors for second in seconds]
+
+
+def let_hours_pass(pole, seconds):
+    pole.true_s += seconds + 1
+    pole.run(20)
+    pole.core.spool.tidy(pole.core.clock.origin)
+
+
+def uncounted(pole):
+    with (pole.folder / "uncounted.csv").open() as file:
+        return [(row["sensor_id"], float(row["time"]), float(row["value"])) for row in csv.DictReader(file)]
+
+
+@pytest.mark.parametrize("fault", ["none", "crash", "power cut", "five hours"])
+def test_a_new_reading_revises_a_window_in_which_every_sensor_was_complete(pole, fault):
+    pole.run(10)
+    assert not post(pole, window_of(ROSTER.sensors)) and pole.result("s000", START) == (10, 20)
+    pole.tidy(), pole.tidy(), pole.run(40)
+    {"none": pole.prove, "crash": pole.start, "power cut": pole.cut_power}.get(
+        fault, lambda: let_hours_pass(pole, 5 * 3600)
+    )()
+    pole.prove()
+    for _ in range(2):
+        assert not post(pole, [("s001", START + 4.75, 130.0), *window_of(["s000"])])
+        assert (pole.result("s001", START), pole.result("s000", START)) == ((10, 30), (10, 20))
+    assert not post(pole, [("s001", START + 7.2, 150.0)]) and pole.result("s001", START) == (10, 40)
+
+
+@pytest.mark.parametrize("others", [ROSTER.sensors, ["s000"]], ids=["all complete", "some silent"])
+def test_a_second_value_for_one_stamp_is_refused_and_makes_an_exact_result_partial(pole, others):
+    pole.run(10)
+    post(pole, window_of(others))
+    pole.run(60)
+    for _ in range(2):
+        assert post(pole, [("s000", START + 4.5, 21.0)]) == {"conflicts"}
+        assert pole.result("s000", START) == (9, 20)
+        pole.start()
+    assert pole.core.counters["reports"] == 0
+
+
+def test_a_second_value_for_an_early_tick_makes_the_window_that_counted_it_partial(tmp_path):
+    street, stamps = Street(tmp_path), [k + (-0.02 if k == 10 else 0.02) for k in range(30)]
+    street.play([(50, 9.98, 21), *((s, s, 20) for s in stamps)], 60)
+    assert (street.exact, street.partial) == ({0: 20, 2: 20}, {1: 20})
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_a_fast_sensor_with_no_rhythm_ends_with_the_readings_that_were_overtaken(tmp_path, seed):
+    rng, street = np.random.default_rng(seed), Street(tmp_path)
+    stamps = np.unique(rng.uniform(0, 100, 1500).round(3))
+    values, delays_s = rng.uniform(10, 90, len(stamps)), rng.choice([0, 60], len(stamps), p=[0.97, 0.03])
+    street.play(zip(stamps + delays_s, stamps, values, strict=True), 180)
+    right = {window: values[stamps // 10 == window].mean() for window in range(9)}
+    assert {window: street.exact.get(window) for window in right} == pytest.approx(right)
+
+
+@pytest.mark.parametrize("restarted", [False, True])
+def test_a_reading_that_was_taken_for_the_next_windows_tick_goes_back_once_that_tick_comes(
+    tmp_path, restarted
+):
+    street = Street(tmp_path, 10, 10)
+    street.play([(0.4, 0.4, 20), (10.3, 9.6, 40)], 60)
+    assert street.exact == {0: 20, 1: 40}
+    if restarted:
+        street.restart()
+    street.play([(61, 10.4, 50), (70, 9.6, 40), (70, 10.4, 50)], 80)
+    assert street.exact == {0: 30, 1: 50}
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_whatever_comes_in_any_order_and_twice_ends_in_the_average_of_its_window(tmp_path, seed):
+    rng, street = np.random.default_rng(seed), Street(tmp_path)
+    ticks = np.arange(120) + rng.uniform(0.2, 0.6) + rng.uniform(-0.1, 0.1, 120)
+    stamps = np.unique(np.concatenate([ticks, rng.uniform(0, 100, 4)]).round(3))
+    values, delays_s = (
+        rng.uniform(10, 90, len(stamps)),
+        rng.choice([0, 15, 100], len(stamps), p=[0.8, 0.1, 0.1]),
+    )
+    again = rng.random(len(stamps)) < 0.3
+    repeats = zip(stamps[again] + 110, stamps[again], values[again], strict=True)
+    street.play([*zip(stamps + delays_s, stamps, values, strict=True), *repeats], 260, [0, 1, 2])
+    right = {window: values[stamps // 10 == window].mean() for window in range(11)}
+    assert {window: street.exact.get(window) for window in right} == pytest.approx(right)
+
+
+def test_an_extra_reading_that_comes_after_the_stated_time_is_refused_named_and_kept(pole, monkeypatch):
+    monkeypatch.setattr(recent, "BYTES_MIN", 0)
+    pole.run(10)
+    post(pole, window_of(ROSTER.sensors))
+    let_hours_pass(pole, recent.KEEP_S)
+    post(pole, window_of(ROSTER.sensors, start_s=pole.true_s // 10 * 10 - 10))
+    assert post(pole, [("s001", START + 4.75, 130.0)]) == {"gone"}
+    pole.core.tell_troubles(time.time())
+    assert "'s001'" in pole.core.notices.current()["gone"] and not pole.core.counters["repeats"]
+    assert pole.result("s001", START) == (10, 20) and uncounted(pole) == [("s001", START + 4.75, 130)]
+
+
+@pytest.mark.parametrize("trace", ["whole", "damaged", "pruned"])
+def test_the_rest_of_a_window_whose_first_part_has_left_the_shelf_is_refused(pole, monkeypatch, trace):
+    monkeypatch.setattr(shelf, "BYTES_MAX", 0)
+    monkeypatch.setattr(departed, "FILES_MAX", 1 if trace == "pruned" else 9)
+    pole.run(10)
+    post(pole, window_of(["s000"], range(4)))
+    for _ in range(2):
+        let_hours_pass(pole, KEEP_S)
+        post(pole, [("s002", pole.true_s, 50.0)])
+    pole.tidy(), pole.tidy()
+    if trace == "damaged":
+        min(pole.folder.glob("spool/*.gone")).write_bytes(b"")
+    pole.start()
+    pole.prove()
+    assert post(pole, rest := window_of(["s000"], range(4, 10))) == {"gone"}
+    assert pole.result("s000", START)[0] == 4 and uncounted(pole) == rest
+    # A sensor of which nothing had come has nothing to be added to, if the gateway still knows that.
+    assert post(pole, window_of(["s003"])) == (set() if trace == "whole" else {"gone"})
+    assert pole.result("s003", START) == ((10, 20) if trace == "whole" else None)
+
+
+def test_the_readings_of_complete_windows_take_a_bounded_share_of_the_disk(tmp_path, monkeypatch):
+    monkeypatch.setattr(recent, "BYTES_MIN", 2500)
+    monkeypatch.setattr(recent, "BYTES_MAX", 5500)
+    kept = recent.RecentReadings(tmp_path, lambda paths: None)
+
+    def found():
+        return [hour for hour in range(8) if kept.find(360 * hour, 10, b"report") == bytes([hour]) * 1000]
+
+    for hour in range(8):
+        kept.add(360 * hour, 10, b"report", bytes([hour]) * 1000)
+    assert found() == [3, 4, 5, 6, 7] and not kept.find(360 * 7, 10, b"another report")
+    later_s = time.monotonic() + recent.KEEP_S + 1
+    monkeypatch.setattr(time, "monotonic", lambda: later_s)
+    kept.tidy()
+    assert found() == [6, 7] and len(list(tmp_path.iterdir())) == 2
