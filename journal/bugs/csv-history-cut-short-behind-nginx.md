@@ -9,6 +9,6 @@
   Sending chunks anyway would break true HTTP/1.0 readers, and gathering on disk would let readers fill it.
 - **Cost:** Over HTTP/1.0, a longer CSV is refused, and the first byte waits for the last page.
 - **Test:** The three tests of CSV in `tests/client/test_whole_answers.py`. They replace the test of the reset.
-- **Expected failure:** For the cost,
-  `tests/client/test_whole_answers.py::test_csv_of_any_length_comes_whole_without_chunks`.
+- **Closed:** That refusal is intended, and a passing test asserts it. The expected failure that asked for any length,
+  `test_csv_of_any_length_comes_whole_without_chunks`, is deleted.
 - **Script:** `csv-history-cut-short-behind-nginx.py`, `csv-history-cut-short-behind-nginx-with-tls.py`

@@ -243,9 +243,3 @@ def test_a_refusal_stands_only_if_no_other_node_answers(rig, monkeypatch, refusa
     for read in (rig.client().districts, lambda: next(rig.client().changes())):
         with pytest.raises(refusal):
             read()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without chunks, it is gathered in memory")
-def test_csv_of_any_length_comes_whole_without_chunks(rig, monkeypatch):
-    monkeypatch.setattr(admission, "GATHERED_BYTES_MAX", 100)
-    assert csv_of_two_pages(rig, "1.0")[0] == 200

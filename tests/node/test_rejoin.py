@@ -80,6 +80,9 @@ def test_a_revoked_node_stays_out_and_both_sides_say_why(make_tier):
     vicinal("credentials", "rotate", tier.site.path, "--node", "n3")
     shutil.copy(tier.site.path / "nodes" / "n3.pem", tier.root / "n3" / "nodes")
     tier.ready()
+    until(lambda: all("renew its bundle" in problems(tier, name) for name in ("n1", "n3")))
+    for name in ("n1", "n2", "n3"):
+        shutil.copy(tier.site.path / "credentials.json", tier.root / name)
     until(lambda: not problems(tier, "n1") and not problems(tier, "n3"))
 
 

@@ -9,6 +9,9 @@ from msgspec.structs import replace
 
 from tests.node.tier import Tier, until
 from tests.site.cities import vicinal
+from vicinal.client import Client
+from vicinal.client.survey import survey
+from vicinal.site.auth.grants import read_signed
 from vicinal.site.auth.tokens import Role, node_token, reader_token
 from vicinal.site.provisioning.bundle import bundle
 from vicinal.site.settings import write_settings
@@ -54,7 +57,8 @@ def tier(tmp_path):
 
 
 def revoke(tier):
-    vicinal("credentials", "revoke", tier.site.path, "--reader", "leaver")
+    """It fails, since n3 is down."""
+    vicinal("credentials", "revoke", tier.site.path, "--reader", "leaver", code=1)
     until(lambda: tier.answer("n1", tier.leaver) == 401)
 
 
@@ -83,20 +87,27 @@ def test_an_old_copy_of_the_folder_neither_revives_a_token_nor_misses_a_new_one(
     vicinal("credentials", "rotate", tier.site.path, "--reader", "default")
     token = reader_token(tier.site.path)
     until(lambda: tier.answer("n1", token) == 200)
-    vicinal("credentials", "revoke", old, "--reader", "default")
+    vicinal("credentials", "revoke", old, "--reader", "default", code=1)
     until(lambda: tier.answer("n1", token) == 401, 30)
     assert tier.answer("n1", tier.leaver) == 401
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they hold just what they would without it")
-def test_two_nodes_that_missed_a_revocation_do_not_admit_its_holder(tier):
+def test_two_nodes_that_missed_a_revocation_admit_its_holder_until_the_command_succeeds(tier):
+    """Their disks are those of a site with no revocation, so all that can be done is to say so."""
+    command = "credentials", "revoke", tier.site.path, "--reader", "leaver"
     tier.kill("n2")
-    printed = vicinal("credentials", "revoke", tier.site.path, "--reader", "leaver")
-    if "they can go on together without it" not in printed:
-        pytest.fail(f"the operator is not told: {printed}")
+    assert "n2, n3 may admit" in vicinal(*command, code=1)
     tier.kill("n1")
     tier.start("n2", "n3")
-    assert until(lambda: {tier.answer("n2", tier.leaver)} & {200, 401}) == {401}
+    until(lambda: tier.answer("n2", tier.leaver) == tier.answer("n3", tier.leaver) == 200)
+    assert "n2: it still admits a credential" in vicinal("status", tier.site.path, code=1)
+    tier.start("n1")
+    until(lambda: tier.answer("n1", tier.leaver) == 401)
+    assert "In force on n1, n2, n3" in vicinal(*command)
+    until(lambda: tier.answer("n2", tier.leaver) == tier.answer("n3", tier.leaver) == 401)
+    with Client.for_site(tier.site.path) as client:
+        found = survey(client.transport, ["n1", "n2", "n3"], read_signed(tier.site.path).merged.endings())
+    assert not any("admits" in text for node in found.nodes for text in node.status.problems)
 
 
 def test_an_old_copy_of_the_folder_does_not_list_a_revoked_holder(tier):

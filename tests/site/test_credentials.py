@@ -88,7 +88,7 @@ def test_commands_reach_a_node_that_runs_from_the_same_folder(tmp_path, monkeypa
     monkeypatch.setattr(access_module, "RELOAD_S", 0.0)
     site = create_site(tmp_path / "site", grid_city(4))
     access, old = Access(site.path), header_of(site, "g1")
-    vicinal("credentials", "revoke", site.path, "--gateway", "g1")
+    assert "No node answered" in vicinal("credentials", "revoke", site.path, "--gateway", "g1", code=1)
     assert (access.gateway(old), access.gateway(header_of(site, "g2"))) == (None, "g2")
     vicinal("credentials", "rotate", site.path, "--gateway", "g1")
     assert (access.gateway(old), access.gateway(header_of(site, "g1"))) == (None, "g1")

@@ -100,7 +100,8 @@ class ReadNode:
         ]
         return msgspec.structs.replace(
             own,
-            problems=[*own.problems, *problems, *self.certificate.problems()],
+            endings=self.access.endings(),
+            problems=[*own.problems, *problems, *self.access.problems(), *self.certificate.problems()],
             warnings=[*own.warnings, *self.access.warnings(), *self.certificate.warnings()],
         )
 

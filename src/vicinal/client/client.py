@@ -24,6 +24,7 @@ from vicinal.schema.errors import NotFound, NotPublished, Superseded
 from vicinal.schema.limits import WAIT_S_MAX
 from vicinal.schema.pointer import Newest, Pointer
 from vicinal.site import paths
+from vicinal.site.auth.grants import revoked_certificates
 from vicinal.site.auth.tls import client_context
 from vicinal.site.auth.tokens import node_token, reader_token
 from vicinal.site.settings import read_settings
@@ -104,6 +105,7 @@ class Client:
         client.transport.names = dict(
             zip(settings.reader_urls(), (n.name for n in settings.nodes), strict=True)
         )
+        client.transport.revoked = revoked_certificates(Path(path))
         return client
 
     def __enter__(self) -> Self:

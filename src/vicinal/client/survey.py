@@ -51,15 +51,21 @@ class Survey(msgspec.Struct):
     backlog: int
 
 
-def survey(transport: Transport, names: list[str]) -> Survey:
-    """`names` follow the transport's URLs. The nodes say which others there are, and which cells."""
+def survey(transport: Transport, names: list[str], endings: tuple[int, str] | None = None) -> Survey:
+    """`names` follow the transport's URLs. The nodes say which others there are, and which cells.
+
+    `endings` are those of the folder's credentials, which every node must have.
+    """
 
     def ask(name: str, url: str) -> NodeView:
         try:
             body = transport.get_from(url, "/v1/status", PATIENCE_S).body
         except Unavailable as error:
             return NodeView(name, url, str(error), None)
-        return NodeView(name, url, None, msgspec.json.decode(body, type=Status))
+        status = msgspec.json.decode(body, type=Status)
+        if endings and status.endings and status.endings != endings and status.endings[0] <= endings[0]:
+            status.problems.append("it still admits a credential that has ended; run `vicinal apply`")
+        return NodeView(name, url, None, status)
 
     with ThreadPoolExecutor(NODES_AT_ONCE) as pool:
         nodes = list(pool.map(ask, names, transport.urls))

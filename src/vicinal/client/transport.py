@@ -18,6 +18,7 @@ import msgspec
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.schema.errors import NotFound, error_of
 from vicinal.schema.limits import FINAL_BEFORE, MINIMAL, REST
+from vicinal.site.auth.tls import serial_of
 
 PATIENCE_S = 0.4
 """After this long without an answer, a node must show that it is alive. It doubles once all have failed."""
@@ -67,13 +68,18 @@ class _SecureConnection(HTTPConnection):
         context: ssl.SSLContext,
         name: str | None,
         session: ssl.SSLSession | None,
+        revoked: frozenset[str],
     ) -> None:
         super().__init__(host, timeout=timeout_s)
         self._wrap = partial(context.wrap_socket, server_hostname=name or self.host, session=session)
+        self._revoked = revoked
 
     def connect(self) -> None:
         super().connect()
         self.sock = self._wrap(self.sock)
+        if self._revoked and serial_of(self.sock.getpeercert() or {}) in self._revoked:
+            self.close()
+            raise ConnectionRefusedError("its certificate is revoked; renew its bundle")
 
 
 class Transport:
@@ -94,6 +100,8 @@ class Transport:
         self._headers = {"Prefer": MINIMAL} | ({"Authorization": f"Bearer {token}"} if token else {})
         self.names: dict[str, str] = {}
         """By URL, the node's name. Asked for by name, a node shows the site's certificate, not the city's."""
+        self.revoked = frozenset[str]()
+        """The serial numbers of certificates that it refuses."""
         secure = any(url.startswith("https") for url in self.urls)
         self._context = context or (ssl.create_default_context() if secure else None)
         self._sessions: dict[str, ssl.SSLSession | None] = {}
@@ -180,7 +188,7 @@ class Transport:
         """The probe shows that the node runs, and uses up the TLS tickets that would look like an answer."""
         parts = urlsplit(url)
         if parts.scheme == "https" and self._context:
-            secure = self._context, self.names.get(url), self._sessions.get(url)
+            secure = self._context, self.names.get(url), self._sessions.get(url), self.revoked
             connection: HTTPConnection = _SecureConnection(parts.netloc, patience_s, *secure)
         else:
             connection = HTTPConnection(parts.netloc, timeout=patience_s)

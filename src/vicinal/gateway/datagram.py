@@ -1,5 +1,6 @@
 """The UDP datagram that carries readings to a gateway. docs/formats.md describes it for other senders."""
 
+import hmac
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 
@@ -14,6 +15,7 @@ from vicinal.gateway.stamper import Stamper
 FORMAT = 1
 BYTES_MAX = 65_000
 PIECE_READINGS = 1000
+SIGNATURE_BYTES = 16
 
 
 class _Wire(msgspec.Struct, array_like=True, frozen=True):
@@ -98,6 +100,17 @@ def encode(
     if len(data) > BYTES_MAX:
         raise InputError(f"a datagram holds at most {BYTES_MAX} bytes, not {len(data)}: send fewer readings")
     return data
+
+
+def sign(data: bytes, key: str) -> bytes:
+    """The datagram, for a gateway that has this key. A replay of it counts once, like any other repeat."""
+    return data + hmac.digest(key.encode(), data, "sha256")[:SIGNATURE_BYTES]
+
+
+def verified(signed: bytes, key: str) -> bytes | None:
+    """The datagram without its signature, if that is right."""
+    data = signed[:-SIGNATURE_BYTES]
+    return data if hmac.compare_digest(sign(data, key), signed) else None
 
 
 def decode(data: bytes) -> Datagram:

@@ -12,16 +12,17 @@ from collections.abc import Callable, Iterator
 from functools import partial
 from operator import attrgetter
 from pathlib import Path
+from typing import Any
 
 import uvloop
 
 from vicinal.aio import Background, together
 from vicinal.core.errors import Damaged, InputError, VicinalError
-from vicinal.gateway import control, recovery
+from vicinal.gateway import control, datagram, recovery
 from vicinal.gateway.config import FORMAT, Kept, current_file, read_kept
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.inputs.receiver import Receiver
-from vicinal.gateway.inputs.settings import Inputs, read_inputs
+from vicinal.gateway.inputs.settings import Inputs, read_inputs, read_secret
 from vicinal.gateway.intake import TIDY_S, Intake
 from vicinal.gateway.notices import Notices
 from vicinal.gateway.spool.spool import Entry, Spool, sync
@@ -32,6 +33,7 @@ from vicinal.gateway.uplink.sender import Uplink
 from vicinal.gateway.windowing.fair_queue import TURN_GAP_S
 from vicinal.site import paths
 from vicinal.site.gateway_file import GatewayFile
+from vicinal.site.input_secrets import make_secrets
 
 SYNC_WAIT_S = 0.1
 """A slow card delays a report by no more than this. The sync goes on while the report travels."""
@@ -70,7 +72,7 @@ class Gateway(asyncio.DatagramProtocol):
         self._kept = self._kept.remembering(file)
         self._file = self._kept.over(file)
         self._on_stored, self._listen, self._reload = on_stored, listen, reload
-        self._inputs = inputs or Inputs()
+        self._inputs, self._udp_key = (inputs or Inputs()).of(file.roster.gateway), ""
         self._core: GatewayCore | None = None
         self._syncing: asyncio.Task[bool] | None = None
         self._nudge = asyncio.Event()
@@ -85,8 +87,13 @@ class Gateway(asyncio.DatagramProtocol):
         if self._core:
             self._intake.hear(data, time.time())
 
-    def datagram_received(self, data: bytes, addr: object) -> None:
-        self.hear(data)
+    def datagram_received(self, data: bytes, addr: tuple[str | Any, int]) -> None:
+        if not self._udp_key:
+            self.hear(data)
+        elif (unsigned := datagram.verified(data, self._udp_key)) is not None:
+            self.hear(unsigned)
+        elif self._core:
+            self._core.tally.add("unauthorized", addr[0])
 
     def stop(self) -> None:
         """Makes `run` spool the open windows and return."""
@@ -131,11 +138,15 @@ class Gateway(asyncio.DatagramProtocol):
         self._write_status(core)
 
     async def _open_inputs(self, intake: Intake, stack: contextlib.AsyncExitStack) -> None:
-        """Opens UDP, and MQTT and HTTP if they are set. Their libraries load only then, to save memory."""
+        """Opens the inputs that are set. The libraries for MQTT and HTTP load only then, to save memory."""
         inputs, loop = self._inputs, asyncio.get_running_loop()
-        udp = stack.enter_context(_bound(inputs.udp.host or self._file.udp_host, self._file.udp_port))
-        transport, _ = await loop.create_datagram_endpoint(lambda: self, sock=udp)
-        stack.callback(transport.close)
+        if inputs.udp.enabled:
+            self._udp_key = read_secret(inputs.udp.key_file) if inputs.udp.key_file else ""
+            udp = stack.enter_context(
+                _bound(inputs.udp.listen_host(self._file.udp_host), self._file.udp_port)
+            )
+            transport, _ = await loop.create_datagram_endpoint(lambda: self, sock=udp)
+            stack.callback(transport.close)
         if inputs.mqtt:
             from vicinal.gateway.inputs.mqtt import Subscriber
 
@@ -220,7 +231,7 @@ class Gateway(asyncio.DatagramProtocol):
             self._placing_gap_s = max(2 * self._placing_gap_s, CHORES_S)
             self._placing_s = time.monotonic() + self._placing_gap_s
             await self._place_withheld(core)
-        self._tell_troubles(core)
+        core.tell_troubles(time.time())
         try:
             if control.take_trust_clock(self._data_dir):
                 core.release()
@@ -268,12 +279,6 @@ class Gateway(asyncio.DatagramProtocol):
         if _LINKED_BY(file) != _LINKED_BY(old):
             self._uplink.relink(Link(file, self._data_dir))
 
-    def _tell_troubles(self, core: GatewayCore) -> None:
-        core.tell_troubles(time.time())
-        if self._listen and not self._inputs.udp.host and self._file.udp_host in ("0.0.0.0", "::"):
-            text = "anyone who can reach this gateway can send it readings"
-            core.notices.tell("open", f"{text}: give its radio's address with --listen, or in inputs.toml")
-
     def _write_status(self, core: GatewayCore) -> None:
         status = control.Status(
             gateway=core.gateway,
@@ -320,6 +325,7 @@ def run(
     """Runs one gateway until SIGTERM or SIGINT. The last two are the options of `vicinal gateway`."""
     reload = partial(current_file, Path(site_path), gateway_id)
     file, inputs = reload(), read_inputs(Path(site_path), mqtt, listen)
+    make_secrets(Path(site_path), gateway_id)
 
     async def main() -> None:
         folder = data_dir or paths.gateway_data(site_path, gateway_id)

@@ -290,6 +290,7 @@ def run(site_path: Path, name: str, data_dir: Path | None = None) -> None:
     data_dir = data_dir or Site.open(site_path).data_dir(name)
     site = Site.start(site_path, data_dir)
     site.node(name)
+    site.settings.check_exposure(name, site.configurations[0].nodes)
     start_logging(name)
     sys.setswitchinterval(SWITCH_INTERVAL_S)
     raise_file_limit()

@@ -81,6 +81,8 @@ class NodeStatus(msgspec.Struct, frozen=True):
     """Those that a worker holds in memory."""
     deleted_before: int = 0
     """Retention has deleted the windows before this one."""
+    endings: tuple[int, str] | None = None
+    """How many endings of credentials it knows of, and a digest of them."""
 
 
 class Upstream(Protocol):

@@ -4,6 +4,7 @@ import ipaddress
 import json
 import re
 import tomllib
+from collections.abc import Sequence
 from functools import cached_property
 from pathlib import Path
 
@@ -63,6 +64,8 @@ class Settings(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=Tru
     reader_certificate: str | None = None
     reader_key: str | None = None
     """PEM files on each node's machine, for readers. A relative path is in the site's folder."""
+    open_to_all: bool = False
+    """Whether a site that was made on loopback is meant to be as open to other machines and web pages."""
 
     def __post_init__(self) -> None:
         if len({node.name for node in self.nodes}) < len(self.nodes):
@@ -95,6 +98,20 @@ class Settings(msgspec.Struct, frozen=True, dict=True, forbid_unknown_fields=Tru
     @cached_property
     def kind_table(self) -> Kinds:
         return self.ranges.applied_to(DEFAULT_KINDS).changed(self.kinds)
+
+    def is_private_trial(self) -> bool:
+        """Whether reading needs no token only because no other machine can reach the nodes."""
+        return self.public_reads and not self.open_to_all and all(is_loopback(n.host) for n in self.nodes)
+
+    def check_exposure(self, name: str, founders: Sequence[Node]) -> None:
+        """`init` opens a site whose nodes are all on loopback. That must not follow a node elsewhere."""
+        lines = ["reader_tls = true"] * (not self.reader_tls) + ["public_reads = false"] * self.public_reads
+        hosts = [node.host for node in self.nodes if node.name == name and not is_loopback(node.host)]
+        if hosts and lines and not self.open_to_all and all(is_loopback(node.host) for node in founders):
+            raise InputError(
+                f"this site was made for one machine, and {name} would be open to anyone at {hosts[0]}; in "
+                f"{paths.SETTINGS}, set {' and '.join(lines)}, or add open_to_all = true as its first line"
+            )
 
     def reader_urls(self) -> list[str]:
         scheme = "https" if self.reader_tls else "http"
@@ -147,6 +164,7 @@ def write_settings(site_path: Path, settings: Settings) -> None:
             if (path := getattr(settings, name))
         ),
         f"public_reads = {json.dumps(settings.public_reads)}  # Whether they may read without a token.",
+        *["open_to_all = true"] * settings.open_to_all,
         f"lateness_days = {settings.lateness_days}  # Older reports are refused.",
         f"retention_days = {retention}"
         if retention

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import re
 import time
 from collections.abc import Awaitable, Callable
 
@@ -96,6 +97,7 @@ def _check_names(request: web.Request, repeatable: dict[str, bool]) -> None:
         seen.add(name)
 
 
+_LOCAL_ORIGIN = re.compile(r"https?://(localhost|127(\.[0-9]{1,3}){3}|\[::1\])(:[0-9]+)?")
 PREFLIGHT = {
     "Access-Control-Allow-Headers": "Authorization, Last-Event-ID, Prefer",
     "Access-Control-Allow-Methods": "GET",
@@ -103,11 +105,17 @@ PREFLIGHT = {
 }
 
 
-async def add_headers(request: web.Request, response: web.StreamResponse) -> None:
-    """Adds the standard headers, and those that let a page from one node read from the others."""
+async def add_headers(private: bool, request: web.Request, response: web.StreamResponse) -> None:
+    """Adds the standard headers, and those that let a page from one node read from the others.
+
+    On a `private` site no token guards the results, so only pages from this machine may read them.
+    """
     headers = response.headers
     for name, value in HEADERS.items():
         headers.setdefault(name, value)
-    if "Origin" in request.headers:
-        headers["Access-Control-Allow-Origin"] = "*"
+    origin = request.headers.get("Origin")
+    if private:
+        headers.add("Vary", "Origin")
+    if origin is not None and (not private or _LOCAL_ORIGIN.fullmatch(origin)):
+        headers["Access-Control-Allow-Origin"] = origin if private else "*"
         headers["Access-Control-Expose-Headers"] = "Link, Retry-After, Vicinal-Final-Before, Vicinal-Rest"

@@ -57,6 +57,8 @@ def json_response(value: Any, status: int = 200) -> web.Response:
 def cacheable(node: ReadNode, lifetime: str) -> dict[str, str]:
     """The headers of an answer that caches may keep. A shared cache may only if it needs no token."""
     who = "public" if node.site.settings.public_reads else "private"
+    if node.site.settings.is_private_trial():
+        return {"Cache-Control": f"{who}, {lifetime}"}
     return {"Cache-Control": f"{who}, {lifetime}", "Access-Control-Allow-Origin": "*"}
 
 

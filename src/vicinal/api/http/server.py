@@ -112,7 +112,7 @@ def routes(pages: Sequence[Route] = ()) -> list[Route]:
 def application(node: ReadNode, pages: Sequence[Route] = ()) -> web.Application:
     app = web.Application(client_max_size=admission.BODY_BYTES_MAX)
     app[LIMITS] = node.limits
-    app.on_response_prepare.append(add_headers)
+    app.on_response_prepare.append(partial(add_headers, node.site.settings.is_private_trial()))
     for route in routes(pages):
         # The router's own pattern would refuse an id with a brace in it.
         resource, handler = app.router.add_resource(route.path.replace("}", ":[^/]+}")), guarded(node, route)

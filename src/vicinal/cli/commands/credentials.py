@@ -56,8 +56,8 @@ def rotate(
     written = credentials.rotate(_fetched(site), role, name, overlap_hours * 3600)
     ends = f"ends in {overlap_hours:g} hours" if overlap_hours else "ends now"
     print(f"Wrote {' and '.join(map(str, written))}. Any old credential {ends}.")
-    _send(site)
-    print(f"Then give the {role} its new bundle.")
+    print(f"Give the {role} its new bundle.")
+    _send(site, not overlap_hours, node)
 
 
 @command.command()
@@ -68,13 +68,15 @@ def revoke(
     node: NodeOption = None,
     old: Annotated[bool, typer.Option("--old", help="Only end the overlap of a rotation.")] = False,
 ) -> None:
-    """End a holder's credentials now."""
+    """End a holder's credentials now. Exits 1 unless every node has the change."""
     from vicinal.site.auth import credentials
 
     role, name = one_holder(gateway, reader, node)
     credentials.revoke(_fetched(site), role, name, only_old=old)
     print(f"Revoked {'the old' if old else 'all'} credentials of {role} {name!r}.")
-    _send(site)
+    if node:
+        print("Renew the bundles of the other nodes and of readers, which still trust its certificate.")
+    _send(site, True, node)
 
 
 def _fetched(site: Path) -> "Site":
@@ -86,19 +88,27 @@ def _fetched(site: Path) -> "Site":
     return opened
 
 
-def _send(site: Path) -> None:
+def _send(site: Path, must_reach_all: bool = False, holder: str | None = None) -> None:
+    """Neither a revoked node nor the `holder` of a changed certificate need be reached."""
     from vicinal.admin.client import send_credentials
     from vicinal.site import paths
+    from vicinal.site.auth.grants import Role
+    from vicinal.site.provisioning.bundle import holders
     from vicinal.site.site import Site
 
     opened = Site.open(site)
-    told = send_credentials(opened)
-    absent = [node.name for node in opened.settings.nodes if node.name not in {*told, *opened.gone}]
+    told, needed = send_credentials(opened), holders(opened, Role.NODE) - {holder, *opened.gone}
+    absent = [node.name for node in opened.settings.nodes if node.name in needed and node.name not in told]
     if not told:
         print(f"No node answered. Once one runs, run `vicinal apply`, or copy {site / paths.GRANTS} to it.")
-        return
-    print(
-        f"In force on {', '.join(told)}." + f" It will reach {', '.join(absent)} from those." * bool(absent)
-    )
-    if len(absent) > 1:
-        print("Until then they can go on together without it, so run `vicinal apply` as soon as they answer.")
+    else:
+        print(
+            f"In force on {', '.join(told)}."
+            + f" It will reach {', '.join(absent)} from those." * bool(absent)
+        )
+    if absent and must_reach_all:
+        print(
+            f"Until then {', '.join(absent)} may admit the old credential. Run `vicinal apply` once "
+            "they answer, and check with `vicinal status`."
+        )
+        raise typer.Exit(1)

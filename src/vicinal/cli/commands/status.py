@@ -19,10 +19,13 @@ def command(
     from vicinal.client import Client
     from vicinal.client.display import display
     from vicinal.client.survey import survey
+    from vicinal.site import paths
+    from vicinal.site.auth.grants import read_signed
     from vicinal.site.settings import read_settings
 
     with Client.for_site(site) as client:
-        found = survey(client.transport, [node.name for node in read_settings(site).nodes])
+        endings = read_signed(site).merged.endings() if (site / paths.GRANTS).exists() else None
+        found = survey(client.transport, [node.name for node in read_settings(site).nodes], endings)
     if json:
         print(msgspec.json.encode(found).decode())
     else:

@@ -16,7 +16,7 @@ from vicinal.core.errors import InputError
 from vicinal.gateway.inputs.certificates import RenewingContext
 from vicinal.gateway.inputs.readings import MESSAGE_BYTES_MAX, Message, Parsed
 from vicinal.gateway.inputs.receiver import AGE_S_MAX, Receiver, elapsed_s
-from vicinal.gateway.inputs.settings import HttpSettings
+from vicinal.gateway.inputs.settings import HttpSettings, read_secret
 from vicinal.gateway.spool.message_log import Readings
 from vicinal.site.auth.bearer import bearer_proof, token_proof
 from vicinal.site.settings import authority
@@ -30,8 +30,9 @@ BEAT_S = 0.5
 
 class _Endpoint:
     def __init__(self, settings: HttpSettings, receiver: Receiver) -> None:
-        self._expected, self._shared = token_proof(settings.token.strip()), bool(settings.shared)
-        self._receiver = receiver
+        token = read_secret(settings.token_file) if settings.token_file else settings.token
+        self._expected, self._shared = token_proof(token.strip()), bool(settings.shared)
+        self._receiver, self._withholds = receiver, settings.undated == "withhold"
         self._beats_s = [elapsed_s()] * 3
         """A request may have waited since the first, as the loop needs a few turns to reach it."""
 
@@ -47,7 +48,7 @@ class _Endpoint:
             problem = "send the token of inputs.toml as `Authorization: Bearer TOKEN`"
             return _refusal(401, problem, {"WWW-Authenticate": "Bearer"})
         began_s = elapsed_s()
-        waited = began_s - self._beats_s[0] > AGE_S_MAX + 2 * BEAT_S
+        waited = self._withholds or began_s - self._beats_s[0] > AGE_S_MAX + 2 * BEAT_S
         try:
             body = _inflated(await request.read(), request.headers.get("Content-Encoding", "identity"))
         except InputError as error:

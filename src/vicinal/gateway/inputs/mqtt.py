@@ -6,6 +6,7 @@ Behind a slow or failed disk it changes to MQTT 5, by which it can ask for more 
 import asyncio
 import contextlib
 import hashlib
+import math
 import socket
 import ssl
 import sys
@@ -23,6 +24,7 @@ from paho.mqtt.properties import Properties
 from paho.mqtt.reasoncodes import ReasonCode
 
 from vicinal.aio import Background
+from vicinal.gateway.inputs.bridges import STATES, Bridges
 from vicinal.gateway.inputs.certificates import RenewingContext
 from vicinal.gateway.inputs.freshness import Freshness
 from vicinal.gateway.inputs.readings import Message
@@ -41,6 +43,8 @@ IN_FLIGHT_MAX = 16_384
 WIDEN_GAP_S = 120.0
 FOR_EVER_S = 0xFFFF_FFFF
 DROPS_MAX = 3
+HANGUPS_MAX = 2
+"""Some brokers hang up on a client that asks for a topic under `$SYS`. They have no bridges to tell of."""
 PROBE_GAPS_S = 1.0, 10.0
 """The least and the most. Within those it is a tenth of the period."""
 PAUSE_S = 0.1
@@ -82,6 +86,8 @@ class Subscriber:
         self._settings, self._tasks = settings, tasks
         self._probes = settings.format == "senml" or (settings.format == "json" and not settings.time)
         """Whether a message may lack a time."""
+        self._bridges, self._asking, self._hangups = Bridges(), False, 0
+        """Whether its request for their states awaits an answer, and how often a connection ended so."""
         self._probe_gap_s = min(max(core.timing.period_s / 10, PROBE_GAPS_S[0]), PROBE_GAPS_S[1])
         self._room = threading.Semaphore(WAITING_MAX)
         self._events: asyncio.Queue[Callable[[], None]] = asyncio.Queue()
@@ -192,22 +198,33 @@ class Subscriber:
                 await self._until_room_for(self._newest)
 
     def _receive(self, connection: _Connection, message: MQTTMessage, came_s: float) -> None:
-        now_s, period_s = time.time(), self._receiver.core.timing.period_s
-        received_s = now_s - (elapsed_s() - came_s)
         if message.qos:
             connection.freshness.received()
+        is_state = self._bridges.take_state(message.topic, bytes(message.payload), message.retain, came_s)
+        taken = None if is_state else self._take(connection, message, came_s)
+        if message.qos:
+            self._owed.put_nowait(_Owed(connection, message.mid, taken))
+            self._unacknowledged, self._newest = self._unacknowledged + 1, taken
+        self._room.release()
+
+    def _take(self, connection: _Connection, message: MQTTMessage, came_s: float) -> Taken | None:
+        now_s, period_s = time.time(), self._receiver.core.timing.period_s
+        received_s = now_s - (elapsed_s() - came_s)
         age_s = came_s - connection.freshness.published_after_s
+        if self._may_be_forwarded(came_s):
+            age_s = math.inf
         # Time that it may have waited within its own period changes nothing.
         fresh = age_s <= self._probe_gap_s + AGE_S_MAX + received_s % period_s
         replayed = bool(message.retain or message.dup) or not fresh
         content = Message(bytes(message.payload), received_s, message.topic, replayed, bool(message.retain))
         parsed = self._receiver.parse(content, bool(self._settings.shared))
         self._receiver.hold(content, parsed)
-        taken = self._receiver.take(parsed, now_s, kept=message.qos > 0) if parsed.readings else None
-        if message.qos:
-            self._owed.put_nowait(_Owed(connection, message.mid, taken))
-            self._unacknowledged, self._newest = self._unacknowledged + 1, taken
-        self._room.release()
+        return self._receiver.take(parsed, now_s, kept=message.qos > 0) if parsed.readings else None
+
+    def _may_be_forwarded(self, came_s: float) -> bool:
+        """Whether a message may have waited before it reached this broker."""
+        undated = self._settings.undated
+        return undated == "withhold" or (undated == "check" and self._bridges.may_replay(came_s))
 
     async def _acknowledge(self) -> None:
         saver = Saver(
@@ -287,12 +304,19 @@ class Subscriber:
             return
         freshness = Freshness(elapsed_s(), flags.session_present, self._wide)
         self._connection = _Connection(freshness, elapsed_s())
+        self._asking, self._hangups = False, self._hangups + self._asking
         client.subscribe(self._broker.topic, qos=1)
         self._pass(self._attempted.set)
 
     def _on_subscribe(
-        self, _client: Client, _data: Any, _id: int, reasons: list[ReasonCode], _more: Any
+        self, client: Client, _data: Any, _id: int, reasons: list[ReasonCode], _more: Any
     ) -> None:
+        if self._asking:
+            self._asking, self._hangups = False, 0
+            return
+        if self._probes and self._settings.undated == "check" and self._hangups < HANGUPS_MAX:
+            self._asking = True
+            client.subscribe(STATES, qos=1)
         if reasons[0].is_failure:
             self._tell(f"refuses the topic {self._broker.topic!r}")
         elif self._drops < DROPS_MAX:

@@ -1,18 +1,17 @@
 """`inputs.toml`: where gateways listen for readings, and how they read JSON. docs/connect.md describes it."""
 
-import tomllib
 from pathlib import Path
-from typing import Annotated, Literal, NamedTuple
+from typing import Annotated, Any, Literal, NamedTuple
 from urllib.parse import unquote, urlsplit
 
 import msgspec
 
 from vicinal.core.errors import InputError
 from vicinal.site import paths
+from vicinal.site.input_secrets import FILE_KEYS, GATEWAY, own_path, read_table, sections_of
 from vicinal.site.settings import is_loopback
 
-GATEWAY = "{gateway}"
-"""In a broker's host, user name or topic, it stands for the gateway's id."""
+SECRET_CHARACTERS_MIN = 16
 Port = Annotated[int, msgspec.Meta(gt=0, lt=65536)]
 
 
@@ -52,6 +51,12 @@ class PayloadSettings(TimeSettings, frozen=True):
     shared: bool | None = None
     """Whether other gateways' sensors come too. By default, if the file gives all one MQTT wildcard."""
 
+    undated: Literal["check", "live", "withhold"] = "check"
+    """Whether a message with no time is dated by its arrival. `check` does so unless it may have waited, as
+    far as the gateway can see. `live` says that no bridge lies on its way, and `withhold` that one may."""
+    shared_secret: bool = False
+    """Whether all gateways' bundles may have the same token or password."""
+
     def __post_init__(self) -> None:
         mapping = self.id, self.time, self.values, self.fields, self.history, self.history_time
         if self.format == "senml" and any(each is not None for each in mapping):
@@ -62,6 +67,9 @@ class MqttSettings(PayloadSettings, frozen=True):
     url: str = ""
     username: str | None = None
     password: str | None = None
+    password_file: str | None = None
+    cleartext_password: bool = False
+    """Whether the password may go to another machine without TLS."""
     ca_file: str | None = None
     cert_file: str | None = None
     key_file: str | None = None
@@ -69,6 +77,7 @@ class MqttSettings(PayloadSettings, frozen=True):
 
 class HttpSettings(PayloadSettings, frozen=True):
     token: str = ""
+    token_file: str | None = None
     host: str = "127.0.0.1"
     port: Port | None = None
     """By default, the number of the gateway's UDP port."""
@@ -77,8 +86,8 @@ class HttpSettings(PayloadSettings, frozen=True):
 
     def __post_init__(self) -> None:
         super().__post_init__()
-        if len(self.token) < 16:
-            raise InputError("[http] needs a token of 16 characters or more")
+        if bool(self.token_file) == (len(self.token) >= SECRET_CHARACTERS_MIN):
+            raise InputError("[http] takes either a token of 16 characters or more, or a token_file")
         if not (self.cert_file or is_loopback(self.host)):
             raise InputError(
                 f"[http] needs a cert_file on {self.host}, or its token would travel in the clear"
@@ -87,12 +96,47 @@ class HttpSettings(PayloadSettings, frozen=True):
 
 class UdpSettings(TimeSettings, frozen=True):
     host: str | None = None
+    enabled: bool = True
+    key_file: str | None = None
+    """With it, only datagrams that are signed with that key count."""
+    unauthenticated: bool = False
+    """Whether other machines may send datagrams without a key."""
+    shared_secret: bool = False
+
+    def listen_host(self, default: str) -> str:
+        host = self.host or default
+        if not (is_loopback(host) or self.key_file or self.unauthenticated):
+            raise InputError(
+                f"anyone who can reach {host} could send this gateway readings; in inputs.toml under [udp], "
+                f'give key_file = "inputs/{GATEWAY}.key" and sign the datagrams, or unauthenticated = true, '
+                'or host = "127.0.0.1", or enabled = false'
+            )
+        return host
 
 
 class Inputs(_Table, frozen=True):
     udp: UdpSettings = UdpSettings()
     mqtt: MqttSettings | None = None
     http: HttpSettings | None = None
+
+    def of(self, gateway: str) -> "Inputs":
+        """A copy with the paths of this gateway's own files."""
+        return Inputs(*(_with_own_paths(each, gateway) for each in (self.udp, self.mqtt, self.http)))
+
+
+def _with_own_paths(settings: Any, gateway: str) -> Any:
+    own = {key: own_path(path, gateway) for key in FILE_KEYS if (path := getattr(settings, key, None))}
+    return settings and msgspec.structs.replace(settings, **own)
+
+
+def read_secret(path: str, characters_min: int = SECRET_CHARACTERS_MIN) -> str:
+    try:
+        secret = Path(path).read_text(encoding="utf-8-sig").strip("\r\n")
+    except (OSError, ValueError) as error:
+        raise InputError(f"cannot read a secret of inputs.toml ({error}); renew the bundle") from None
+    if len(secret) < characters_min:
+        raise InputError(f"{path} must hold a secret of {characters_min} characters or more")
+    return secret
 
 
 class Broker(NamedTuple):
@@ -128,6 +172,12 @@ def broker_of(settings: MqttSettings, gateway: str) -> Broker:
     username = unquote(parts.username) if parts.username else settings.username
     username = username and username.replace(GATEWAY, gateway)
     password = unquote(parts.password) if parts.password else settings.password
+    password = read_secret(settings.password_file, 1) if settings.password_file else password
+    if password and scheme == "mqtt" and not (is_loopback(host) or settings.cleartext_password):
+        raise InputError(
+            f"the password for the broker at {host} would travel in the clear; use mqtts://, "
+            "or add cleartext_password = true under [mqtt] in inputs.toml"
+        )
     return Broker(
         host, port or (8883 if scheme == "mqtts" else 1883), scheme == "mqtts", topic, username, password
     )
@@ -135,12 +185,11 @@ def broker_of(settings: MqttSettings, gateway: str) -> Broker:
 
 def read_inputs(site_path: Path, mqtt_url: str = "", udp_host: str = "") -> Inputs:
     """The options win over the file, which need not exist. Its paths are relative to the site's folder."""
-    path = site_path / paths.INPUTS
+    path, table = site_path / paths.INPUTS, read_table(site_path)
+    for section in sections_of(table).values():
+        for key in section.keys() & FILE_KEYS:
+            section[key] = str(site_path / str(section[key]))
     try:
-        table = tomllib.loads(path.read_text(encoding="utf-8-sig")) if path.exists() else {}
-        for section in filter(lambda each: isinstance(each, dict), table.values()):
-            for key in section.keys() & {"ca_file", "cert_file", "key_file"}:
-                section[key] = str(site_path / str(section[key]))
         inputs = msgspec.convert(table, Inputs)
     except (ValueError, msgspec.ValidationError, InputError) as error:
         raise InputError(f"{path}: {error}") from None

@@ -46,11 +46,14 @@ def rotate(site: Site, role: Role, name: str, overlap_s: float) -> list[Path]:
 
 
 def revoke(site: Site, role: Role, name: str, only_old: bool = False) -> None:
-    """Ends a holder's credentials, or with `only_old` just those that a rotation has replaced."""
+    """Ends a holder's credentials, or with `only_old` just those that a rotation has replaced.
+
+    It may be repeated, as when the first time did not reach every node.
+    """
     with editing(site) as grants:
-        _require(grants, role, name)
+        _require([*grants, *read_signed(site.path).merged.ended], role, name)
         kept = [g for g in grants if not _is_of(g, role, name) or (only_old and g.until_s is None)]
-        write_grants(site.path, kept)
+        write_grants(site.path, kept, [] if only_old else [g for g in grants if _is_of(g, role, name)])
         if role is Role.READER and not only_old:
             paths.reader_file(site.path, name).unlink(missing_ok=True)
 

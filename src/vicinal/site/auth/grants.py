@@ -5,6 +5,7 @@ one (a two-phase set). A list that was edited from an old copy of the site's fol
 the nodes know. `credentials.json` has one list a line: more than one only until the operator next signs.
 """
 
+import hashlib
 import math
 import time
 from collections.abc import Collection, Iterable, Mapping
@@ -42,6 +43,8 @@ class Grant(msgspec.Struct, frozen=True, omit_defaults=True):
     """Set on a credential that has been rotated, to end the overlap."""
     inherited: bool = False
     """Whether it comes from a list of format 2."""
+    revoked: bool = False
+    """Set on one that has ended because its holder was shut out, and not because it was replaced."""
 
     def holds(self, now_s: float) -> bool:
         return self.until_s is None or now_s < self.until_s
@@ -58,6 +61,14 @@ class GrantList(msgspec.Struct, frozen=True):
 
     def revoked_serials(self) -> tuple[str, ...]:
         return tuple(g.proof for g in self.ended if g.role is Role.NODE and len(g.proof) <= SERIAL_DIGITS_MAX)
+
+    def endings(self) -> tuple[int, str]:
+        """How many times a credential was ended or given a time to end, and a digest of which.
+
+        The count only rises as lists merge, so a list with a lower one lacks some.
+        """
+        proofs = [g.proof for g in self.held if g.until_s is not None] + 2 * [g.proof for g in self.ended]
+        return len(proofs), hashlib.sha256(" ".join(sorted(proofs)).encode()).hexdigest()[:16]
 
 
 class _Line(msgspec.Struct):
@@ -111,15 +122,30 @@ def read_grants(site_path: Path) -> list[Grant]:
     return [grant for grant in read_signed(site_path).merged.held if grant.holds(time.time())]
 
 
-def write_grants(site_path: Path, grants: Iterable[Grant]) -> None:
-    """Signs and stores the grants. The folder's other credentials end."""
+def revoked_certificates(site_path: Path) -> frozenset[str]:
+    """The serial numbers that a site's folder or a bundle knows to have ended."""
+    if (path := site_path / paths.REVOKED).exists():
+        return frozenset(path.read_text(encoding="latin-1").split())
+    if not (site_path / paths.GRANTS).exists():
+        return frozenset()
+    merged = read_signed(site_path).merged
+    past = tuple(grant for grant in merged.held if not grant.holds(time.time()))
+    return frozenset(GrantList(ended=merged.ended + past).revoked_serials())
+
+
+def write_grants(site_path: Path, grants: Iterable[Grant], revoked: Collection[Grant] = ()) -> None:
+    """Signs and stores the grants. The folder's other credentials end, and some are marked `revoked`."""
     from vicinal.site.auth.ca import Authority
 
     earlier, held = Signed(), tuple(grants)
     with suppress(FileNotFoundError):
         earlier = read_signed(site_path)
     kept = {grant.proof for grant in held}
-    dropped = [Grant(g.role, g.name, g.proof) for g in earlier.merged.held if g.proof not in kept]
+    dropped = [
+        Grant(g.role, g.name, g.proof, revoked=g in revoked)
+        for g in earlier.merged.held
+        if g.proof not in kept
+    ]
     contents = GrantList(held, (*earlier.merged.ended, *dropped), earlier.merged.base)
     sign = Authority.load(site_path).sign
     if serials := contents.revoked_serials():
@@ -133,7 +159,8 @@ def write_grants(site_path: Path, grants: Iterable[Grant]) -> None:
 
 def _merged(lists: Collection[GrantList]) -> GrantList:
     """A credential holds if no list has ended it, until the earliest time that any gives."""
-    base, ended = max(each.base for each in lists), {g.proof: g for each in lists for g in each.ended}
+    base, endings = max(each.base for each in lists), (g for each in lists for g in each.ended)
+    ended = {g.proof: g for g in sorted(endings, key=lambda g: g.revoked)}
     listed = {
         grant.proof for each in lists for grant in each.held if each.base == base or not grant.inherited
     }

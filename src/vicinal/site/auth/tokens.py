@@ -63,6 +63,8 @@ class Access:
         """Cleared by a node that has peers, until one of them or the operator has shown its own list."""
         self._signed = Signed()
         self._revoked = 0
+        self._given_ended: set[str] | None = None
+        """What the site's folder or the bundle knows to have ended, and so the node on an empty disk."""
         self._kept = b""
         """What the data folder holds."""
         self.damage: dict[Path, str] = {}
@@ -111,13 +113,28 @@ class Access:
             return f"this is a {grant.role}'s token, and a {role}'s is needed"
         return f"this token was rotated, and ended at {time_text(grant.until_s)}; use its replacement"
 
+    def endings(self) -> tuple[int, str]:
+        """See `GrantList.endings`."""
+        self.reload()
+        return self._signed.merged.endings()
+
+    def problems(self) -> list[str]:
+        return self._stale_bundle(revoked=True)
+
+    def _stale_bundle(self, revoked: bool) -> list[str]:
+        known = self._given_ended
+        ended = [g for g in self._signed.merged.ended if known is not None and g.proof not in known]
+        names = sorted({g.name for g in ended if g.role is Role.NODE and g.revoked == revoked})
+        which = f"{'a revoked' if revoked else 'an old'} certificate of {', '.join(names)}"
+        return [f"on an empty disk this node would trust {which}; renew its bundle"] * bool(names)
+
     def warnings(self) -> list[str]:
-        """A warning for each credential that has been rotated, and is about to end."""
+        """Warns of each credential that is about to end, and of a bundle that names a replaced node's."""
         ending: dict[tuple[Role, str], dict[str, None]] = defaultdict(dict)
         for grant in self._grants.values():
             if grant.until_s is not None and grant.holds(self.now_s()):
                 ending[grant.role, time_text(grant.until_s)][grant.name] = None
-        return [
+        return self._stale_bundle(revoked=False) + [
             f"the old credential of {role} {', '.join(islice(names, NAMES_MAX))}"
             + (f" and {len(names) - NAMES_MAX:,} more" if len(names) > NAMES_MAX else "")
             + f" ends at {end}; install the new one before then"
@@ -167,8 +184,13 @@ class Access:
             data = path.read_bytes()
             self._versions[path] = version  # Unlike a failure to read it, damage will not pass by itself.
             self._join(data, path)
+            if path == self._given:
+                self._given_ended = {grant.proof for grant in self._alone(data).merged.ended}
             self._kept = data if path == self._learned else self._kept
             self.damage.pop(path, None)
+
+    def _alone(self, data: bytes) -> Signed:
+        return self._signed if data == self.data else Signed().joined(data, self._given, self._site_path)
 
     def _join(self, data: bytes, source: Path) -> None:
         self._signed = self._signed.joined(data, source, self._site_path)

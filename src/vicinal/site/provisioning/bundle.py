@@ -10,9 +10,10 @@ from vicinal.core.errors import InputError
 from vicinal.site import paths
 from vicinal.site.auth.bearer import token_proof
 from vicinal.site.auth.ca import names_host
-from vicinal.site.auth.grants import Role, read_grants, read_signed
+from vicinal.site.auth.grants import Role, read_grants, read_signed, revoked_certificates
 from vicinal.site.files import PUBLIC, SECRET, new_folder, safe_name, write_new
 from vicinal.site.gateway_file import GatewayFile
+from vicinal.site.input_secrets import InputFiles, refuse_shared_secrets
 from vicinal.site.site import Site
 
 
@@ -22,7 +23,7 @@ def bundle(site: Site, role: Role, name: str, out: Path) -> None:
     _check_tokens(site, role, {name})
     with new_folder(out) as draft:
         if role is Role.GATEWAY:
-            _gateway(site, name, draft, read_signed(site.path).merged.revoked_serials())
+            _gateway(site, name, draft, read_signed(site.path).merged.revoked_serials(), _input_files(site))
         else:
             (_node if role is Role.NODE else _reader)(site, name, draft)
 
@@ -31,9 +32,10 @@ def bundle_gateways(site: Site, out: Path) -> int:
     """A bundle for each gateway that is not revoked, in a folder named like its file. Returns how many."""
     names, revoked = holders(site, Role.GATEWAY), read_signed(site.path).merged.revoked_serials()
     _check_tokens(site, Role.GATEWAY, names)
+    inputs = _input_files(site)
     with new_folder(out) as draft:
         for name in names:
-            _gateway(site, name, draft / safe_name(name), revoked)
+            _gateway(site, name, draft / safe_name(name), revoked, inputs)
     return len(names)
 
 
@@ -60,6 +62,7 @@ def _token(site: Site, role: Role, name: str) -> str:
 
 def _node(site: Site, name: str, draft: Path) -> None:
     _ = site.founding  # Raises now what would stop the node at its first start.
+    site.settings.check_exposure(name, site.configurations[0].nodes)
     key, host = paths.node_key(site.path, name), site.node(name).host
     if site.settings.reader_tls and not names_host(key, host):
         raise InputError(
@@ -73,20 +76,27 @@ def _node(site: Site, name: str, draft: Path) -> None:
     shutil.copytree(site.path / paths.PLANS, draft / paths.PLANS)
 
 
-def _gateway(site: Site, name: str, draft: Path, revoked: tuple[str, ...]) -> None:
+def _gateway(site: Site, name: str, draft: Path, revoked: tuple[str, ...], inputs: InputFiles) -> None:
     path = paths.gateway_file(draft, name)
     path.parent.mkdir(parents=True)
     file = GatewayFile.load(site.path, name, site.settings)
     if signed := site.newest.signed_settings:
         file = file.with_limits(signed.kinds, signed.lateness_days)
     write_new(path, msgspec.structs.replace(file, revoked=revoked).encode(), SECRET)
-    inputs = [site.path / paths.INPUTS, *(site.path / paths.INPUT_FILES).rglob("*")]
-    _copy(site, draft, [each for each in inputs if each.is_file()], SECRET)
+    _copy(site, draft, inputs.of(name), SECRET)
+
+
+def _input_files(site: Site) -> InputFiles:
+    if len(site.newest.city.gateway_ids) > 1:
+        refuse_shared_secrets(site.path)
+    return InputFiles(site.path)
 
 
 def _reader(site: Site, name: str, draft: Path) -> None:
     _copy(site, draft, [site.path / paths.SETTINGS, site.path / paths.AUTHORITY], PUBLIC)
     _copy(site, draft, [paths.reader_file(site.path, name)], SECRET)
+    if serials := "".join(f"{serial}\n" for serial in sorted(revoked_certificates(site.path))):
+        write_new(draft / paths.REVOKED, serials.encode(), PUBLIC)
 
 
 def _copy(site: Site, draft: Path, sources: Sequence[Path], mode: int) -> None:
