@@ -9,7 +9,7 @@ from pathlib import Path
 import numpy as np
 
 from tests.gateway.street import make_file, make_roster
-from vicinal.core.report import Outcome, decode_report, received_counts
+from vicinal.core.report import Outcome, decode_report, part_filled, received_counts
 from vicinal.gateway import clock, datagram, recovery
 from vicinal.gateway.core import GatewayCore
 from vicinal.gateway.intake import Intake
@@ -120,10 +120,11 @@ class Pole:
             for report in (decode_report(entry.report) for entry in entries):
                 [roster] = {t.roster for t in self.file.terms if t.roster.digest() == report.roster}
                 counts, means = np.frombuffer(report.counts, "<u2"), np.frombuffer(report.means, "<f4")
-                ranks = zip(received_counts([report]).tolist(), counts.tolist(), strict=True)
+                whole = ~part_filled([report], counts, self.file.timing.readings)
+                ranks = zip(received_counts([report]).tolist(), counts.tolist(), whole.tolist(), strict=True)
                 for sensor, rank, mean in zip(roster.sensors, ranks, means.tolist(), strict=True):
                     key = sensor, report.window
-                    if rank > (self.ranks[key] if key in self.published else (0, 0)):
+                    if rank > (self.ranks[key] if key in self.published else (0, 0, True)):
                         self.ranks[key], self.published[key] = rank, (rank[1], mean)
             if self.receipts_lost:
                 return

@@ -194,7 +194,8 @@ def test_over_a_leap_that_the_nodes_share_no_reading_counts_twice(tmp_path, monk
     counted = Counter()
     for (sensor, at), (_, mean) in pole.published.items():
         own = at - START // 10  # A window may have its own reading, and one that the leap dated.
-        values = {1: [mean], 2: [own, 2 * mean - own]}[pole.ranks[sensor, at][0]]
+        received, _, whole = pole.ranks[sensor, at]
+        values = {1: [mean], 2: [own, 2 * mean - own] if whole else [mean]}[received]
         counted.update((sensor, value) for value in values)
     assert set(counted.values()) == {1}
     assert pole.result("s001", pole.true_s - 20)

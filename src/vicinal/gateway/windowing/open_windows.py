@@ -141,7 +141,12 @@ class OpenWindows:
 
     def _reconsider(self, window: int, now_s: float) -> None:
         """The readings of a neighbour can show that a window lacks none after all."""
-        if (sheet := self.buffer.sheets.get(window)) and sheet.short and sheet.closed:
+        sheets = self.buffer.sheets
+        past = window in self.buffer.windows and now_s >= self._timing.close_s(window)
+        record = past and window not in sheets and self._record(window)
+        if record and record.sheet and (recalled := self._recall(window)).short:
+            sheets[window] = recalled
+        if (sheet := sheets.get(window)) and sheet.short and sheet.closed:
             covered = np.isin(np.arange(self.shape[0]), list(sheet.short))
             if len(self._lacking(window, covered, now_s)) < len(sheet.short):
                 self.buffer.changed.setdefault(window, now_s)

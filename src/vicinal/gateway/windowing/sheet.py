@@ -35,6 +35,7 @@ class _Stored(msgspec.Struct, array_like=True):
     beyond: dict[int, tuple[int | None, int | None]] = {}
     stampers: bytes = b""
     handed_back: dict[int, int] = {}
+    short: set[int] = set()
 
 
 @dataclass(slots=True)
@@ -94,7 +95,7 @@ class Sheet:
             sheet.values[:] = np.frombuffer(stored.values, "<f4").reshape(shape)
             sheet.stamps[:] = np.frombuffer(stored.stamps, "<i4").reshape(shape)
         sheet.extra, sheet.doubtful, sheet.simulated = stored.extra, stored.doubtful, stored.simulated
-        sheet.beyond, sheet.handed_back = stored.beyond, stored.handed_back
+        sheet.beyond, sheet.handed_back, sheet.short = stored.beyond, stored.handed_back, stored.short
         sheet.stampers[:] = np.frombuffer(stored.stampers, np.uint8) if stored.stampers else Stamper.EITHER
         sheet.lags_s = np.frombuffer(stored.lags, "<f8").reshape(-1, 2).copy() if stored.lags else None
         sheet.gone[:] = np.unpackbits(np.frombuffer(stored.gone or b"\0", np.uint8), count=shape[0])
@@ -116,6 +117,7 @@ class Sheet:
             beyond=self.beyond,
             stampers=self.stampers.tobytes(),
             handed_back=self.handed_back,
+            short=self.short,
         )
         return _PACKED + zlib.compress(msgspec.msgpack.encode(stored), 1)
 
@@ -152,6 +154,7 @@ class Sheet:
         sheet.extra = {places[row]: extra for row, extra in self.extra.items() if row in places}
         sheet.beyond = {places[row]: stamps for row, stamps in self.beyond.items() if row in places}
         sheet.handed_back = {places[row]: count for row, count in self.handed_back.items() if row in places}
+        sheet.short = {places[row] for row in self.short if row in places}
         sheet.doubtful = {places[row] for row in self.doubtful if row in places}
         if self.lags_s is not None:
             sheet.lags_s = np.full((len(rows), 2), np.nan)
