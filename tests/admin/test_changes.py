@@ -233,7 +233,7 @@ def test_a_dry_run_writes_nothing_and_says_what_it_needs(site, tmp_path):
     before = {path: path.stat().st_mtime_ns for path in site.path.rglob("*")}
     printed = vicinal("apply", site.path, "--sensors", tmp_path / "list.csv", "--dry-run")
     assert "Sensors retired: 1 (s0)" in printed and "This is an edit" in printed
-    assert "It needs a majority of" in printed and "no answer from" in printed
+    assert "It needs all of n1, n2, n3" in printed and "no answer from" in printed
     printed = vicinal("apply", site.path, "--cell-sensors", 1000, "--dry-run")
     assert "This is a recut" in printed and "every node that holds a cell" in printed
     assert {path: path.stat().st_mtime_ns for path in site.path.rglob("*")} == before

@@ -34,14 +34,16 @@ def test_it_names_them_only_as_the_last_of_their_three_nodes_goes(tmp_path, monk
     assert named == [False, False, True]
 
 
-@pytest.mark.parametrize(
-    "renewed",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="nothing can reach it"))],
-)
-def test_a_gateway_that_missed_the_move_has_a_node_left_to_call(tmp_path, renewed):
+@pytest.mark.parametrize("renewed", [True, False])
+def test_a_gateway_that_missed_the_move_has_a_node_left_to_call_only_on_a_new_bundle(
+    tmp_path, monkeypatch, renewed
+):
+    """Nothing can reach it, so `--hand-over` names it."""
+    monkeypatch.setattr(stragglers, "_silent", lambda _: {"g0"})
     site = moved(tmp_path, 1, ("n1",))
     for at in range(2):
         decide(site, 180_000_020 + at, hand_over="n1")
     if renewed:
         enrolment.update_gateways(site)
-    assert {link.name for link in GatewayFile.load(site.path, "g0").links} - site.gone
+    assert bool({link.name for link in GatewayFile.load(site.path, "g0").links} - site.gone) == renewed
+    assert "no node that would be left: g0. Keep n1 running" in stragglers.advice_on(site, "n1")

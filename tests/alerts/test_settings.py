@@ -1,12 +1,9 @@
 import pytest
 
-from tests.alerts.town import town
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import Kinds
 from vicinal.core.rules import DEFAULT_RULES
 from vicinal.site.alerts_file import keep, load, load_kept
-from vicinal.site.provisioning.create import create_site
-from vicinal.site.site import Site
 
 RULE = '[[rules]]\nname = "loud"\nkind = "noise"\nthreshold = 70\n'
 
@@ -78,12 +75,3 @@ def test_a_mistake_is_named(tmp_path, text, cause):
     (tmp_path / "alerts.toml").write_text(text)
     with pytest.raises(InputError, match=cause):
         load(tmp_path, Kinds())
-
-
-@pytest.mark.xfail(strict=True, reason="until an apply, nothing says which of the files the operator meant")
-def test_nodes_whose_first_files_differ_judge_by_the_same_rules(tmp_path):
-    path = create_site(tmp_path / "site", town().city).path
-    Site.start(path, tmp_path / "n1").keep_settings(tmp_path / "n1")
-    (path / "alerts.toml").write_text(RULE)
-    Site.start(path, tmp_path / "n2").keep_settings(tmp_path / "n2")
-    assert Site.open(path, tmp_path / "n1").shared.rules == Site.open(path, tmp_path / "n2").shared.rules

@@ -11,6 +11,7 @@ from vicinal.aio import Background, monotonic_s
 from vicinal.core.errors import Unavailable
 from vicinal.node.cluster.config_state import ConfigState
 from vicinal.node.cluster.fence_file import write_notes
+from vicinal.node.cluster.start_read import StartRead
 from vicinal.node.messages.cluster import News
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.reconfiguration.messages import AskNotes, Fence, Notes
@@ -32,7 +33,8 @@ def test_a_fenced_node_confirms_no_read_on_the_word_of_its_own_clock(tmp_path):
     async def story():
         clock = AgreedClock(lambda: before_s)
         registry = ConfigState(site, "n1", tmp_path, None, None, clock, Background(), {}, None)
-        registry.booted_s -= 60
+        for _ in range(2):
+            registry.hear_answer("n2", monotonic_s(), Notes((1, 0), standing=registry.standing()))
         with pytest.raises(Unavailable, match="waits for a change of plan"):
             registry.check_read(1)
         clock.hear_peer("n2", before_s, monotonic_s(), monotonic_s())
@@ -48,7 +50,8 @@ def test_a_recut_that_cannot_be_decided_says_when_publishing_stops_and_whom_to_s
     async def call(peer, _, request, timeout_s):
         if peer == "n3":
             raise Unavailable("down")
-        return Notes((1, 0), FENCE) if isinstance(request, AskNotes) else None
+        standing = StartRead(site, peer, tmp_path).standing()
+        return Notes((1, 0), FENCE, standing=standing) if isinstance(request, AskNotes) else None
 
     async def story():
         mesh = SimpleNamespace(call=call, strangers=set())

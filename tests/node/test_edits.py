@@ -35,7 +35,7 @@ def open_rules(client):
 
 
 @pytest.mark.loaded
-def test_sensors_are_added_moved_and_retired_with_a_node_down(tier):
+def test_sensors_are_added_moved_and_retired_with_a_node_down_as_it_begins(tier):
     client, began = tier.client(), now() + 1
     first, second, offline, leaving = list(tier.files)[:4]
     retired, moved, kept, gone = map(tier.temperature_sensor, (first, second, offline, leaving))
@@ -48,12 +48,14 @@ def test_sensors_are_added_moved_and_retired_with_a_node_down(tier):
     alerts = until(lambda: {alert["id"] for alert in client.alerts()["open"] if alert["rule"] == "warm"})
     announced = tier.subscribe(began)
     control.hold(tier.root / "gateways" / offline)
-    tier.kill("n1")
-    tier.watch()
     processes = children(tier)
 
     assert "This is an edit" in tier.apply(rows, "--dry-run")
-    assert "Not yet on n1" in tier.apply(rows)
+    assert "applies from" in tier.apply(rows)
+    processes -= {child.pid for child in psutil.Process(tier.processes["n1"].pid).children()}
+    tier.kill("n1")
+    tier.watch()
+    assert "no answer from n1" in " ".join(tier.apply(tier.rows, code=2).split())
     switch = tier.site.newest.first_window
     tier.start_gateways(["new gateway"])
     tier.tune(first, [moved, "added"], switch)
@@ -211,19 +213,17 @@ def test_a_typo_in_the_files_stops_no_child_and_shows_in_status(tier):
     until(lambda: "site.toml" in json.dumps(client.status()["problems"]))
 
 
-def test_nodes_that_started_with_other_rules_say_so_until_apply(tier):
+def test_a_node_that_started_with_other_rules_takes_up_its_peers_and_says_so(tier):
     tier.kill("n3")
     shutil.rmtree(tier.data("n3"))
     (tier.root / "n3" / "alerts.toml").write_text("")
     tier.start("n3")
-
-    def complaints():
-        return [each for each in tier.client("n1").status()["problems"] if "other rules" in each]
-
-    assert "n3" in until(complaints)[0]
-    assert "On n3, which has settings of its own: Rules added: 1 (warm)" in vicinal("apply", tier.site.path)
-    until(lambda: not complaints())
+    tier.ready()
     assert {rule.name for rule in Site.open(tier.root / "n3", tier.data("n3")).shared.rules} > {"warm"}
+    until(lambda: "are not those in force" in " ".join(tier.client("n3").status()["warnings"]))
+    tier.kill("n1")
+    exact_throughout(tier.client("n3"), next(iter(tier.rows)), start := now() + 1, start + 3)
+    assert open_rules(tier.client("n3")) == {"warm"}
 
 
 def test_a_retired_node_hands_its_history_over(tier):

@@ -62,13 +62,13 @@ def test_one_gateway_that_knows_of_the_change_outweighs_all_that_missed_it(make_
     for name in ("n2", "n3"):
         tier.signal(name, signal.SIGSTOP)
     lose_disk(tier, "n1")
-    until(lambda: "a newer plan exists" in problems(tier, "n1"))
+    until(lambda: "knows of change 2" in problems(tier, "n1"))
     control.hold(tier.root / "gateways" / informed)
     for folder in others:
         control.resume(folder)
     time.sleep(12)
     assert not tier.published("n1")["p1-c1"]
-    assert "a newer plan exists" in problems(tier, "n1")
+    assert "knows of change 2" in problems(tier, "n1")
 
     for name in ("n2", "n3"):
         tier.signal(name, signal.SIGCONT)
@@ -78,10 +78,11 @@ def test_one_gateway_that_knows_of_the_change_outweighs_all_that_missed_it(make_
 
 def test_on_a_new_disk_it_waits_for_the_operator_and_not_for_gateways_that_knew_the_old_one(make_tier):
     tier = make_tier(nodes=1)
-    until(lambda: all((tier.root / "gateways" / name / "trust").exists() for name in tier.gateways))
+    for gateway in tier.gateways:
+        exact_throughout(tier.client("n1"), tier.radio[gateway][0], now() + 1, now() + 2)
     lose_disk(tier, "n1")
     began = now() + 1
-    until(lambda: "its gateways knew another disk" in problems(tier, "n1"))
+    until(lambda: "started on an empty or restored disk" in problems(tier, "n1"))
     time.sleep(6)
     assert not tier.published("n1")["p1-c1"]
     tier.always = ()

@@ -3,7 +3,6 @@
 import asyncio
 import shutil
 import time
-from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -13,11 +12,9 @@ from tests.node.test_rejoin import problems
 from tests.node.test_strangers import bundled, n2_calls_n1
 from tests.node.tier import until
 from tests.site.cities import grid_city, vicinal
-from verification.simulation.loop import VirtualLoop
 from vicinal.aio import Background
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.node.cluster.config_state import ConfigState
-from vicinal.node.cluster.plan_check import PlanCheck
 from vicinal.node.messages.cluster import Propose
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.reconfiguration.messages import Poll
@@ -91,58 +88,6 @@ def test_no_vote_is_cast_for_an_unsigned_plan(tmp_path):
                 await lone_registry(site).handle(request)
 
     asyncio.run(story())
-
-
-@pytest.mark.parametrize("nodes", [1, 3])
-def test_a_gateway_stops_a_node_only_with_a_proof(tmp_path, nodes):
-    site, other = (create_site(tmp_path / name, grid_city(4), loopback_addresses(nodes)) for name in "ab")
-    proof, foreign = (checked_header(second_plan(s), s.plans[0], s.path).proof for s in (site, other))
-
-    async def story():
-        registry = lone_registry(site)
-        for claim in [(2, b""), (2, b"noise"), (2, foreign), (2, site.plans[0].proof), (3, proof)]:
-            registry.hear_gateway("g0", *claim)
-            registry.admit(7)
-        registry.hear_gateway("g0", 2, proof)
-        with pytest.raises(Unavailable, match="has yet to fetch"):
-            registry.admit(7)
-
-    asyncio.run(story())
-
-
-UNSEEN = pytest.mark.xfail(strict=True, reason="both hold just what they would if nothing had happened since")
-
-
-@pytest.mark.parametrize(
-    ("copied", "heard_since"), [(False, True), (True, True), pytest.param(True, False, marks=UNSEEN)]
-)
-def test_a_gateway_does_not_confirm_a_lone_node_on_an_earlier_copy_of_its_disk(
-    tmp_path, monkeypatch, copied, heard_since
-):
-    async def at_once(work, *given, **named):
-        return work(*given, **named)
-
-    async def boot(disk, known):
-        check = PlanCheck(bundle, "n1", tmp_path / disk, SimpleNamespace(rumoured_plan=0))
-        check.hear_gateway(1, b"", known)
-        async with Background() as background:
-            background.spawn(check.age_disk())
-            await asyncio.sleep(2)
-        return check.vouched_disk()
-
-    async def story():
-        known = await boot("disk", "")
-        shutil.copytree(tmp_path / "disk", tmp_path / "copy")
-        later = await boot("disk", known)
-        return await boot("copy" if copied else "disk", later if heard_since else known)
-
-    monkeypatch.setattr(asyncio, "to_thread", at_once)
-    (tmp_path / "disk").mkdir()
-    site = create_site(tmp_path / "site", grid_city(4), loopback_addresses(1))
-    (site.path / "ca.key").unlink()
-    bundle = Site.open(site.path)
-    with asyncio.Runner(loop_factory=VirtualLoop) as runner:
-        assert bool(runner.run(story())) != copied
 
 
 @pytest.mark.live

@@ -52,6 +52,9 @@ def grow(tier):
 def check_it_counts_again(tier, first):
     tier.ready()
     tier.check_each_window_has_one_plan(first, now())
+    if tier.site.plans[0].cells[0].replicas == ("n1",):
+        until(lambda: "the bundle of n1 is from before the site grew" in problems(tier, "n1"))
+        shutil.copytree(tier.site.path / "plans", tier.root / "n1" / "plans", dirs_exist_ok=True)
     until(lambda: not problems(tier, "n1"))
     tier.ready()  # Before it had the plan, n1 could be ready in its old cell alone.
     tier.kill("n2")

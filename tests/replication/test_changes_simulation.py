@@ -1,11 +1,12 @@
 import pytest
 
 from verification.simulation.changes.mutants import MUTANTS
-from verification.simulation.changes.run import BLACKOUT_EVERY, PASSING_EVERY, run
+from verification.simulation.changes.run import BLACKOUT_EVERY, FORGETTING, PASSING_EVERY, run
 
 # The rarer mutants are looked for here first: among the blackouts, or where one was last caught.
 LIKELY_SEEDS = {
     "an edit takes fences": range(0, 400, BLACKOUT_EVERY),
+    "an edit is confirmed by a majority": range(FORGETTING, 400, PASSING_EVERY),
     "a recut takes no fences": [PASSING_EVERY],
     "a recut fences only the newest plan's cells": [PASSING_EVERY],
     "a plan that a leap dated keeps its first window": [2 * PASSING_EVERY - 1],

@@ -10,7 +10,7 @@ from verification.simulation.loop import VirtualLoop
 from vicinal.aio import Background, monotonic_s
 from vicinal.core.errors import Unavailable
 from vicinal.replication.reconfiguration import protocol
-from vicinal.replication.reconfiguration.messages import Fenced
+from vicinal.replication.reconfiguration.messages import Fenced, Standing
 from vicinal.replication.reconfiguration.protocol import Reconfiguration
 from vicinal.replication.store import FOREVER
 
@@ -36,8 +36,14 @@ class Node:
     def newest_configuration(self):
         return len(self.disk[0])
 
-    def newest_plan(self):
-        return self.newest_configuration()
+    def registrars(self):
+        return self.quorums()[0]
+
+    def standing(self):
+        return Standing()
+
+    def hear_answer(self, peer, asked_s, notes):
+        return True
 
     def quorums(self):
         return PLACEMENTS[self.disk[0][-1][1]]

@@ -411,38 +411,6 @@ def test_a_lost_disk_still_counts_after_a_restart_before_it_has_caught_up():
     play(story)
 
 
-def test_only_a_blank_replica_of_a_cell_that_had_published_was_emptied_and_a_restart_changes_nothing():
-    async def main():
-        first, second, _ = (world := World(0)).hosts.values()
-        first.boot()
-        second.boot()
-        for emptied in False, True:
-            for _ in range(2):
-                await asyncio.sleep(20)
-                assert newest_is_recent(first) and first.replica.losses.emptied() == emptied
-                restart_marked(world, first)
-            first.crash()
-            first.platter = Platter()
-            first.boot()
-
-    with asyncio.Runner(loop_factory=VirtualLoop) as runner:
-        runner.run(main())
-
-
-@pytest.mark.parametrize("first_window", [0, 5])
-def test_a_blank_replica_of_a_later_plans_cell_counts_as_emptied_though_no_peer_shows_a_window(first_window):
-    async def main():
-        (world := World(0)).settings = {"first_window": first_window}
-        first, second, _ = world.hosts.values()
-        first.boot()
-        second.boot()
-        await asyncio.sleep(20)
-        assert first.replica.losses.emptied() == bool(first_window)
-
-    with asyncio.Runner(loop_factory=VirtualLoop) as runner:
-        runner.run(main())
-
-
 def restart_marked(world, host):
     world.settings = {"blank_s": host.replica.losses.next_blank_s()}
     host.crash()

@@ -42,6 +42,10 @@ RULES = {
     152: "only all the old registrars can show that",
     161: "a restarted pair keeps its fences",
     162: "a pair with one accept keeps them, even if a recut needs three",
+    171: "a change that alters results is on a write quorum of registrars",
+    172: "the operator asks each twice, and counts one boot's answers",
+    173: "a registrar that has lost its disk fetches the chain in its start read",
+    174: "the start read asks each twice",
 }
 MODELS = {
     "register": (1, 2, 3, 7, 9, 91, 92, 93, 11),
@@ -52,6 +56,7 @@ MODELS = {
     "level": (131, 132, 133, 134),
     "newest": (141, 142, 143),
     "recut": (151, 152, 161, 162),
+    "boot": (171, 172, 173, 174),
 }
 """Each model, and the rules that it can do without."""
 
@@ -62,7 +67,7 @@ class Search:
     violated: bool
 
 
-def search(model, without=0, ballots=3, restarts=1):
+def search(model, without=0, ballots=3, restarts=1, registrars=5):
     """`restarts` is 0 for no limit. Raises if the search was cut short without finding a violation."""
     source = Path(__file__).with_name(f"{model}.pml")
     with tempfile.TemporaryDirectory() as folder:
@@ -75,6 +80,7 @@ def search(model, without=0, ballots=3, restarts=1):
             f"-DWITHOUT={without}",
             f"-DBALLOTS={ballots}",
             f"-DRESTARTS={restarts}",
+            f"-DREGISTRARS={registrars}",
             "-a",
             str(source),
         )

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import msgspec
 
+from vicinal.admin import confirmation
 from vicinal.admin.changes import Change, Request
 from vicinal.admin.client import AdminClient, connected
 from vicinal.admin.dating import check_plan_begun, dated_header, start_text, work_out_in_time
@@ -27,13 +28,16 @@ from vicinal.admin.exchange import (
 from vicinal.admin.stragglers import advice_on
 from vicinal.core.configuration import SharedSettings
 from vicinal.core.errors import InputError, Unavailable
-from vicinal.core.timing import FOREVER
+from vicinal.core.timing import FOREVER, time_text
 from vicinal.node.messages.cluster import News
 from vicinal.replication.reconfiguration.messages import AskNotes, Notes
+from vicinal.replication.reconfiguration.quorums import Quorum
+from vicinal.replication.recovery.voting_floor import EARLY_S
 from vicinal.site import paths
 from vicinal.site.locks import lock_folder
 from vicinal.site.plan import (
     Cell,
+    Configuration,
     pack_configuration,
 )
 from vicinal.site.provisioning import enrolment
@@ -89,10 +93,10 @@ async def _dry_run(client: AdminClient, request: Request, say: Say) -> None:
         needed = sorted(_holders(site, news))
         say(f"It needs every node that holds a cell: {', '.join(needed)}.")
     else:
-        groups = list(dict.fromkeys(tuple(sorted(cell.replicas)) for cell in _concerned(site, change)))
-        needed = sorted({name for group in groups for name in group})
-        for group in groups:
-            say(f"It needs {'a majority of ' if len(group) > 1 else ''}{', '.join(group)}.")
+        quorums = _quorums(site, change)
+        needed = sorted({name for quorum in quorums for name in quorum.nodes})
+        for quorum in quorums:
+            say(f"It needs {confirmation.describe(quorum)}.")
     if absent := [name for name in needed if name not in notes]:
         say(f"There is no answer from {' or '.join(absent)}.")
 
@@ -100,27 +104,47 @@ async def _dry_run(client: AdminClient, request: Request, say: Say) -> None:
 async def _apply(client: AdminClient, request: Request, say: Say) -> None:
     site = client.site
     known = site.newest.number
-    notes = await catch_up(client, say)
+    notes = await catch_up(client, say, accept_loss=request.accept_loss)
     if site.newest.number > known:
         say(f"Fetched {title(site.newest).lower()} from the nodes, which this folder lacked.")
     news = await ask_news(client, list(notes))
     change = _describe(site, request, news, say)
-    if change is None:
-        return
-    concerned = [] if change.recut_because else _concerned(site, change)
+    if change is not None:
+        await _make(client, request, change, notes, news, say)
+    if not request.mute:
+        await confirmation.confirm(client, list(notes))
+
+
+async def _make(
+    client: AdminClient,
+    request: Request,
+    change: Change,
+    notes: dict[str, Notes],
+    news: dict[str, News],
+    say: Say,
+) -> None:
+    site = client.site
+    alters_results = not change.recut_because and _alters_results(site, change)
     if change.recut_because:
         _check_correction(site, request, news)
         notes = await _prepare_recut(client, change, notes, news, say)
     else:
-        _check_majorities(concerned, notes)
+        confirmation.require(quorums := _quorums(site, change), notes)
         _check_heirs(site, change, news)
+        if alters_results:
+            confirmation.expect(site.path, site.newest.number + 1, quorums)
 
     async def dated() -> bytes:
         header = dated_header(site, change, request.lead_s, agreed_now_s(await ask_news(client, list(notes))))
         return pack_configuration(header, change.contents, client.authority.sign)
 
     made, timing = await propose(client, dated, notes, say), site.settings.timing
-    if request.mute and made.first_window > timing.window_at(made.made_s) + 1:
+    if change.recut_because:
+        confirmation.forget(site.path)  # Its fences showed that every holder has all the earlier changes.
+    if alters_results:
+        await confirmation.confirm(client, list(notes))
+        say(_start_of_edit(site, made, await ask_news(client, list(notes))))
+    elif request.mute and made.first_window > timing.window_at(made.made_s) + 1:
         say(f"{title(made)} waits behind a scheduled change, but its mutes apply at once.")
     else:
         say(f"{title(made)} applies from {start_text(site, made)}.")
@@ -136,12 +160,6 @@ async def _apply(client: AdminClient, request: Request, say: Say) -> None:
         )
     notes = await client.call_all(AskNotes(False), list(notes))
     holders = {name for name, each in notes.items() if each.attempt[0] >= made.number}
-    for cell in concerned[1:]:
-        if 2 * len(holders.intersection(cell.replicas)) < len(cell.replicas):
-            raise Unavailable(
-                f"the change is made, but has not reached cell {cell.id}, which publishes without it until "
-                f"it does; run this command again as soon as {' and '.join(cell.replicas)} can be reached"
-            )
     if lacking := [node.name for node in site.settings.nodes if node.name not in holders | site.gone]:
         say(f"Not yet on {', '.join(lacking)}. A node fetches it from the others once it can reach them.")
 
@@ -197,8 +215,34 @@ def _founding(site: Site, held: dict[str, SharedSettings]) -> SharedSettings | N
     return max(votes, key=lambda vote: (votes.count(vote), vote != guess))
 
 
+def _start_of_edit(site: Site, made: Configuration, news: dict[str, News]) -> str:
+    """Names the first window that is sure to use an edit which has just been confirmed."""
+    timing = site.settings.timing
+    now_s = max((each.now_s or 0.0 for each in news.values()), default=0.0)
+    if (first := timing.window_at(now_s + EARLY_S)) <= made.first_window:
+        return f"{title(made)} applies from {start_text(site, made)}."
+    return (
+        f"{title(made)} applies from {time_text(timing.start_s(first))}. It was due at "
+        f"{start_text(site, made)}, but windows that closed meanwhile may be without it."
+    )
+
+
+def _alters_results(site: Site, change: Change) -> bool:
+    new = change.contents
+    return new.city is not None or new.corrections is not None or change.settings.kinds != site.shared.kinds
+
+
+def _quorums(site: Site, change: Change) -> list[Quorum]:
+    """The nodes that must hold an edit."""
+    if not _alters_results(site, change):
+        return [Quorum.of_majority(site.registrars)]
+    groups = dict.fromkeys(tuple(sorted(cell.replicas)) for cell in _concerned(site, change))
+    groups.pop(tuple(sorted(site.registrars)), None)
+    return [Quorum.of_registrars(site.registrars), *map(Quorum.of_majority, groups)]
+
+
 def _concerned(site: Site, change: Change) -> list[Cell]:
-    """The cells that must take an edit: the first, and those whose results would be wrong without it.
+    """The cells whose results would be wrong without an edit.
 
     A window keeps the configuration that it was first published under, so learning one late mends nothing.
     """
@@ -207,7 +251,7 @@ def _concerned(site: Site, change: Change) -> list[Cell]:
         return change.cells
     corrections = old.corrections if new.corrections is None else new.corrections
     districts = districts_concerned(old.city, new.city or old.city, old.corrections, corrections)
-    return [change.cells[0], *(cell for cell in change.cells[1:] if districts.intersection(cell.districts))]
+    return [cell for cell in change.cells if districts.intersection(cell.districts)]
 
 
 def _check_correction(site: Site, request: Request, news: dict[str, News]) -> None:

@@ -40,12 +40,14 @@ class Request:
     retire_most: bool = False
     mute: Callable[[Site, tuple[Mute, ...]], tuple[Mute, ...]] | None = None
     """Changes the mutes. The settings in the site's files are then left for `apply`."""
+    accept_loss: bool = False
+    """Go on without a change that gateways know of, but neither the folder nor any node has."""
     lead_s: int | None = None
     dry_run: bool = False
 
     def is_bare(self) -> bool:
         """Whether it asks only for the settings in the site's files."""
-        return self == Request(lead_s=self.lead_s, dry_run=self.dry_run)
+        return self == Request(accept_loss=self.accept_loss, lead_s=self.lead_s, dry_run=self.dry_run)
 
 
 @dataclass(frozen=True)
@@ -106,6 +108,11 @@ def work_out(
     found |= differences.of_mappings("District names and boundaries", old.districts, districts)
     lines = differences.lines_of(found) + differences.describe_settings(in_force, settings)
 
+    if back_dated := {
+        each.sensor for each in set(corrections) - set(old.corrections) if 0 < each.from_s < now_s
+    }:
+        what = "Calibrations dated in the past, which apply only from now on, as history is not rewritten"
+        lines += differences.lines_of({what: back_dated})
     if lines and districts and (request.districts or relisted):
         lines += differences.lines_of(
             {"Districts with no boundary": set(city.district_ids) - districts.keys()}

@@ -10,8 +10,9 @@ from vicinal.admin.differences import some
 from vicinal.aio import monotonic_s
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.node.messages.cluster import AskNews, Learn, News, Propose
-from vicinal.replication.reconfiguration.messages import AskNotes, AskPlan, Attempt, Notes, Packed
+from vicinal.replication.reconfiguration.messages import AskNotes, AskPlan, Attempt, Disk, Notes, Packed
 from vicinal.replication.reconfiguration.protocol import TRANSFER_S
+from vicinal.replication.recovery.voting_floor import GATEWAY_WAIT_S
 from vicinal.replication.store import FOREVER
 from vicinal.site.plan import (
     Configuration,
@@ -30,7 +31,9 @@ class Overtaken(Unavailable):
     """An earlier change was finished in place of this one."""
 
 
-async def catch_up(client: AdminClient, say: Say, names: list[str] | None = None) -> dict[str, Notes]:
+async def catch_up(
+    client: AdminClient, say: Say, names: list[str] | None = None, accept_loss: bool = False
+) -> dict[str, Notes]:
     """Brings the folder and the nodes up to each other. Returns the notes of those that answer."""
     site = client.site
     answered = await client.fetch_credentials(names)
@@ -39,10 +42,14 @@ async def catch_up(client: AdminClient, say: Say, names: list[str] | None = None
         say(f"The certificate of {name} is revoked or unknown, so it counts as down.")
     if not notes:
         raise Unavailable("no node answers, and changes are made through running nodes; see `vicinal status`")
-    check_one_chain(site, await ask_news(client, list(notes)))
+    news = await _news_after_gateways(client, list(notes))
+    check_one_chain(site, news)
     await fetch(client, notes, site.path)
+    written_off = _lost_change(site, news, accept_loss)
     newest = max((site.newest.number, 0), *(each.attempt for each in notes.values()))
-    await asyncio.gather(*(_pass_on(client, name, each.attempt, newest) for name, each in notes.items()))
+    await asyncio.gather(
+        *(_pass_on(client, name, each.attempt, newest, written_off) for name, each in notes.items())
+    )
     if all(each.attempt[0] < newest[0] for each in notes.values()):
         say(f"The nodes had lost {title(site.newest).lower()}, and are sent it from this folder.")
         notes = await client.call_all(AskNotes(False), list(notes))
@@ -52,6 +59,33 @@ async def catch_up(client: AdminClient, say: Say, names: list[str] | None = None
         say(f"New gateways need their files: {some(issued)}. See `vicinal bundle SITE --gateway ID`.")
     await client.send_credentials(answered)
     return notes
+
+
+async def _news_after_gateways(client: AdminClient, names: list[str]) -> dict[str, News]:
+    """If all the nodes have lost their disks, only gateways can show that this folder is an old copy."""
+    news = await ask_news(client, names)
+    if news and all(each.disk in (Disk.EMPTIED, Disk.LOST) for each in news.values()):
+        await asyncio.sleep(GATEWAY_WAIT_S - max(each.running_s for each in news.values()))
+        return await ask_news(client, names)
+    return news
+
+
+def _lost_change(site: Site, news: dict[str, News], accept_loss: bool) -> int:
+    """The newest change that only gateways know of, or zero. Another must not be given its number unawares.
+
+    An absent registrar may have it, and the others then know of it by their votes, unless they are blank.
+    """
+    known = max([site.newest.number, *(len(each.chain) for each in news.values())])
+    number, source = max((each.lacking for each in news.values() if each.lacking), default=(0, ""))
+    blank = all(each.disk is not Disk.SOUND for each in news.values())
+    if number <= known or not (blank or news.keys() >= set(site.registrars)):
+        return 0
+    if not accept_loss:
+        raise InputError(
+            f"{source} knows of change {number}, which neither {site.path} nor any node that answers has; "
+            "use the newest copy of the folder, or if that is gone run `vicinal apply --accept-loss`"
+        )
+    return number
 
 
 def check_one_chain(site: Site, news: dict[str, News]) -> None:
@@ -81,12 +115,12 @@ async def fetch(client: AdminClient, notes: dict[str, Notes], folder: Path) -> N
             site.extend([Configuration.read(write_packed(folder, packed.plan), site.newest)])
 
 
-async def _pass_on(client: AdminClient, name: str, held: Attempt, newest: Attempt) -> None:
+async def _pass_on(client: AdminClient, name: str, held: Attempt, newest: Attempt, written_off: int) -> None:
     """Tells a node what was decided, since it may be cut off from the others, or have been restored."""
     with suppress(Unavailable):
         for each in client.site.configurations[held[0] : newest[0]]:
             await client.call(name, Learn((each.number, 0), each.packed()), TRANSFER_S)
-        await client.call(name, Learn(newest, b""))
+        await client.call(name, Learn(newest, b"", written_off))
 
 
 async def ask_news(client: AdminClient, names: list[str]) -> dict[str, News]:
@@ -106,7 +140,7 @@ async def propose(
     """Dates the change anew for each registrar, since the one before may have taken long to fail."""
     site, reasons, offered = client.site, [], []
     attempt = max(each.attempt for each in notes.values())
-    for registrar in [name for name in site.newest.cells[0].replicas if name in notes]:
+    for registrar in [name for name in site.registrars if name in notes]:
         try:
             offered.append(await dated())
             await client.call(registrar, Propose(attempt, offered[-1]), DECISION_S)

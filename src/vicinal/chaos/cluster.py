@@ -121,7 +121,10 @@ class Cluster(Field):
         self.network.close()
 
     def _copy_site(self, party: str) -> Path:
-        """What `vicinal apply` rewrites is copied, so that each party has to learn of a change."""
+        """What `vicinal apply` rewrites is copied, so that each party has to learn of a change.
+
+        The authority's key stays out, as it does of a bundle.
+        """
         folder = self.data / "sites" / party
         folder.mkdir(parents=True)
         for path in self.site.path.iterdir():
@@ -129,7 +132,7 @@ class Cluster(Field):
                 shutil.copytree(path, folder / path.name)
             elif path.name == paths.GRANTS:
                 shutil.copy(path, folder)
-            elif path.name not in (paths.SETTINGS, paths.DATA):
+            elif path.name not in (paths.SETTINGS, paths.DATA, paths.AUTHORITY_KEY):
                 (folder / path.name).symlink_to(path.resolve())
         self._write_addresses(party, folder)
         return folder

@@ -99,9 +99,6 @@ class HeldCell:
     def outage(self) -> tuple[float, float] | None:
         return self._boot[1].outage() if self._boot else None
 
-    def emptied(self) -> bool:
-        return self._boot is not None and self._boot[1].losses.emptied()
-
     def awake(self) -> Replica:
         if self.resting:
             self.resting, self._woken_s = False, monotonic_s()

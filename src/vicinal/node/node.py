@@ -312,7 +312,7 @@ def run(site_path: Path, name: str, data_dir: Path | None = None) -> None:
         with datadir.claim(data_dir, site.id, name):
             label_files(data_dir)
             uvloop.run(serve())
-    except Restart:
-        log.warning("starting again, to retract windows that were published before their time")
+    except Restart as reason:
+        log.warning("starting again, %s", str(reason) or "to retract windows that were published too soon")
         command = ["-Pm", "vicinal", "central", str(site_path), "--node", name, "--data", str(data_dir)]
         os.execv(sys.executable, [sys.executable, *command])

@@ -17,7 +17,6 @@ from vicinal.core.layout import Layout
 from vicinal.core.rules import check_districts
 from vicinal.core.timing import FOREVER
 from vicinal.site import paths
-from vicinal.site.auth.signatures import naming_recut
 from vicinal.site.cells import layout_of
 from vicinal.site.plan import (
     Cell,
@@ -151,7 +150,7 @@ class Site:
             [chain[each.number - 1] for each in plans],
             cells,
         )
-        for derived in ("listing", "longest_lateness_days"):
+        for derived in ("listing", "last_to_alter_results", "longest_lateness_days"):
             vars(self).pop(derived, None)
 
     def take_up_edits(self) -> None:
@@ -210,6 +209,18 @@ class Site:
         return chain[at]
 
     @cached_property
+    def last_to_alter_results(self) -> Configuration:
+        """The newest configuration that changed the sensors, their calibrations or the kinds."""
+        corrections = self.newest.parts.get("corrections")
+        calibrated_in = int(corrections.path.stem) if corrections else 0
+        return self.configurations[max(self.listing.number, calibrated_in) - 1]
+
+    @property
+    def registrars(self) -> tuple[str, ...]:
+        """The nodes that decide the next configuration, and that a starting node asks for the chain."""
+        return self.plans[-1].cells[0].replicas
+
+    @cached_property
     def longest_lateness_days(self) -> int:
         """How far back any configuration has let late data reach."""
         return max(self.shared_settings(each).lateness_days for each in self.configurations)
@@ -225,11 +236,6 @@ class Site:
         """Those in force and those to come. So a change keeps less from its date, but more at once."""
         due = self.due(self.settings.timing.window_at(now_s))
         return [self.shared_settings(each) for each in self.configurations[due.number - 1 :]]
-
-    def gateway_proof(self) -> bytes:
-        """The proof that a gateway's file carries for `listing`."""
-        plan = self.plans[-1]
-        return naming_recut(plan.number, plan.proof) if self.listing.edit else plan.proof
 
     def placed_on(self) -> list[Node]:
         """The nodes that the newest plan may give cells to."""

@@ -1,6 +1,5 @@
 """A node's data folder belongs to one node of one site, and to one process at a time."""
 
-import secrets
 from contextlib import suppress
 from pathlib import Path
 from typing import BinaryIO
@@ -8,7 +7,8 @@ from typing import BinaryIO
 import msgspec
 
 from vicinal.core.errors import Damaged, InputError
-from vicinal.site.files import make_folder, unwrap, wrap, write_atomic
+from vicinal.replication.reconfiguration.messages import Disk
+from vicinal.site.files import make_folder, sync, unwrap, wrap, write_atomic
 from vicinal.site.locks import lock_folder
 from vicinal.storage.damage import set_aside
 
@@ -17,9 +17,10 @@ FORMAT = 2
 CELLS = "cells"
 STAMP = "stamp"
 TIMELINE = "timeline"
-DISK_ID = "disk"
-_NAME_BYTES = 8
-_MAGIC = b"VICIDATA"
+UNCONFIRMED = "unconfirmed"
+"""It exists from a start on an empty disk, or a restore, until the node is sure that it lacks no change."""
+WRITTEN_OFF = "written-off"
+_MAGIC, _WRITTEN_OFF_MAGIC = b"VICIDATA", b"VICIWOFF"
 
 
 class Stamp(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -43,6 +44,8 @@ def claim(data_dir: Path, site_id: str, node: str) -> BinaryIO:
             set_aside(data_dir, [data_dir / STAMP], str(error))
             found = None
         if found is None:
+            if new:
+                write_disk(data_dir, Disk.NEW)
             write_stamp(data_dir, Stamp(site_id, node, labelled=new))
         else:
             check_stamp(data_dir, found, Stamp(site_id, node))
@@ -52,26 +55,36 @@ def claim(data_dir: Path, site_id: str, node: str) -> BinaryIO:
     return lock
 
 
-def disk_id(data_dir: Path, older: bool = False) -> str:
-    """A random name for this folder, and then its age, which `older` adds one to.
-
-    It is made on first use, and backups lack it. It is empty if it cannot be kept.
-    """
-    path = data_dir / DISK_ID
+def read_disk(data_dir: Path) -> Disk:
+    """A mark that is empty, as earlier releases wrote it, or cannot be read, stands for a lost disk."""
     try:
-        if not path.exists():
-            write_atomic(path, secrets.token_bytes(_NAME_BYTES))
-        if older:
-            kept = path.read_bytes()
-            write_atomic(path, kept[:_NAME_BYTES] + (int.from_bytes(kept[_NAME_BYTES:]) + 1).to_bytes(8))
-        return path.read_bytes().hex()
-    except (OSError, OverflowError):
-        return ""
+        mark = (data_dir / UNCONFIRMED).read_bytes()
+    except (FileNotFoundError, NotADirectoryError):
+        return Disk.SOUND
+    except OSError:
+        return Disk.LOST
+    return next((disk for disk in (Disk.NEW, Disk.EMPTIED) if mark == disk.name.encode()), Disk.LOST)
 
 
-def was_known_as(disk: str, known: str) -> bool:
-    """Whether the disk once had that `disk_id`. A copy from before then has a lower age."""
-    return disk[: 2 * _NAME_BYTES] == known[: 2 * _NAME_BYTES] and known <= disk
+def write_disk(data_dir: Path, disk: Disk) -> None:
+    if disk is Disk.SOUND:
+        (data_dir / UNCONFIRMED).unlink(missing_ok=True)
+        sync(data_dir)
+    else:
+        write_atomic(data_dir / UNCONFIRMED, disk.name.encode())
+
+
+def read_written_off(data_dir: Path) -> int:
+    """The newest configuration that the operator has given up as lost, or zero."""
+    path = data_dir / WRITTEN_OFF
+    with suppress(Damaged, OSError):
+        return msgspec.json.decode(unwrap(_WRITTEN_OFF_MAGIC, 1, path.read_bytes(), path), type=int)
+    return 0
+
+
+def keep_written_off(data_dir: Path, number: int) -> None:
+    with suppress(OSError):  # Its next start then asks again.
+        write_atomic(data_dir / WRITTEN_OFF, wrap(_WRITTEN_OFF_MAGIC, 1, msgspec.json.encode(number)))
 
 
 def check_stamp(data_dir: Path, found: Stamp, wanted: Stamp) -> None:

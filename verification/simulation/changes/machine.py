@@ -21,6 +21,7 @@ from vicinal.node.workers import handover
 from vicinal.replication.clock import AgreedClock
 from vicinal.site import files
 from vicinal.site.site import Site
+from vicinal.storage import datadir
 from vicinal.storage.files import CellFiles
 
 
@@ -103,6 +104,7 @@ class Machine:
         """Its disk has lost something, and it has not caught up since."""
 
     def boot(self):
+        datadir.claim(self.data_dir, self.world.operator.id, self.name).close()
         self.site, self.cells, self.tasks = Site.start(self.world.bundle, self.data_dir), {}, Background()
         timeline = self.clock and self.clock.timeline
         self.clock = AgreedClock(true_s, timeline=timeline, made_s=EPOCH_S, silence_s=TIMING.window_s + 2)
@@ -148,7 +150,13 @@ class Machine:
         """With the chain, and with every cell."""
         whole = self.tasks and self.site.newest.number == self.world.operator.newest.number
         cells = whole and all(cell.status().caught_up for cell in self.cells.values())
-        return bool(cells and self.registry._reconfiguration.has_heard_peers())
+        plan = self.site.plans[-1] if cells else None
+        peers = (
+            {node for cell in plan.cells if self.name in cell.replicas for node in cell.replicas}
+            if plan
+            else ()
+        )
+        return bool(cells and self.registry._reconfiguration._heard.issuperset(peers))
 
     def thaw_s(self):
         return 0.0
@@ -234,5 +242,6 @@ def simulated(random):
         patch.object(handover, "CellFiles", lambda machine, cell: CellFiles(machine.data_dir, cell))
     )
     stack.enter_context(patch.object(config_state, "SystemRandom", seeded))
-    stack.enter_context(patch.object(files, "sync", lambda path: None))
+    for module in files, datadir:
+        stack.enter_context(patch.object(module, "sync", lambda path: None))
     return stack

@@ -3,8 +3,9 @@
 from unittest.mock import patch
 
 from vicinal.node.cell import HeldCell
-from vicinal.node.cluster import plan_check
 from vicinal.node.cluster.config_state import ConfigState
+from vicinal.node.cluster.start_read import StartRead
+from vicinal.replication.reconfiguration import quorums
 from vicinal.replication.reconfiguration.protocol import Reconfiguration
 from vicinal.site import site
 
@@ -20,6 +21,12 @@ def _fence_edits_too(original=Reconfiguration.propose):
     return patch.object(Reconfiguration, "propose", propose)
 
 
+def _heed_gateways(original=StartRead.problem):
+    return patch.object(
+        StartRead, "problem", lambda self, window: str(self.lacking() or "") or original(self, window)
+    )
+
+
 MUTANTS = {
     "a node answers before it has fetched the sender's edit": lambda: patch.object(
         ConfigState, "_fetch", _nothing
@@ -27,13 +34,14 @@ MUTANTS = {
     "a node answers a sender that lacks its edit": lambda: patch.object(
         ConfigState, "_check_holds", lambda *_: None
     ),
-    "a node stops when gateways know a newer edit": lambda: patch.multiple(
-        plan_check, recut_named=lambda plan, shown: (plan, shown), proves=lambda *_: True
-    ),
+    "a node stops when gateways know a newer edit": _heed_gateways,
+    "an edit is confirmed by a majority": lambda: patch.object(quorums, "write_quorum", quorums.majority),
     "an edit takes fences": _fence_edits_too,
     "a recut takes no fences": lambda: patch.object(Reconfiguration, "_fence_cells", _nothing),
     "a recut fences only the newest plan's cells": lambda: patch.object(
-        ConfigState, "holders", lambda self, _: {node for cell in self.quorums() for node in cell}
+        ConfigState,
+        "holders",
+        lambda self, _: {node for cell in self._site.newest.cells for node in cell.replicas},
     ),
     "a plan that a leap dated keeps its first window": lambda: patch.object(site, "_in_order", list),
     "a cell does not take up a change": lambda: patch.object(HeldCell, "take_up", lambda *_: None),

@@ -17,11 +17,15 @@ from verification.simulation.changes.machine import Machine, named_by, simulated
 from verification.simulation.judge import Judge
 from verification.simulation.loop import VirtualLoop
 from verification.simulation.world import TIMING, World, true_s
+from vicinal.admin import confirmation
 from vicinal.admin.changes import Request, work_out
 from vicinal.aio import Background, monotonic_s, outcome
 from vicinal.core.errors import InputError, Unavailable
+from vicinal.core.report import Batch
 from vicinal.node.messages.cluster import Propose
+from vicinal.replication.reconfiguration.quorums import Quorum
 from vicinal.replication.store import StoredReport
+from vicinal.site import paths
 from vicinal.site.auth.ca import Authority
 from vicinal.site.plan import Configuration, Contents, pack_configuration, write_packed
 from vicinal.site.provisioning.create import create_site
@@ -41,6 +45,8 @@ PASSING_EVERY = 25
 
 The seed before it has no node cut off, so that the recut succeeds.
 """
+FORGETTING = 13
+"""And with this remainder, a disk is lost just after an edit."""
 
 
 @dataclass(frozen=True)
@@ -63,23 +69,31 @@ class _Loop(VirtualLoop):
 def _template():
     folder = tempfile.TemporaryDirectory()
     addresses = [f"{name}.invalid:8400" for name in NAMES]
-    create_site(Path(folder.name) / "site", make_city(4, 1), addresses, timing=TIMING)
+    site = create_site(Path(folder.name) / "site", make_city(4, 1), addresses, timing=TIMING)
+    shutil.copytree(
+        site.path, Path(folder.name) / "bundle", ignore=shutil.ignore_patterns(paths.AUTHORITY_KEY)
+    )
     return folder
 
 
 class ChangingWorld(World):
     def __init__(self, seed, folder):
         super().__init__(seed)
-        self.folder, self.bundle = folder, Path(_template().name) / "site"
-        self.operator = Site.open(shutil.copytree(self.bundle, folder / "operator"))
+        self.folder, self.bundle = folder, Path(_template().name) / "bundle"
+        self.operator = Site.open(shutil.copytree(self.bundle.with_name("site"), folder / "operator"))
         self.hosts = {name: Machine(self, name) for name in NAMES}
         self.fail = self.judge.fail
         self.judges = defaultdict(Judge)
         """By cell."""
         self.handing_over = 0
         """The configuration that a handover was proposed to follow, until its heirs have caught up."""
+        self.confirmed = []
+        """Each edit that `apply` would have called safe, and the first window that it would have named."""
 
     def on_commit(self, cell, value):
+        for number, first in self.confirmed:
+            if value.window >= first and named_by(value.summary) < number:
+                self.fail(f"window {value.window} was published without edit {number}, which was confirmed")
         self.judges[cell].commit(value, true_s())
 
     def running(self):
@@ -117,6 +131,31 @@ class ChangingWorld(World):
         if host.tasks and (attempt := host.registry._reconfiguration.notes.attempt)[0] == site.newest.number:
             await asyncio.wait([host.tasks.spawn(host.registry.handle(Propose(attempt, packed)))], timeout=5)
 
+    async def confirm(self):
+        """Confirms the newest configuration as `apply` does, if it is an edit. Returns whether it could."""
+
+        async def call_all(request, names):
+            answers = {}
+            for name in names:
+                await asyncio.sleep(self.random.expovariate(20))
+                if self.hosts[name].tasks:
+                    answers[name] = await self.hosts[name].registry.handle(request)
+            return answers
+
+        self.learn_the_chain()
+        made = self.operator.newest
+        client = SimpleNamespace(site=SimpleNamespace(newest=made), call_all=call_all)
+        with tempfile.TemporaryDirectory() as folder, suppress(Unavailable):
+            client.site.path = Path(folder)
+            confirmation.expect(
+                client.site.path, made.number, [Quorum.of_registrars(self.operator.registrars)]
+            )
+            await confirmation.confirm(client, NAMES)
+            if made.edit:
+                self.confirmed.append((made.number, max(made.first_window, TIMING.window_at(true_s() + 1))))
+            return True
+        return False
+
     def an_edit(self):
         city = self.operator.configurations[0].city
         kept = np.delete(np.arange(len(city)), self.random.randrange(len(city)))
@@ -146,7 +185,9 @@ def run(seed):
 def _story_of(seed):
     if seed % BLACKOUT_EVERY == 0:
         return _blackout
-    return {0: _passing, PASSING_EVERY - 1: _passed}.get(seed % PASSING_EVERY, _storm)
+    return {0: _passing, FORGETTING: _forgetting, PASSING_EVERY - 1: _passed}.get(
+        seed % PASSING_EVERY, _storm
+    )
 
 
 async def _play(world, story):
@@ -170,8 +211,8 @@ async def _play(world, story):
 
 
 async def _gateway(world, name):
-    """It takes the newest roster that any node tells it of, and shows that node's proof to the others."""
-    known = SimpleNamespace(plan=1, proof=world.operator.plans[0].proof, rosters={1: 0})
+    """It takes the newest roster that any node tells it of."""
+    known = SimpleNamespace(plan=1, schedule=0, rosters={1: 0})
     while True:
         window = TIMING.window_at(true_s())
         await asyncio.sleep(TIMING.close_s(window) - true_s() + 0.001)
@@ -185,15 +226,16 @@ async def _deliver(world, name, known, report):
     async def post(host):
         site = host.site
         host.clock.hear_gateway(name, true_s(), monotonic_s())
-        host.registry.hear_gateway(name, known.plan, known.proof)
+        host.registry.hear_gateway(Batch(name, true_s(), [], plan=known.plan, schedule=known.schedule))
         if site.listing.number > known.plan:
-            known.plan, known.proof = site.listing.number, site.gateway_proof()
+            known.plan = site.listing.number
             known.rosters[known.plan] = site.listing.first_window
         cell = site.plan_at(report.window).cells[0].id
         if named_by(report.body) > site.newest.number or cell not in host.cells:
             raise Unavailable("not here")
         host.registry.admit(report.window)
         await outcome(host.cells[cell].awake().take([(report, name)]))
+        known.schedule = known.plan
         world.judges[cell].acknowledged[report.id] = report
 
     await asyncio.sleep(world.random.choice([0, 0, 0, world.random.uniform(0, 20)]))
@@ -224,6 +266,31 @@ async def _blackout(world):
     await asyncio.sleep(BLACKOUT_RECOVERY_S)
     if not any(window > back for judge in world.judges.values() for window in judge.first_commit_s):
         world.fail("two nodes did not publish after a blackout")
+
+
+async def _forgetting(world):
+    """One node may miss an edit. Of the others, one then loses its disk and one is away."""
+    random = world.random
+    stale, forgetful, away = (world.hosts[name] for name in random.sample(NAMES[:3], 3))
+    await world.hosts["n4"].crash()
+    await asyncio.sleep(10)
+    forgetful.back_up()
+    if random.random() < 0.5:
+        world.cut.update(pair for name in NAMES for pair in ((name, stale.name), (stale.name, name)))
+    while world.operator.newest.number == 1:
+        await world.propose(world.an_edit(), 0)
+        await asyncio.sleep(1.5)
+        world.learn_the_chain()
+    await world.confirm()
+    for host in away, forgetful:
+        await host.crash()
+    forgetful.lose_disk(restore=random.random() < 0.5)
+    world.cut.clear()
+    forgetful.boot()
+    back = TIMING.window_at(true_s())
+    await asyncio.sleep(BLACKOUT_RECOVERY_S)
+    if not any(window > back for judge in world.judges.values() for window in judge.first_commit_s):
+        world.fail("one lost disk stopped two nodes from publishing")
 
 
 async def _passing(world):
@@ -298,6 +365,8 @@ async def _operate(world):
         with suppress(InputError):
             if chance < 0.4 or not begun:
                 await world.propose(world.an_edit(), random.randrange(2))
+                await asyncio.sleep(random.uniform(0, 1))
+                await world.confirm()
             elif retired and site.cells_of(retired[0].name):
                 await _hand_over(world, retired[0].name)
             else:

@@ -22,12 +22,15 @@ from vicinal.chaos.history import Fault
 from vicinal.chaos.nemesis import Nemesis
 from vicinal.live.schedule import sleep_until
 from vicinal.recording.sensors import write_sensors
+from vicinal.replication.reconfiguration.quorums import Quorum
 from vicinal.site import paths
 from vicinal.site.cells import REPLICAS
 from vicinal.site.provisioning.port_allocation import loopback_addresses
 
 AHEAD_S = 15
 """A change returns at once, so the next fault or two strike around its first window."""
+START_S = 30
+"""A node answers the operator within this time of its start."""
 METRE_DEGREES = 1e-5
 
 
@@ -59,7 +62,10 @@ def restore(s: Nemesis) -> Fault:
 
 
 def restore_all(s: Nemesis) -> Fault:
-    """Every node is killed and moved through a backup, so no peer can make up for what one leaves out."""
+    """Every node is killed and moved through a backup, so no peer can make up for what one leaves out.
+
+    They then wait for `vicinal apply`, and the time to recover counts from before it.
+    """
 
     def move(node: str) -> str:
         out = s.cluster.data / "backups" / node
@@ -76,7 +82,9 @@ def restore_all(s: Nemesis) -> Fault:
     fault = Fault(s.kind, start_s, time.time(), tuple(s.cluster.nodes), majority=False, stuck=failures)
     for node in s.cluster.nodes:
         s.cluster.restart_node(node)
-    return fault
+    while (failure := _apply(s)) and time.time() < fault.end_s + START_S:
+        time.sleep(1)
+    return replace(fault, stuck=failures or failure)
 
 
 def _put_back(s: Nemesis, node: str, backup: Path) -> str:
@@ -135,9 +143,22 @@ def edit(s: Nemesis) -> Fault:
 
 
 def edit_one_down(s: Nemesis) -> Fault:
+    """A node is down when an edit begins.
+
+    If the edit needs that node, the node dies just after it, and a second one must be refused.
+    """
     _await_plan(s)
-    s.cluster.kill_node(s.node)
+    registrars = Quorum.of_registrars(s.cluster.site.registrars)
+    needed = not registrars.is_met_by(s.cluster.others(s.node))
+    if not needed:
+        s.cluster.kill_node(s.node)
     fault = edit(s)
+    if needed:
+        s.cluster.kill_node(s.node)
+        number, refusal = s.cluster.site.newest.number, _apply(s, *_edited_list(s))
+        s.cluster.follow_site()
+        if "the plan is unchanged" not in refusal or s.cluster.site.newest.number != number:
+            fault = replace(fault, stuck=f"an edit was not refused with {s.node} down: {refusal}")
     time.sleep(s.length_s)
     s.cluster.start_node(s.node)
     return replace(fault, end_s=time.time(), nodes=(s.node,))

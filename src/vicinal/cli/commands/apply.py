@@ -46,6 +46,10 @@ def command(
     retire_most: Annotated[
         bool, typer.Option("--retire-most", help="Allow a list that lacks more than half the sensors.")
     ] = False,
+    accept_loss: Annotated[
+        bool,
+        typer.Option("--accept-loss", help="Go on without a change that no node or copy of SITE still has."),
+    ] = False,
     dry_run: Annotated[
         bool, typer.Option("--dry-run", help="Only print what would change, and what that needs.")
     ] = False,
@@ -79,6 +83,7 @@ def command(
         sensors_max=cell_sensors,
         recut=recut,
         retire_most=retire_most,
+        accept_loss=accept_loss,
         lead_s=in_seconds,
         dry_run=dry_run,
     )

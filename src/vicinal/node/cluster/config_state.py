@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import math
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -13,27 +13,29 @@ from typing import Any, TypeVar
 from vicinal.aio import Background, Signal, monotonic_s, together, until_tick_s
 from vicinal.core.configuration import SharedSettings
 from vicinal.core.errors import Damaged, InputError, Unavailable
+from vicinal.core.report import Batch
 from vicinal.core.timing import time_text
 from vicinal.node.cell import HeldCell
-from vicinal.node.cluster.edit_check import EditCheck
 from vicinal.node.cluster.fence_file import read_notes, write_notes
 from vicinal.node.cluster.file_watch import file_problems, file_warnings
-from vicinal.node.cluster.plan_check import PlanCheck
+from vicinal.node.cluster.founding import outvoting
+from vicinal.node.cluster.start_read import SPREAD_S, StartRead
 from vicinal.node.ingest.resends import Resends
 from vicinal.node.messages.cluster import AskNews, Grants, Learn, News, Propose, SiteRequest, Stranger
 from vicinal.node.retention import Retention
 from vicinal.node.rpc.peers import SITE, Mesh
+from vicinal.node.timekeeper import Restart
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.messages import Done
 from vicinal.replication.peers import IDLE_S
 from vicinal.replication.reconfiguration import protocol
-from vicinal.replication.reconfiguration.messages import Notes, Poll
+from vicinal.replication.reconfiguration.messages import Disk, Notes, Poll, Standing
 from vicinal.replication.reconfiguration.protocol import Reconfiguration
-from vicinal.replication.recovery.voting_floor import GATEWAY_WAIT_S
 from vicinal.replication.store import FOREVER
 from vicinal.site import paths
 from vicinal.site.auth.tokens import Access
 from vicinal.site.plan import Configuration, Header, checked_header, keep_configurations, write_packed
+from vicinal.site.shared import Started, keep_started
 from vicinal.site.site import NOTICE_S, Site
 
 log = logging.getLogger(__name__)
@@ -66,8 +68,8 @@ class ConfigState:
         self._followed = {name}
         self._touched = -1
         """The newest window that a cell has stored or voted on since the boot."""
-        self._plan_check = PlanCheck(site, name, data_dir, self._reconfiguration)
-        self._edit_check = EditCheck(site, name, data_dir, self._emptied)
+        self._start_read = StartRead(site, name, data_dir)
+        self._installed_s = -math.inf
         self._refused_by: set[str] = set()
         """Peers that do not accept this node's certificate."""
         self._file_problems: list[str] = []
@@ -75,7 +77,7 @@ class ConfigState:
         self._plan_refusal = ""
         self._adopting = asyncio.Lock()
         self._installed = Signal()
-        self._foundings: dict[str, SharedSettings | None] = {}
+        self._foundings: dict[str, tuple[SharedSettings | None, Disk]] = {}
         self._newest_used = -1
         self.edit_in_use = max((each.number for each in site.configurations if each.edit), default=0)
         """The newest edit that a report, vote or block on this node may name."""
@@ -95,13 +97,26 @@ class ConfigState:
         except Unavailable as error:
             log.warning("%s", error)
         self._follow_nodes()
-        self._background.spawn(self._plan_check.age_disk())
-        await together(self._reconfiguration.end_abandoned_attempts(), self._watch_files())
+        await together(
+            self._reconfiguration.end_abandoned_attempts(), self._watch_files(), self._follow_founding()
+        )
+
+    async def _follow_founding(self) -> None:
+        """Raises `Restart` with the registrars' first settings on disk, since every process has read ours."""
+        site = self._site
+        while not site.newest.signed_settings:
+            held = self._foundings | {self._name: (site.founding, self._start_read.disk)}
+            if theirs := outvoting(self._name, site.registrars, held):
+                with suppress(Unavailable):
+                    await self._on_disk(keep_started, self._data_dir, Started(site.settings, theirs))
+                    raise Restart("to go by the rules and shared settings that most nodes began with")
+            await asyncio.sleep(until_tick_s(IDLE_S))
+        await asyncio.Event().wait()
 
     async def _watch_files(self) -> None:
         while True:
             await self.retention.keep()
-            self._file_problems = await asyncio.to_thread(file_problems, self._site)
+            self._file_problems = await asyncio.to_thread(file_problems, self._site, self._name)
             self._file_warnings = await asyncio.to_thread(file_warnings, self._site, self._name)
             await asyncio.sleep(FILES_S)
 
@@ -127,15 +142,16 @@ class ConfigState:
                     clock.gateway_time(at_s),
                     () if asker else tuple(each.name for each in self._site.configurations),
                     clock.timeline,
-                    self._edit_check.confirmed(),
+                    self._start_read.disk,
+                    self._start_read.lacking(),
+                    at_s - self.booted_s,
                 )
             case Grants(data):
                 await self.adopt(data, confirms=True)
-            case Learn(attempt, packed):
+            case Learn(attempt, packed, written_off):
                 await self._reconfiguration.learn(attempt, packed)
                 if not packed:
-                    self._plan_check.hear_operator()
-                    self._edit_check.confirm()
+                    self._start_read.hear_operator(written_off)
             case Propose(attempt, packed):
                 header = await self._checked(packed, attempt[0])
                 fence = None if header.edit else header.first_window
@@ -154,8 +170,7 @@ class ConfigState:
 
     def admit(self, window: int) -> None:
         """Raises `Unavailable` unless the node may store a report or vote of this window."""
-        self._plan_check.require(monotonic_s() - self.booted_s)
-        self._edit_check.require()
+        self._start_read.require(window, monotonic_s() - self.booted_s)
         if window >= self._reconfiguration.notes.fence:
             raise Unavailable(f"{self._name} waits for a change of plan to be decided")
         self._touched = max(self._touched, window)
@@ -207,8 +222,7 @@ class ConfigState:
 
         `plan` is how many plans the asker knows.
         """
-        self._plan_check.require(monotonic_s() - self.booted_s)
-        self._edit_check.require()
+        self._start_read.require(self._present_window(), monotonic_s() - self.booted_s)
         now_s, fence = self._clock.now_s(monotonic_s()) or math.inf, self._reconfiguration.notes.fence
         if fence < FOREVER and now_s > self._site.settings.timing.close_s(fence) - NOTICE_S:
             raise Unavailable(f"{self._name} waits for a change of plan to be decided")
@@ -220,15 +234,17 @@ class ConfigState:
         unfenced = self._reconfiguration.notes.fence == FOREVER
         return unfenced and plan >= len(self._site.plans) and not self._site.is_alone(self._name)
 
-    def hear_gateway(self, gateway: str, plan: int, proof: bytes, disk: str = "", schedule: int = 0) -> None:
-        self._plan_check.hear_gateway(plan, proof, disk)
-        self._edit_check.hear_gateway(gateway, max(plan, schedule))
-
-    def vouched_disk(self) -> str:
-        return self._plan_check.vouched_disk()
+    def hear_gateway(self, batch: Batch) -> None:
+        number = max(batch.plan, batch.schedule or 0)
+        if number > self._site.newest.number:
+            self._start_read.hear_of(number, f"gateway {batch.gateway!r}")
+        if self._start_read.hear_gateway(has_reported=bool(batch.schedule) or number > 1):
+            self._reconfiguration.nudge()
 
     def hear_peer(self, plans: int) -> None:
-        self._plan_check.hear_peer(plans)
+        """Notes how many plans a peer has. The only node makes its own, so it has lost any it lacks."""
+        if plans > len(self._site.plans) and self._site.is_alone(self._name):
+            self._start_read.hear_of(self._site.newest.number + 1, "another node")
 
     async def adopt(self, grants: bytes | None, confirms: bool = False) -> None:
         """Takes credentials, which hold even if they cannot be saved. None says that a peer has the same.
@@ -259,14 +275,8 @@ class ConfigState:
         ]
         found += [*self._access.damage.values(), *self._file_problems]
         found += [self._plan_refusal] if self._plan_refusal else []
-        ours = None if self._site.newest.signed_settings else self._founding()
-        if differing := sorted(
-            p for p, theirs in self._foundings.items() if ours and theirs and theirs != ours
-        ):
-            found.append(
-                f"this node started with other rules or shared settings than {' and '.join(differing)}, "
-                "so results depend on which one publishes; run `vicinal apply` to give all the same"
-            )
+        if monotonic_s() - self._installed_s > SPREAD_S:
+            found += self._start_read.dangers()
         return found + self._plan_problems()
 
     def warnings(self) -> list[str]:
@@ -282,7 +292,7 @@ class ConfigState:
 
     def _plan_problems(self) -> list[str]:
         notes, unheard = self._reconfiguration.notes, " and ".join(self._reconfiguration.unheard())
-        if problem := self._plan_check.problem() or self._edit_check.problem():
+        if problem := self._start_read.problem(self._present_window()):
             return [problem]
         if notes.fence < FOREVER:
             needed = unheard or f"all of {', '.join(self._reconfiguration.registrars)}"
@@ -294,11 +304,6 @@ class ConfigState:
         if notes.vote.value and unheard:
             return [f"an edit is not decided, and no other can be made, until {unheard} runs again"]
         return []
-
-    def _emptied(self) -> bool:
-        """Whether its lost disk may have shared an edit only with a peer that it has yet to hear."""
-        emptied = any(cell.emptied() for cell in self._cells.values())
-        return emptied and not self._reconfiguration.has_heard_peers()
 
     def _has_no_window(self) -> bool:
         return all(cell.states and cell.states[0].newest_window < 0 for cell in self._cells.values())
@@ -313,11 +318,15 @@ class ConfigState:
     def newest_configuration(self) -> int:
         return self._site.newest.number
 
-    def newest_plan(self) -> int:
-        return self._site.plans[-1].number
+    def registrars(self) -> tuple[str, ...]:
+        return self._site.registrars
 
-    def quorums(self) -> Sequence[tuple[str, ...]]:
-        return [cell.replicas for cell in self._site.plans[-1].cells]
+    def standing(self) -> Standing:
+        return self._start_read.standing()
+
+    def hear_answer(self, peer: str, asked_s: float, notes: Notes) -> bool:
+        self._start_read.hear_peer(peer, asked_s, notes)
+        return self._start_read.is_done()
 
     def holders(self, window: int) -> set[str]:
         return self._site.holders(window)
@@ -357,10 +366,10 @@ class ConfigState:
         path = await self._on_disk(write_packed, self._data_dir / paths.LEARNED, packed)
         plan = await self._on_disk(Configuration.read, path, self._site.newest)
         self._site.extend([plan])
-        if not plan.edit:
-            self._plan_check.note_recut()
-            if any(s.newest_window >= plan.first_window for c in self._cells.values() for s in c.states):
-                self.superseded = self._site.settings.timing.start_s(plan.first_window), self._now_s()
+        self._installed_s = monotonic_s()
+        states = (state for cell in self._cells.values() for state in cell.states)
+        if not plan.edit and any(state.newest_window >= plan.first_window for state in states):
+            self.superseded = self._site.settings.timing.start_s(plan.first_window), self._now_s()
         self.note_window(self._newest_used)
         if plan.handed_over or plan.time:
             self.edit_in_use = plan.number
@@ -380,6 +389,9 @@ class ConfigState:
 
     def _now_s(self) -> float:
         return self._clock.now_s(monotonic_s()) or self._clock.wall_s()
+
+    def _present_window(self) -> int:
+        return self._site.settings.timing.window_at(self._now_s())
 
     def _follow_nodes(self) -> None:
         for node in self._site.settings.nodes:
@@ -414,17 +426,14 @@ class ConfigState:
             if news.witnessed_s and self._has_no_window():
                 self._clock.inherit(news.timeline, news.witnessed_s)
             if self._site.is_alone(self._name) or all(
-                self._name not in replicas for replicas in self.quorums()
+                self._name not in cell.replicas for cell in self._site.plans[-1].cells
             ):
                 self._clock.hear_peer(
                     peer, news.wall_s, asked_s, monotonic_s(), news.witnessed_s, news.gateways
                 )
             if self.resends:
                 self.resends.hear(peer, news.outages)
-            self._foundings[peer] = news.founding
-            # A peer that was cut off is sure of itself until gateways reach it, or this node.
-            if self._reconfiguration.has_heard_peers() or monotonic_s() - self.booted_s >= GATEWAY_WAIT_S:
-                self._edit_check.hear_peer(peer, news.confirmed)
+            self._foundings[peer] = news.founding, news.disk
             self.retention.hear(peer, news.deleted_before, news.retention_days)
             await self.adopt(news.grants, confirms=True)
 

@@ -8,11 +8,16 @@ from vicinal.site.shared import wanted_settings
 from vicinal.site.site import Site
 
 
-def file_problems(site: Site) -> list[str]:
+def file_problems(site: Site, node: str) -> list[str]:
     try:
         read_settings(site.path)
     except (InputError, OSError) as error:
         return [f"{error}; this node goes by the settings that it started with, but could not start again"]
+    if _is_alone_by_its_bundle(site, node):
+        return [
+            f"the bundle of {node} is from before the site grew, so on an old disk it could publish alone; "
+            f"make another with `vicinal bundle SITE --node {node} --out DIR`, and restart it on that"
+        ]
     return []
 
 
@@ -35,6 +40,13 @@ def file_warnings(site: Site, node: str) -> list[str]:
     except (InputError, OSError, ValueError):
         pass  # A file that cannot be read is a problem, which is told elsewhere.
     return found
+
+
+def _is_alone_by_its_bundle(site: Site, node: str) -> bool:
+    if site.is_alone(node) or node in site.gone:
+        return False
+    bundled = [plan for plan in site.plans if paths.plan_file(site.path, plan.number).exists()]
+    return bool(bundled) and bundled[-1].cells[0].replicas == (node,)
 
 
 def _edited_since(site: Site) -> bool:

@@ -167,9 +167,7 @@ class Ingest:
         for gateway, body, reply in queue:
             if isinstance(batch := _read_batch(gateway, body), Batch):
                 self._clock.hear_gateway(gateway, batch.sent_s, at_s, batch.gained_s)
-                self._config_state.hear_gateway(
-                    gateway, batch.plan, batch.proof, batch.disk, batch.schedule or 0
-                )
+                self._config_state.hear_gateway(batch)
                 current = current_here and batch.plan <= self._site.newest.number
                 submissions.append(_Submission(batch, reply, [Outcome.RETRY] * len(batch.reports), current))
             else:
@@ -323,7 +321,7 @@ class Ingest:
         gateways_s = self._clock.gateways_agreed_s(monotonic_s()) or 0.0
         uptime = boot_id(), time.monotonic() + suspended_s()
         retracted, restored = map(self._clock.timeline.latest_windows, (False, True))
-        answers, crowded_s, disk = [], CROWDED_RETRY_S * self._crowded(), self._config_state.vouched_disk()
+        answers, crowded_s = [], CROWDED_RETRY_S * self._crowded()
         for submission in submissions:
             batch, outcomes, status, retry_s = submission.batch, submission.outcomes, 200, crowded_s
             if Outcome.RETRY in outcomes:
@@ -348,7 +346,6 @@ class Ingest:
                 retracted,
                 restored,
                 revocations=self._access.revocations(batch.revoked) if batch.format > 2 else (),
-                disk=disk,
                 gateways_s=gateways_s,
                 uptime=uptime,
                 unwritten=not submission.written,

@@ -134,8 +134,7 @@ class Routes:
                 nodes = site.links_for(batch.gateway, route.replicas, now_s)
                 links = tuple((link.name, link.host, link.port) for link in links_to(nodes, site.settings))
                 kinds = site.shared.kinds if batch.format > 1 else None
-                proof = site.gateway_proof()
-                return Assignment(listing.number, listing.first_window, route.roster(), links, proof, kinds)
+                return Assignment(listing.number, listing.first_window, route.roster(), links, kinds=kinds)
         return None
 
     def holders_apart(self, gateway: str, node: str) -> set[str]:

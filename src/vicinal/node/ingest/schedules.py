@@ -21,7 +21,7 @@ class Changes(NamedTuple):
     number: int
     """The newest that added, moved or superseded any, or that calibrates.
 
-    Gateways keep it, so a restored node can tell from them that it lacks an edit on which results depend.
+    Gateways keep it, so nodes that have all lost an edit on which results depend can tell the operator.
     """
     configurations: list[Configuration]
 

@@ -4,7 +4,7 @@ import math
 
 from vicinal.core.configuration import Name, SharedSettings
 from vicinal.replication.messages import Message
-from vicinal.replication.reconfiguration.messages import Attempt, Reply, Request
+from vicinal.replication.reconfiguration.messages import Attempt, Disk, Reply, Request
 from vicinal.replication.timeline import Timeline
 from vicinal.site.settings import Node
 
@@ -41,8 +41,10 @@ class News(Message, frozen=True, tag="News"):
     chain: tuple[Name, ...] = ()
     """The names of its configurations. Only the operator is told."""
     timeline: Timeline = Timeline()
-    confirmed: int = 0
-    """`EditCheck.confirmed`"""
+    disk: Disk = Disk.SOUND
+    lacking: tuple[int, str] | None = None
+    """`StartRead.lacking`"""
+    running_s: float = math.inf
 
 
 class Stranger(Message, frozen=True, tag="Stranger"):
@@ -71,6 +73,8 @@ class Learn(Message, frozen=True, tag="Learn"):
     """The attempt that is open once that is known."""
     plan: bytes
     """Configuration `attempt[0]`, or empty once the node has every plan that the operator knows."""
+    written_off: int = 0
+    """A later configuration that gateways know of, and that the operator gives up as lost."""
 
 
 class Release(Message, frozen=True, tag="Release"):

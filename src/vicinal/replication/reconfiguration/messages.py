@@ -1,11 +1,31 @@
 """What nodes say to each other to decide the next configuration. Each request names its replies."""
 
+from enum import IntEnum
+
 from vicinal.replication.messages import Message
 from vicinal.replication.store import FOREVER, Ballot, Vote
 
 Attempt = tuple[int, int]
 """The newest configuration's number, and how many attempts to follow it have ended with no change."""
 NO_VOTE = Vote(0, 0)
+
+
+class Disk(IntEnum):
+    """What a node knows of its own data folder. See `vicinal.node.cluster.start_read`."""
+
+    SOUND = 0
+    """It may still be an old copy."""
+    NEW = 1
+    EMPTIED = 2
+    LOST = 3
+
+
+class Standing(Message, frozen=True, tag="NodeStanding"):
+    """What decides whether a node's answer counts in another's start read."""
+
+    disk: Disk = Disk.SOUND
+    founding: bytes = b""
+    """The digest of its shared settings, until the chain has any."""
 
 
 class Notes(Message, frozen=True, tag="Notes"):
@@ -15,8 +35,10 @@ class Notes(Message, frozen=True, tag="Notes"):
     fence: int = FOREVER
     """It stores nothing, and votes on nothing, from this window on."""
     vote: Vote = NO_VOTE
-    recut: int = 0
-    """Only in an answer: the number of the sender's newest recut."""
+    boot: int = 0
+    """Only in an answer: a number that the sender drew when it started."""
+    standing: Standing = Standing()
+    """Only in an answer."""
 
 
 class AskNotes(Message, frozen=True, tag="AskNotes"):

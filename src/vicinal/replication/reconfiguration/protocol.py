@@ -2,7 +2,8 @@
 
 Attempts are numbered. The *registrars*, who are the first cell's replicas, choose by single-decree Paxos
 between the configuration and no change. No change may be proposed at any time, which is how an abandoned
-attempt ends. An edit needs nothing more, since each block names the configuration that it was built under.
+attempt ends. An edit takes no fences, since each block names the configuration that it was built under.
+One that alters results is safe only once the operator has found it on a write quorum: see `quorums`.
 
 A recut must give each window to exactly one plan's cells. So nodes first *fence* the old cells: they promise
 to leave alone every window from the new plan's first, until the attempt is decided. A recut may be proposed
@@ -15,7 +16,7 @@ open attempt is undecided, it cannot have voted in a later one, and need not hea
 """
 
 import asyncio
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection
 from contextlib import suppress
 from functools import partial
 from random import Random
@@ -40,6 +41,7 @@ from vicinal.replication.reconfiguration.messages import (
     Poll,
     Reply,
     Request,
+    Standing,
 )
 from vicinal.replication.store import FOREVER, Ballot, Value
 
@@ -63,11 +65,13 @@ class Host(Protocol):
     def newest_configuration(self) -> int:
         """The newest configuration's number."""
 
-    def newest_plan(self) -> int:
-        """The newest recut's number."""
+    def registrars(self) -> tuple[str, ...]:
+        """Those of the newest plan."""
 
-    def quorums(self) -> Sequence[tuple[str, ...]]:
-        """The replicas of each of that plan's cells."""
+    def standing(self) -> Standing: ...
+
+    def hear_answer(self, peer: str, asked_s: float, notes: Notes) -> bool:
+        """Told of a peer's notes, once all in them is taken over. Returns whether the start read is done."""
 
     def holders(self, window: int) -> Collection[str]:
         """The replicas of the cells that have this window or a later one. A plan may have yet to begin."""
@@ -97,13 +101,12 @@ class Reconfiguration:
             if notes and notes.attempt[0] == host.newest_configuration()
             else Notes((host.newest_configuration(), 0))
         )
-        self.rumoured_plan = 0
-        """The number of the newest plan that others are known to have."""
         self._saved = self.notes
         self._name = name
         self._host = host
         self._background = background
-        self._boot = f"{name}.{random.getrandbits(64):x}"
+        self._boot_number = random.getrandbits(64)
+        self._boot = f"{name}.{self._boot_number:x}"
         self._round = 0
         self._heard = {name}
         """The nodes whose fence and vote it has taken over since the boot."""
@@ -119,7 +122,7 @@ class Reconfiguration:
 
     @property
     def registrars(self) -> tuple[str, ...]:
-        return self._host.quorums()[0]
+        return self._host.registrars()
 
     def unheard(self) -> list[str]:
         """The registrars that this one must hear before it may vote."""
@@ -132,9 +135,10 @@ class Reconfiguration:
         for news in self._news.values():
             news.fire()
 
-    def has_heard_peers(self) -> bool:
-        """Whether it has heard every node that shares a cell with it, so that no lost fence is still lost."""
-        return all(self._heard.issuperset(cell) for cell in self._host.quorums() if self._name in cell)
+    def nudge(self) -> None:
+        """Has every peer ask for this node's news now."""
+        for peer in self._news:
+            self._background.spawn(self._host.call(peer, Nudge(self._name), ASK_S))
 
     def is_current(self) -> bool:
         """Whether it has lately learned from a majority of the registrars."""
@@ -146,7 +150,7 @@ class Reconfiguration:
         match request:
             case AskNotes(with_vote):
                 vote = self.notes.vote if with_vote else NO_VOTE
-                return replace(self.notes, vote=vote, recut=self._host.newest_plan())
+                return replace(self.notes, vote=vote, boot=self._boot_number, standing=self._host.standing())
             case AskPlan(number):
                 return Packed(await self._host.packed(number))
             case Fence(attempt, window):
@@ -186,15 +190,18 @@ class Reconfiguration:
         """Learns from one peer, for ever."""
         news = self._news[peer] = Signal()
         while True:
+            has_read = peer in self._heard
             with suppress(Unavailable):
-                await self.learn_from(peer)
-            await news.wait(until_tick_s(GOSSIP_S) if peer in self._heard else RETRY_S)
+                has_read = await self.learn_from(peer)
+            await news.wait(until_tick_s(GOSSIP_S) if has_read else RETRY_S)
 
-    async def learn_from(self, peer: str) -> None:
-        """Fetches a peer's newer configurations and, the first time, takes over its fence and vote."""
+    async def learn_from(self, peer: str) -> bool:
+        """Fetches a peer's newer configurations and, the first time, takes over its fence and vote.
+
+        Returns whether the start read is done.
+        """
         first, asked_s = peer not in self._heard, monotonic_s()
         theirs: Notes = await self._host.call(peer, AskNotes(first), ASK_S if first else HEAR_S)
-        self.rumoured_plan = max(self.rumoured_plan, theirs.recut)
         while (number := self._host.newest_configuration() + 1) <= theirs.attempt[0]:
             packed: Packed = await self._host.call(peer, AskPlan(number), TRANSFER_S)
             await self._install(number, packed.plan)
@@ -210,6 +217,7 @@ class Reconfiguration:
         if peer in self.registrars:  # A lone registrar learns nothing of its own votes from other nodes.
             self._note_if_undecided()
         self._note_open_attempt(theirs)
+        return self._host.hear_answer(peer, asked_s, theirs)
 
     async def learn(self, attempt: Attempt, packed: bytes) -> None:
         """Takes what the operator has learned from a node that this one may not reach."""
@@ -286,8 +294,7 @@ class Reconfiguration:
             if self.notes.attempt == attempt:
                 self.notes = Notes((attempt[0], attempt[1] + 1))
                 await self._save()
-        for peer in self._news:
-            self._background.spawn(self._host.call(peer, Nudge(self._name), ASK_S))
+        self.nudge()
 
     async def _majority(self, poll: Poll) -> list[Any]:
         """Collects a majority's replies. Our vote is on disk before a peer hears of it."""

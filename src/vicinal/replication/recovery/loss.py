@@ -48,14 +48,6 @@ class LossFinder:
             if heartbeat.blank_s is not None:
                 self._blanks[peer] = monotonic_s() - heartbeat.running_s, heartbeat.blank_s
 
-    def emptied(self) -> bool:
-        """Whether it is blank since a start on an empty disk, before which the site had published."""
-        if (since_s := self.blank_s) is None or self._config.restored_s:
-            return False
-        if self._oldest == FOREVER:  # Only the cells of a site's first plan begin at zero.
-            return self._config.first_window > 0
-        return self._config.timing.close_s(self._oldest) < since_s
-
     def lacks_history(self) -> bool:
         """Whether it is blank, and its peers had published before it started, or have yet to say."""
         if (since_s := self.blank_s) is None:

@@ -42,7 +42,7 @@ def update_gateways(site: Site) -> list[str]:
     newest, settings = site.listing, site.settings
     if site.newest.number == 1:
         return []
-    city, proof, new, taken = newest.city, site.gateway_proof(), [], set()
+    city, new, taken = newest.city, [], set()
     limits = site.shared.kinds, site.shared.lateness_days
     for gateway, own in enumerate(gateway_replicas(city, newest.cells)):
         roster = city.roster(gateway)
@@ -55,7 +55,7 @@ def update_gateways(site: Site) -> list[str]:
         taken.add(stored.udp_port)
         file = stored
         if (file.roster, {link.name for link in file.links}) != (roster, set(replicas)):
-            file = file.assigned(newest.number, proof, newest.first_window, roster, links)
+            file = file.assigned(newest.number, b"", newest.first_window, roster, links)
         if (file := file.with_limits(*limits)) != stored:
             write_atomic(path, file.encode(), SECRET)
     _update_retired(site)
@@ -76,7 +76,7 @@ def update_gateways(site: Site) -> list[str]:
                 name for name in dict.fromkeys(file.roster.sensors) if not before.districts_of(name)
             )
             file = msgspec.structs.replace(
-                file.with_limits(*limits), proof=proof, added_window=newest.first_window, newcomers=newcomers
+                file.with_limits(*limits), added_window=newest.first_window, newcomers=newcomers
             )
             write_atomic(paths.gateway_file(site.path, grant.name), file.encode(), SECRET)
     return sorted(holders(site, Role.GATEWAY).intersection(roster.gateway for roster, _ in new))
@@ -92,7 +92,7 @@ def _update_retired(site: Site) -> None:
         file = GatewayFile.read(site.path, name)
         if not holding.issuperset(link.name for link in file.links):
             links = links_to(site.links_for(name, newest.cells[0].replicas, time.time()), site.settings)
-            file = file.assigned(newest.number, site.gateway_proof(), newest.first_window, file.roster, links)
+            file = file.assigned(newest.number, b"", newest.first_window, file.roster, links)
             write_atomic(path, file.encode(), SECRET)
 
 

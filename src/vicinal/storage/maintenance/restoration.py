@@ -2,20 +2,19 @@
 
 import math
 import time
-from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 
 from vicinal.core.errors import Damaged
+from vicinal.replication.reconfiguration.messages import Disk
 from vicinal.site.files import unwrap, wrap, write_atomic
 from vicinal.storage.damage import set_aside
+from vicinal.storage.datadir import write_disk
 from vicinal.storage.files import CellFiles
 
 FORMAT = 1
 NAME = "restored"
-UNCONFIRMED = "unconfirmed"
-"""An empty file, from a restore until the node is sure that it lacks no edit."""
 SLACK_S = 60.0
 """For the clocks of the machines that took the backup and restored it."""
 BLANK, BLANK_FORMAT = "blank", 2
@@ -25,16 +24,7 @@ _MAGIC, _BLANK_MAGIC = b"VICIREST", b"VICIBLNK"
 def note_restoration(data_dir: Path, backup_taken_s: float) -> None:
     span_s = backup_taken_s - SLACK_S, time.time() + SLACK_S
     write_atomic(data_dir / NAME, wrap(_MAGIC, FORMAT, msgspec.json.encode(span_s)))
-    write_atomic(data_dir / UNCONFIRMED, b"")
-
-
-def is_unconfirmed(data_dir: Path) -> bool:
-    return (data_dir / UNCONFIRMED).exists()
-
-
-def note_confirmed(data_dir: Path) -> None:
-    with suppress(OSError):  # Its next start then asks again.
-        (data_dir / UNCONFIRMED).unlink()
+    write_disk(data_dir, Disk.LOST)
 
 
 def read_restoration(data_dir: Path) -> tuple[float, float] | None:

@@ -1,0 +1,95 @@
+"""Makes sure that a change which alters results is on enough disks to outlast the loss of one.
+
+Until it is, a note in the operator's folder says so, and every `apply` tries again.
+"""
+
+from collections.abc import Collection, Sequence
+from pathlib import Path
+
+import msgspec
+
+from vicinal.admin.client import AdminClient
+from vicinal.core.errors import Unavailable
+from vicinal.replication.reconfiguration.messages import AskNotes, Notes
+from vicinal.replication.reconfiguration.quorums import Quorum
+from vicinal.site import paths
+from vicinal.site.files import write_atomic
+
+
+class _Unconfirmed(msgspec.Struct, frozen=True):
+    number: int
+    quorums: list[Quorum]
+
+
+def describe(quorum: Quorum) -> str:
+    names = ", ".join(sorted(quorum.nodes))
+    if quorum.writers == len(quorum.nodes):
+        return f"all of {names}" if quorum.writers > 1 else names
+    return (
+        f"a majority of {names}"
+        if quorum == Quorum.of_majority(quorum.nodes)
+        else f"{quorum.writers} of {names}"
+    )
+
+
+def require(quorums: Sequence[Quorum], answering: Collection[str]) -> None:
+    """Refuses a change that could not be confirmed, before anything is proposed."""
+    if unmet := _first_unmet(quorums, answering):
+        raise Unavailable(
+            f"the plan is unchanged, because this change needs {describe(unmet)}, and there is no answer "
+            f"from {_absent(unmet, answering)}; start or replace it, and run this command again"
+        )
+
+
+def expect(site_path: Path, number: int, quorums: Sequence[Quorum]) -> None:
+    """Call it before configuration `number` is proposed."""
+    earlier = _read(site_path)
+    owed = dict.fromkeys([*quorums, *(earlier.quorums if earlier else ())])
+    write_atomic(site_path / paths.UNCONFIRMED, msgspec.json.encode(_Unconfirmed(number, list(owed))))
+
+
+def forget(site_path: Path) -> None:
+    (site_path / paths.UNCONFIRMED).unlink(missing_ok=True)
+
+
+async def confirm(client: AdminClient, names: list[str]) -> None:
+    """Raises `Unavailable` unless the change that `expect` noted, if it was made, is on its quorums.
+
+    Each node is asked twice, and counts only if one boot gave both answers. So all held it at one moment,
+    and one that then loses its disk finds it again on another's.
+    """
+    owed = _read(client.site.path)
+    if owed is None or owed.number > client.site.newest.number:
+        return
+    once: dict[str, Notes] = await client.call_all(AskNotes(False), names)
+    twice: dict[str, Notes] = await client.call_all(AskNotes(False), list(once))
+    holders = {
+        name for name in twice if once[name].attempt[0] >= owed.number and once[name].boot == twice[name].boot
+    }
+    if unmet := _first_unmet(owed.quorums, holders):
+        raise Unavailable(
+            f"change {owed.number} is made, but is not safe until {describe(unmet)} have it, and it has not "
+            f"reached {_absent(unmet, holders)}; nodes that lack it can publish without it, so start or "
+            "replace that node, and run this command again"
+        )
+    forget(client.site.path)
+
+
+def _first_unmet(quorums: Sequence[Quorum], nodes: Collection[str]) -> Quorum | None:
+    return next((quorum for quorum in quorums if not quorum.is_met_by(nodes)), None)
+
+
+def _absent(quorum: Quorum, nodes: Collection[str]) -> str:
+    return " or ".join(sorted(set(quorum.nodes).difference(nodes)))
+
+
+def _read(site_path: Path) -> _Unconfirmed | None:
+    try:
+        return msgspec.json.decode((site_path / paths.UNCONFIRMED).read_bytes(), type=_Unconfirmed)
+    except FileNotFoundError:
+        return None
+    except msgspec.DecodeError as error:
+        raise Unavailable(
+            f"{site_path / paths.UNCONFIRMED} is damaged ({error}); "
+            "delete it once `vicinal status` is healthy"
+        ) from None

@@ -1,0 +1,224 @@
+"""The start read: a node stores, votes and serves only once it is sure that it has missed no change.
+
+Any start may be on an old disk. So the node first fetches the chain from a read quorum of the registrars, or
+else from every replica of each of its cells. See `quorums`. It asks each twice, and they count only if all
+ran at one moment between their answers. Otherwise they could lose their disks in turn, as each is asked.
+
+A node that knows that it has lost its disk answers, but a quorum needs enough that do not. If too few are
+left, only the operator ends the wait.
+
+| Its disk is    | because                                  | It becomes sound by a read, the operator, or  |
+|----------------|------------------------------------------|-----------------------------------------------|
+| `NEW`          | it is empty, and the site has no change  | any sound node, or a gateway that is new too  |
+| `EMPTIED`      | a gateway showed that the site had run   | any sound node, while the site has no change  |
+| `LOST`         | it was restored, or is empty and not new | nothing else                                  |
+
+`NEW` nodes count for each other, so that a site's first start needs no command.
+
+A site's only node has nobody to ask. It waits a little for nodes that may have joined since its disk was
+copied, and on a bundle for a gateway. It stops if either knows of a change that it lacks.
+"""
+
+import hashlib
+import logging
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+
+from vicinal.aio import monotonic_s
+from vicinal.core.errors import Unavailable
+from vicinal.replication.reconfiguration.messages import Disk, Notes, Standing
+from vicinal.replication.reconfiguration.quorums import Quorum
+from vicinal.replication.recovery.voting_floor import GATEWAY_WAIT_S
+from vicinal.site import paths
+from vicinal.site.site import Site
+from vicinal.storage import datadir
+
+log = logging.getLogger(__name__)
+SPREAD_S = 5.0
+"""A change reaches every running node well within this."""
+
+
+@dataclass
+class _Answers:
+    """What one boot of a peer has said."""
+
+    first_s: float
+    """When its first answer came."""
+    asked_s: float
+    """When it was asked for its last one."""
+    notes: Notes
+
+
+class StartRead:
+    def __init__(self, site: Site, name: str, data_dir: Path) -> None:
+        self._site, self._name, self._data_dir = site, name, data_dir
+        self._on_bundle = not (site.path / paths.AUTHORITY_KEY).exists()
+        """If not, it runs in the operator's own folder, which every change rewrites."""
+        self._disk = datadir.read_disk(data_dir) if self._on_bundle else Disk.SOUND
+        self._answers: dict[str, _Answers] = {}
+        self._read: dict[Quorum, tuple[Disk, ...]] = {}
+        """The quorums that it has read from, and the disks that it took for sound."""
+        self._awaits_gateway = self._on_bundle
+        self._written_off = datadir.read_written_off(data_dir)
+        self._claim = 0, "", 0.0
+        """The newest configuration that another has named, who did, and when this node began to lack it."""
+
+    @property
+    def disk(self) -> Disk:
+        changed = self._site.newest.number > 1
+        return Disk.LOST if changed and self._disk is not Disk.SOUND else self._disk
+
+    def standing(self) -> Standing:
+        site = self._site
+        founding = b"" if site.newest.signed_settings else msgspec.msgpack.encode(site.founding)
+        return Standing(self.disk, founding and hashlib.sha256(founding).digest())
+
+    def is_done(self) -> bool:
+        """Whether it has read from the registrars of the newest plan."""
+        return self._has_read(self._registrars())
+
+    def require(self, window: int, running_s: float) -> None:
+        """Raises `Unavailable` unless the node, which started `running_s` ago, may act on this window."""
+        if self._site.is_alone(self._name) and running_s < GATEWAY_WAIT_S:
+            raise Unavailable(f"{self._name} is waiting to hear whether the site has grown")
+        if problem := self.problem(window):
+            raise Unavailable(problem)
+
+    def problem(self, window: int) -> str | None:
+        """What keeps the node from acting on this window."""
+        alone, stopped = self._site.is_alone(self._name), "publishes and serves nothing until"
+        if alone and (lacking := self.lacking()):
+            return (
+                f"{lacking[1]} knows of change {lacking[0]}, which {self._name} lacks, so it {stopped} "
+                "it has fetched that, or you run `vicinal apply`"
+            )
+        if self._has_read(self._registrars()) or self._has_read_cells(window):
+            if alone and self._awaits_gateway:
+                return f"{self._name} is alone, and {stopped} a gateway confirms its plan"
+            return None
+        registrars = self._registrars()
+        if len(heard := self._heard(registrars)) >= registrars.readers and not self._agreeing(registrars):
+            return (
+                f"{' and '.join(heard)} first started with different rules or shared settings, so "
+                f"{self._name} {stopped} most nodes agree, or you run `vicinal apply`"
+            )
+        if self.disk in (Disk.EMPTIED, Disk.LOST):
+            return (
+                f"{self._name} started on an empty or restored disk, and {stopped} it has heard a node that "
+                "kept its own, or you run `vicinal apply` from the newest copy of the site's folder"
+            )
+        return (
+            f"{self._name} may have missed a change, and {stopped} it has heard {registrars.readers} of "
+            f"{', '.join(registrars.nodes)}"
+        )
+
+    def dangers(self) -> list[str]:
+        """Signs that a change is in danger, or lost, which do not stop this node."""
+        found, registrars = [], self._registrars()
+        if (lacking := self.lacking()) and monotonic_s() - self._claim[2] > SPREAD_S:
+            found.append(
+                f"{lacking[1]} knows of change {lacking[0]}, which {self._name} lacks; if no node has it, "
+                "run `vicinal apply` from the newest copy of the site's folder"
+            )
+        change = self._site.last_to_alter_results
+        behind = [
+            node
+            for node in registrars.nodes
+            if node in self._answers and self._answers[node].notes.attempt[0] < change.number
+        ]
+        if not registrars.is_met_by(set(registrars.nodes).difference(behind)):
+            found.append(
+                f"change {change.number} is not yet on {' or '.join(behind)}, so one lost disk could undo "
+                "it; start that node, or replace it"
+            )
+        return found
+
+    def lacking(self) -> tuple[int, str] | None:
+        """A configuration that this node lacks, and who named it."""
+        number, source, _ = self._claim
+        return (number, source) if number > max(self._site.newest.number, self._written_off) else None
+
+    def hear_peer(self, peer: str, asked_s: float, notes: Notes) -> None:
+        """Takes an answer, once every configuration that it names has been fetched."""
+        earlier = self._answers.get(peer)
+        first_s = earlier.first_s if earlier and earlier.notes.boot == notes.boot else monotonic_s()
+        self._answers[peer] = _Answers(first_s, asked_s, notes)
+        unchanged = self.disk in (Disk.NEW, Disk.EMPTIED)
+        if unchanged and notes.standing == Standing(Disk.SOUND, self.standing().founding):
+            self._set_disk(Disk.SOUND)
+        if self._disk is not Disk.SOUND and self._is_met(self._registrars(), (Disk.SOUND,)):
+            self._set_disk(Disk.SOUND)
+        self._has_read(self._registrars())
+
+    def hear_of(self, number: int, source: str) -> None:
+        """Notes that a gateway or a node knows of this configuration. Nothing proves that."""
+        if number > max(self._claim[0], self._site.newest.number):
+            self._claim = number, source, self._claim[2] if self.lacking() else monotonic_s()
+
+    def hear_gateway(self, has_reported: bool) -> bool:
+        """Returns whether the gateway has shown that this is the site's first start."""
+        self._awaits_gateway = False
+        if self.disk is not Disk.NEW:
+            return False
+        self._set_disk(Disk.EMPTIED if has_reported else Disk.SOUND)
+        return not has_reported
+
+    def hear_operator(self, written_off: int) -> None:
+        """The node has all that the operator's folder has. Later ones, up to `written_off`, are given up."""
+        self._awaits_gateway = False
+        self._set_disk(Disk.SOUND)
+        if written_off > self._written_off:
+            self._written_off = written_off
+            datadir.keep_written_off(self._data_dir, written_off)
+
+    def _registrars(self) -> Quorum:
+        return Quorum.of_registrars(self._site.registrars)
+
+    def _has_read_cells(self, window: int) -> bool:
+        """So a cell whose own nodes all run does not depend on the registrars."""
+        site = self._site
+        cells = [cell for cell in site.plan_at(window).cells if self._name in cell.replicas]
+        quorums = {Quorum.of_majority(site.cell(cell.id).replicas) for cell in cells}
+        return bool(quorums) and all(map(self._has_read, quorums))
+
+    def _has_read(self, quorum: Quorum) -> bool:
+        """A read that counted `NEW` disks lapses if this turns out to be no first start."""
+        lost = self.disk in (Disk.EMPTIED, Disk.LOST)
+        if quorum in self._read and not (lost and Disk.NEW in self._read[quorum]):
+            return True
+        sound = (Disk.SOUND,) if lost or self._site.newest.number > 1 else (Disk.SOUND, Disk.NEW)
+        if met := self._is_met(quorum, sound):
+            self._read[quorum] = sound
+        return met
+
+    def _is_met(self, quorum: Quorum, sound: tuple[Disk, ...]) -> bool:
+        own = self.standing()
+        peers = [
+            answers
+            for node, answers in self._answers.items()
+            if node in quorum.nodes and own.founding in (b"", answers.notes.standing.founding)
+        ]
+        for moment_s in (0.0, *(each.first_s for each in peers)):
+            disks = [each.notes.standing.disk for each in peers if each.first_s <= moment_s < each.asked_s]
+            disks += [own.disk] * (self._name in quorum.nodes)
+            if len(disks) >= quorum.readers and sum(disk in sound for disk in disks) >= quorum.sound_readers:
+                return True
+        return False
+
+    def _heard(self, quorum: Quorum) -> list[str]:
+        return [node for node in quorum.nodes if node == self._name or node in self._answers]
+
+    def _agreeing(self, quorum: Quorum) -> bool:
+        own = self.standing().founding
+        peers = (self._answers[node] for node in quorum.nodes if node in self._answers)
+        return all(own in (b"", each.notes.standing.founding) for each in peers)
+
+    def _set_disk(self, disk: Disk) -> None:
+        if disk is not self._disk:
+            self._disk = disk
+            try:
+                datadir.write_disk(self._data_dir, disk)
+            except OSError as error:
+                log.warning("its next start will ask again whether it lacks a change: %s", error)

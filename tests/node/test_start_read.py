@@ -1,0 +1,352 @@
+"""A node acts only once it is sure that it has missed no change, and `apply` leaves enough copies."""
+
+import asyncio
+import itertools
+import shutil
+
+import pytest
+
+from tests.node import starting
+from tests.node.starting import now_s
+from vicinal.aio import monotonic_s
+from vicinal.core.configuration import Mute
+from vicinal.core.errors import InputError, Unavailable
+from vicinal.node.cluster.start_read import StartRead
+from vicinal.replication.reconfiguration.messages import Notes
+from vicinal.replication.reconfiguration.quorums import Quorum, read_quorum, write_quorum
+from vicinal.site.site import Site
+
+RULE = '[[rules]]\nname = "loud"\nkind = "noise"\nthreshold = {}\n'
+ALL = ("n1", "n2", "n3")
+
+
+@pytest.fixture
+def play(tmp_path, monkeypatch):
+    async def at_once(work, *given, **named):
+        return work(*given, **named)
+
+    monkeypatch.setattr(asyncio, "to_thread", at_once)
+    return lambda story, count=3: starting.play(tmp_path, story, count)
+
+
+async def edited(site):
+    """The site has run, its disks were copied, and then it made edit 2."""
+    await site.start()
+    site.report()
+    site.copy_disks()
+    await site.calibrate()
+
+
+async def mute(site):
+    await site.apply(mute=lambda _, __: (Mute("gateway", "g1", "broken", now_s(), now_s() + 600),))
+
+
+@pytest.mark.parametrize(("count", "read", "write"), [(1, 1, 1), (3, 2, 3), (4, 3, 3), (5, 3, 4), (6, 4, 4)])
+def test_readers_and_writers_share_two_registrars(count, read, write):
+    quorum = Quorum.of_registrars(tuple(map(str, range(count))))
+    assert (read_quorum(count), write_quorum(count)) == (quorum.readers, quorum.writers) == (read, write)
+    assert quorum.sound_readers + write > count
+
+
+@pytest.mark.parametrize("first", itertools.combinations(ALL, 2))
+def test_a_new_site_starts_on_any_two_nodes_with_no_command_and_no_gateway(play, first):
+    async def story(site):
+        await site.start(first[0])
+        assert not site.acting()
+        await site.start(first[1])
+        assert site.acting() == dict.fromkeys(first, 1)
+        site.report()
+        await site.start(*set(ALL).difference(first))
+        site.report(knows=1)
+        assert site.acting() == dict.fromkeys(ALL, 1) and not any(map(site.problems, ALL))
+
+    play(story)
+
+
+def test_a_gateway_that_one_node_has_answered_does_not_stop_the_others_first_start(play):
+    async def story(site):
+        await site.start()
+        others = {name: site.nodes.pop(name) for name in ("n2", "n3")}
+        site.report()
+        site.nodes |= others
+        await asyncio.sleep(0.05)
+        await site.stop("n1")
+        site.report(knows=1)
+        assert site.acting() == {"n2": 1, "n3": 1}
+
+    play(story)
+
+
+@pytest.mark.parametrize("away", ["down", "cut off"])
+def test_an_edit_is_refused_while_a_registrar_is_away_but_a_mute_and_a_rule_are_not(play, away):
+    async def story(site):
+        await site.start()
+        await site.stop("n3") if away == "down" else site.cut_off.add("n3")
+        with pytest.raises(Unavailable, match=r"unchanged.* needs all of n1, n2, n3.* no answer from n3"):
+            await site.calibrate()
+        assert site.acting()["n1"] == 1
+        await mute(site)
+        (site.site.path / "alerts.toml").write_text(RULE.format(70))
+        await site.apply()
+        assert site.acting()["n1"] == site.acting()["n2"] == 3
+
+    play(story)
+
+
+def test_an_edit_that_misses_a_registrar_fails_and_is_a_problem_until_that_has_it(play):
+    async def story(site):
+        await site.start()
+        site.nodes["n1"].on_vote = lambda: site.cut_off.add("n3")
+        for again in site.calibrate, site.calibrate, site.apply:
+            with pytest.raises(Unavailable, match=r"change 2 is made, but is not safe.* not reached n3"):
+                await again()
+        await mute(site)
+        await asyncio.sleep(6)
+        assert "change 2 is not yet on n3" in site.problems()
+        site.cut_off.clear()
+        await site.apply()
+        assert not site.problems()
+        await site.stop("n3")
+        await site.apply()
+
+    play(story)
+
+
+def test_a_node_that_restarts_between_its_two_answers_does_not_confirm_an_edit(play):
+    async def story(site):
+        await site.start()
+        handle, boots = site.nodes["n3"].handle, itertools.count()
+
+        async def restarting(request):
+            answer = await handle(request)
+            return Notes(answer.attempt, boot=next(boots)) if isinstance(answer, Notes) else answer
+
+        site.nodes["n3"].handle = restarting
+        with pytest.raises(Unavailable, match="not reached n3"):
+            await site.calibrate()
+
+    play(story)
+
+
+def test_a_read_counts_only_peers_that_all_ran_at_one_moment_between_two_answers(play):
+    async def story(site):
+        async def hear(peer, boot):
+            asked_s = monotonic_s()
+            await asyncio.sleep(1)
+            read.hear_peer(peer, asked_s, Notes((1, 0), boot=boot, standing=read.standing()))
+            await asyncio.sleep(1)
+            return read.is_done()
+
+        read = StartRead(Site.open(site.root / "n4"), "n4", site.data("n4"))
+        answers = [("n1", 1), ("n2", 1), ("n1", 2), ("n2", 2), ("n2", 2), ("n1", 3), ("n1", 3), ("n2", 2)]
+        assert [await hear(*each) for each in answers] == [False] * 7 + [True]
+
+    play(story, 6)
+
+
+@pytest.mark.parametrize("disk", ["empty", "restored", "copied"])
+@pytest.mark.parametrize(("lost", "down"), itertools.permutations(ALL, 2))
+def test_one_lost_disk_with_a_peer_down_acts_at_once_and_has_the_edit(play, disk, lost, down):
+    """No gateway is heard."""
+
+    async def story(site):
+        await edited(site)
+        await site.stop(down)
+        await site.lose(disk, lost)
+        await site.start(lost)
+        assert site.acting() == dict.fromkeys(set(ALL) - {down}, 2)
+
+    play(story)
+
+
+@pytest.mark.parametrize("disk", ["empty", "restored"])
+@pytest.mark.parametrize("known", [[2], [1], [1, 2]], ids=["the edit", "less", "less, and later the edit"])
+def test_nodes_that_all_lost_their_disks_wait_for_the_operator_whatever_gateways_say(play, disk, known):
+    async def story(site):
+        await edited(site)
+        await site.lose(disk)
+        await site.start()
+        for number in known:
+            for gateway in site.site.newest.city.gateway_ids:
+                site.report(number, gateway)
+            await asyncio.sleep(70)
+            assert not site.acting() and "`vicinal apply`" in site.problems()
+        await site.stop()
+        await site.start()
+        assert not site.acting()
+        await site.apply()
+        assert site.acting() == dict.fromkeys(ALL, 2)
+        await site.stop()
+        await site.start()
+        site.report(2)
+        assert site.acting() == dict.fromkeys(ALL, 2) and not site.problems()
+
+    play(story)
+
+
+@pytest.mark.parametrize("disk", ["restored", "empty"])
+def test_they_need_no_gateway_to_know_it_after_a_restore_or_on_later_bundles(play, disk):
+    async def story(site):
+        await edited(site)
+        for name in ALL if disk == "empty" else ():
+            site.renew(name)
+        await site.calibrate(3)
+        await site.lose(disk, "n1", "n2")
+        await site.stop("n3")
+        await site.start("n1", "n2")
+        await asyncio.sleep(70)
+        assert not site.acting()
+        await site.start("n3")
+        assert site.acting() == dict.fromkeys(ALL, 3)
+
+    play(story)
+
+
+def test_registrars_on_empty_disks_do_not_release_a_restored_cell(play):
+    async def story(site):
+        await edited(site)
+        await site.lose("empty", *ALL)
+        await site.lose("restored", "n4", "n5", "n6")
+        await site.start()
+        await asyncio.sleep(70)
+        assert site.acting().keys() <= set(ALL)
+
+    play(story, 6)
+
+
+def test_another_cell_starts_with_most_registrars_or_else_with_all_its_own_nodes(play):
+    async def story(site):
+        await edited(site)
+        await site.stop()
+        await site.start("n1", "n4", "n5")
+        assert not site.acting() and "until it has heard 2 of n1, n2, n3" in site.problems("n4")
+        await site.start("n6")
+        assert site.acting().keys() == {"n4", "n5", "n6"}
+        await site.stop()
+        await site.start("n1", "n3", "n4", "n5")
+        assert site.acting().keys() == {"n1", "n3", "n4", "n5"}
+
+    play(story, 6)
+
+
+def test_a_gateway_that_names_a_false_edit_stops_no_node_that_has_peers_but_is_named(play):
+    async def story(site):
+        await edited(site)
+        site.report(9, "g7")
+        await site.lose("empty", "n1")
+        await site.stop("n2")
+        await site.start("n1")
+        site.report(9, "g7")
+        await asyncio.sleep(6)
+        assert site.acting() == {"n1": 2, "n3": 2}
+        assert "gateway 'g7' knows of change 9" in site.problems()
+
+    play(story)
+
+
+@pytest.mark.parametrize("count", [1, 3])
+@pytest.mark.parametrize("disk", ["empty", "restored", "copied"])
+@pytest.mark.parametrize("newest_copy", ["found", "gone"])
+def test_an_old_copy_of_the_folder_cannot_give_a_lost_edits_number_to_another(play, count, disk, newest_copy):
+    async def story(site):
+        old = shutil.copytree(site.site.path, site.root / "old")
+        await edited(site)
+        await site.lose(disk)
+        await site.start()
+        site.report(2)
+        present, site.site = site.site, Site.open(old)
+        for command in mute(site), site.apply(), site.calibrate(5):
+            with pytest.raises(InputError, match=r"gateway 'g0' knows of change 2.*--accept-loss"):
+                await command
+        assert {node.newest_configuration() for node in site.nodes.values()} == {1}
+        assert not site.acting() or (count, disk) == (3, "copied")
+        site.site = present if newest_copy == "found" else site.site
+        await site.apply(accept_loss=newest_copy == "gone")
+        await site.stop()
+        await site.start()
+        site.report(2)
+        await asyncio.sleep(6)
+        assert site.acting() == dict.fromkeys(site.names, site.site.newest.number) and not site.problems()
+
+    play(story, count)
+
+
+@pytest.mark.parametrize("disk", ["kept", "empty", "restored", "copied"])
+def test_a_gateway_is_enough_for_a_lone_node_on_a_bundle_only_if_it_kept_its_disk(play, disk):
+    async def story(site):
+        await site.start()
+        assert not site.acting() and "until a gateway" in site.problems()
+        site.report()
+        assert site.acting()
+        site.copy_disks()
+        await site.calibrate()
+        await (site.stop() if disk == "kept" else site.lose(disk))
+        await site.start()
+        assert not site.acting()
+        site.report(2 if disk == "copied" else 1)
+        await asyncio.sleep(70)
+        assert bool(site.acting()) == (disk == "kept")
+        await site.apply()
+        assert site.acting() == {"n1": 2}
+
+    play(story, 1)
+
+
+def rules_of(site, name):
+    return {rule.name: rule.threshold for rule in Site.open(site.root / name, site.data(name)).shared.rules}
+
+
+@pytest.mark.parametrize("odd", ALL)
+@pytest.mark.parametrize("late", ALL)
+def test_nodes_whose_first_files_differ_judge_by_the_same_rules(play, odd, late):
+    async def story(site):
+        for name in ALL:
+            (site.root / name / "alerts.toml").write_text(RULE.format(90 if name == odd else 70))
+        await site.start(*set(ALL) - {late})
+        assert len(site.acting()) == 2 * (odd == late)
+        assert odd == late or "different rules" in site.problems(odd)
+        await site.start(late)
+        assert len(site.acting()) == 3
+        assert [rules_of(site, name)["loud"] for name in ALL] == [70] * 3
+        await asyncio.sleep(6)
+        assert "are not those in force" in " ".join(site.nodes[odd].warnings())
+
+    play(story)
+
+
+def test_if_all_their_first_files_differ_they_wait_for_the_operator(play):
+    async def story(site):
+        for threshold, name in enumerate((*ALL, "site"), 70):
+            (site.root / name / "alerts.toml").write_text(RULE.format(threshold))
+        await site.start()
+        await asyncio.sleep(70)
+        assert not site.acting()
+        await site.apply()
+        assert len(site.acting()) == 3
+        assert [rules_of(site, name)["loud"] for name in ALL] == [73] * 3
+        assert len({Site.open(site.root / name, site.data(name)).founding for name in ALL}) == 1
+
+    play(story)
+
+
+def test_a_replaced_node_takes_the_first_rules_of_its_one_running_peer(play):
+    async def story(site):
+        await site.start()
+        site.report()
+        await site.stop("n2")
+        await site.lose("empty", "n1")
+        (site.root / "n1" / "alerts.toml").write_text(RULE.format(70))
+        await site.start("n1")
+        assert site.acting().keys() == {"n1", "n3"} and "loud" not in rules_of(site, "n1")
+
+    play(story)
+
+
+def test_apply_says_that_a_calibration_dated_in_the_past_rewrites_nothing(play):
+    async def story(site):
+        await site.start()
+        for from_s, told in (0, False), (now_s() + 600, False), (now_s() - 600, True):
+            await site.calibrate(len(site.said), from_s)
+            assert any("dated in the past" in line for line in site.said) == told
+
+    play(story)
