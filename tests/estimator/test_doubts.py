@@ -48,6 +48,24 @@ def test_a_bound_allows_for_the_level_that_a_sensor_had_newly_taken(first):
     assert not estimates.reason.any() and judge(layout, estimates, values[-1]).held.all()
 
 
+@pytest.mark.parametrize("first", [96, 240])
+def test_a_sensor_whose_swap_is_known_is_estimated_at_its_new_level(first):
+    """The step is two deviations of the sensors' noise, which alone would pass for weather."""
+    layout, values, dark = monitors(), calm_days(first + 36, 1), np.isin(np.arange(20), (6, 7, 12))
+    values[first - 12 :] += 0.3 * dark
+    estimator, errors = Estimator(layout), []
+    for window, row in enumerate(values):
+        heard = replace(seen(row, dark & (window >= first)), swapped_s=dark * (window >= first - 12) * 1.0)
+        if window >= first + 24:
+            estimates = estimator.estimate(window, heard)
+            assert not estimates.reason.any()
+            errors.append(judge(layout, estimates, row).error)
+        estimator.observe(window, heard)
+        if window % 8 == 7:
+            estimator.learn()
+    assert abs(np.mean(errors)) < 0.1
+
+
 def test_a_week_old_small_network_widens_under_a_front_that_its_live_sensors_see():
     layout, values, dark = monitors(), calm_days(260, 2), GRID_M.sum(axis=1) <= 3000
     values[252:] += (GRID_M[:, 0] - GRID_M[:, 0].mean()) / 1500

@@ -211,8 +211,10 @@ class Outage:
         self.window += windows
         return self.node.row(window, self.sensor)
 
-    def calibrate(self, gain=1.0, offset=0.0):
-        corrections = tuple(Correction(name, Kind.TEMPERATURE, 0, gain, offset) for name in self.warm)
+    def calibrate(self, gain=1.0, offset=0.0, swapped_s=0.0):
+        corrections = tuple(
+            Correction(name, Kind.TEMPERATURE, 0, gain, offset, swapped_s) for name in self.warm
+        )
         node = self.node
         decide(node.site, self.window, city_of(node.rows), node.data / paths.LEARNED, corrections=corrections)
 
@@ -242,6 +244,22 @@ def test_estimates_follow_a_calibration(node, then):
     row = outage.run(2)
     assert (row["reason"], row["mean"]) == (Reason.KNOWN, pytest.approx(20, abs=0.2))
     assert row["hi"] > 22, "the change may stand for a new device, which goes on at the published level"
+
+
+@pytest.mark.parametrize("then", ["nothing", "restart", "old snapshot", "new snapshot", "backlog", "recut"])
+def test_a_device_that_was_swapped_is_unknown_until_the_new_one_is_heard(node, then):
+    outage = Outage(node)
+    old = node.worker.handle(jobs.Snapshot()).snapshot
+    outage.calibrate(swapped_s=TIMING.start_s(START + 21))
+    assert [outage.run(1)["reason"] for _ in range(2)] == [Reason.KNOWN, Reason.UNVOUCHED]
+    if then == "backlog":
+        node.publish(START + 18, node.reports(START + 18, value=outage.value))
+    elif then == "recut":
+        node.worker.handle(jobs.Inherit(CELL, [], old))
+    elif then != "nothing":
+        new = node.worker.handle(jobs.Snapshot()).snapshot
+        outage.restart({"old snapshot": old, "new snapshot": new}.get(then))
+    assert outage.run(2)["reason"] == Reason.UNVOUCHED
 
 
 def test_a_calibration_takes_the_range_with_it(node):

@@ -172,6 +172,12 @@ def test_a_dated_end_of_a_calibration_is_kept(tmp_path, since):
     assert found.corrections == (Correction("a", 1, 1_767_225_600, 1, 0),)
 
 
+def test_a_swap_needs_no_calibration(tmp_path):
+    rows = "a,g,d,pm25,45,-8,2026-01-01\nb,g,d,pm25,45,-8,\n"
+    found = listed(tmp_path, HEADER.strip() + ",swapped_at\n" + rows)
+    assert found.corrections == (Correction("a", 1, 0, swapped_s=1_767_225_600),)
+
+
 def test_gains_and_offsets_are_dated(tmp_path):
     header = HEADER.strip() + ",gain,offset,calibrated_from\n"
     rows = "a,g,d,pm25,45,-8,0.52,5.7,\na,g,d,pm25,45,-8,1,0,2026-01-01\nb,g,d,noise,45,-8,,,\n"

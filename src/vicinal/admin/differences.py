@@ -50,7 +50,17 @@ def of_cities(old_city: City, new_city: City) -> Found:
 
 
 def of_corrections(old: Sequence[Correction], new: Sequence[Correction]) -> Found:
-    return of_mappings("Gains and offsets", _by_sensor(old), _by_sensor(new))
+    calibrations = (
+        _by_sensor([plain for each in some if (plain := _calibration(each))]) for some in (old, new)
+    )
+    swaps = ({each.sensor: each.swapped_s for each in some if each.swapped_s} for some in (old, new))
+    return of_mappings("Gains and offsets", *calibrations) | of_mappings("Swaps of devices", *swaps)
+
+
+def _calibration(correction: Correction) -> Correction | None:
+    """The correction without its swap, unless that is all that it says."""
+    plain = msgspec.structs.replace(correction, swapped_s=0.0)
+    return None if correction.swapped_s and plain == Correction(plain.sensor, plain.kind, 0) else plain
 
 
 def districts_concerned(

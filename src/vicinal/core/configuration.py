@@ -51,6 +51,8 @@ class Correction(msgspec.Struct, frozen=True, array_like=True, order=True):
     from_s: float
     gain: float = 1.0
     offset: float = 0.0
+    swapped_s: float = 0.0
+    """When its device was swapped for another, whatever `from_s` is. Zero if it never was."""
 
     def __post_init__(self) -> None:
         if not (0 < self.gain < math.inf and math.isfinite(self.offset)):
@@ -109,7 +111,7 @@ class CellConfiguration:
 
     def correction(self, window: int) -> tuple[Floats, Floats] | None:
         """Each sensor's gain and offset, or None if no sensor has any."""
-        places, from_s, gains, offsets = self._correction_columns
+        places, from_s, gains, offsets, _ = self._correction_columns
         due = from_s <= self.layout.timing.start_s(window)
         if not due.any():
             return None
@@ -118,13 +120,23 @@ class CellConfiguration:
         gain[places[latest]], offset[places[latest]] = gains[latest], offsets[latest]
         return gain, offset
 
+    def swapped_s(self, window: int) -> Floats | None:
+        """When each sensor's device was last swapped before this window, or zero. None if none was."""
+        places, *_, dates_s = self._correction_columns
+        due = (dates_s > 0) & (dates_s <= self.layout.timing.start_s(window))
+        if not due.any():
+            return None
+        swapped_s = np.zeros(len(self.layout.city))
+        np.maximum.at(swapped_s, places[due], dates_s[due])
+        return swapped_s
+
     @cached_property
-    def _correction_columns(self) -> tuple[Ints, Floats, Floats, Floats]:
+    def _correction_columns(self) -> tuple[Ints, Floats, Floats, Floats, Floats]:
         index = self.layout.city.key_index if self.corrections else {}
         rows = [
-            (index[each.sensor, each.kind], each.from_s, each.gain, each.offset)
+            (index[each.sensor, each.kind], each.from_s, each.gain, each.offset, each.swapped_s)
             for each in self.corrections
             if (each.sensor, each.kind) in index
         ]
-        places, from_s, gains, offsets = np.array(rows, np.float64).reshape(-1, 4).T
-        return places.astype(np.int64), from_s, gains, offsets
+        places, from_s, gains, offsets, swapped_s = np.array(rows, np.float64).reshape(-1, 5).T
+        return places.astype(np.int64), from_s, gains, offsets, swapped_s

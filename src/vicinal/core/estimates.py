@@ -48,6 +48,8 @@ class Observations:
     """The gain and offset that its figures have been calibrated with. None if no sensor has any."""
     apart: tuple[Ints, Floats, Ints] | None = None
     """The heard sensors that are suspect only for standing apart, their means, and since which window."""
+    swapped_s: Floats | None = None
+    """When each sensor's device was last swapped, or zero. None if none was."""
 
 
 @dataclass(frozen=True)

@@ -3,7 +3,7 @@
 The model works on calibrated values, since those are what agree with the neighbours'. When a calibration
 changes, the sensor's past is converted as if it had gone on reading alike. But the change may stand for a new
 device, whose calibrated values go on alike instead. So until it is heard again, its bound allows for both,
-and then it is learned afresh.
+and then it is learned afresh. The past of a device that is known to have been swapped is dropped at once.
 """
 
 import numpy as np
@@ -15,7 +15,7 @@ from vicinal.estimator.columnwise import nanmean
 from vicinal.estimator.history import History
 from vicinal.estimator.members import Members
 
-UNCORRECTED = np.array([[1.0], [0.0]])
+UNCORRECTED = np.array([[1.0], [0.0], [0.0]])
 DOUBTED = 0.6
 """The deviation of the error that a change may cause, as a share of the change."""
 NEGLIGIBLE = 0.1
@@ -25,19 +25,23 @@ NEGLIGIBLE = 0.1
 class Corrections:
     def __init__(self, members: Members, history: History) -> None:
         self._members, self._history = members, history
-        self.applied = np.full((2, len(members.sensors)), np.nan)
-        """Gains and offsets. NaN until a window has shown them."""
+        self.applied = np.full((3, len(members.sensors)), np.nan)
+        """Gains, offsets and the dates of swaps. NaN until a window has shown them."""
         self.since = -FOREVER
         """The window from which they were taken."""
         self.doubt = np.zeros(len(members.sensors))
         """A deviation on the model's scale."""
 
-    def follow(self, window: int, seen: Observations) -> Ints:
-        """Takes up the window's calibration, unless it has a later one. Returns the sensors it converted."""
+    def follow(self, window: int, seen: Observations) -> tuple[Ints, Ints]:
+        """Takes up the window's calibration, unless it has a later one.
+
+        Returns the sensors that it converted, and those of them that have a new device.
+        """
         wanted = self._of(seen)
         if (new := np.isnan(self.applied[0])).any():
             self.applied[:, new], self.since = wanted[:, new], max(window, self.since)
         changed = np.flatnonzero(self.differ(seen) & (window >= self.since))
+        swapped = changed[wanted[2, changed] > self.applied[2, changed]]
         if len(changed):
             gain = wanted[0, changed] / self.applied[0, changed]
             offset = wanted[1, changed] - gain * self.applied[1, changed]
@@ -47,7 +51,8 @@ class Corrections:
             shift, steps = np.abs(nanmean(after - before)), nanmean(np.abs(np.diff(after, axis=0)))
             self.doubt[changed] += DOUBTED * shift * (shift > NEGLIGIBLE * steps)
             self.applied[:, changed], self.since = wanted[:, changed], window
-        return changed
+            self.doubt[swapped] = 0
+        return changed, swapped
 
     def differ(self, seen: Observations) -> Bools:
         """The sensors whose history is in another calibration than this window."""
@@ -67,6 +72,8 @@ class Corrections:
         return np.flatnonzero(dropped)
 
     def _of(self, seen: Observations) -> Floats:
-        if seen.correction is None:
-            return np.broadcast_to(UNCORRECTED, self.applied.shape)
-        return np.array([each.take(self._members.sensors) for each in seen.correction])
+        found = np.repeat(UNCORRECTED, self.applied.shape[1], axis=1)
+        for row, given in zip(found, (*(seen.correction or (None, None)), seen.swapped_s), strict=True):
+            if given is not None:
+                row[:] = given.take(self._members.sensors)
+        return found

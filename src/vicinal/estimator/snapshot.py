@@ -18,7 +18,7 @@ from vicinal.estimator.quantity import LeqQuantity
 from vicinal.estimator.small_network.kalman import Belief, KalmanFilter
 from vicinal.estimator.small_network.var import Autoregression
 
-FORMAT = 3
+FORMAT = 4
 MOVED_M = 10
 """A sensor that stands further than this from where it stood starts afresh."""
 
@@ -52,7 +52,7 @@ class Saved(Fitted, kw_only=True):
     transform: Transform | None = None
     # Format 2 lacks these.
     corrections: tuple[int, SavedArray, SavedArray] | None = None
-    """Since when they are applied, the gains and offsets, and the doubts."""
+    """Since when they are applied, `Corrections.applied`, and the doubts. Format 3 has no swaps."""
     glimpses: SavedArray | None = None
 
 
@@ -125,7 +125,7 @@ def _load(saved: Saved, layout: Layout, model: KindModel) -> None:
     source, history = _sources(saved, layout, model), model.by_kernel.history
     lacking = (source >= 0) & ~history.holds(before=max(saved.edges, default=0))
     if saved.corrections:  # What has been heard since must be in the same calibration.
-        alike = (saved.corrections[1].read()[:, source] == model.corrections.applied).all(axis=0)
+        alike = (_applied(saved.corrections[1])[:, source] == model.corrections.applied).all(axis=0)
         lacking &= alike | ~history.holds()
     wanted = np.flatnonzero(lacking)
 
@@ -143,7 +143,8 @@ def _load(saved: Saved, layout: Layout, model: KindModel) -> None:
     if saved.corrections:
         corrections, (since, applied, doubt) = model.corrections, saved.corrections
         corrections.since = max(corrections.since, since)
-        corrections.applied[:, wanted], corrections.doubt[wanted] = carried(applied, "<f8"), carried(doubt)
+        corrections.applied[:, wanted] = _applied(applied)[:, source[wanted]]
+        corrections.doubt[wanted] = carried(doubt)
     if saved.glimpses:
         model.glimpses.sums[:, wanted] = carried(saved.glimpses)
     if saved.lifts and isinstance(last := model.channels[-1], LeqQuantity):
@@ -151,6 +152,11 @@ def _load(saved: Saved, layout: Layout, model: KindModel) -> None:
     adopt(saved, model)
     if saved.tracker and np.array_equal(source, np.arange(len(saved.ids))):
         model.by_pairs.tracker = _load_tracker(saved.tracker, layout.timing.window_s)
+
+
+def _applied(saved: SavedArray) -> Floats:
+    rows = saved.read()
+    return np.pad(rows, ((0, 3 - len(rows)), (0, 0)))
 
 
 def _dump_corrections(corrections: Corrections) -> tuple[int, SavedArray, SavedArray]:

@@ -285,7 +285,8 @@ class Publisher:
         correction = self.configuration.correction(window)
         kept = np.isin(standing.cause, APART) & (received.count[standing.sensor] > 0)
         apart = standing.sensor[kept], received.mean[standing.sensor[kept]], standing.since[kept]
-        return replace(received.trusted().observations(), faulty=faulty, correction=correction, apart=apart)
+        seen, swapped_s = received.trusted().observations(), self.configuration.swapped_s(window)
+        return replace(seen, faulty=faulty, correction=correction, apart=apart, swapped_s=swapped_s)
 
     def _estimate(
         self, window: int, received: Received, standing: Standing, overloaded: bool

@@ -29,7 +29,7 @@ from vicinal.recording.tables.table import (
 from vicinal.recording.tables.times import parse_lone_time_s
 
 COLUMNS = ("sensor_id", "gateway_id", "district_id", "kind", "lat", "lon")
-CALIBRATION = ("gain", "offset", "calibrated_from")
+CALIBRATION = ("gain", "offset", "calibrated_from", "swapped_at")
 ID_BYTES_MAX = 200
 
 _ALSO_NAMED = {
@@ -178,11 +178,12 @@ def _read(path: Path, kinds: Kinds, form: ListFormat, check_positions: bool) -> 
 
 
 def _correction(sensor: str, kind: int, cells: list[str], kinds: Kinds) -> Correction:
-    gain_text, offset_text, since = cells
+    gain_text, offset_text, since, swapped = cells
     gain, offset = parse_number("gain", gain_text or "1"), parse_number("offset", offset_text or "0")
     if gain != 1 and kinds[kind].has_leq:
         raise InputError(f"{kinds[kind].name} is in decibels, so it takes an offset but no gain")
-    return Correction(sensor, kind, parse_lone_time_s(since) if since else 0.0, gain, offset)
+    from_s, swapped_s = (parse_lone_time_s(text) if text else 0.0 for text in (since, swapped))
+    return Correction(sensor, kind, from_s, gain, offset, swapped_s)
 
 
 def _in_force(corrections: list[Correction]) -> tuple[Correction, ...]:
@@ -191,7 +192,7 @@ def _in_force(corrections: list[Correction]) -> tuple[Correction, ...]:
     A gain of 1 and an offset of 0 with a date may end a correction that an earlier list gave.
     """
     corrected = {
-        (each.sensor, each.kind) for each in corrections if (each.gain, each.offset, each.from_s) != (1, 0, 0)
+        (each.sensor, each.kind) for each in corrections if each != Correction(each.sensor, each.kind, 0)
     }
     return tuple(sorted(each for each in corrections if (each.sensor, each.kind) in corrected))
 
@@ -230,7 +231,8 @@ def _choose(path: Path, names: list[str], form: ListFormat) -> list[str | None]:
                 f"{path} has no column {wanted[0]!r}; its columns are {', '.join(names)}. "
                 f"`init` and `apply` take another name with {_OPTIONS[column]}"
             )
-    return chosen if any(chosen[-3:-1]) else [*chosen[:-1], None]
+    *needed, gain, offset, since, swapped = chosen
+    return [*needed, gain, offset, since if gain or offset else None, swapped]
 
 
 def _crowded(city: City) -> Iterator[tuple[int, str]]:
