@@ -39,6 +39,7 @@ def test_sensors_that_are_slower_than_the_window_do_not_overshoot_a_rise(period)
     assert max(abs(each.error.mean()) for each in found) < 1.5
 
 
+@pytest.mark.usefixtures("_no_room")
 @pytest.mark.parametrize("period", [6, 12])
 def test_a_small_network_whose_sensors_take_turns_holds_its_bounds_through_a_rise(period):
     layout, windows = town(4, 4), np.arange(140)[:, None]

@@ -3,14 +3,23 @@
 import numpy as np
 import pytest
 
-from tests.estimator.towns import assert_run_holds, hole, judge, layout_at, seen, taught, town, weather
+from tests.estimator.towns import (
+    assert_run_holds,
+    dark_from,
+    hole,
+    judge,
+    layout_at,
+    seen,
+    taught,
+    town,
+    weather,
+)
 from vicinal.core.kinds import Kind, Kinds
 from vicinal.estimator.intervals import edges
 from vicinal.estimator.intervals.curves import at_least
 
 WINDOWS = np.arange(52)[:, None]
 CONFIDENCES = (0.5, 0.8, 0.95, 0.99)
-ALL_RIM = pytest.mark.xfail(strict=True, reason="in so small a town, every live cluster is near the outage")
 
 
 def stepped_disc(side, step):
@@ -61,7 +70,6 @@ def test_a_least_width_is_met_closely_and_changes_no_other_row():
     assert (wider[places] <= np.maximum(table[shape], 1.1 * least.T[:, :, None])).all()
 
 
-@pytest.mark.xfail(strict=True, reason="the live clusters that are nearest all lie outside the patch")
 def test_bounds_hold_when_a_wide_patch_is_live_only_in_its_far_corner():
     layout = town(16, 4, kind=Kind.PM25)
     patch = layout.city.district == 0
@@ -69,23 +77,42 @@ def test_bounds_hold_when_a_wide_patch_is_live_only_in_its_far_corner():
     assert_run_holds(layout, values[:46], patch & ~np.isin(layout.city.gateway, (0, 1, 16, 17)), first=40)
 
 
-@pytest.mark.parametrize(
-    ("side", "silent"), [(6, (0,)), (6, (0, 1, 6)), pytest.param(4, (0,), marks=ALL_RIM)]
-)
-def test_an_edge_that_live_clusters_screen_off_does_not_lower_the_bounds(side, silent, monkeypatch):
-    """All of the town warms but for the column that is furthest from the outage."""
-    layout = town(side, 6)
-    values = 0.1 * weather(layout, 52) + 6 * (layout.city.gateway < side**2 - side) * (WINDOWS >= 41)
+def widening(layout, values, dark, monkeypatch):
+    """What edges add to the silent sensors' widths, as a factor."""
+    estimator, widths = taught(layout, values[:-1], dark_from(values, dark, 40)), []
+    for slack in edges.SLACK, 0:
+        monkeypatch.setattr(edges, "SLACK", slack)
+        estimates = estimator.estimate(len(values) - 1, seen(values[-1], dark))
+        widths.append(judge(layout, estimates, values[-1]).width.mean())
+    return widths[0] / widths[1]
+
+
+@pytest.mark.parametrize("silent", [(0,), (0, 1, 6)])
+def test_an_edge_that_live_clusters_screen_off_does_not_lower_the_bounds(silent, monkeypatch):
+    """Only the column that is furthest from the outage cools."""
+    layout = town(6, 6)
+    values = 0.1 * weather(layout, 52) - 6 * (layout.city.gateway >= 30) * (WINDOWS >= 41)
     dark = np.isin(layout.city.gateway, silent)
     assert_run_holds(layout, values, dark, first=40)
+    assert widening(layout, values[:49], dark, monkeypatch) < 1.1
 
-    def widths():
-        estimates = taught(layout, values[:48], dark & (WINDOWS >= 40)).estimate(48, seen(values[48], dark))
-        return judge(layout, estimates, values[48]).width
 
-    found = widths()
-    monkeypatch.setattr(edges, "SLACK", 0)
-    assert found.mean() < 1.1 * widths().mean()
+@pytest.mark.parametrize("stays", [False, True])
+@pytest.mark.parametrize(("side", "step", "windows"), [(4, 6, 1), (6, -6, 1), (10, 6, 12)])
+def test_after_a_step_all_around_bounds_hold_whether_the_hole_followed_or_stayed(side, step, windows, stays):
+    layout = town(side, 6)
+    dark = hole(layout, side)
+    values = 0.1 * weather(layout, 60) + step * ((np.arange(60)[:, None] - 41) / windows).clip(0, 1) * ~(
+        dark & stays
+    )
+    assert_run_holds(layout, values, dark, first=40, confidences=CONFIDENCES)
+
+
+def test_a_front_that_has_crossed_the_whole_town_leaves_no_edge(monkeypatch):
+    layout, windows = town(8, 6), np.arange(110)[:, None]
+    east = layout.city.xy_m[:, 0] - layout.city.xy_m[:, 0].min()
+    values = 0.1 * weather(layout, 110) - 5 * ((50 * (windows - 42) - east) / 200).clip(0, 1)
+    assert widening(layout, values, hole(layout, 4), monkeypatch) < 1.1
 
 
 def test_bounds_hold_when_a_silent_patch_joins_its_live_part_across_empty_land():

@@ -2,11 +2,22 @@
 
 from dataclasses import replace
 
+import msgspec
 import numpy as np
 import pytest
 
-from tests.estimator.towns import assert_run_holds, dark_from, hole, judge, seen, taught, town, weather
-from vicinal.core.kinds import LEQ, Kind, Kinds
+from tests.estimator.towns import (
+    assert_run_holds,
+    dark_from,
+    hole,
+    judge,
+    layout_at,
+    seen,
+    taught,
+    town,
+    weather,
+)
+from vicinal.core.kinds import LEQ, Kind, Kinds, KindSettings
 from vicinal.core.spread import offsets_at
 from vicinal.core.timing import Timing
 from vicinal.estimator.engine import Estimator
@@ -14,10 +25,14 @@ from vicinal.estimator.engine import Estimator
 WINDOWS = np.arange(80)[:, None]
 
 
+def source_at(layout, at_m):
+    return np.exp(-0.5 * ((layout.city.xy_m - at_m) ** 2).sum(axis=1) / 160**2)
+
+
 def with_source(kind, peak, gateways, each=12):
     layout = town(8, each, kind=kind)
-    dark, xy_m = hole(layout, gateways), layout.city.xy_m
-    shape = np.exp(-0.5 * ((xy_m - xy_m[dark].mean(axis=0)) ** 2).sum(axis=1) / 160**2)
+    dark = hole(layout, gateways)
+    shape = source_at(layout, layout.city.xy_m[dark].mean(axis=0))
     return layout, 20 + weather(layout, 80) + peak * shape * ((WINDOWS - 46) / 12).clip(0, 1), dark
 
 
@@ -48,17 +63,49 @@ def test_bounds_hold_through_a_source_among_the_silent_sensors(kind, peak, gatew
     assert pooled(*with_source(kind, peak, gateways)) >= 0.93
 
 
-@pytest.mark.xfail(strict=True, reason="no bound short of the kind's range covers a source of any strength")
-def test_bounds_hold_through_a_source_that_is_ten_times_stronger():
-    assert pooled(*with_source(Kind.PM25, 3000, 24)) >= 0.93
+@pytest.mark.parametrize("confidence", [0.5, 0.6])
+def test_bounds_hold_through_a_source_at_a_low_confidence(confidence):
+    assert pooled(*with_source(Kind.PM25, 300, 12), confidence) >= confidence - 0.02
 
 
-@pytest.mark.xfail(strict=True, reason="nothing says how strong its sources are")
-def test_bounds_hold_through_a_source_of_a_kind_that_names_none():
-    assert pooled(*with_source(Kinds().named("no2").code, 300, 12)) >= 0.93
+def test_bounds_hold_through_a_steady_source_late_in_a_long_outage():
+    layout, windows = town(8, 12, kind=Kind.PM25), np.arange(241)[:, None]
+    dark = hole(layout, 9, (150, 150))
+    smoke = 300 * source_at(layout, layout.city.xy_m[dark].mean(axis=0)) * ((windows - 46) / 12).clip(0, 1)
+    values = 20 + weather(layout, 241) + smoke
+    estimator = taught(layout, values[:240], dark_from(values, dark, 40), learn_every=40)
+    assert judge(layout, estimator.estimate(240, seen(values[240], dark)), values[240]).held.mean() >= 0.93
 
 
-@pytest.mark.xfail(strict=True, reason="no live sensor could rule a source out, so none gets room")
+def test_a_source_is_covered_up_to_the_strength_that_its_kind_states_and_no_further():
+    layout, values, dark = with_source(Kind.PM25, 3000, 24)
+    stated = replace(layout, kinds=Kinds().changed({"pm25": KindSettings(source=1500)}))
+    assert pooled(layout, values, dark) < 0.93 <= pooled(stated, values, dark)
+
+
+@pytest.mark.parametrize(("name", "peak"), [("no2", 300), ("ozone", 60), ("humidity", 20), ("co2", 1600)])
+def test_bounds_hold_through_a_source_of_a_kind_that_names_none(name, peak):
+    kinds = Kinds().changed({"co2": KindSettings("ppm", (0, 40_000), "root")})
+    layout, values, dark = with_source(kinds.named(name).code, peak, 12)
+    assert pooled(replace(layout, kinds=kinds), values, dark) >= 0.93
+
+
+def test_kinds_that_an_earlier_release_stored_with_no_source_get_the_default():
+    settings = {"co2": KindSettings("ppm", (0, 40_000)), "pressure": KindSettings("Pa", (0, 2e5), margin=300)}
+    stored = msgspec.to_builtins(today := Kinds().changed(settings))
+    for spec in stored["specs"]:
+        del spec["sourceless"]
+        spec["source"] *= spec["name"] in ("temperature", "pm25", "pm10")
+    assert msgspec.convert(stored, Kinds) == today
+    assert [today.named(name).source for name in ("no2", "co2", "pressure")] == [150, 800, 600]
+
+
+def test_a_source_of_zero_that_is_set_on_purpose_is_kept_until_another_is_set():
+    none = Kinds().changed({"no2": KindSettings(source=0)})
+    assert msgspec.msgpack.decode(msgspec.msgpack.encode(none), type=Kinds).named("no2").source == 0
+    assert none.changed({"no2": KindSettings(source=150)}) == Kinds()
+
+
 def test_bounds_hold_through_a_source_among_sensors_that_stand_far_apart():
     layout = town(6, 1, kind=Kind.PM25, block_m=1500)
     dark = hole(layout, 4, (4500, 4500))
@@ -66,13 +113,39 @@ def test_bounds_hold_through_a_source_among_sensors_that_stand_far_apart():
     assert pooled(layout, 20 + weather(layout, 60) + smoke, dark) >= 0.93
 
 
-@pytest.mark.xfail(strict=True, reason="a slow sensor gets no room until it is overdue")
-def test_bounds_hold_through_a_source_that_falls_between_slow_sensors_readings():
-    layout = replace(town(6, 1, kind=Kind.PM25), timing=Timing(300, 30))
-    values, waiting = weather(layout, 61), (WINDOWS[:61] + np.arange(36)) % 12 > 0
-    values[60] += 300 * hole(layout, 6, (900, 900)) * waiting[60]
-    estimates = taught(layout, values[:60], waiting).estimate(60, seen(values[60], waiting[60]))
-    assert judge(layout, estimates, values[60]).held.mean() >= 0.93
+def slow_fleet(kind, block_m):
+    """36 sensors that each send once an hour, in turn, and which of them are waiting in each window."""
+    layout = replace(town(6, 1, kind=kind, block_m=block_m), timing=Timing(300, 30))
+    return (
+        layout,
+        weather(layout, 61),
+        (WINDOWS[:61] + np.random.default_rng(0).integers(12, size=36)) % 12 > 0,
+    )
+
+
+@pytest.mark.parametrize("restarted", [False, True])
+def test_bounds_hold_through_a_source_that_falls_between_slow_sensors_readings(restarted):
+    layout, values, waiting = slow_fleet(Kind.PM25, 300)
+    estimator = taught(layout, values[:60], waiting)
+    if restarted:
+        snapshot, estimator = estimator.snapshot(), Estimator(layout)
+        estimator.restore(snapshot)
+    for at_m in layout.city.xy_m[waiting[60]][::4]:
+        truth = values[60] + 300 * source_at(layout, at_m)
+        assert judge(layout, estimator.estimate(60, seen(truth, waiting[60])), truth).held.mean() >= 0.93
+
+
+@pytest.mark.parametrize("twins", [False, True])
+def test_sensors_far_apart_get_room_only_if_a_source_would_touch_too_many_of_them(twins):
+    """Of 48 silent sensors, one may miss. A source reaches a second only if that stands close by."""
+    city = town(10, 1, block_m=4000).city
+    xy_m, dark = city.xy_m.copy(), np.arange(100) < 48
+    xy_m[1] = xy_m[0] + (20 if twins else 2000)
+    layout = layout_at(xy_m, city.gateway, city.district, Kind.PM25)
+    values = weather(layout, 61)
+    estimator = taught(layout, values[:60], dark_from(values, dark, 40))
+    width = judge(layout, estimator.estimate(60, seen(values[60], dark)), values[60]).width
+    assert ((width[:2] > 300) == twins).all() and np.median(width) < 10
 
 
 @pytest.mark.parametrize(("kind", "peak"), [(Kind.PM25, 300), (Kind.NOISE, 20)])
@@ -100,7 +173,6 @@ def test_bounds_hold_when_such_a_patch_is_live_only_on_its_far_side(side, each, 
     )
 
 
-@pytest.mark.xfail(strict=True, reason="the live sensors read just what they would if the patch had kept up")
 def test_bounds_hold_when_all_but_a_wholly_silent_patch_steps():
     layout = town(6, 8, kind=Kind.PM25)
     patch = layout.city.district == 0
@@ -115,17 +187,11 @@ def test_bounds_hold_through_a_front_that_enters_a_silent_edge(step, each):
     assert pooled(layout, values, layout.city.gateway < 16) >= 0.93
 
 
-@pytest.mark.parametrize("restarted", [False, True])
-@pytest.mark.parametrize(("kind", "block_m"), [(Kind.TEMPERATURE, 1500), (Kind.PM25, 300)])
-def test_sensors_that_send_hourly_get_no_room_between_their_readings(kind, block_m, restarted):
-    layout = replace(town(6, 1, kind=kind, block_m=block_m), timing=Timing(300, 30))
-    values = weather(layout, 61)
-    waiting = (WINDOWS[:61] + np.random.default_rng(0).integers(12, size=36)) % 12 > 0
-    estimator = taught(layout, values[:60], waiting)
-    if restarted:
-        snapshot, estimator = estimator.snapshot(), Estimator(layout)
-        estimator.restore(snapshot)
-    assert judge(layout, estimator.estimate(60, seen(values[60], waiting[60])), values[60]).width.max() < 6
+@pytest.mark.parametrize(("kind", "block_m", "most"), [(Kind.TEMPERATURE, 1500, 15), (Kind.PM25, 300, 375)])
+def test_sensors_that_send_hourly_get_room_for_one_event_and_little_more(kind, block_m, most):
+    layout, values, waiting = slow_fleet(kind, block_m)
+    estimates = taught(layout, values[:60], waiting).estimate(60, seen(values[60], waiting[60]))
+    assert judge(layout, estimates, values[60]).width.max() < most
 
 
 def test_a_district_has_room_for_a_fire_too():

@@ -79,7 +79,6 @@ def test_learned_pairs_hold_when_a_heat_wave_warms_each_station_by_its_own_amoun
     assert_run_holds(layout, values, np.arange(25) % 4 == 1, first=200)
 
 
-@pytest.mark.xfail(strict=True, reason="the live sensors read just what they would if it had kept its place")
 def test_bounds_hold_when_one_of_six_silent_sensors_moves_further_than_any_live_one():
     layout = town(6, 1, block_m=1500)
     dark = np.arange(36) % 7 == 0

@@ -25,6 +25,10 @@ LEQ = 3
 Transform = Literal["linear", "root"]
 Averaging = Literal["plain", "energy"]
 
+_SOURCES = {"temperature": 3.5, "pm25": 150.0, "humidity": 10.0, "pm10": 200.0, "no2": 150.0, "ozone": 30.0}
+SOURCE_OF_RANGE = 0.02
+"""The default for a site's own kind, but at most twice its `margin`. Most built-in kinds are near that."""
+
 KIND_NAME = re.compile(r"[a-z][a-z0-9_]{0,31}")
 
 
@@ -61,9 +65,14 @@ class KindSpec(msgspec.Struct, frozen=True):
     With `root` that holds in clean air, and it grows with the level. Zero takes it from the readings' spread.
     """
     source: float = 0.0
-    """The usual peak of a source, such as a fire, that upper bounds allow for among silent sensors."""
+    """The usual peak of a source, such as a fire, that upper bounds allow for among silent sensors.
+
+    If none is given, a plain kind takes a default. Decibels have room for a loud event without one.
+    """
     source_width_m: float = 160.0
     """The standard deviation of its profile, where it starts."""
+    sourceless: bool = False
+    """Whether its settings say `source = 0`. A zero that 0.3.3 stored may only mean that they name none."""
 
     def __post_init__(self) -> None:
         if not KIND_NAME.fullmatch(self.name):
@@ -76,6 +85,9 @@ class KindSpec(msgspec.Struct, frozen=True):
             raise InputError(f"the source of {self.name} must be zero or more, and 10 to 10,000 m wide")
         if not 0 <= self.code < CODES or self.code == LEQ:
             raise InputError(f"there is no room for {self.name}: a site has at most {CODES - 1} kinds")
+        if not (self.source or self.sourceless or self.has_leq):
+            usual = min(SOURCE_OF_RANGE * (self.high - self.low), 2 * self.margin or math.inf)
+            msgspec.structs.force_setattr(self, "source", _SOURCES.get(self.name, usual))
 
     @property
     def has_leq(self) -> bool:
@@ -95,11 +107,11 @@ class KindSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit
 
 
 _SHIPPED = (
-    KindSpec(0, "temperature", "°C", -60.0, 70.0, margin=9.0, source=3.5, source_width_m=250.0),
-    KindSpec(1, "pm25", "µg/m³", -20.0, 10_000.0, "root", margin=90.0, source=150.0),
+    KindSpec(0, "temperature", "°C", -60.0, 70.0, margin=9.0, source_width_m=250.0),
+    KindSpec(1, "pm25", "µg/m³", -20.0, 10_000.0, "root", margin=90.0),
     KindSpec(2, "noise", "dB", 0.0, 150.0, averaging="energy", margin=35.0),
     KindSpec(4, "humidity", "%", 0.0, 105.0, margin=45.0),
-    KindSpec(5, "pm10", "µg/m³", -20.0, 20_000.0, "root", margin=150.0, source=200.0),
+    KindSpec(5, "pm10", "µg/m³", -20.0, 20_000.0, "root", margin=150.0),
     KindSpec(6, "no2", "µg/m³", -50.0, 5_000.0, "root", margin=300.0),
     KindSpec(7, "ozone", "µg/m³", -50.0, 2_000.0, margin=120.0),
 )
@@ -139,6 +151,8 @@ class Kinds(msgspec.Struct, frozen=True, dict=True, cache_hash=True):
         for name, wanted in sorted(settings.items()):
             given = msgspec.to_builtins(wanted)
             given |= dict(zip(("low", "high"), given.pop("range", ()), strict=False))
+            if wanted.source is not None:
+                given["sourceless"] = wanted.source == 0
             if name in specs:
                 specs[name] = KindSpec(**msgspec.structs.asdict(specs[name]) | given)
             elif wanted.unit is None or wanted.range is None:

@@ -31,6 +31,7 @@ class Members:
     """The district row that it adds to, if it is owned."""
     district_size: Ints
     """For each district."""
+    window_s: int
 
     @classmethod
     def of(cls, layout: Layout, channel: int) -> "Members":
@@ -45,7 +46,19 @@ class Members:
             layout.row_total[row],
             np.bincount(district),
         )
-        return cls(channel, spec, scale, sensors, owned, gateway, district, row, district_row, sizes)
+        return cls(
+            channel,
+            spec,
+            scale,
+            sensors,
+            owned,
+            gateway,
+            district,
+            row,
+            district_row,
+            sizes,
+            layout.timing.window_s,
+        )
 
     @property
     def is_leq(self) -> bool:

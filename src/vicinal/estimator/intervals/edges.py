@@ -1,33 +1,46 @@
-"""The least that a bound can be, when live clusters around a dark one have parted as they never did before.
+"""The least that a bound can be, when live clusters around a dark one have moved as they never did before.
 
 Kriging blends both sides of a sharp edge. But a silent sensor lies on one side, nothing says which, and all
 of an outage may lie on the same one. So, however few live clusters show a side, bounds at every confidence
-reach to what the sensor would read if it had moved with them. A side that other live clusters screen off
-from the sensor's hole does not count: a patch that reached from there into the hole would show on its rim.
+reach to what the sensor would read if it had moved with them. The whole rim of its hole counts, however far
+away. A side that other live clusters screen off does not: a patch that reached from there into the hole
+would show on the rim.
+
+If most clusters around have stepped at once, the edge may be the rim itself, so staying put is a side too.
+A front reaches them in turn, and one that has passed them all has crossed the hole as well.
 """
+
+from functools import partial
 
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.estimator.covariance.geometry import Geometry, joined
-from vicinal.estimator.history import History
+from vicinal.estimator.history import History, Past
 from vicinal.estimator.intervals.witnesses import compared_blocks
 from vicinal.estimator.kriging.districts import DistrictTotals
 from vicinal.estimator.kriging.neighbourhoods import nearest
 from vicinal.estimator.kriging.posterior import PosteriorField
 from vicinal.estimator.members import Members
+from vicinal.estimator.plume.room import has_fronts
 
 LIVE_MIN, AROUND = 2, 40
-"""Live clusters: a dark one's own side may be seen only across the hole. A small network heeds all."""
+"""Live clusters: those that show how changes range around a dark one. A small network heeds all."""
 RIM = 12
 """So many live clusters are near a dark one, or so many gateways' worth if that is more."""
 UNHEARD_OF = 8
 """The clusters' changes must range this many times as widely as before the outage. At half, it starts."""
+FAMILIAR = 2
+"""So many times as widely is enough, if the rest is as much as the kind's `source`, as at a front."""
+SUDDEN_S, SUDDEN = 120, 0.5
+"""A change is a step if this share of it came within so long, or within two blocks of the history."""
 SLACK = 1.1
 SIDES = np.array([-1.0, 1.0])[:, None]
 
 
-def reach(geometry: Geometry, history: History, window: int, values: Floats, field: PosteriorField) -> Floats:
+def reach(
+    members: Members, geometry: Geometry, history: History, window: int, values: Floats, field: PosteriorField
+) -> Floats:
     """(2, targets), on the model's scale: how far below and above its mean the sides of an edge lie."""
     found, count = np.zeros((2, len(field.targets))), len(geometry.clusters)
     present = history.columns(values)[geometry.sensors :]
@@ -41,20 +54,35 @@ def reach(geometry: Geometry, history: History, window: int, values: Floats, fie
     heeded = AROUND if geometry.clustered else len(lit)
     _, around = nearest(geometry.cluster_tree, lit, geometry.clusters.xy[cluster], heeded)
     means, lags = past.values(), (past.edges[:-1] + past.edges[1:] - 1) / 2
-    start = means[then[of_case, None], around]
-    changes = present[around] - start
-    since, before = _range(changes), _range(start - means[earlier[of_case, None], around])
+    changes, usual = present - means[then, :count], means[then, :count] - means[earlier, :count]
     # Where the history is too short for as long a time before the outage, changes grow as a random walk.
-    covered = ((lags[earlier] - lags[then]) / lags[then]).clip(0, 1)[of_case]
-    ratio = (since[1] - since[0]) * np.sqrt(covered) / np.maximum(before[1] - before[0], 1e-9)
-    share = (2 * ratio / UNHEARD_OF - 1).clip(0, 1)
-    for block in np.unique(of_case[share > 0]):
-        these, shown = of_case == block, ~np.isnan(present - means[then[block], :count])
-        changes[these] = np.where(
-            _on_rim(geometry, shown, cluster[these], around[these]), changes[these], np.nan
+    covered = np.sqrt(((lags[earlier] - lags[then]) / lags[then]).clip(0, 1))[of_case]
+    since, before = (_range(each[of_case[:, None], around]) for each in (changes, usual))
+    share_of = partial(_share, front=members.spec.source if has_fronts(members.spec) else np.inf)
+    share = share_of(covered * since, before)
+
+    stayed = share_of(covered * _with_zero(since), _with_zero(before))
+    if len(some := np.flatnonzero(stayed > 0)):
+        course = past.first(count).with_newest(present)
+        stayed[some] *= _is_step(
+            course, around[some], past.edges[then[of_case[some]]], SUDDEN_S / members.window_s
         )
-    sides = means[then[span], count + np.arange(len(dark))] + _range(changes)[:, case]
-    found[:, dark] = np.fmax(SLACK * share[case] * SIDES * (sides - field.mean[dark]), 0)
+
+    anywhere = share_of(covered * _range(changes)[:, of_case], before)
+    for block in np.unique(of_case[(anywhere > 0) | (stayed > 0)]):
+        these = np.flatnonzero(of_case == block)
+        hole = _holes(geometry, ~np.isnan(changes[block]), cluster[these], around[these])
+        holes, own = np.unique(hole[cluster[these]], return_inverse=True)
+        on_rim, rim_before = (
+            _range(np.where(hole == holes[:, None], each[block], np.nan))[:, own] for each in (changes, usual)
+        )
+        far = share_of(covered[these] * on_rim, SIDES * np.fmax(SIDES * rim_before, SIDES * before[:, these]))
+        since[:, these], share[these] = on_rim, np.maximum(share[these], far)
+
+    level = means[then[span], count + np.arange(len(dark))]
+    above = np.where(np.isnan(level), past.last_heard(len(dark)), level) - field.mean[dark]
+    sides = np.fmax(share[case] * SIDES * (above + since[:, case]), stayed[case] * SIDES * above)
+    found[:, dark] = np.fmax(SLACK * sides, 0)
     return found
 
 
@@ -69,10 +97,32 @@ def least(
     return np.abs(ends - middle), np.abs(totals - scale.totals(middle, 0, district))
 
 
-def _on_rim(geometry: Geometry, shown: Bools, dark: Ints, around: Ints) -> Bools:
-    """Which clusters `around` each `dark` one border its hole. Only those whose change is `shown` screen.
+def _share(since: Floats, before: Floats, front: float) -> Floats:
+    """How much of the way to a side bounds reach, for these ranges of changes."""
+    now, usual = since[1] - since[0], np.maximum(before[1] - before[0], 1e-9)
+    beyond = np.maximum(now / usual / UNHEARD_OF, (now - FAMILIAR * usual) / front)
+    return np.asarray(np.fmax(2 * beyond - 1, 0).clip(0, 1))
 
-    A rim is the clusters that are near a hole or in plain sight of it. Holes whose rims touch are one.
+
+def _is_step(course: Past, around: Ints, lag: Ints, sudden: float) -> Bools:
+    """Whether most of each row of clusters made much of their change since its `lag` at the same time.
+
+    `course` begins with the present, and `sudden` is in windows.
+    """
+    means, begins = course.values()[:, around], course.edges[:-1]
+    blocks, start = np.arange(len(begins)), np.searchsorted(begins, lag)
+    older = np.maximum(np.searchsorted(begins, begins + sudden), blocks + 2)
+    older = np.minimum(older[:, None], start)
+    rows = np.arange(len(around))
+    moves = np.abs(_median(means - means[older, rows])) * (blocks[:, None] < start)
+    return np.asarray(np.fmax.reduce(moves) >= SUDDEN * np.abs(_median(means[0] - means[start, rows])))
+
+
+def _holes(geometry: Geometry, shown: Bools, dark: Ints, around: Ints) -> Ints:
+    """For each cluster, a label that a hole shares with its rim. Only those whose change is `shown` screen.
+
+    A rim is the clusters that are near a hole, or `around` a `dark` one and in plain sight of it. Holes whose
+    rims touch are one.
     """
     xy, count, blind = geometry.clusters.xy, len(shown), np.union1d(np.flatnonzero(~shown), dark)
     each = max(RIM, RIM * count // len(geometry.gateways))
@@ -88,11 +138,20 @@ def _on_rim(geometry: Geometry, shown: Bools, dark: Ints, around: Ints) -> Bools
     )
     row, seen = np.nonzero(~(between & shown[around][:, None]).any(axis=2))
     pairs = np.c_[np.r_[blind.repeat(near.shape[1]), dark[row]], np.r_[near.ravel(), around[row, seen]]]
-    hole = joined(pairs, count)
-    return np.asarray(hole[around] == hole[dark, None])
+    return joined(pairs, count)
 
 
 def _range(changes: Floats) -> Floats:
     """(2, rows): the least and greatest of each. NaN where too few were heard."""
     enough = np.count_nonzero(~np.isnan(changes), axis=1) >= LIVE_MIN
     return np.where(enough, [np.fmin.reduce(changes, axis=1), np.fmax.reduce(changes, axis=1)], np.nan)
+
+
+def _with_zero(ranges: Floats) -> Floats:
+    return np.asarray(SIDES * (SIDES * ranges).clip(0))
+
+
+def _median(values: Floats) -> Floats:
+    """Along the last axis, of those that are not NaN."""
+    middle = np.count_nonzero(~np.isnan(values), axis=-1, keepdims=True) // 2
+    return np.asarray(np.take_along_axis(np.sort(values), middle, -1)[..., 0])

@@ -6,6 +6,10 @@ A *source* adds S·exp(−r²/2σ²) at a distance r. With n sensors in 2πσ²,
 A share α of the N silent ones may miss, so a sensor needs L = S·exp(−αN/n): less in a larger outage. It also
 needs less near a live sensor, which would see a source beside it. A district has room for most of the source.
 
+Where n is only a few, such averages mislead. A source may stand on one sensor, which may be most of the run,
+or touch a clump of them. So the misses that the run can afford are counted, and a sensor gets what a source
+can add to one more than that many around it. In a large hole among sensors far apart, that is nothing.
+
 A *front* enters from land that has no sensors, and reaches those outside the live ones' hull first. Each is
 off for as long as the front takes from there to the hull, which counts for less as the outage lasts.
 """
@@ -14,15 +18,21 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from vicinal.core.arrays import Floats, Ints
+from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.kinds import KindSpec
 from vicinal.core.spread import CONFIDENCES
-from vicinal.estimator.covariance.geometry import Geometry
+from vicinal.estimator.covariance.geometry import Geometry, shallow_tree
 from vicinal.estimator.covariance.transforms import NEPERS_PER_DB
 from vicinal.estimator.members import Members
 
-MISSES = 1 - np.array(CONFIDENCES)[:, None]
-"""(KNOTS, 1): α."""
+MISSES = (1 - np.array(CONFIDENCES)[:, None]).clip(0, 0.2)
+"""(KNOTS, 1): α. At low confidences, calm weather needs the rest."""
+LONE_MISSES = np.array([0.1, 0.08, 0.05, 0.025, 0.01, 0.001])
+"""α among sensors far apart. Part of the room is no use there, so each must do up to the next confidence."""
+FEW, COUNTED_MAX, LONE_SLACK = 4, 32, 1.1
+"""Sensors stand far apart if n is under the first. Their room is in quadrature with their usual error."""
+LONE_DISTRICTS = 100
+"""With fewer such sensors silent, a district is too much of the run to miss."""
 STRENGTH, LOUD_DB = 2.0, 20.0
 """S: times the kind's `source`, or for decibels that have none."""
 HIDDEN = {"root": 100.0, "linear": 14.0}
@@ -42,22 +52,23 @@ class Exposure:
     """What could go unseen at each target."""
 
     dark_s: Floats
-    """Since any sensor of its cluster was heard."""
+    """Since any sensor of its cluster was heard, or since it was itself, unless sensors stand close."""
+    xy_m: Floats
     depth_m: Floats
     deepest_m: Floats
     """The greatest depth around it."""
     outside_m: Floats
     """How far it lies beyond the live sensors' hull."""
-    per_m2: Floats
-    """Sensors around it."""
+    touched: Floats
+    """n"""
     rim: Floats
     """The most that the live sensors point to around it, as in `plume.margin`."""
-    hides: bool
-    """Whether a source can hide in this network at all."""
+    lone: Bools
+    """Whether sensors stand far apart there."""
 
     @classmethod
     def of(
-        cls, geometry: Geometry, dark_s: Floats, targets: Ints, depth: Floats, rim: Floats, hides: bool
+        cls, geometry: Geometry, width_m: float, dark_s: Floats, targets: Ints, depth: Floats, rim: Floats
     ) -> "Exposure":
         """`dark_s` has an entry for each sensor, and is zero for a live one."""
         count, home = len(geometry.clusters), geometry.cluster[targets]
@@ -67,16 +78,25 @@ class Exposure:
         np.maximum.at(deepest, home, depth)
         np.maximum.at(shown, home, rim)
         toward = np.array([DIRECTIONS.real, DIRECTIONS.imag], np.float32) * geometry.spacing_m
-        hull = (geometry.clusters.xy[~dark] @ toward).max(axis=0, initial=-1e6) + unit_m / 2
+        hull = (geometry.clusters.xy[~dark] @ toward).max(
+            axis=0, initial=-1e6
+        ) + unit_m / 2 * geometry.clustered
+        touched = 2 * np.pi * width_m**2 * geometry.cluster_size[home] / unit_m**2
         return cls(
-            since_s[home],
+            np.where((touched >= FEW) & is_close(geometry, width_m), since_s[home], dark_s[targets]),
+            geometry.sites.xy[targets] * geometry.spacing_m,
             depth * unit_m,
             deepest[geometry.beside].max(axis=1)[home] * unit_m,
             (geometry.sites.xy[targets] @ toward - hull).max(axis=1).clip(0),
-            geometry.cluster_size[home] / unit_m**2,
+            touched,
             shown[geometry.beside].max(axis=1)[home],
-            hides,
+            touched < FEW,
         )
+
+
+def is_close(geometry: Geometry, width_m: float) -> bool:
+    """Whether live sensors see nearly all of a source that stands on a lone silent one."""
+    return geometry.spacing_m <= width_m / 2
 
 
 def strength(spec: KindSpec) -> float:
@@ -92,12 +112,10 @@ def room(members: Members, exposure: Exposure, district: Ints) -> tuple[Floats, 
     """(2, KNOTS, targets) and (2, KNOTS, districts), in real units. `district` numbers them from zero."""
     spec = members.spec
     of_sensors, of_districts = (np.zeros((2, len(MISSES), n)) for n in (len(district), district.max() + 1))
-    if exposure.hides:
-        of_sensors[1], of_districts[1] = _source(members, exposure, district)
+    of_sensors[1], of_districts[1] = _source(members, exposure, district)
     if has_fronts(spec) and (step := _front(exposure, spec.source)).any():
         of_sensors = np.maximum(of_sensors, step)
         of_districts = np.maximum(of_districts, [np.bincount(district, each) for each in step])
-    of_sensors[:, 0] = of_districts[:, 0] = 0
     return of_sensors, of_districts
 
 
@@ -106,28 +124,50 @@ def _source(members: Members, exposure: Exposure, district: Ints) -> tuple[Float
     spec, sizes = members.spec, np.bincount(district)
     width_m, peak = spec.source_width_m, strength(spec)
     # The source lies as deep as it must to hide, or else as deep as it can.
-    alarm = 1 if spec.has_leq else (exposure.rim / (ALARM * spec.source)).clip(0, 1)
+    alarm = 1 if spec.has_leq else (exposure.rim / (ALARM * spec.source)).clip(exposure.lone, 1)
     hides_m = width_m * np.sqrt(2 * (alarm * np.log(SHOWN) + (1 - alarm) * np.log(HIDDEN[spec.transform])))
     at_m = np.minimum(np.maximum(exposure.depth_m, hides_m), exposure.deepest_m)
     fading = (hides_m**2 - at_m**2).clip(0) + (at_m - exposure.depth_m) ** 2
-    followed = 0 if spec.has_leq else 1 / HIDDEN[spec.transform]  # What the live sensors pass on.
+    followed = 0 if spec.has_leq else ~exposure.lone / HIDDEN[spec.transform]  # What live sensors pass on.
     most = (
         peak * (np.exp(-fading / (2 * width_m**2)) - followed).clip(0) * (exposure.dark_s / RISE_S).clip(0, 1)
     )
-    touched = np.maximum(2 * np.pi * width_m**2 * exposure.per_m2, 1)
+    touched, lone = exposure.touched.clip(1), np.flatnonzero(exposure.lone)
     of_sensors = np.minimum(most, peak * np.exp(-MISSES * len(district) / touched))
+    if len(lone):
+        shares, clump = _clumps(exposure.xy_m / width_m, lone)
+        of_sensors[:, lone] = LONE_SLACK * np.minimum(most[lone], peak * shares)
+        touched[lone] = np.maximum(touched[lone], clump)
 
     gain = np.expm1(NEPERS_PER_DB * most) / (1 + 0.6 * NEPERS_PER_DB * most) if members.is_leq else most
     whole = np.zeros(len(sizes))
     np.maximum.at(whole, district, gain * touched)
     dark = sizes.sum() ** 2 / (sizes @ sizes)
-    added = np.minimum(whole, np.bincount(district, gain)) * np.exp(-MISSES * dark)
-    added *= DISTRICT_SHARE if spec.source else 1
+    share = np.exp(-MISSES * dark) * (DISTRICT_SHARE if spec.source else 1)
+    if len(district) < LONE_DISTRICTS:
+        share = np.where(np.bincount(district, exposure.lone) > 0, LONE_SLACK, share)
+    added = share * np.minimum(whole, np.bincount(district, gain))
     return of_sensors, np.log1p(added / sizes) / NEPERS_PER_DB if members.is_leq else added
+
+
+def _clumps(xy: Floats, lone: Ints) -> tuple[Floats, Floats]:
+    """For the `lone` targets: the share of S that each needs, (KNOTS, lone), and the n of a source on it.
+
+    `xy` has all targets' places, in units of σ.
+    """
+    count = min(len(xy), COUNTED_MAX + 1)
+    away, near = shallow_tree(xy).query(xy[lone], range(1, count + 1))
+    shares = np.zeros((len(LONE_MISSES), len(xy)))
+    for share, spared in zip(shares, (LONE_MISSES * len(xy)).astype(int).clip(0, count - 1), strict=True):
+        # The worst place for a source is halfway between two sensors, but on the middle one of many.
+        added = np.exp(-0.5 * away[:, spared] ** 2 * spared / (spared + 3))
+        np.maximum.at(share, near[:, : spared + 1], added[:, None])
+    return np.maximum.accumulate(shares[:, lone]), np.exp(-0.5 * away**2).sum(axis=1)
 
 
 def _front(exposure: Exposure, source: float) -> Floats:
     """(KNOTS, targets), on either side."""
     ahead_s = np.minimum(exposure.outside_m / FRONT_M_S, exposure.dark_s)
-    needed = (2 - 2 * MISSES * exposure.dark_s.sum() / max(ahead_s.sum(), 1)).clip(0, 1)
+    misses = LONE_MISSES[:, None] if exposure.lone.any() else MISSES
+    needed = (2 - 2 * misses * exposure.dark_s.sum() / max(ahead_s.sum(), 1)).clip(0, 1)
     return np.asarray(FRONT * source * needed * (ahead_s * FRONT_M_S / FRONT_WIDTH_M).clip(0, 1))
