@@ -8,3 +8,4 @@
 - **Not told apart:** A two-digit year, where the number is also a Unix time from 2001 to 2033, such as `1606251000`.
 - **Test:** `tests/recording/test_sensors.py::test_gains_and_offsets_are_dated` and
   `tests/recording/test_periods.py::test_an_outage_whose_dates_are_run_together_is_refused`.
+- **Closed** for two-digit years too: see [reading-files.md](../reading-files.md).

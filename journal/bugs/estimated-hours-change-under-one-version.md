@@ -1,4 +1,4 @@
-# Two sorts of old estimated hour change under their version at the upgrade from 0.2.0 (open)
+# Two sorts of old estimated hour change under their version at the upgrade from 0.2.0
 
 - **Found by:** A model tester, on the fixes for small values and for grown districts.
 - **How it showed:** An estimated hour whose values are all under 0.001 gains digits. One in which a district grew while
@@ -11,3 +11,4 @@
 - **Tests:** Two expected failures in `tests/results/test_rollup.py`:
   `test_an_estimated_hour_of_small_numbers_keeps_its_old_bits_or_else_has_a_higher_version` and
   `test_an_hour_that_a_grown_district_once_made_known_stays_so_or_else_has_a_higher_version`.
+- **Closed** by the rules in [periods.md](../periods.md). Its tests pass, or went with their rule.

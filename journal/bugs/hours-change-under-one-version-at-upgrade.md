@@ -9,3 +9,4 @@
 - **Expected failure:** That version is one more than its windows' sum:
   `tests/results/test_rollup.py::test_the_version_of_an_exact_hour_of_small_numbers_is_the_sum_of_its_windows`.
 - **Scripts:** `hours-change-under-one-version-at-upgrade.py`, `replaced-node-sends-hours-version-back.py`
+- **Closed** by the rules in [periods.md](../periods.md). Its tests pass, or went with their rule.

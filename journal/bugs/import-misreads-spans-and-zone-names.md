@@ -13,3 +13,4 @@
 - **Test:** `tests/recording/test_importer.py::test_a_time_that_only_looks_like_iso_or_unix_time_is_refused`, and the two
   that follow it.
 - **Script:** `import-misreads-spans-and-zone-names.py`
+- **Closed** for two-digit years too: see [reading-files.md](../reading-files.md).

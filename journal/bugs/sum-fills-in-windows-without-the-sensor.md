@@ -4,7 +4,7 @@
 - **How it showed:** The old district's rolling `sum` was partial, 3960.3 [3950.4, 3970.0], for a true 3916.2, while the
   new district counted those readings too. So it is for any id that exists for three quarters of a period or more.
 - **Cause:** A tally holds only the windows that have its row. All the others are taken for gaps, and filled in.
-- **Fix:** **Open.**
+- **Fix:** See below.
 - **An attempt that failed:** In `349ec42`, `ad072e6` and `6353e15`, a replica also said how many windows it had published.
   Those without the row were taken off the period, and each added one to its version. The sums were then right, also on
   real nodes across edits, a recut and an upgrade. It was undone, since it sent versions back:
@@ -17,3 +17,4 @@
 - **Rejected:** Counting from the configurations. A block can name an older one than is due, and a node that had not yet
   heard of an edit would give another value under the same version.
 - **Test:** `tests/api/test_lifetimes.py`, an expected failure
+- **Closed** by the rules in [periods.md](../periods.md). Its tests pass, or went with their rule.
