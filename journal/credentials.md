@@ -58,12 +58,12 @@ was decided, which is why the certificate still matters.
 
 ## What is left open
 
-A wiped node believes its bundle's list until a peer reaches it. A revoked node that gets there first is a peer for
-that long, though it cannot make up a plan. A node in good standing is trusted with results and votes, and can hold up
+A wiped node believes its bundle's list until a peer reaches it, so `status` is unhealthy while any node's bundle still
+names a revoked node (`safe-defaults.md`). A node in good standing is trusted with results and votes, and can hold up
 a change, or a restarted peer, by claiming a plan that it cannot show.
 
-Gateways and readers do not see the allow-list, so a revoked node's key can still pose as that node to them, given
-control of the network. The CA cannot be rotated. Both need a way to push trust to every gateway.
+Gateways and the Python client are given the revoked serial numbers. To other readers, a revoked node's key can still
+pose as that node, given control of the network. The CA cannot be rotated.
 
 ## A signature must be checked on loading too
 
