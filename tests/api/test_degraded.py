@@ -1,6 +1,7 @@
 """With one node down and another restarted, only new windows can be confirmed."""
 
 import asyncio
+from itertools import product
 from urllib.parse import quote
 
 import pyarrow as pa
@@ -10,9 +11,8 @@ from tests.api.rig import DARK, ODD_IDS, START_S, Protocol, Rig, Stream, W, unti
 from vicinal.api.query import coordinator, remote
 from vicinal.api.query.requests import Serials
 from vicinal.api.routes import history
-from vicinal.client import IncompleteHistory, Unavailable
+from vicinal.client import Unavailable
 from vicinal.core.timing import time_text
-from vicinal.schema.limits import FINAL_BEFORE
 
 FRESH = W + 400
 """The first window that the restarted node is trusted with."""
@@ -50,34 +50,37 @@ def at(window):
     return time_text(window * 10)
 
 
+@pytest.mark.parametrize("restarted", [["n2"], ["n1", "n2"]])
 @pytest.mark.parametrize("node", ["n1", "n2"])
-def test_history_has_the_new_windows_and_the_old_rows_that_are_final(rig, node):
+def test_history_is_whole_or_refused_with_the_time_from_which_it_can_be(rig, node, restarted):
     degrade(rig)
-    answer = rig.get(f"/v1/sensors/s9/history?stat=avg&from={START_S + 3590}", node)
-    assert seen(answer) == [
-        (at(W + 359), "exact"),
-        (at(W + 362), "exact"),
+    rig.trusted |= dict.fromkeys(restarted, FRESH)
+    path = "/v1/sensors/s9/history?stat=avg"
+    for more in (
+        "",
+        "&format=csv",
+        "&format=arrow",
+        "&view=screened",
+        f"&from={at(FRESH - 1)}",
+        f"&to={at(W + 9)}",
+    ):
+        assert rig.get(path + more, node, expect=503)["readable_from"] == at(FRESH)
+    assert rig.get(f"{path}&step=hour", node, expect=503)["readable_from"] == at(W + 720)
+    assert seen(rig.get(f"{path}&from={at(FRESH)}", node)) == [
         (at(FRESH), "partial"),
         (at(FRESH + 1), "partial"),
     ]
-    assert answer["final_before"] == at(FRESH)
-    assert seen(rig.get("/v1/sensors/s9/history?stat=avg&step=hour", node)) == [(at(W), "exact")]
-    with rig.open(f"/v1/sensors/s9/history?from={FRESH * 10}", node) as response:
-        assert (response.status, response.getheader(FINAL_BEFORE)) == (200, None)
-    with pytest.warns(IncompleteHistory):
-        assert rig.client(node).sensor_history("s9", 0, stat="avg").num_rows == 363
-    for more in ("format=csv", "view=screened"):
-        rig.get(f"/v1/sensors/s9/history?{more}", node, expect=503)
+    with pytest.raises(Unavailable, match=at(FRESH)):
+        rig.client(node, timeout_s=0).sensor_history("s9", 0)
 
 
-def test_a_named_window_is_served_only_if_it_is_final(rig):
+def test_no_old_window_is_served_since_the_node_that_is_down_may_hold_a_later_version(rig):
     degrade(rig)
-    for node in ("n1", "n2"):
-        assert seen(rig.get(f"/v1/sensors/s20?stat=avg&at={at(W + 360)}", node)) == [(at(W + 360), "exact")]
-        assert rig.get(f"/v1/windows/{at(W + 362)}", node)["results"]
-        for refused in (W + 360, W + 361, W + 363):
-            rig.get(f"/v1/sensors/s9?at={at(refused)}", node, expect=503)
-            rig.get(f"/v1/windows/{at(refused)}", node, expect=503)
+    for node, window in product(("n1", "n2"), range(W + 359, W + 364)):
+        rig.get(f"/v1/sensors/s20?at={at(window)}", node, expect=503)
+        rig.get(f"/v1/windows/{at(window)}", node, expect=503)
+    recover(rig)
+    assert seen(rig.get(f"/v1/sensors/s9?stat=avg&at={at(W + 360)}")) == [(at(W + 360), "partial")]
 
 
 def test_a_read_of_old_windows_fails_no_read_of_new_ones_that_shares_its_confirm(rig):
@@ -92,20 +95,10 @@ def test_a_read_of_old_windows_fails_no_read_of_new_ones_that_shares_its_confirm
         assert (type(old), new) == (Unavailable, {FRESH: 1})
 
 
-def test_nothing_old_is_served_unless_a_replica_has_caught_up(rig):
-    degrade(rig)
-    rig.trusted["n1"] = FRESH
-    assert seen(rig.get("/v1/sensors/s9/history?stat=avg")) == [
-        (at(FRESH), "partial"),
-        (at(FRESH + 1), "partial"),
-    ]
-    rig.get(f"/v1/windows/{at(W)}", expect=503)
-
-
 def test_a_node_that_has_restarted_beside_two_others_is_not_degraded(rig):
     rig.trusted["n2"] = FRESH
     answer = rig.get(f"/v1/sensors/s9/history?stat=avg&from={at(W + 360)}", "n2")
-    assert (len(answer["results"]), "final_before" in answer) == (3, False)
+    assert len(answer["results"]) == 3
     assert rig.get("/v1/status", "n2")["problems"] == []
 
 
@@ -157,9 +150,10 @@ def test_a_fresh_feed_is_owed_what_is_revised_before_it_resumes(rig, caught_up):
 
 
 @pytest.mark.xfail(strict=True, reason="the node that is down may hold a later version")
-def test_an_old_estimate_is_served_after_a_restart_with_one_node_down(rig):
+@pytest.mark.parametrize("window", [W + 360, W + 362], ids=["estimated", "exact"])
+def test_an_old_result_is_served_after_a_restart_with_one_node_down(rig, window):
     degrade(rig)
-    rig.get(f"/v1/sensors/s9?at={at(W + 360)}")
+    rig.get(f"/v1/sensors/s9?at={at(window)}")
 
 
 def test_a_resumed_feed_streams_new_windows_and_is_owed_the_rest(rig):
@@ -185,6 +179,10 @@ def test_history_that_is_made_as_arrow_equals_what_is_made_as_json(rig, monkeypa
         recover(rig)
     ids = "&".join(f"id={quote(name, safe='')}" for name in [*ODD_IDS, "s9", "s14", "s20"])
     queries = [f"scope=sensor&{ids}", "stat=avg,sum,leq", "kind=pm25&stat=leq", "to=20", "view=first"]
+    queries = [
+        query.replace("to=20", "kind=noise") + f"&from={at(FRESH)}" if degraded else query
+        for query in queries
+    ]
 
     def answers(least_ids):
         monkeypatch.setattr(history, "ARROW_IDS", least_ids)
@@ -194,7 +192,7 @@ def test_history_that_is_made_as_arrow_equals_what_is_made_as_json(rig, monkeypa
 
     rows, sheets = answers(1)
     assert (rows, sheets) == answers(1000)
-    assert rows[0] and rows[1] and (degraded or {status for status, _ in sheets} == {200})
+    assert rows[0] and rows[1] and {status for status, _ in sheets} == {200}
 
 
 def test_a_resting_cell_is_woken_to_find_its_floor(rig, monkeypatch):
@@ -211,7 +209,7 @@ def test_a_resting_cell_is_woken_to_find_its_floor(rig, monkeypatch):
     degrade(rig)
     monkeypatch.setattr(Protocol, "confirm", waking)
     monkeypatch.setattr(Protocol, "trusted_from", resting)
-    assert seen(rig.get(f"/v1/sensors/s9?stat=avg&at={START_S}")) == [(at(W), "exact")]
+    assert rig.get("/v1/sensors/s9/history", expect=503)["readable_from"] == at(FRESH)
 
 
 def test_an_hour_is_claimed_as_a_sum_so_that_replicas_can_withhold_it_after_a_retraction(rig, monkeypatch):

@@ -81,7 +81,7 @@ def test_the_feed_goes_on_without_an_ended_cell_and_owes_its_revisions(tmp_path,
             until(lambda: stream.results() == {"cell": rig.cell, "window_start": at(W), "serial": 2})
 
 
-def test_the_exact_history_of_a_sensor_that_a_recut_dropped_is_served_after_a_restart(tmp_path):
+def test_the_history_of_a_sensor_that_a_recut_dropped_is_refused_after_a_restart_and_not_empty(tmp_path):
     rig = Rig(tmp_path / "site")
     decide(rig.site, RECUT, WITHOUT_S9, recut=True)
     with rig:
@@ -89,7 +89,23 @@ def test_the_exact_history_of_a_sensor_that_a_recut_dropped_is_served_after_a_re
         rig.cut.add("n3")
         rig.trusted["n2"] = FRESH
         rig.publish(FRESH)
+        rig.get("/v1/sensors/s9/history?stat=avg", expect=503)
+        rig.cut.clear()
         assert len(rig.get("/v1/sensors/s9/history?stat=avg")["results"]) == 2
+
+
+def test_a_degraded_cell_that_has_ended_refuses_only_the_ranges_that_reach_into_it(tmp_path):
+    rig = Rig(tmp_path / "site", nodes=4)
+    old = rig.site.cell(rig.cell).replicas
+    decide(rig.site, RECUT, retire_nodes=old[:1])
+    with rig:
+        rig.publish([W, W + 1])
+        rig.publish([RECUT, RECUT + 1])
+        rig.cut.add(old[0])
+        rig.trusted[old[1]] = FRESH
+        path = "/v1/sensors/s9/history?stat=avg&from="
+        assert rig.get(path + at(W), old[2], expect=503)["readable_from"] == at(RECUT)
+        assert len(rig.get(path + at(RECUT), old[2])["results"]) == 2
 
 
 @pytest.mark.parametrize("others", ["", "&id=s20"])

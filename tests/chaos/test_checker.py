@@ -108,6 +108,12 @@ def raises_a_version_for_a_repeat(record):
     record.add(Ask.WINDOW, "n1", FINAL_S + 9, [each | {"version": 3} for each in rows(WINDOW, True)], WINDOW)
 
 
+def moves_a_mean_with_a_flag(record):
+    result = rows(WINDOW, True)[0]
+    shift(moved := result | {"version": result["version"] + 1, "suspect": True}, 1e-6)
+    record.add(Ask.WINDOW, "n1", FINAL_S + 9, [moved], WINDOW)
+
+
 def is_exact_but_wrong(record):
     for answer in record.find(Ask.FINAL, WINDOW):
         shift(answer.body["results"][0], 0.001)
@@ -491,7 +497,12 @@ SPOILERS = {
     Promise.DELIVERED: [never_takes_a_report, keeps_a_gateway_waiting, refuses_a_good_report],
     Promise.VERSION: [serves_an_old_version, serves_an_old_hour],
     Promise.ONE_VALUE: [gives_a_version_two_estimates, gives_a_version_two_bounds],
-    Promise.STAYS_EXACT: [estimates_what_was_exact, raises_a_version_for_a_repeat, hears_less_of_an_hour],
+    Promise.REVISED_FOR_CAUSE: [
+        estimates_what_was_exact,
+        moves_a_mean_with_a_flag,
+        raises_a_version_for_a_repeat,
+        hears_less_of_an_hour,
+    ],
     Promise.TRUE: [is_exact_but_wrong, has_a_wrong_sum],
     Promise.WELL_FORMED: [drops_a_sensor, fails_inside],
     Promise.NEWEST: [serves_an_older_newest, denies_a_published_window, claims_to_be_degraded_when_healthy],

@@ -10,7 +10,7 @@ import pytest
 
 from tests.node.tier import Tier, until
 from vicinal.aio import Background
-from vicinal.client import Client, IncompleteHistory
+from vicinal.client import Client, Unavailable
 from vicinal.core.errors import VicinalError
 from vicinal.node.messages.reader import Confirm
 from vicinal.node.reader import LastingAnswers
@@ -29,7 +29,7 @@ def succeeds(read):
     return until(attempt)
 
 
-def test_with_one_node_down_and_another_restarted_the_feed_and_final_rows_are_served(tmp_path):
+def test_with_one_node_down_and_another_restarted_the_feed_is_served_and_older_history_is_refused(tmp_path):
     tier = Tier(tmp_path / "site")
     gateway, urls = next(iter(tier.files)), tier.site.reader_urls()
     sensor = tier.files[gateway].roster.sensors[0]
@@ -45,12 +45,13 @@ def test_with_one_node_down_and_another_restarted_the_feed_and_final_rows_are_se
             tier.start("n2")
             change = succeeds(lambda: next(client.changes(form="notice")))
             assert change.window_start.timestamp() > window
-            with pytest.warns(IncompleteHistory):
-                rows = client.sensor_history(sensor, window - 5, window + 1, stat="avg").to_pylist()
-            assert [(row["status"], row["mean"]) for row in rows] == [("exact", 20.0)]
+            with pytest.raises(Unavailable, match="no earlier than"):
+                client.sensor_history(sensor, window - 5, window + 1)
             assert any("degraded" in problem for problem in client.status()["problems"])
             tier.processes["n3"].send_signal(signal.SIGCONT)
             until(lambda: not any("degraded" in problem for problem in client.status()["problems"]))
+            table = succeeds(lambda: client.sensor_history(sensor, window, window + 1, stat="avg"))
+            assert [(row["status"], row["mean"]) for row in table.to_pylist()] == [("exact", 20.0)]
             # Windows that the pair could not decide are filled in now, and may be announced first.
             starts = (each.window_start for each in client.changes(form="notice", cursor=change.cursor))
             assert next(start for start in starts if start >= change.window_start) > change.window_start

@@ -314,9 +314,7 @@ def test_it_stays_live_with_one_node_down_and_another_just_restarted(page, rig, 
     story.publish(4, silent=[DARK], temperature={"d/2": 2.5})
     visit(page, rig, "#sensor=s10")
     expect(page.locator("#answer h2")).to_have_text("1 district on alert")
-    expect(page.locator("#chart-note")).to_have_text(
-        "5 windows. Older estimates cannot be confirmed just now"
-    )
+    expect(page.locator("#chart-note")).to_have_text("4 windows. Older results cannot be confirmed just now")
     story.publish(temperature={"d/2": 2.5})
     expect(page.locator("#gateways")).to_have_text("No silent gateways")
     expect(page.locator("#stale")).to_be_hidden()

@@ -72,7 +72,7 @@ class ReadNode:
             if not self.catalog.knows(cell) or self.name not in self.site.cell(cell).replicas:
                 raise NotFound(f"node {self.name} does not replicate a cell {cell!r}")
             self._replicas[cell] = LocalReplica(
-                self.name, cell, self.catalog, self.upstream, self._disk, self.workers, self._series
+                cell, self.catalog, self.upstream, self._disk, self.workers, self._series
             )
         return self._replicas[cell]
 
@@ -94,7 +94,7 @@ class ReadNode:
             if floor := floor_of(self.catalog, cell, trusted_from.get(cell, [])):
                 degraded[time_text(self.site.settings.timing.start_s(floor))].append(cell)
         problems = [
-            f"reads are degraded in cell {', '.join(cells)}: before {start}, only exact results can be read, "
+            f"reads are degraded in cell {', '.join(cells)}: nothing before {start} can be read, "
             "and late data waits. Bring the third replica back, so that the one that restarted can catch up"
             for start, cells in degraded.items()
         ]

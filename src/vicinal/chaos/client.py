@@ -9,7 +9,6 @@ import contextlib
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
-from datetime import datetime
 from pathlib import Path
 
 import aiohttp
@@ -97,7 +96,7 @@ class _Recorder:
         return (await self._get(question, node, timeout_s))[0]
 
     async def _get(self, question: Question, node: str, timeout_s: float) -> tuple[int, bytes]:
-        asked_s, status, body, gaps_until = time.time(), 0, b"", None
+        asked_s, status, body = time.time(), 0, b""
         ask, path, windows, whole, district = question
         with contextlib.suppress(*FAILURES):
             async with (
@@ -105,12 +104,8 @@ class _Recorder:
                 self._session.get(self._urls[node] + question.path) as reply,
             ):
                 body, status = await reply.read(), reply.status
-                if gaps_until := reply.headers.get("Vicinal-Final-Before"):
-                    first = self._story.timing.window_at(datetime.fromisoformat(gaps_until).timestamp())
-                    windows = (max(windows[0], first), windows[1])
-        read = Read(
-            ask, node, path, asked_s, time.time(), status, windows, whole, (0, 0), district, bool(gaps_until)
-        )
+        degraded = status == 503 and b'"readable_from"' in body
+        read = Read(ask, node, path, asked_s, time.time(), status, windows, whole, (0, 0), district, degraded)
         self._writer.submit(self._log.add, read, body)
         return status, body
 

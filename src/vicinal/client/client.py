@@ -3,7 +3,6 @@
 import ssl
 import threading
 import time
-import warnings
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from datetime import datetime
@@ -47,7 +46,7 @@ class Filters(TypedDict, total=False):
 
 
 class IncompleteHistory(UserWarning):
-    """Too few replicas have caught up, so the older part of a history has only its exact rows."""
+    """Release 0.3.3 documented this name, so programs may import it. A history is whole, or `Unavailable`."""
 
 
 class _Event(msgspec.Struct):
@@ -218,19 +217,15 @@ class Client:
     ) -> pa.Table:
         """The results of these ids, or of every district, over a range of time."""
         query = {"from": start, "to": end, "step": step, "tz": tz, **filters}
-        pages = list(self.history_pages(scope, ids, **query))
-        if times := [final_before for _, final_before in pages if final_before]:
-            warnings.warn(f"before {max(times)}, only exact rows could be read", IncompleteHistory, 2)
-        return pa.concat_tables([SCHEMA.empty_table(), *(table for table, _ in pages)]).combine_chunks()
+        return pa.concat_tables(
+            [SCHEMA.empty_table(), *self.history_pages(scope, ids, **query)]
+        ).combine_chunks()
 
-    def history_pages(
-        self, scope: str, ids: Sequence[str], **parameters: Any
-    ) -> Iterator[tuple[pa.Table, str | None]]:
-        """Each page of `/v1/history`, with its `final_before`."""
+    def history_pages(self, scope: str, ids: Sequence[str], **parameters: Any) -> Iterator[pa.Table]:
         path: str | None = path_with("/v1/history", scope=scope, format="arrow", **parameters) + named(ids)
         while path:
             answer = self.transport.get(path)
-            yield pa.ipc.open_stream(answer.body).read_all(), answer.final_before
+            yield pa.ipc.open_stream(answer.body).read_all()
             path = answer.next
 
     def rolling(

@@ -247,11 +247,7 @@ class Export:
         query |= {"raw": True} if choice.raw else {}
         lists = [each for part in parts for each in self._dated_indexes(part.cell, scope)]
         changes = sorted({window for window, _ in lists})
-        for table, final_before in self._client.history_pages(scope, ids, kind=kinds, stat=stats, **query):
-            if final_before:
-                raise Unavailable(
-                    f"until more replicas have caught up, results before {final_before} may be missing"
-                )
+        for table in self._client.history_pages(scope, ids, kind=kinds, stat=stats, **query):
             starts_s = table["window_start"].cast(pa.int64()).to_numpy() // 1000
             in_force = np.searchsorted(changes[1:], starts_s // self.timing.window_s, "right")
             for place in np.unique(in_force).tolist():

@@ -17,7 +17,7 @@ import msgspec
 
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.schema.errors import NotFound, error_of
-from vicinal.schema.limits import FINAL_BEFORE, MINIMAL, REST
+from vicinal.schema.limits import MINIMAL, REST
 from vicinal.site.auth.tls import serial_of
 
 PATIENCE_S = 0.4
@@ -37,7 +37,6 @@ class Answer:
     body: bytes
     next: str | None
     """The path of the next page."""
-    final_before: str | None
 
 
 class Refusals:
@@ -141,7 +140,7 @@ class Transport:
 
     def get_from(self, url: str, path: str, patience_s: float = STALL_S) -> Answer:
         with self.open(url, path, patience_s) as response:
-            return Answer(response.read(), _next_page(path, response), response.getheader(FINAL_BEFORE))
+            return Answer(response.read(), _next_page(path, response))
 
     @contextmanager
     def open(

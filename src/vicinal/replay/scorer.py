@@ -16,6 +16,7 @@ from vicinal.replay.scoring.records import RecordMaker, Records
 from vicinal.replay.scoring.spill import Spill
 from vicinal.replay.scoring.truth import Catalogue, Truth
 from vicinal.replay.scoring.verdict import EXAMPLES_MAX, Broken, ScoreReport, coverage_broken
+from vicinal.results.revisions import only_flag_changed
 from vicinal.results.table import Status
 
 ROUNDING = 1e-6
@@ -119,7 +120,9 @@ class Scorer:
             after,
             (~newer & differ("status", "mean", "observed")) | (repeat & differ("lo", "hi")),
         )
-        self._flag("exact_stays", after, newer & (before["status"] == Status.EXACT))
+        of_sensor = after["slot"] >> 1 < self._catalogue.sensor_rows
+        gained = (after["observed"] > before["observed"]) | only_flag_changed(before, after, of_sensor)
+        self._flag("revised_for_cause", after, newer & ~gained)
         self._flag("observed_rises", after, newer & (after["observed"] < before["observed"]))
         return np.delete(records, at[repeat] + 1) if repeat.any() else records
 

@@ -27,6 +27,14 @@ class RateLimited(Unavailable):
     """This reader has used up its share of this node."""
 
 
+class Unconfirmed(Unavailable):
+    """Until more replicas have caught up, a history can begin no earlier than `readable_from`."""
+
+    def __init__(self, detail: str, readable_from: str) -> None:
+        super().__init__(detail)
+        self.readable_from = readable_from
+
+
 class DamagedWindow(Damaged):
     def __init__(self, detail: str, window: int) -> None:
         super().__init__(detail, window)

@@ -8,5 +8,3 @@ SUMMARIES_MAX = 360
 REST = "Vicinal-Rest"
 """The header with the `from` and `to` of the next page of history, for a reader that prefers no `Link`."""
 MINIMAL = "return=minimal"
-FINAL_BEFORE = "Vicinal-Final-Before"
-"""The header of a history that has only the exact rows of the periods before this time."""

@@ -117,8 +117,8 @@ class Subscription:
         """Gives it what a replica has committed. That may be behind, which only costs the reader repeats."""
         top = max(had.edge - 1, 0) // SPAN
         try:
-            serials = await self._reads.ask(cell, Serials(top * SPAN, had.edge, final=True))
-            spans = await self._reads.ask(cell, Spans(max(top - reach_spans, 0), final=True))
+            serials = await self._reads.ask(cell, Serials(top * SPAN, had.edge, hint=True))
+            spans = await self._reads.ask(cell, Spans(max(top - reach_spans, 0), hint=True))
         except Unavailable:
             return replace(had, states=None)
         return replace(had, states=states_at(had.edge, reach_spans, serials, spans))

@@ -1,26 +1,25 @@
 """Cuts the history of some sensors or districts into pages, and reads one."""
 
 import itertools
-from collections.abc import Awaitable, Iterable, Iterator
+import math
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from functools import partial
 from operator import itemgetter
-from typing import Any, TypeVar
 from zoneinfo import ZoneInfo
 
 from vicinal.api.node import ReadNode
 from vicinal.api.query.coordinator import gather
-from vicinal.api.query.requests import Series, Spans
+from vicinal.api.query.requests import Series
 from vicinal.api.rollups import periods
 from vicinal.api.rollups.periods import HOUR_S, Period, Subject
 from vicinal.api.rows import joined
 from vicinal.core.errors import Unavailable
-from vicinal.core.timing import DAY_S
+from vicinal.core.timing import DAY_S, time_text
 from vicinal.replication.store import FOREVER, SPAN
 from vicinal.results.selection import Selection
-from vicinal.schema.errors import Overloaded
+from vicinal.schema.errors import Unconfirmed
 
-T = TypeVar("T")
 PAGE = {"window": 360, "hour": 744, "day": 31}
 PAGE_PIECES = 15_000
 """Ids times windows, or times hours, that a page covers. A page has at least one period."""
@@ -35,8 +34,6 @@ class Query:
     end_s: float
     """As it was asked for."""
     published_s: int
-    floor_s: int
-    """Periods that begin before it cannot be confirmed."""
     raw: bool
     arrow: bool
     """Whether pages are Arrow fragments, in place of JSON. Only for the step `window`."""
@@ -81,59 +78,52 @@ async def page(node: ReadNode, query: Query) -> tuple[bytes, int | None]:
     step_s = {"window": node.site.settings.timing.window_s, "hour": HOUR_S, "day": DAY_S}[step]
     length = min(PAGE[step], max(PAGE_PIECES // (len(subject.ids) * (24 if step == "day" else 1)), 1))
     if query.end_s - start_s > length * step_s:
-        final = start_s < query.floor_s
-        start_s = await _unless_refused(_skip_empty(node, subject, start_s, final), query.floor_s, final)
+        start_s = await _skip_empty(node, subject, start_s)
     until_s, coming = min(query.end_s, query.published_s), periods_from(node, step, query.zone, start_s)
     chosen = list(
         itertools.islice(itertools.takewhile(lambda period: period[0] < until_s, coming), length + 1)
     )
     rest_s = chosen.pop()[0] if len(chosen) > length else None
     read = partial(_windows, query) if step == "window" else period_rows
-    parts = itertools.groupby(chosen, lambda period: 0 < query.floor_s > period[0])
-    rows = [
-        await _unless_refused(read(node, subject, list(part), final), b"", final) for final, part in parts
-    ]
-    return (b"".join if query.arrow else joined)(rows), rest_s
+    return await read(node, subject, chosen) if chosen else b"", rest_s
 
 
-async def _unless_refused(reading: Awaitable[T], nothing: T, final: bool) -> T:
-    """Awaits a read, but gives `nothing` if old rows are refused, so that a reader still gets the new."""
-    try:
-        return await reading
-    except Unavailable as error:
-        if not final or isinstance(error, Overloaded):
-            raise
-        return nothing
+async def check_confirmable(node: ReadNode, query: Query) -> None:
+    """Refuses a range if any of its cells cannot confirm its own part, so that no answer lacks rows."""
+    timing, since = node.site.settings.timing, 0
+    first, end = periods.windows_of(timing, (int(query.start_s), math.ceil(query.end_s)))
+    for cell in query.subject.homes:
+        start, stop = node.site.span(cell)
+        if max(start, first) < min(stop, end) and (floor := await node.reads.floor(cell)) > first:
+            since = max(since, min(floor, stop))
+    if since:
+        coming = periods_from(node, query.step, query.zone, since_s := timing.start_s(since))
+        text = time_text(next(start_s for start_s, _ in coming if start_s >= since_s))
+        raise Unconfirmed(f"until more replicas have caught up, this can begin no earlier than {text}", text)
 
 
-async def _skip_empty(node: ReadNode, subject: Subject, start_s: float, final: bool) -> float:
+async def _skip_empty(node: ReadNode, subject: Subject, start_s: float) -> float:
     """Moves the start up to the first span that has anything, so that pages are not empty."""
     timing = node.site.settings.timing
     first = timing.window_at(start_s)
-
-    def spans_of(cell: str) -> Awaitable[dict[int, Any]]:
-        return node.reads.ask(cell, Spans(first // SPAN, final)) if final else node.reads.counts(cell, first)
-
     for (_, end), cells in itertools.groupby(reversed(subject.homes), node.site.span):
         if end > first:
-            held = await gather(map(spans_of, cells))
+            held = await gather(node.reads.counts(cell, first) for cell in cells)
             if firsts := [min(spans) for spans in held if spans]:
                 return max(start_s, timing.start_s(min(firsts) * SPAN))
     return start_s
 
 
-async def _windows(
-    query: Query, node: ReadNode, subject: Subject, chosen: list[Period], final: bool
-) -> bytes:
+async def _windows(query: Query, node: ReadNode, subject: Subject, chosen: list[Period]) -> bytes:
     whole = periods.windows_of(node.site.settings.timing, (chosen[0][0], chosen[-1][1]))
     fragments: list[tuple[int, bytes]] = []
     for cell, first, end in node.catalog.cells_over(*whole):
         if ids := tuple(subject.homes.get(cell, {}).values()):
-            request = Series(first, end, subject.scope, ids, subject.selection, final, query.raw, query.arrow)
+            request = Series(first, end, subject.scope, ids, subject.selection, query.raw, query.arrow)
             fragments += (await node.reads.ask(cell, request)).items()
     return (b"".join if query.arrow else joined)([rows for _, rows in sorted(fragments, key=itemgetter(0))])
 
 
-async def period_rows(node: ReadNode, subject: Subject, chosen: list[Period], final: bool) -> bytes:
-    tallies = await periods.collect(node, subject, chosen, final=final)
-    return await node.workers.run(periods.render, subject, chosen, tallies, final)
+async def period_rows(node: ReadNode, subject: Subject, chosen: list[Period]) -> bytes:
+    tallies = await periods.collect(node, subject, chosen)
+    return await node.workers.run(periods.render, subject, chosen, tallies)

@@ -4,7 +4,6 @@ import itertools
 from collections.abc import Iterator
 
 import numpy as np
-import pyarrow.compute as pc
 
 from vicinal.api.history.scan import Run, scan
 from vicinal.api.query.catalog import Catalog
@@ -43,8 +42,7 @@ def _as_json(run: Run, values: Values, request: Series) -> Iterator[bytes]:
     results = results_of(run.index.ids[request.scope], kinds, periods, values, request.selection.stats)
     each, remaining = len(results) // len(run.serials), iter(results)
     for _ in run.serials:
-        own = itertools.islice(remaining, each)
-        yield items([row for row in own if row.status == "exact" or not request.final])
+        yield items(list(itertools.islice(remaining, each)))
 
 
 def _as_arrow(run: Run, values: Values, request: Series) -> Iterator[bytes]:
@@ -54,9 +52,4 @@ def _as_arrow(run: Run, values: Values, request: Series) -> Iterator[bytes]:
     table = table_of_values(run.index, windows, values, stats).take(np.argsort(places, kind="stable"))
     each = len(table) // len(run.serials)
     for at in range(len(run.serials)):
-        own = table.slice(at * each, each)
-        yield (
-            arrow_fragment(own.filter(pc.equal(own["status"], "exact")) if request.final else own)
-            if each
-            else b""
-        )
+        yield arrow_fragment(table.slice(at * each, each)) if each else b""

@@ -12,7 +12,7 @@ from vicinal.api.http.params import CONFIDENCE
 from vicinal.api.http.routing import Route, json_response
 from vicinal.api.node import ReadNode
 from vicinal.core.errors import InputError, VicinalError
-from vicinal.schema.errors import Unauthorized, refusal_of
+from vicinal.schema.errors import Unauthorized, Unconfirmed, refusal_of
 from vicinal.site.auth.tokens import Role
 
 GONE = 499
@@ -72,14 +72,18 @@ def admit(node: ReadNode, authorization: str, address: str) -> None:
 
 
 def refusal_for(error: Exception, what: str) -> web.Response:
+    if isinstance(error, Unconfirmed):
+        return refusal(*refusal_of(error), str(error), readable_from=error.readable_from)
     if isinstance(error, VicinalError):
         return refusal(*refusal_of(error), str(error))
     log.error("%s failed", what, exc_info=error)
     return refusal(500, "internal", "this is a bug in Vicinal; the node's log has the details")
 
 
-def refusal(status: int, code: str, detail: str) -> web.Response:
-    response = json_response({"error": code, "detail": detail.encode(errors="replace").decode()}, status)
+def refusal(status: int, code: str, detail: str, **more: str) -> web.Response:
+    response = json_response(
+        {"error": code, "detail": detail.encode(errors="replace").decode()} | more, status
+    )
     if status in (429, 503):
         response.headers["Retry-After"] = "1"
     elif status == 401:
@@ -118,4 +122,4 @@ async def add_headers(private: bool, request: web.Request, response: web.StreamR
         headers.add("Vary", "Origin")
     if origin is not None and (not private or _LOCAL_ORIGIN.fullmatch(origin)):
         headers["Access-Control-Allow-Origin"] = origin if private else "*"
-        headers["Access-Control-Expose-Headers"] = "Link, Retry-After, Vicinal-Final-Before, Vicinal-Rest"
+        headers["Access-Control-Expose-Headers"] = "Link, Retry-After, Vicinal-Rest"

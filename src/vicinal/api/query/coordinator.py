@@ -203,10 +203,6 @@ class Coordinator:
         """An entry that was confirmed earlier. It may have been revised since."""
         return self._entries.get((cell, window, True)) or self._entries.get((cell, window, detail))
 
-    async def final(self, cell: str, window: int, detail: bool) -> Entry:
-        """Reads a window below the `floor`, of which only the exact rows may be served."""
-        return Entry(self._catalog, cell, await self.ask(cell, Fetch(window, detail, final=True)))
-
     async def floor(self, cell: str) -> int:
         """The first window that can be confirmed. Zero, unless too few replicas have caught up."""
         if self._whole_s.get(cell, -FLOOR_S) > time.monotonic() - FLOOR_S:

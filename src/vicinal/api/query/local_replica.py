@@ -8,16 +8,14 @@ import contextlib
 import itertools
 from collections.abc import AsyncIterator, Awaitable, Callable, Hashable, Sequence
 from concurrent.futures import Executor
-from functools import cache, partial, reduce
+from functools import partial, reduce
 from operator import xor
 from typing import Any, ClassVar, TypeVar
 
 from cachetools import LRUCache
 from msgspec.structs import replace
 
-from vicinal.aio import Background, first_good
 from vicinal.api.history import series
-from vicinal.api.query import remote
 from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.coalescer import Coalescer
 from vicinal.api.query.requests import (
@@ -34,7 +32,6 @@ from vicinal.api.query.requests import (
     Stored,
     Tallied,
     Tallies,
-    Witness,
 )
 from vicinal.api.rollups import loader
 from vicinal.api.workers import Workers
@@ -47,7 +44,6 @@ from vicinal.storage.archive import Archive
 RETRY_S = (0.002, 0.005, 0.01, 0.01, 0.02, 0.02, 0.05, 0.05, 0.1, 0.1, 0.1, 0.2, 0.2, 0.2, 0.2, 0.2)
 SPLIT = 8
 JOB_WINDOWS = 120
-WITNESS_S = 1.0
 SERIES_BYTES_MAX = 32 << 20
 ROW_BYTES, KEY_BYTES = 200, 500
 
@@ -71,7 +67,6 @@ def _size_of(rows: Rows) -> int:
 class LocalReplica:
     def __init__(
         self,
-        node: str,
         cell: str,
         catalog: Catalog,
         upstream: Upstream,
@@ -81,7 +76,6 @@ class LocalReplica:
     ) -> None:
         self.cell = cell
         self.workers = workers
-        self._node = node
         self._catalog = catalog
         self._upstream = upstream
         self._disk = disk
@@ -148,11 +142,6 @@ class LocalReplica:
 
     async def _fetch(self, request: Fetch) -> Stored | None:
         window, have = request.window, request.have
-        if request.final:
-            final = await self._reload(request, None)
-            if final and all(await self._witnessed([self._claim_of(final.window, final.serial)])):
-                return final
-            raise Unavailable("that window cannot be confirmed until more replicas have caught up")
         first, end = (0, FOREVER) if window is None else (window, window + 1)
         stored = Stored(*have) if have else None
         # The common read needs no disk: what the asker has probably still stands.
@@ -195,34 +184,9 @@ class LocalReplica:
             raise Unavailable(f"no majority of cell {self.cell} has caught up with any window")
         return found
 
-    async def _witness(self, request: Witness) -> list[bool]:
-        def judge(archive: Archive) -> list[bool]:
-            spans, serials = (
-                archive.spans(),
-                cache(lambda span: archive.serials(span * SPAN, (span + 1) * SPAN)),
-            )
-
-            def digest(first: int, end: int) -> int:
-                if end - first == SPAN:
-                    return spans.get(first // SPAN, (0, 0))[1]
-                held = serials(first // SPAN)
-                return digest_of((window, held[window]) for window in range(first, end) if window in held)
-
-            return [claim.digest == digest(claim.first, claim.end) for claim in request.claims]
-
-        return await self.read(judge)
-
-    async def _witnessed(self, claims: list[Claim]) -> list[bool]:
-        """Whether a peer has committed what each claim says. Call it after loading that from this disk."""
+    async def _require_caught_up(self) -> None:
         if (await self._upstream.trusted_from()).get(self.cell, [FOREVER])[0]:
             raise Unavailable(f"this replica of cell {self.cell} is still catching up")
-        peers = [name for name in self._catalog.site.cell(self.cell).replicas if name != self._node]
-        asks = [partial(remote.ask, self._upstream, peer, self.cell, Witness(claims)) for peer in peers]
-        async with Background() as background:
-            return list(await first_good(background, asks, all, patience_s=WITNESS_S))
-
-    def _claim_of(self, window: int, serial: int) -> Claim:
-        return Claim(self.cell, window, window + 1, digest_of([(window, serial)]))
 
     async def _pulse(self, request: Pulse) -> Mark:
         if request.seen == self._last:
@@ -273,8 +237,8 @@ class LocalReplica:
         return sorted(window for window in held if first <= window < end)
 
     async def _serials(self, request: Serials) -> dict[int, int]:
-        if request.final:
-            await self._witnessed([])
+        if request.hint:
+            await self._require_caught_up()
             return await self.read(lambda archive: archive.serials(request.first, request.end))
         held = await self._each(request.first, request.end, None)
         return {window: serial for window, (serial, _) in held.items()}
@@ -297,11 +261,6 @@ class LocalReplica:
             return loaded
 
         first, end = request.first, request.end
-        if request.final:
-            held: Rows = {}
-            windows = await self._refresh(held, first, end, load)
-            seen = await self._witnessed([self._claim_of(window, held[window][0]) for window in windows])
-            return {w: held[w][1] for w in itertools.compress(windows, seen) if held[w][1]}
         key = (self.cell, replace(request, first=0, end=0))
         known = {w: rows for w, rows in self._series_seen.get(key, {}).items() if first <= w < end}
         self._series_seen[key] = held = await self._each(first, end, load, known)
@@ -322,10 +281,6 @@ class LocalReplica:
 
         groups = request.groups
         every = [piece for group in groups for piece in group]
-        if request.final:
-            await load(every)
-            seen = await self._witnessed([Claim(self.cell, *piece, held[piece][0]) for piece in every])
-            return [held[piece][1] if true else None for piece, true in zip(every, seen, strict=True)]
         async for attempt in self.attempts():
             await load([piece for group in groups for piece in group])
             if attempt == 0 and await confirm(every):
@@ -338,8 +293,8 @@ class LocalReplica:
     async def _confirmed_spans(self, request: Spans) -> dict[int, tuple[int, int]]:
         """Spans that are changing are claimed alone, and if need be window by window."""
         first_span, alone = request.first_span, set[int]()
-        if request.final:
-            await self._witnessed([])
+        if request.hint:
+            await self._require_caught_up()
             return {s: state for s, state in (await self.read(Archive.spans)).items() if s >= first_span}
         async for _ in self.attempts():
             before, self._spans = self._spans, await self.read(lambda archive: archive.spans())
@@ -368,7 +323,6 @@ class LocalReplica:
     _answers: ClassVar[dict[type, Callable[[Any, Any], Awaitable[Any]]]] = {
         Fetch: _fetch,
         Floor: _floor,
-        Witness: _witness,
         Pulse: _pulse,
         Serials: _serials,
         Spans: _confirmed_spans,

@@ -1,18 +1,12 @@
 """What can be asked about one cell. Its replica answers from its own disk, and confirms the answer first.
 
 A node makes the same requests of itself and, as MessagePack, of the read services of other nodes.
-
-While too few replicas have caught up, old windows cannot be confirmed. A request with `final` is then
-answered from blocks that a replica which has caught up has committed, and that it afterwards saw a peer to
-have committed too. Such a block survives any one restore, but may have been revised, so only its exact rows
-may be served.
 """
 
 from typing import Any, ClassVar
 
 import msgspec
 
-from vicinal.replication.store import Claim
 from vicinal.results.selection import Selection
 
 Mark = tuple[int, int]
@@ -50,7 +44,6 @@ class Fetch(Request, frozen=True, tag="Fetch"):
     window: int | None
     detail: bool
     have: Mark | None = None
-    final: bool = False
 
     def before_any(self) -> None:
         return None
@@ -60,13 +53,6 @@ class Floor(Request, frozen=True, tag="Floor"):
     """The first window that can be confirmed. Zero, unless too few replicas have caught up."""
 
     answer: ClassVar[Any] = int
-
-
-class Witness(Request, frozen=True, tag="Witness"):
-    """Whether this disk holds what each claim says, even if it has not caught up. Each is within a span."""
-
-    answer: ClassVar[Any] = list[bool]
-    claims: list[Claim]
 
 
 class Pulse(Request, frozen=True, tag="Pulse"):
@@ -79,20 +65,20 @@ class Pulse(Request, frozen=True, tag="Pulse"):
 
 
 class Serials(Request, frozen=True, tag="Serials"):
-    """With `final` they are only a hint."""
+    """With `hint` they are those of one replica that has caught up, and are not confirmed."""
 
     answer: ClassVar[Any] = dict[int, int]
     first: int
     end: int
-    final: bool = False
+    hint: bool = False
 
 
 class Spans(Request, frozen=True, tag="Spans"):
-    """The count and digest of each span from this one on. With `final` they are only a hint."""
+    """The count and digest of each span from this one on. `hint` is as for `Serials`."""
 
     answer: ClassVar[Any] = dict[int, tuple[int, int]]
     first_span: int
-    final: bool = False
+    hint: bool = False
 
 
 class Heavy(Request, frozen=True, tag="Heavy"):
@@ -118,7 +104,6 @@ class Series(Heavy, frozen=True, tag="Series"):
     scope: str
     ids: tuple[str, ...]
     selection: Selection
-    final: bool = False
     raw: bool = False
     """Whether to undo each sensor's gain and offset."""
     arrow: bool = False
@@ -142,7 +127,6 @@ class Tallies(Heavy, frozen=True, tag="Tallies"):
     scope: str
     ids: dict[int, str]
     selection: Selection
-    final: bool = False
     cached: bool = False
     """Refuse if many hours are not in the cache, as another replica may have them."""
 
@@ -150,4 +134,4 @@ class Tallies(Heavy, frozen=True, tag="Tallies"):
         return [None] * sum(map(len, self.groups))
 
 
-AnyRequest = Fetch | Floor | Witness | Pulse | Serials | Spans | Blocks | Series | Tallies
+AnyRequest = Fetch | Floor | Pulse | Serials | Spans | Blocks | Series | Tallies

@@ -82,7 +82,7 @@ class Subject:
 
 
 async def collect(
-    node: ReadNode, subject: Subject, periods: list[Period], joint: bool = False, final: bool = False
+    node: ReadNode, subject: Subject, periods: list[Period], joint: bool = False
 ) -> list[list[Tallied]]:
     """The tallies that make up each period. All of a period's held at one instant; with `joint`, all did.
 
@@ -97,7 +97,7 @@ async def collect(
         pieces = [pieces_of(max(first, start), min(end, stop)) for first, end in ranges]
         groups = [group for group in ([list(itertools.chain(*pieces))] if joint else pieces) if group]
         if groups:
-            asked.append((cell, pieces, Tallies(groups, subject.scope, ids, subject.selection, final)))
+            asked.append((cell, pieces, Tallies(groups, subject.scope, ids, subject.selection)))
     if not asked:
         return [[] for _ in periods]
     recuts = [plan.first_window for plan in node.site.plans[1:]]
@@ -144,9 +144,7 @@ def rolled_of(
     return period, key, tally.roll(lengths[period], key % CHANNELS, timing.readings), tally
 
 
-def render(
-    catalog: Catalog, subject: Subject, periods: list[Period], tallies: list[list[Tallied]], final: bool
-) -> bytes:
+def render(catalog: Catalog, subject: Subject, periods: list[Period], tallies: list[list[Tallied]]) -> bytes:
     """A JSON fragment. A period with no published window has no rows. Runs in a worker."""
     timing, confidence, stats = (
         catalog.site.settings.timing,
@@ -182,4 +180,4 @@ def render(
     }
     for row in results:
         row.unit = tables[row.window_end].by_name.get(row.kind, row).unit
-    return items([row for row in results if row.status == "exact" or not final])
+    return items(results)

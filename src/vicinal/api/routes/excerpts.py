@@ -11,11 +11,9 @@ from vicinal.api.query.catalog import Catalog
 from vicinal.api.query.entry import Entry
 from vicinal.api.query.requests import Stored
 from vicinal.core.arrays import Ints
-from vicinal.core.errors import Unavailable
-from vicinal.results.block import View
 from vicinal.results.index import Index
 from vicinal.results.selection import Box, Selection
-from vicinal.results.table import SCHEMA, Status
+from vicinal.results.table import SCHEMA
 from vicinal.schema.arrow import ARROW_HEAD, ARROW_TAIL
 from vicinal.schema.csv import csv_head
 
@@ -61,13 +59,6 @@ def assemble(form: str, fragments: Iterable[bytes]) -> tuple[str, list[bytes]]:
     """The media type and the parts of an answer."""
     media, head, comma, tail = FORMS[form]
     return media, [head, *[part for each in fragments if each for part in (comma, each)][1:], tail]
-
-
-def check_final(entry: Entry, scope: str, excerpt: Excerpt) -> None:
-    """Raises unless an unconfirmed entry's rows are final. Screening may change even an exact result."""
-    status = entry.values(scope, excerpt.selection, excerpt.rows(entry.index, scope)).status
-    if excerpt.selection.view == View.SCREENED or (status != Status.EXACT).any():
-        raise Unavailable("until more replicas have caught up, only exact results of that window can be read")
 
 
 async def excerpt_fragment(node: ReadNode, entry: Entry, scope: str, excerpt: Excerpt) -> bytes:

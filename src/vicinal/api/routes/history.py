@@ -9,7 +9,14 @@ from urllib.parse import urlencode
 import msgspec
 from aiohttp import web
 
-from vicinal.api.history.pages import Query, page, periods_from, published_until, subject_of
+from vicinal.api.history.pages import (
+    Query,
+    check_confirmable,
+    page,
+    periods_from,
+    published_until,
+    subject_of,
+)
 from vicinal.api.http.params import SELECTION, flag_of, format_of, selection_of
 from vicinal.api.http.routing import ARROW, CSV, JSON, Param, Route, choice
 from vicinal.api.http.streaming import send, stream
@@ -18,12 +25,11 @@ from vicinal.api.query.catalog import Catalog
 from vicinal.api.rollups.periods import HOUR_S, check_length
 from vicinal.api.routes.excerpts import FORMS, assemble, format_param
 from vicinal.api.rows import Results
-from vicinal.core.errors import InputError, Unavailable
-from vicinal.core.timing import DAY_S, time_text
-from vicinal.results.block import View
+from vicinal.core.errors import InputError
+from vicinal.core.timing import DAY_S
 from vicinal.schema.arrow import arrow_fragment, table_of_fragment, table_of_json
 from vicinal.schema.csv import csv_rows
-from vicinal.schema.limits import FINAL_BEFORE, IDS_MAX, MINIMAL, REST
+from vicinal.schema.limits import IDS_MAX, MINIMAL, REST
 from vicinal.schema.text import one_of, time_s, zone_of
 
 STEPS = {"window": HOUR_S, "hour": DAY_S, "day": 30 * DAY_S}
@@ -36,28 +42,22 @@ SCOPES = ("district", "sensor")
 class Page(Results):
     next: str | None
     """The path of the rest, if the range was too long for one answer."""
-    final_before: str | None = None
-    """Set while too few replicas have caught up. Of periods that begin before it, only exact rows come."""
 
 
 async def history(scope: str | None, node: ReadNode, request: web.Request) -> web.StreamResponse:
     """Serves a page of history. Without a `scope`, the parameters name it and the ids."""
     form = format_of(request, ("json", "arrow", "csv"))
     query = await _query_of(node, request, scope, form)
-    final_before = time_text(query.floor_s) if query.start_s < query.floor_s else None
-    if final_before and (form == "csv" or query.subject.selection.view == View.SCREENED):
-        raise Unavailable(
-            f"until more replicas have caught up, this can begin no earlier than {final_before}"
-        )
+    await check_confirmable(node, query)
     rows, rest_s = await page(node, query)
     if form == "csv" and rest_s is not None:
         return await stream(request, CSV, _csv_pages(node, query, rows, rest_s))
-    headers = {FINAL_BEFORE: final_before} if final_before else {}
     bounds = {"from": rest_s or 0, "to": math.ceil(query.end_s)}
     rest = None if rest_s is None else request.rel_url.update_query(bounds).raw_path_qs
     if form == "json":
-        more = msgspec.json.encode({"next": rest} | ({"final_before": final_before} if final_before else {}))
-        return await send(request, JSON, [b'{"results":[', rows, b"]," + more[1:]], headers)
+        more = msgspec.json.encode({"next": rest})
+        return await send(request, JSON, [b'{"results":[', rows, b"]," + more[1:]])
+    headers = {}
     if rest and MINIMAL in request.headers.get("Prefer", ""):  # A link repeats every id, and may be too long.
         headers[REST] = urlencode(bounds)
     elif rest:
@@ -86,12 +86,10 @@ async def _query_of(node: ReadNode, request: web.Request, scope: str | None, for
     end_s = published_s if end_s is None else end_s
     start_s = max(end_s - STEPS[step], 0) if start_s is None else start_s
     start_s = next(periods_from(node, step, zone, start_s))[0] if start_s < end_s else end_s
-    cells = [cell for cell in subject.homes if node.site.span(cell)[1] > timing.window_at(start_s)]
-    floor_s = timing.start_s(max([await node.reads.floor(cell) for cell in cells], default=0))
     if (raw := flag_of(request, "raw")) and (scope, step) != ("sensor", "window"):
         raise InputError("raw is for sensors, with step=window")
     arrow = form != "json" and step == "window" and len(subject.ids) >= ARROW_IDS
-    return Query(subject, step, zone, max(start_s, 0), end_s, published_s, floor_s, raw, arrow)
+    return Query(subject, step, zone, max(start_s, 0), end_s, published_s, raw, arrow)
 
 
 async def _csv_pages(node: ReadNode, query: Query, rows: bytes, rest_s: int | None) -> AsyncIterator[bytes]:

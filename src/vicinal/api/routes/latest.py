@@ -15,7 +15,7 @@ from vicinal.api.http.routing import CSV, JSON, Param, Route, json_response
 from vicinal.api.http.streaming import send
 from vicinal.api.node import ReadNode
 from vicinal.api.query.entry import Entry
-from vicinal.api.routes.excerpts import FORMS, Excerpt, assemble, check_final, excerpt_fragment, format_param
+from vicinal.api.routes.excerpts import FORMS, Excerpt, assemble, excerpt_fragment, format_param
 from vicinal.core.timing import time_text
 from vicinal.results.block import Cause
 from vicinal.results.selection import Selection
@@ -86,7 +86,7 @@ async def suspects(node: ReadNode, request: web.Request) -> web.StreamResponse:
 async def owner(scope: str, node: ReadNode, request: web.Request) -> web.StreamResponse:
     name, selection = request.match_info["id"], selection_of(request, node.catalog.kinds)
     form = format_of(request, ("json", "csv"))
-    entries = await entries_of(node, scope, name, selection, request.query.get("at"))
+    entries = await entries_of(node, scope, name, request.query.get("at"))
     if form == "csv":
         excerpt = Excerpt(selection, form, ids=(name,))
         fragments = [await excerpt_fragment(node, entry, scope, excerpt) for entry in entries]
@@ -99,7 +99,7 @@ async def owner(scope: str, node: ReadNode, request: web.Request) -> web.StreamR
 
 
 async def newest_body(node: ReadNode, scope: str, name: str, selection: Selection) -> bytes:
-    entries = await entries_of(node, scope, name, selection)
+    entries = await entries_of(node, scope, name)
     return b'{"results":[%b]}' % rows.joined(owner_fragment(node, e, scope, name, selection) for e in entries)
 
 
@@ -114,9 +114,7 @@ def likely_body(node: ReadNode, scope: str, name: str, selection: Selection) -> 
     return None
 
 
-async def entries_of(
-    node: ReadNode, scope: str, name: str, selection: Selection, at: str | None = None
-) -> list[Entry]:
+async def entries_of(node: ReadNode, scope: str, name: str, at: str | None = None) -> list[Entry]:
     """The newest entries that have this sensor or district, or those that hold the time `at`.
 
     There are several if the id has sensors of different kinds in different cells.
@@ -131,11 +129,7 @@ async def entries_of(
                 last = await retired.last_window(node.catalog, reads, entry, scope, name)
                 return None if last is None else await reads.window(cell, last, detail)
             return entry
-        if window >= await reads.floor(cell):
-            return await reads.window(cell, window, detail)
-        entry = await reads.final(cell, window, detail)
-        check_final(entry, scope, Excerpt(selection, ids=(name,)))
-        return entry
+        return await reads.window(cell, window, detail)
 
     for span, cells in itertools.groupby(await reads.homes(scope, name), node.site.span):
         if window is None or window in range(*span):

@@ -67,7 +67,7 @@ async def rolling(scope: str, node: ReadNode, request: web.Request) -> web.Strea
     length_s = ROLLING[period := one_of("period", request.query.get("period"), list(ROLLING))]
     periods.check_length(node.site.settings.timing, period, length_s)
     end_s = await _end_of(node, request, subject, node.site.settings.timing.window_s)
-    rows = await period_rows(node, subject, [(max(end_s - length_s, 0), end_s)], False)
+    rows = await period_rows(node, subject, [(max(end_s - length_s, 0), end_s)])
     if form != "json":
         return await send(request, *assemble(form, [await node.workers.run(converted, rows, form)]))
     return web.Response(body=b'{"results":[%b]}' % rows, content_type=JSON)

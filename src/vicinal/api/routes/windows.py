@@ -15,7 +15,7 @@ from vicinal.api.http.streaming import send
 from vicinal.api.node import ReadNode
 from vicinal.api.query.coordinator import gather
 from vicinal.api.query.entry import Entry
-from vicinal.api.routes.excerpts import FORMS, Excerpt, assemble, check_final, excerpt_fragment, format_param
+from vicinal.api.routes.excerpts import FORMS, Excerpt, assemble, excerpt_fragment, format_param
 from vicinal.api.rows import Results
 from vicinal.core.errors import InputError
 from vicinal.core.timing import SPAN, time_text
@@ -64,14 +64,6 @@ async def window(node: ReadNode, request: web.Request) -> web.StreamResponse:
         # An empty box still asks one cell, so that it cannot answer for a window that is yet to come.
         return [cell for cell in cells if node.catalog.reaches_into(cell, box)] or cells[:1]
 
-    async def entry_of(cell: str) -> Entry | None:
-        if wanted >= await node.reads.floor(cell):
-            return await _published(node, cell, wanted, detail, wait)
-        entry = await node.reads.final(cell, wanted, detail)
-        for scope in scopes:
-            check_final(entry, scope, excerpt)
-        return entry
-
     wanted, entries = (
         await _latest(node, cells_of, detail) if start == "latest" else (_window_at(node, start), [])
     )
@@ -80,7 +72,9 @@ async def window(node: ReadNode, request: web.Request) -> web.StreamResponse:
             raise NotFound(f"cell {only!r} does not hold this window; /v1/cells lists those that do")
         _check_size(node, cells, scopes, excerpt)
         if [(entry.cell, entry.window) for entry in entries] != [(cell, wanted) for cell in cells]:
-            entries = list(filter(None, await gather(map(entry_of, cells))))
+            entries = list(
+                filter(None, await gather(_published(node, c, wanted, detail, wait) for c in cells))
+            )
         if len(entries) == len(cells):
             break
     fragments = [await excerpt_fragment(node, entry, scope, excerpt) for entry in entries for scope in scopes]

@@ -9,6 +9,7 @@ from vicinal.chaos.checkers.truth import Expected
 from vicinal.chaos.checkers.verdict import Findings, Promise
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.live.readers.log import Ask, Read
+from vicinal.results.revisions import only_flag_changed
 
 RELATIVE_ERROR = 2e-6
 """Of an exact mean, which is a float32. Near zero the error is relative to `TYPICAL` instead."""
@@ -72,7 +73,8 @@ class RowChecks:
         grew = ((after["start_s"] < added_s) & (added_s < until_s)).any(axis=0)
         grew &= self._asked_s[before["read"]] < after["end_s"] + PUBLISHED_S
         falls = gain < -1e-12 - grew * self._things.spare_share[after["thing"]] * before["observed"]
-        self._report(Promise.STAYS_EXACT, after, revised & np.where(window, gain <= 0, falls), before)
+        idle = (gain <= 0) & ~only_flag_changed(before, after, after["thing"] < len(self._things.city))
+        self._report(Promise.REVISED_FOR_CAUSE, after, revised & np.where(window, idle, falls), before)
         self._findings.evidence["revisions"] += int(revised.sum())
         self._findings.evidence["estimates read twice"] += int((repeat & (after["lo"] < after["hi"])).sum())
 

@@ -121,11 +121,11 @@ class Times:
                 findings.broke(Promise.DELIVERED, f"{what}, {waited_s:.0f} of them with a majority in reach")
 
     def check_degraded(self, reads: Sequence[Read], findings: Findings) -> None:
-        """A history may have gaps only until the nodes have recovered from a fault."""
+        """Older history may be refused only until the nodes have recovered from a fault."""
         for read in (read for read in reads if read.degraded):
             findings.evidence["degraded reads"] += 1
             if not any(_in_force(fault, read.asked_s, read.done_s) for fault in self._faults):
-                findings.broke(Promise.NEWEST, f"{read} said that it may have gaps, with no fault in force")
+                findings.broke(Promise.NEWEST, f"{read} refused older history, with no fault in force")
 
     def _check_window(self, window: int, findings: Findings) -> None:
         close_s, served_s = self._story.timing.close_s(window), self._served_s[window]

@@ -14,7 +14,7 @@ class Promise(StrEnum):
     DELIVERED = "late reports are taken in"
     VERSION = "a version never goes back"
     ONE_VALUE = "one version has one value"
-    STAYS_EXACT = "a higher version has more readings, so exact stays exact"
+    REVISED_FOR_CAUSE = "a higher version has more readings, or else only a suspect flag has changed"
     TRUE = "an exact result equals the truth"
     WELL_FORMED = "an answer is well formed"
     NEWEST = "the newest window never goes back, and none vanishes"

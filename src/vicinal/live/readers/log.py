@@ -48,7 +48,7 @@ class Read(msgspec.Struct, frozen=True, array_like=True):
     district: str = ""
     """That of the one sensor or district that was asked for."""
     degraded: bool = False
-    """Whether the answer said that it may leave out older windows."""
+    """Whether it was refused because older windows could not be confirmed."""
 
     def __str__(self) -> str:
         return f"{self.node} {self.path} [{self.asked_s:.3f}, {self.done_s:.3f}]"

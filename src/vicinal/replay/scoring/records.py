@@ -25,6 +25,7 @@ RECORD = np.dtype(
         ("window", "<i8"),
         ("slot", "<i4"),  # twice the catalogue's row, plus one for a sum; -1 if there is no such result
         ("status", "i1"),
+        ("suspect", "?"),
         ("confidence", "<f4"),
         *((name, "<f8") for name in ("mean", "lo", "hi", "observed", "version")),
     ]
@@ -45,6 +46,8 @@ class RecordMaker:
         for name in NUMBERS:
             records[name] = _numbers(table, name)
         records["status"] = _codes(_column(table, "status"), STATUSES)
+        flags = _column(table, "suspect").cast(pa.string()) if "suspect" in table.schema.names else None
+        records["suspect"] = flags is not None and _codes(pc.utf8_lower(flags), ["true", "1"]) >= 0
         kinds = self._catalogue.layout.kinds
         scope, kind, stat = (
             _codes(_column(table, name), labels)

@@ -79,7 +79,9 @@ def read_results(path: Path) -> Iterator[pa.RecordBatch]:
                     batch = batch.set_column(place, "id", as_written(batch["id"]))
                 yield batch
         else:
-            present = [name for name in (*COLUMNS, "window_end") if name in pq.read_schema(path).names]
+            present = [
+                name for name in (*COLUMNS, "window_end", "suspect") if name in pq.read_schema(path).names
+            ]
             labels = list(dictionary_columns(path).intersection(LABELS))
             with pq.ParquetFile(path, read_dictionary=labels, pre_buffer=False) as file:
                 yield from file.iter_batches(BATCH_ROWS, columns=present or None, use_threads=False)

@@ -72,7 +72,7 @@ export class Chart {
     const unknown = [...history.rows.values()].filter((each) => each.mean === null).length;
     const parts = [plural(history.rows.size, period), unknown && `${unknown} unknown`, revised && `${revised} revised by late data`];
     const young = history.hourly && unknown === history.rows.size && ". No hour has enough readings yet";
-    fill("chart-note", parts.filter(Boolean).join(", "), young, history.incomplete && ". Older estimates cannot be confirmed just now");
+    fill("chart-note", parts.filter(Boolean).join(", "), young, history.incomplete && ". Older results cannot be confirmed just now");
   }
 
   #make() {

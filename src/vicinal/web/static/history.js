@@ -11,7 +11,7 @@ export class History {
   rows = new Map(); // by start, as are the next two
   replaced = new Map();
   truth = new Map();
-  incomplete = false; // whether too few nodes were up to confirm older estimates
+  incomplete = false; // whether too few nodes were up to confirm older results
   #due = [0, Infinity]; // the starts that are to be read again
 
   constructor({ scope, id }, kind, stat, span, windowS) {
@@ -33,11 +33,10 @@ export class History {
     this.#due = toS > endS ? [endS, toS] : [Infinity, 0];
     if (range.from >= range.to) return;
     try {
-      const step = this.hourly ? "hour" : "window";
-      const { results, final_before } = await nodes.get(`/map/${scope}s/history`, { ...range, stat: this.stat, step });
-      for (const row of results) this.#take(row);
-      if (!final_before) await this.#readReplaced(nodes, range);
-      if (final_before || range.from === this.startS) this.incomplete = Boolean(final_before);
+      const whole = await this.#read(nodes, range);
+      if (whole) await this.#readReplaced(nodes, range);
+      else this.doubt(range.from, range.to);
+      this.incomplete = !whole;
       if (withTruth && !this.hourly) {
         const truth = await nodes.get("/map/truth", { ...range, scope });
         for (const [startS, value] of Object.entries(truth)) this.truth.set(Number(startS), value);
@@ -48,6 +47,20 @@ export class History {
     }
     for (const held of [this.rows, this.replaced, this.truth]) {
       for (const startS of held.keys()) if (startS < this.startS) held.delete(startS);
+    }
+  }
+
+  /** Reads as much of the range as the nodes can confirm, and returns whether that was all. */
+  async #read(nodes, range) {
+    try {
+      const query = { ...range, stat: this.stat, step: this.hourly ? "hour" : "window" };
+      for (const row of (await nodes.get(`/map/${this.scope}s/history`, query)).results) this.#take(row);
+      return true;
+    } catch (error) {
+      if (!error.readableFrom) throw error;
+      const from = seconds(error.readableFrom);
+      if (range.from < from && from < range.to) await this.#read(nodes, { ...range, from });
+      return false;
     }
   }
 

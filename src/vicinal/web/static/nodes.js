@@ -10,9 +10,9 @@ const REFUSALS_MAX = 3;
 export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
 export class Refusal extends Error {
-  constructor(status, { error, detail }) {
+  constructor(status, { error, detail, readable_from }) {
     super(detail);
-    Object.assign(this, { status, code: error });
+    Object.assign(this, { status, code: error, readableFrom: readable_from });
   }
 }
 
@@ -45,7 +45,7 @@ export class Nodes {
       return await (await this.#fetch(path, params, signal)).json();
     } catch (error) {
       // It still sends heartbeats, but does not answer.
-      const refusing = error.status >= 500 && this.connected && ++this.#refusals >= REFUSALS_MAX;
+      const refusing = error.status >= 500 && !error.readableFrom && this.connected && ++this.#refusals >= REFUSALS_MAX;
       if (refusing || error.name === "TimeoutError") this.#session.abort();
       throw error;
     }
