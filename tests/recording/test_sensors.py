@@ -5,9 +5,11 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from tests.recording.folders import HEADER, SENSORS, write
+from tests.site.cities import vicinal
 from vicinal.core.configuration import Correction
 from vicinal.core.errors import InputError
-from vicinal.recording.sensors import ListFormat, city_of, read_sensor_list, read_sensors, write_sensors
+from vicinal.recording.list_columns import ListFormat
+from vicinal.recording.sensors import city_of, read_sensor_list, read_sensors, write_sensors
 
 SAVED_AS = {
     "plain": SENSORS,
@@ -118,8 +120,8 @@ def test_a_list_may_have_its_own_column_names_and_encoding(tmp_path):
     columns = dict(
         zip(HEADER.strip().split(","), ["Serial", "Pole", "Ward", "Measures", "N", "E"], strict=True)
     )
-    city, _, unused = listed(tmp_path, text, columns=columns, encoding="cp1252")
-    assert (city.sensor_ids, city.district_ids, city.kind.tolist(), unused) == (
+    city, _, found = listed(tmp_path, text, columns=columns, encoding="cp1252")
+    assert (city.sensor_ids, city.district_ids, city.kind.tolist(), found.unused) == (
         ["7", "7"],
         ["Île"],
         [6, 1],
@@ -178,11 +180,39 @@ def test_a_swap_needs_no_calibration(tmp_path):
     assert found.corrections == (Correction("a", 1, 0, swapped_s=1_767_225_600),)
 
 
+@pytest.mark.parametrize("heads", ["Gain,note", "note,OFFSET", "gain,since", "offset,Valid from"])
+def test_a_column_that_may_be_no_calibration_is_refused_in_a_sites_list(tmp_path, heads):
+    with pytest.raises(InputError, match=r"may or may not be a calibration.*rename it calibrat"):
+        listed(tmp_path, f"{HEADER.strip()},{heads}\na,g,d,pm25,45,-8,3,3\n")
+    assert len(read_sensors(tmp_path / "sensors.csv")) == 1
+    point = {"type": "Point", "coordinates": [-8, 45]}
+    properties = dict(
+        zip([*HEADER.split(",")[:4], *heads.split(",")], ["a", "g", "d", "pm25", 3, 3], strict=True)
+    )
+    features = {"type": "FeatureCollection", "features": [{"geometry": point, "properties": properties}]}
+    with pytest.raises(InputError, match="may or may not be a calibration"):
+        listed(tmp_path, json.dumps(features), "sensors.geojson")
+
+
+def test_init_says_what_it_makes_of_each_column(tmp_path):
+    heads = "Sensor,gateway_id,district_id,kind,Y,X,Gain,Calibration gain,Owner"
+    (path := tmp_path / "list.csv").write_text(f"{heads}\na,g,d,pm25,45,-8,3,0.5,us\n")
+    said = vicinal("init", tmp_path / "site", "--sensors", path)
+    assert (
+        "sensor as sensor_id, gateway_id, district_id, kind, y as lat, x as lon, calibration_gain as gain."
+        in said
+    )
+    assert (
+        "not used: gain, owner." in said and "Calibrated as gain × reading + offset: 1, such as 'a'" in said
+    )
+    assert read_sensor_list(path).corrections == (Correction("a", 1, 0, 0.5, 0),)
+
+
 def test_gains_and_offsets_are_dated(tmp_path):
     header = HEADER.strip() + ",gain,offset,calibrated_from\n"
     rows = "a,g,d,pm25,45,-8,0.52,5.7,\na,g,d,pm25,45,-8,1,0,2026-01-01\nb,g,d,noise,45,-8,,,\n"
-    city, corrections, unused = listed(tmp_path, header + rows)
-    assert (len(city), unused) == (2, [])
+    city, corrections, columns = listed(tmp_path, header + rows)
+    assert (len(city), columns.unused) == (2, [])
     assert corrections == (Correction("a", 1, 0, 0.52, 5.7), Correction("a", 1, 1_767_225_600, 1, 0))
     for row, message in [
         ("a,g,d,pm25,45,-8,2,0,2026-01-01", "already on row 2"),
@@ -190,6 +220,7 @@ def test_gains_and_offsets_are_dated(tmp_path):
         ("c,g,d,noise,45,-8,2,,", "offset but no gain"),
         ("c,g,d,pm25,45,-8,2,0,2025061610", "run together"),
         ("c,g,d,pm25,45,-8,2,0,2506161000", "run together"),
+        ("c,g,d,pm25,45,-8,2,0,1806161000", "run together"),
     ]:
         with pytest.raises(InputError, match=f"row 5: .*{message}"):
             listed(tmp_path, f"{header}{rows}{row}\n")

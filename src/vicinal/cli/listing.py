@@ -49,13 +49,17 @@ Encoding = Annotated[
 def read_listing(
     path: Path, encoding: str | None, columns: Sequence[str | None], kinds: "Kinds"
 ) -> "Contents":
-    """`columns` are the options above, in their order. It names the columns that go unused."""
-    from vicinal.recording.sensors import COLUMNS, ListFormat, read_sensor_list
+    """`columns` are the options above, in their order. It says what it makes of each column."""
+    from vicinal.recording.list_columns import COLUMNS, ListFormat
+    from vicinal.recording.sensors import read_sensor_list
     from vicinal.site.plan import Contents
 
     named = {usual: given for usual, given in zip(COLUMNS, columns, strict=True) if given}
     gc.disable()  # For the rest of the command. Rows form no cycles, and scanning a million is slow.
     listed = read_sensor_list(path, kinds, ListFormat(named, encoding or ListFormat.encoding))
-    if listed.unused:
-        print(f"These columns of {path} are not used: {', '.join(listed.unused)}.")
+    print(f"These columns of {path} are used: {', '.join(listed.columns.meanings())}.")
+    if listed.columns.unused:
+        print(f"These columns of {path} are not used: {', '.join(listed.columns.unused)}.")
+    if calibrated := {each.sensor for each in listed.corrections if (each.gain, each.offset) != (1, 0)}:
+        print(f"Calibrated as gain × reading + offset: {len(calibrated):,}, such as {min(calibrated)!r}.")
     return Contents(listed.city, corrections=listed.corrections)

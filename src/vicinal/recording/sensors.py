@@ -4,7 +4,6 @@ import re
 import unicodedata
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from dataclasses import dataclass, field
 from functools import lru_cache
 from pathlib import Path
 from typing import NamedTuple
@@ -16,6 +15,7 @@ from vicinal.core.configuration import Correction
 from vicinal.core.errors import InputError
 from vicinal.core.kinds import DEFAULT_KINDS, Kinds, KindSpec
 from vicinal.core.roster import SENSORS_MAX
+from vicinal.recording.list_columns import COLUMNS, Columns, ListFormat, choose_columns
 from vicinal.recording.positions import misplaced
 from vicinal.recording.tables.points import read_points
 from vicinal.recording.tables.table import (
@@ -28,22 +28,8 @@ from vicinal.recording.tables.table import (
 )
 from vicinal.recording.tables.times import parse_lone_time_s
 
-COLUMNS = ("sensor_id", "gateway_id", "district_id", "kind", "lat", "lon")
-CALIBRATION = ("gain", "offset", "calibrated_from", "swapped_at")
 ID_BYTES_MAX = 200
 
-_ALSO_NAMED = {
-    "sensor_id": ("sensor",),
-    "gateway_id": ("gateway",),
-    "district_id": ("district",),
-    "lat": ("latitude", "y"),
-    "lon": ("longitude", "long", "lng", "x"),
-    "calibrated_from": (
-        *("calibration_from", "calibration_date", "calibrated", "calibrated_at", "calibrated_on"),
-        *("valid_from", "effective_from", "from", "since"),
-    ),
-}
-_OPTIONS = dict(zip(COLUMNS, ("--id", "--gateway", "--district", "--kind", "--lat", "--lon"), strict=True))
 _KIND_SPELLINGS = {"pm2.5": "pm25", "pm2_5": "pm25", "o3": "ozone"}
 _ROUNDED = re.compile(r"\d([.,]\d+)?E\+\d\d")
 _FORMULA_ERROR = re.compile(r"#(N/A|NV|REF!|VALUE!|NAME\?|DIV/0!|NULL!|NUM!|SPILL!)")
@@ -52,30 +38,20 @@ _NO_VALUE = {"NA", "N/A", "n/a", "NULL", "null", "<Null>", "None", "NaN", "nan"}
 SensorRow = tuple[str, str, str, int, float, float]
 
 
-@dataclass(frozen=True)
-class ListFormat:
-    """How a list is written, where that is not the usual way."""
-
-    columns: dict[str, str] = field(default_factory=dict)
-    """The list's own name for any of `COLUMNS`."""
-    encoding: str = "utf-8-sig"
-
-
 class SensorList(NamedTuple):
     city: City
     corrections: tuple[Correction, ...]
-    unused: list[str]
-    """The names of the columns that were not read."""
+    columns: Columns
 
 
 def read_sensors(path: Path | str, kinds: Kinds = DEFAULT_KINDS) -> City:
     """Reads a recording's list, in the file's order. Raises `InputError`, naming every wrong row."""
-    return _read(Path(path), kinds, ListFormat(), check_positions=False).city
+    return _read(Path(path), kinds, ListFormat(), of_site=False).city
 
 
 def read_sensor_list(path: Path, kinds: Kinds = DEFAULT_KINDS, form: ListFormat | None = None) -> SensorList:
     """Reads a site's list, and also checks that each sensor stands near its gateway's others."""
-    return _read(path, kinds, form or ListFormat(), check_positions=True)
+    return _read(path, kinds, form or ListFormat(), of_site=True)
 
 
 def write_sensors(city: City, path: Path | str, kinds: Kinds = DEFAULT_KINDS) -> None:
@@ -144,10 +120,10 @@ def _check_id(column: str, name: str) -> None:
         raise InputError(f"{column} {name!r} stands for a missing value; fill in the real one")
 
 
-def _read(path: Path, kinds: Kinds, form: ListFormat, check_positions: bool) -> SensorList:
-    is_geojson = path.suffix.lower() in (".geojson", ".json")
+def _read(path: Path, kinds: Kinds, form: ListFormat, of_site: bool) -> SensorList:
+    is_geojson = path.name.lower().removesuffix(".gz").endswith((".geojson", ".json"))
     mistakes = Mistakes(path, "feature" if is_geojson else "row")
-    unused, cells_by_row = (_features if is_geojson else _rows)(path, form, mistakes)
+    columns, cells_by_row = (_features if is_geojson else _rows)(path, form, mistakes, of_site)
     sensors: dict[tuple[str, int], tuple[int, SensorRow]] = {}
     dated: dict[tuple[str, int, float], tuple[int, Correction]] = {}
     for row, cells in cells_by_row:
@@ -170,11 +146,11 @@ def _read(path: Path, kinds: Kinds, form: ListFormat, check_positions: bool) -> 
     for place, problem in [
         *_crowded(city),
         *misspelled(city),
-        *(misplaced(city) if check_positions else ()),
+        *(misplaced(city) if of_site else ()),
     ]:
         mistakes.add(rows[place], problem)
     mistakes.raise_any()
-    return SensorList(city, _in_force([each for _, each in dated.values()]), unused)
+    return SensorList(city, _in_force([each for _, each in dated.values()]), columns)
 
 
 def _correction(sensor: str, kind: int, cells: list[str], kinds: Kinds) -> Correction:
@@ -198,41 +174,24 @@ def _in_force(corrections: list[Correction]) -> tuple[Correction, ...]:
 
 
 def _rows(
-    path: Path, form: ListFormat, mistakes: Mistakes
-) -> tuple[list[str], Iterator[tuple[int, list[str]]]]:
-    """The unused columns, and each row's cells in `COLUMNS` and `CALIBRATION`."""
-    known = [*form.columns.values(), *COLUMNS, *(name for names in _ALSO_NAMED.values() for name in names)]
-    header = read_header(path, known, form.encoding, enough=len(COLUMNS))
-    chosen = _choose(path, header.names, form)
-    rows = read_rows(path, chosen, mistakes, header)
-    return [name for name in header.names if name and name not in chosen], rows
+    path: Path, form: ListFormat, mistakes: Mistakes, of_site: bool
+) -> tuple[Columns, Iterator[tuple[int, list[str]]]]:
+    """The columns, and each row's cells in `COLUMNS` and `CALIBRATION`."""
+    header = read_header(path, form.known_names(), form.encoding, enough=len(COLUMNS))
+    columns = choose_columns(path, header.written, form, of_site)
+    return columns, read_rows(path, columns.chosen, mistakes, header)
 
 
 def _features(
-    path: Path, form: ListFormat, mistakes: Mistakes
-) -> tuple[list[str], Iterator[tuple[int, list[str]]]]:
+    path: Path, form: ListFormat, mistakes: Mistakes, of_site: bool
+) -> tuple[Columns, Iterator[tuple[int, list[str]]]]:
     features = read_points(path, form.encoding, mistakes)
     if not features:
-        return [], iter(())
+        return Columns([], []), iter(())
     names = list(dict.fromkeys(name for _, cells in features for name in cells))
-    chosen = _choose(path, names, form)
-    rows = ((number, [cells.get(name or "", "") for name in chosen]) for number, cells in features)
-    return [name for name in names if name not in chosen], rows
-
-
-def _choose(path: Path, names: list[str], form: ListFormat) -> list[str | None]:
-    """The file's name for each of `COLUMNS` and `CALIBRATION`. Only the latter may be missing."""
-    chosen: list[str | None] = []
-    for column in (*COLUMNS, *CALIBRATION):
-        wanted = [form.columns[column]] if column in form.columns else [column, *_ALSO_NAMED.get(column, ())]
-        chosen.append(next((name for name in map(column_name, wanted) if name in names), None))
-        if chosen[-1] is None and column in COLUMNS:
-            raise InputError(
-                f"{path} has no column {wanted[0]!r}; its columns are {', '.join(names)}. "
-                f"`init` and `apply` take another name with {_OPTIONS[column]}"
-            )
-    *needed, gain, offset, since, swapped = chosen
-    return [*needed, gain, offset, since if gain or offset else None, swapped]
+    columns = choose_columns(path, names, form, of_site)
+    by_name = ((number, {column_name(k): v for k, v in cells.items()}) for number, cells in features)
+    return columns, ((number, [cells.get(n or "", "") for n in columns.chosen]) for number, cells in by_name)
 
 
 def _crowded(city: City) -> Iterator[tuple[int, str]]:

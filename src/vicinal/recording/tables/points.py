@@ -6,7 +6,7 @@ from typing import Any, Literal
 import msgspec
 
 from vicinal.core.errors import InputError
-from vicinal.recording.tables.table import Mistakes, column_name, text_lines
+from vicinal.recording.tables.table import Mistakes, text_lines
 
 _WGS_84 = ("CRS84", "4326")
 
@@ -46,8 +46,7 @@ def read_points(path: Path, encoding: str, mistakes: Mistakes) -> list[tuple[int
     for number, feature in enumerate(collection.features, 1):
         match feature.geometry:
             case _Geometry("Point", [lon, lat, *_]) | _Geometry("MultiPoint", [[lon, lat, *_]]):
-                cells = {column_name(name): value for name, value in (feature.properties or {}).items()}
-                cells |= {"lat": lat, "lon": lon}
+                cells = (feature.properties or {}) | {"lat": lat, "lon": lon}
                 rows.append((number, {name: _text(value) for name, value in cells.items()}))
             case _:
                 mistakes.add(number, "its geometry must be one point")

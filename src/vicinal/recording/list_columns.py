@@ -1,0 +1,84 @@
+"""Decides what each column of a sensor list means."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import NamedTuple
+
+from vicinal.core.errors import InputError
+from vicinal.recording.tables.table import column_name
+
+COLUMNS = ("sensor_id", "gateway_id", "district_id", "kind", "lat", "lon")
+CALIBRATION = ("gain", "offset", "calibrated_from", "swapped_at")
+
+_NAMES = {column: (column,) for column in (*COLUMNS, *CALIBRATION)} | {
+    "sensor_id": ("sensor_id", "sensor"),
+    "gateway_id": ("gateway_id", "gateway"),
+    "district_id": ("district_id", "district"),
+    "lat": ("lat", "latitude", "y"),
+    "lon": ("lon", "longitude", "long", "lng", "x"),
+    "gain": ("calibration_gain", "gain"),
+    "offset": ("calibration_offset", "offset"),
+    "calibrated_from": (
+        *("calibrated_from", "calibration_from", "calibration_date"),
+        *("calibrated", "calibrated_at", "calibrated_on"),
+    ),
+}
+"""The headings that each column may have, the preferred one first."""
+_VAGUE_DATES = ("valid_from", "effective_from", "from", "since")
+_OPTIONS = dict(zip(COLUMNS, ("--id", "--gateway", "--district", "--kind", "--lat", "--lon"), strict=True))
+
+
+@dataclass(frozen=True)
+class ListFormat:
+    """How a list is written, where that is not the usual way."""
+
+    columns: dict[str, str] = field(default_factory=dict)
+    """The list's own name for any of `COLUMNS`."""
+    encoding: str = "utf-8-sig"
+
+    def known_names(self) -> list[str]:
+        return [*self.columns.values(), *(name for names in _NAMES.values() for name in names)]
+
+
+class Columns(NamedTuple):
+    chosen: list[str | None]
+    """The list's name for each of `COLUMNS` and `CALIBRATION`. Only the latter may be missing."""
+    unused: list[str]
+
+    def meanings(self) -> list[str]:
+        pairs = zip(self.chosen, (*COLUMNS, *CALIBRATION), strict=True)
+        return [name if name == column else f"{name} as {column}" for name, column in pairs if name]
+
+
+def choose_columns(path: Path, written: Sequence[str], form: ListFormat, calibrated: bool) -> Columns:
+    """`written` are the headings as the file has them. Unless `calibrated`, it needs only `COLUMNS`."""
+    names = {column_name(name): name.strip() for name in written if name.strip()}
+    chosen: dict[str, str | None] = {}
+    for column in (*COLUMNS, *CALIBRATION):
+        wanted = [form.columns[column]] if column in form.columns else _NAMES[column]
+        chosen[column] = next((name for name in map(column_name, wanted) if name in names), None)
+        if chosen[column] is None and column in COLUMNS:
+            raise InputError(
+                f"{path} has no column {wanted[0]!r}; its columns are {', '.join(names)}. "
+                f"`init` and `apply` take another name with {_OPTIONS[column]}"
+            )
+    if not chosen["gain"] and not chosen["offset"]:
+        chosen["calibrated_from"] = None
+    elif calibrated:
+        _refuse_vague(path, names, chosen)
+    return Columns(list(chosen.values()), [name for name in names if name not in chosen.values()])
+
+
+def _refuse_vague(path: Path, names: dict[str, str], chosen: dict[str, str | None]) -> None:
+    """`Gain` may be an antenna's, and `since` a date of installation. To take or skip them is to guess."""
+    vague = [
+        (names[name], _NAMES[name][0]) for name in ("gain", "offset") if chosen[name] == name != names[name]
+    ]
+    if not chosen["calibrated_from"]:
+        vague += [(names[name], "calibrated_from") for name in _VAGUE_DATES if name in names]
+    if vague:
+        raise InputError(
+            f"the column {vague[0][0]!r} of {path} may or may not be a calibration of the readings. "
+            f"If it is, rename it {vague[0][1]}; if not, give it any other name"
+        )
