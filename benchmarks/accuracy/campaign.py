@@ -13,7 +13,7 @@ import numpy as np
 
 from benchmarks.accuracy import cases
 from benchmarks.accuracy.cases import Case
-from benchmarks.accuracy.tape import play
+from benchmarks.accuracy.tape import ALL_CONFIDENCES, CONFIDENCES, play
 from vicinal.replay.scoreboard import Score
 from vicinal.replay.scoring.verdict import falls_short
 
@@ -29,10 +29,12 @@ class Run(msgspec.Struct):
 def run(case: Case, path: Path) -> None:
     began_s, source = time.process_time(), case.source()
     kept = cases.compared_windows(case, source) if case.compared else ()
-    tape, errors = play(source, cases.TIMING, kept, cut=case.cut)
+    tape, errors = play(source, cases.TIMING, kept, ALL_CONFIDENCES, cut=case.cut)
     scores = [score for score in tape.scores() if score.phase is None]
     misses = [
-        (score, tape.failures(score)) for score in scores if score.subset == "all" and falls_short(score)
+        (score, tape.failures(score))
+        for score in scores
+        if score.subset == "all" and score.confidence in CONFIDENCES and falls_short(score)
     ]
     if case.compared:
         np.savez(path.with_suffix(".npz"), **tape.kept())

@@ -2,7 +2,8 @@
 
 python -m benchmarks.accuracy.coverage RUNS [--against OTHER_RUNS] [--csv FILE]
 
-A run holds if its bounds cover as often as asked, less 2 points, at all four confidences.
+A run holds if its bounds cover as often as asked, less 2 points. Over all estimates that is tested from 0.5
+to 0.99, and for each kind and scope from 0.8.
 """
 
 import argparse

@@ -14,6 +14,8 @@ from vicinal.replay.trial import BlockScorer
 from vicinal.site.cells import CELL_SENSORS
 
 CONFIDENCES = (0.8, 0.9, 0.95, 0.99)
+ALL_CONFIDENCES = (0.5, 0.6, 0.7, 0.8, 0.9, 0.95, 0.98, 0.99)
+"""For the promise over all estimates. Blocks store some, and the rest are read between those."""
 KEPT_CONFIDENCE = 0.95
 KEPT = ("window", "row", "scope", "kind", "marks", "truth", "city_range", "mean", "lo", "hi")
 

@@ -20,17 +20,16 @@ from scipy.signal import lfilter
 from benchmarks.accuracy import batch
 from benchmarks.accuracy.cases import TIMING
 from benchmarks.accuracy.tables import show
-from benchmarks.accuracy.tape import CONFIDENCES, KEPT_CONFIDENCE, play
+from benchmarks.accuracy.tape import ALL_CONFIDENCES, CONFIDENCES, KEPT_CONFIDENCE, play
 from vicinal.core.city import City
 from vicinal.core.kinds import Kind
 from vicinal.core.timing import Timing
 from vicinal.recording.periods import Outage, Phase
-from vicinal.recording.source import Frame, window_range
+from vicinal.recording.source import Frame, Source, window_range
 from vicinal.replay.scoreboard import Score
 from vicinal.replay.scoring.verdict import COVERAGE_SLACK, ScoreReport, falls_short
 
 EVENTS = {"fire": Kind.PM25, "heat": Kind.TEMPERATURE, "works": Kind.NOISE, "front": Kind.TEMPERATURE}
-ALL_CONFIDENCES = (0.5, 0.6, 0.7, *CONFIDENCES)
 START_S, DARK_S = 1_750_032_000, 600
 METRES_PER_DEGREE = 111_195
 
@@ -136,7 +135,11 @@ def town(shape: Shape, event: str, gateways: int, strength: float, seed: int) ->
 
 
 def record(path: Path, name: str, event: str, gateways: int, strength: float, seed: int) -> None:
-    tape, _ = play(town(TOWNS[name], event, gateways, strength, seed), TIMING, confidences=ALL_CONFIDENCES)
+    score(path, town(TOWNS[name], event, gateways, strength, seed))
+
+
+def score(path: Path, source: Source) -> None:
+    tape, _ = play(source, TIMING, confidences=ALL_CONFIDENCES)
     path.write_bytes(msgspec.json.encode([s for s in tape.scores() if (s.phase, s.subset) == (None, "all")]))
 
 
