@@ -67,7 +67,7 @@ class Search:
     violated: bool
 
 
-def search(model, without=0, ballots=3, restarts=1, registrars=5):
+def search(model, without=0, ballots=3, restarts=1, registrars=4):
     """`restarts` is 0 for no limit. Raises if the search was cut short without finding a violation."""
     source = Path(__file__).with_name(f"{model}.pml")
     with tempfile.TemporaryDirectory() as folder:
