@@ -11,6 +11,7 @@ import pytest
 from tests.admin.editing import decide
 from tests.gateway.street import make_readings
 from tests.gateway.test_parsers import ODD, mutants
+from tests.node.changing import city_of, rows_of
 from tests.node.test_upkeep import Lone
 from vicinal.core.errors import Unavailable
 from vicinal.core.report import Batch, Outcome, Receipt, decode_report
@@ -21,6 +22,7 @@ from vicinal.replication.reconfiguration.protocol import Reconfiguration
 from vicinal.replication.replica import Replica
 from vicinal.replication.store import Value
 from vicinal.site.gateway_file import GatewayFile
+from vicinal.site.provisioning import enrolment
 from vicinal.site.settings import write_settings
 from vicinal.storage.store import SqliteStore
 
@@ -208,5 +210,35 @@ def test_a_report_with_an_unplaced_sensor_is_acknowledged_only_by_a_node_that_la
             while await outcome(1) != Outcome.STORED:
                 await asyncio.sleep(0.1)
             assert await outcome(2) == Outcome.RETRY
+
+    asyncio.run(asyncio.wait_for(story(), 120))
+
+
+def test_readings_that_a_late_edit_came_too_late_for_are_not_acknowledged(tmp_path, monkeypatch):
+    lone = Lone(tmp_path / "site", monkeypatch)
+    old = GatewayFile.load(lone.site.path, gateway := lone.site.plans[0].cells[0].gateways[0])
+    rows = rows_of(lone.site.newest.city)
+    outcomes_of(lone, old, [])
+    published = lone.extent()[1] - 1
+    decide(lone.site, published, city_of(rows | {"added": rows[old.roster.sensors[0]]}))
+    enrolment.update_gateways(lone.site)
+    new = GatewayFile.load(lone.site.path, gateway)
+
+    async def post(file, window):
+        while True:
+            batch = Batch(gateway, time.time(), [report_of(file, window)])
+            _, answer = await lone.node._ingest.submit(f"Bearer {file.token}", encode(batch))
+            if (receipt := msgspec.msgpack.decode(answer, type=Receipt)).outcomes != [Outcome.RETRY]:
+                return receipt
+
+    async def story():
+        async with lone.running():
+            await lone.publishes()
+            assert (await post(new, lone.extent()[1] - 1)).outcomes == [Outcome.STORED]
+            assert (await post(old, published)).outcomes == [Outcome.STORED]
+            assert not any("added" in each for each in lone.node._status().problems)
+            receipt = await post(new, published)
+            assert receipt.outcomes == [Outcome.REFUSED] and "added sensor 'added'" in receipt.detail
+            await lone.until(lambda: any("such as 'added'" in each for each in lone.node._status().problems))
 
     asyncio.run(asyncio.wait_for(story(), 120))

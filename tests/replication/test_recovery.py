@@ -329,18 +329,13 @@ def test_even_a_blackout_within_one_window_asks_gateways_to_resend():
     play(story)
 
 
-UNSEEN = pytest.mark.xfail(strict=True, reason="plain copies look just like a shutdown")
-
-
-@pytest.mark.parametrize(
-    ("count", "disk"),
-    [(1, "empty"), (2, "empty"), (1, "restored"), (2, "restored"), pytest.param(2, "copied", marks=UNSEEN)],
-)
+@pytest.mark.parametrize("disk", ["empty", "restored", "copied"])
+@pytest.mark.parametrize("count", [1, 2])
 def test_the_loss_of_two_disks_is_found_and_that_of_one_is_not(count, disk):
     async def story(world, *hosts):
         backups = [Platter() if disk == "empty" else host.platter.copy() for host in hosts[:count]]
         await asyncio.sleep(20)
-        world.on_commit = lambda _: None
+        world.on_commit, shown = lambda _: None, {host: host.replica.losses.shown for host in hosts}
         for host in hosts:
             host.crash()
         await asyncio.sleep(10)
@@ -348,14 +343,63 @@ def test_the_loss_of_two_disks_is_found_and_that_of_one_is_not(count, disk):
             host.platter, world.settings = backup, {"restored_s": true_s() * (disk == "restored")}
             host.boot()
         await asyncio.sleep(10)
-        world.settings = {}
         for host in hosts[count:]:
+            world.settings = {"shown": shown[host]}
             host.boot()
         await asyncio.sleep(20)
         assert all(host.replica.voting.caught_up for host in hosts)
         assert {tuple(host.replica.losses.take()) for host in hosts} - {()} == (
             {("a", "b")} if count > 1 else set()
         )
+
+    play(story)
+
+
+def losses_after(world, acknowledged):
+    """What the replicas find, once a gateway has named its last acknowledgement to each."""
+    for host in world.hosts.values():
+        if host.replica.losses.may_lack(*acknowledged):
+            host.replica.losses.hear_acknowledged(acknowledged[0])
+    return {tuple(host.replica.losses.take()) for host in world.hosts.values()} - {()}
+
+
+@pytest.mark.parametrize("disk", ["empty", "copied"])
+@pytest.mark.parametrize("count", [0, 1, 2, 3])
+def test_an_acknowledged_window_is_lost_only_with_two_disks_and_its_gateway_shows_that(count, disk):
+    """The third replica was down, so only the first two held it. The loss cannot be prevented."""
+
+    async def story(world, *hosts):
+        backups = [Platter() if disk == "empty" else host.platter.copy() for host in hosts[:count]]
+        shown = hosts[2].replica.losses.shown
+        hosts[2].crash()
+        await asyncio.sleep(20)
+        world.on_commit, acknowledged = lambda _: None, (hosts[0].replica.state.newest_window, true_s())
+        for host in hosts[:2]:
+            host.crash()
+        for host, backup in zip(hosts, backups, strict=False):
+            host.platter = backup
+        assert any(acknowledged[0] in host.platter.values for host in hosts) == (count < 2)
+        await asyncio.sleep(10)
+        for host in hosts:
+            world.settings = {"shown": shown} if host is hosts[2] and count < 3 else {}
+            host.boot()
+            await asyncio.sleep(10)
+        assert bool(losses_after(world, acknowledged)) == (count > 1)
+        assert not losses_after(world, acknowledged)
+        assert count < 2 or hosts[0].replica.outage()[0] < acknowledged[1] < hosts[0].replica.outage()[1]
+
+    play(story)
+
+
+def test_disks_that_are_lost_in_turn_are_no_loss_even_to_a_gateway_that_was_away():
+    async def story(world, *hosts):
+        world.on_commit, acknowledged = lambda _: None, (hosts[0].replica.state.newest_window, true_s())
+        for host in hosts:
+            host.crash()
+            host.platter = Platter()
+            host.boot()
+            await asyncio.sleep(20)
+            assert not losses_after(world, acknowledged)
 
     play(story)
 

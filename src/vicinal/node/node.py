@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import itertools
 import logging
 import math
 import os
@@ -47,11 +48,20 @@ from vicinal.site.site import Site
 from vicinal.storage import datadir
 from vicinal.storage.files import CellFiles
 from vicinal.storage.maintenance.labelling import label_files
-from vicinal.storage.maintenance.restoration import blank_s, mark_blank, note_loss, restored_s
+from vicinal.storage.maintenance.restoration import (
+    blank_s,
+    keep_shown,
+    mark_blank,
+    note_loss,
+    read_shown,
+    restored_s,
+)
 
 log = logging.getLogger(__name__)
 GC_THRESHOLDS = 50_000, 20, 100
 """A close makes tens of thousands of objects that live for a second, and hardly any cycles."""
+KEEP_SHOWN_TURNS = 10
+"""What the peers hold is saved once in this many looks for a loss."""
 SWITCH_INTERVAL_S = 0.0005
 """The store's thread waits this long for the interpreter while the event loop is busy."""
 
@@ -102,6 +112,7 @@ class Node:
             config_state,
             orders,
             lambda: self._server.crowded(),
+            background,
         )
         self._link = Link(access, self._ingest, config_state, self._from_peer, self._from_peer_at_once)
         self._reads = ReadProcess(
@@ -165,6 +176,7 @@ class Node:
         config = replica_config(self._site, cell, self._name)
         config.admit, config.retention = self._config_state.admit, self._config_state.retention
         config.blank_s = blank_s(CellFiles(self._data_dir, cell))
+        config.shown = read_shown(CellFiles(self._data_dir, cell))
         config.restored_s = restored_s(self._data_dir)
         config.intake = CellIntake(
             self._site, config, self._server, self._ingest, self._forwarder, self._mesh
@@ -188,11 +200,20 @@ class Node:
             self._background.spawn(cell.run()).add_done_callback(self._failed.put_nowait)
 
     async def _note_losses(self) -> None:
-        while True:
+        for turn in itertools.count():
             await asyncio.sleep(until_tick_s(IDLE_S))
             for name, cell in list(self._cells.items()):
                 with suppress(Unavailable, OSError):
                     await self._note_loss(name, cell.replica)
+                    await self._keep_shown(name, cell.replica, due=turn % KEEP_SHOWN_TURNS == 0)
+
+    async def _keep_shown(self, cell: str, replica: Replica, due: bool) -> None:
+        """A peer's new boot is saved at once, since it may have less than the one before."""
+        kept, shown = replica.config.shown, dict(replica.losses.shown)
+        restarted = any(peer not in kept or kept[peer][0] != boot for peer, (boot, _) in shown.items())
+        if restarted or (due and shown != kept):
+            await asyncio.to_thread(keep_shown, CellFiles(self._data_dir, cell), shown)
+            replica.config.shown = shown
 
     async def _note_loss(self, cell: str, replica: Replica) -> None:
         config, losses = replica.config, replica.losses

@@ -79,6 +79,8 @@ class ReplicaConfig:
     """Whether its replicas have changed, so that others may have voted in this node's place."""
     blank_s: float | None = None
     """When an earlier boot started on an empty or restored disk, if it never caught up."""
+    shown: dict[str, tuple[str, int]] = field(default_factory=dict)
+    """`LossFinder.shown`, as an earlier boot left it."""
     restored_s: float = 0.0
     """When the node's files were restored from a backup, if they were."""
     due: Callable[[int], int] = lambda _: 0

@@ -58,6 +58,12 @@ class Heartbeat(Message, frozen=True, tag="Standing"):
     """The oldest that this replica has had a value of since it started."""
     blank_s: float | None = None
     """`LossFinder.blank_s`"""
+    boot: str = ""
+    """Tells two starts of one replica apart."""
+    loaded_window: int = FOREVER
+    """The `held_window` that it started with."""
+    held_window: int = FOREVER
+    """The newest window with a value, a vote or a report on this disk."""
 
 
 class Share(Message, frozen=True, tag="Share"):

@@ -41,7 +41,7 @@ class Proposer:
         self._builder = builder
         self._background = background
         self._random = random
-        self._boot = f"{config.node}.{random.getrandbits(64):x}"
+        self.boot = f"{config.node}.{random.getrandbits(64):x}"
         self._round = 0
         self._prepared: dict[tuple[int, int], tuple[Ballot, asyncio.Task[list[Reply]]]] = {}
         """By window and serial. Each is taken out for its one accept phase."""
@@ -101,7 +101,7 @@ class Proposer:
         """A new one, above any that this replica has promised."""
         vote = self._state.votes.get(window, {}).get(serial)
         self._round = max(self._round, vote.promised[0] if vote else 0) + 1
-        return self._round, self._boot
+        return self._round, self.boot
 
     async def _promises(self, window: int, serial: int) -> tuple[Ballot, list[Reply]]:
         if prepared := self._prepared.pop((window, serial), None):

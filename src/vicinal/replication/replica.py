@@ -94,13 +94,15 @@ class Replica:
         self._intake: Batcher[tuple[StoredReport, str]] = Batcher(background, self._replicate, self._linger_s)
         self._regulars = Regulars()
         self._unsynced = 0
+        self._loaded_window = -1
         self._started_s = monotonic_s()
         self._outages = OutageFinder(config, clock)
         self.losses = LossFinder(config, clock, voting)
 
     async def load(self) -> None:
         await self.state.load()
-        self.losses.load(self.state.oldest_window, self.state.newest_window)
+        self._loaded_window = self._held_window()
+        self.losses.load(self.state.oldest_window, self.state.newest_window, self._loaded_window)
         if not self.config.peers:
             self._outages.hear_majority(self.state.newest_window)
 
@@ -245,7 +247,13 @@ class Replica:
             gateways=clock.gateway_time(at_s),
             oldest_window=self.state.oldest_window,
             blank_s=self.losses.blank_s,
+            boot=self.proposer.boot,
+            loaded_window=self._loaded_window,
+            held_window=self._held_window(),
         )
+
+    def _held_window(self) -> int:
+        return max([self.state.newest_window, *self.state.votes, *self.state.waiting])
 
     def _check_retractions(self) -> None:
         if self._clock.retracting:

@@ -11,7 +11,7 @@ from vicinal.aio import Background, Batcher, first_good, monotonic_s
 from vicinal.core.errors import Unavailable
 from vicinal.node.cell import HeldCell
 from vicinal.node.ingest.halo import HaloTable
-from vicinal.node.rpc.peers import SITE, Forward, Halo, Mesh
+from vicinal.node.rpc.peers import SITE, AskInheritance, Forward, Halo, Inheritance, Mesh
 from vicinal.replication.messages import Share
 from vicinal.replication.store import StoredReport
 from vicinal.site.plan import Configuration
@@ -63,6 +63,34 @@ class Forwarder:
     def is_waiting(self, window: int) -> bool:
         """Whether a cell on this node has reports of the window that no block has absorbed."""
         return any(window in state.waiting for cell in self._cells.values() for state in cell.states)
+
+    def newest_window(self, cell: str) -> int | None:
+        """The cell's newest published window on this node. None unless it runs here."""
+        states = self._cells[cell].states if cell in self._cells else []
+        return states[0].newest_window if states else None
+
+    async def summary(self, cell: str, window: int) -> bytes | None:
+        """The summary of the window's block, as this node or else one of the cell's replicas has it."""
+        asked = AskInheritance(window, window + 1, model=False)
+        answer: object
+        if cell in self._cells:
+            answer = await self._cells[cell].handle(asked)
+        else:
+            answer = await self._ask_replicas(cell, asked)
+        assert isinstance(answer, Inheritance)
+        return answer.summaries[0] if answer.summaries else None
+
+    def hear_acknowledged(self, gateway: str, window: int, at_s: float) -> None:
+        """Tells the gateway's cells on this node of a report that it was told is stored."""
+        for name, cell in self._cells.items():
+            config = cell.config
+            if config.first_window <= window < config.end_window and cell.states:
+                losses = cell.replica.losses
+                if losses.may_lack(window, at_s) and self._has_sensors(gateway, name, window):
+                    losses.hear_acknowledged(window)
+
+    def _has_sensors(self, gateway: str, cell: str, window: int) -> bool:
+        return any(each.id == cell and gateway in each.gateways for each in self._site.due(window).cells)
 
     def backlog_pause_s(self, cell: str) -> float:
         return self._cells[cell].awake().backlog_pause_s() if cell in self._cells else 0.0
@@ -141,20 +169,19 @@ class Forwarder:
         return self._tables[key]
 
     async def _forward(self, cell: str, reports: list[tuple[StoredReport, str]]) -> None:
-        """Sends reports to a cell on other nodes.
+        await self._ask_replicas(cell, Forward(Share.of(reports)))
 
-        If those are cut off it fails at once, so the gateway moves on.
-        """
-        forward = Forward(Share.of(reports))
+    async def _ask_replicas(self, cell: str, request: Forward | AskInheritance) -> object:
+        """Asks a cell on other nodes. If those are cut off it fails at once, so the gateway moves on."""
         nodes = [node for node in self._site.cell(cell).replicas if node != self.node]
         calls = [
-            partial(self._mesh.call, node, cell, forward, FORWARD_S)
+            partial(self._mesh.call, node, cell, request, FORWARD_S)
             for node in nodes
             if self._mesh.hears(node)
         ]
         if not calls:
             raise Unavailable(f"{self.node} cannot reach any replica of cell {cell}")
-        await first_good(self._background, calls, stagger_s=FORWARD_HEDGE_S)
+        return await first_good(self._background, calls, stagger_s=FORWARD_HEDGE_S)
 
     async def _send_halo(self, node: str, reports: list[tuple[StoredReport, str]]) -> None:
         if node == self.node:

@@ -15,7 +15,7 @@ from itertools import chain
 
 import msgspec
 
-from vicinal.aio import monotonic_s
+from vicinal.aio import Background, monotonic_s
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.core.process import boot_id, suspended_s
 from vicinal.core.report import (
@@ -31,6 +31,7 @@ from vicinal.core.reportcheck import find_faults
 from vicinal.core.timing import DAY_S
 from vicinal.node.cluster.config_state import ConfigState
 from vicinal.node.ingest.forwarder import Forwarder
+from vicinal.node.ingest.late_edits import LateEdits, heard_among
 from vicinal.node.ingest.orders import GatewayOrders
 from vicinal.node.ingest.quota import Quota
 from vicinal.node.ingest.routing_table import Route, Routes, RuledOut
@@ -115,6 +116,7 @@ class Ingest:
         config_state: ConfigState,
         orders: GatewayOrders,
         crowded: Callable[[], bool],
+        background: Background,
     ) -> None:
         self._site = site
         self._access = access
@@ -124,6 +126,8 @@ class Ingest:
         self._config_state = config_state
         self.orders = orders
         self._crowded = crowded
+        self._background = background
+        self._late_edits = LateEdits(site, forwarder)
         self._quota = Quota(forwarder.is_waiting)
         self._queue: list[tuple[str, bytes, Reply]] = []
         self._statuses: dict[str, GatewayStatus] = {}
@@ -272,7 +276,30 @@ class Ingest:
                 offer.submission.outcomes[offer.place] = Outcome.STORED
                 offer.submission.writes += 1
                 offer.submission.written |= not (writes[cell].done() and writes[cell].exception())
-            writes[cell].add_done_callback(partial(self._written, written))
+            self._follow(writes[cell], cell, written, self._first_live(now_s))
+
+    def _follow(self, write: asyncio.Future[None], cell: str, offers: list[_Offer], first_live: int) -> None:
+        """Has the offers answered once they are written, and checked against any late edit."""
+        windows = {offer.report.window for offer in offers}
+        doubtful = {each for each in windows if self._late_edits.may_concern(cell, each, each >= first_live)}
+        if doubtful:
+            write = self._background.spawn(self._refuse_unlisted(write, cell, offers, doubtful))
+        write.add_done_callback(partial(self._written, offers))
+
+    async def _refuse_unlisted(
+        self, write: asyncio.Future[None], cell: str, offers: list[_Offer], windows: set[int]
+    ) -> None:
+        """The reports are stored all the same, for their other sensors. Their gateways keep them."""
+        await asyncio.wait([write])
+        write.result()
+        unlisted = {window: await self._late_edits.unlisted(cell, window) for window in windows}
+        for offer in offers:
+            submission, report = offer.submission, offer.report
+            if (keys := unlisted.get(report.window)) and submission.outcomes[offer.place] is Outcome.STORED:
+                roster = self._routes.made_under(submission.batch, report)
+                if sensors := heard_among(keys, report, roster):
+                    why = f"its window was published before the edit that added sensor {sensors[0]!r} arrived"
+                    submission.fail(offer.place, InputError(f"only its other sensors count, as {why}"))
 
     def _written(self, offers: list[_Offer], write: asyncio.Future[None]) -> None:
         failure = Unavailable("this node is stopping") if write.cancelled() else write.exception()

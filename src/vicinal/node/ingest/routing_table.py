@@ -115,7 +115,7 @@ class Routes:
             return route
         due = self._site.due(report.window)
         check_origin(report, RosterFacts(batch.gateway, report.roster, b"", due.site))
-        roster, listed = self._made_under(batch, report), self._list_of(due)
+        roster, listed = self.made_under(batch, report), self._list_of(due)
         each = [listed.districts_of(sensor) for sensor in roster.sensors]
         districts = set[str]().union(*each)
         owners = [cell.id for cell in listed.cells if not districts.isdisjoint(cell.districts)]
@@ -214,7 +214,7 @@ class Routes:
             listed = self._list_of(configuration)
             self._load(self._routes, listed.number, partial(routes_of, listed))
 
-    def _made_under(self, batch: Batch, report: Report) -> Roster:
+    def made_under(self, batch: Batch, report: Report) -> Roster:
         for routes in self._routes.values():
             if (route := routes.get(batch.gateway)) and route.facts.digest == report.roster:
                 return route.roster()

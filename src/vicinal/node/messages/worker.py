@@ -102,6 +102,7 @@ class Fit(Message, frozen=True, tag="Fit"):
 class Health(Message, frozen=True, tag="Health"):
     health: dict[str, Any]
     warnings: list[str]
+    problem: str = ""
 
 
 class Save(Message, frozen=True, tag="Save"):

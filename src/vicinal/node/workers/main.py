@@ -108,6 +108,7 @@ class CellState:
                 return jobs.Health(
                     self._publisher.health() | {"readings_without_row": self._remapper.without_row},
                     [*self._publisher.warnings(), *self._remapper.warnings(window)],
+                    self._remapper.problem(),
                 )
             case jobs.Inherit():
                 self._inherit(job)

@@ -1,5 +1,7 @@
 """Rewrites reports, which are stored as they were sent, for the sensor list that a block is built under."""
 
+import math
+import time
 from collections.abc import Collection
 
 import msgspec
@@ -31,6 +33,8 @@ class Remapper:
         """Readings of sensors that were not in their block's list."""
         self._strays: dict[str, int] = {}
         """The newest window in which each gateway sent any."""
+        self._missed: tuple[float, str] = -math.inf, ""
+        """When it last left out a sensor that was due, and which."""
         self._out_of_range: dict[str, int] = {}
         """The last window in which each sensor was."""
 
@@ -50,6 +54,14 @@ class Remapper:
                 f"{len(self._out_of_range):,} lately, such as {min(self._out_of_range)!r}"
             )
         return found
+
+    def problem(self) -> str:
+        if time.monotonic() - self._missed[0] > WARN_S:
+            return ""
+        return (
+            f"readings of added sensors, such as {self._missed[1]!r}, are not published for the windows that "
+            "came out before their edit reached this cell"
+        )
 
     def reports(self, bodies: list[bytes], configuration: CellConfiguration) -> list[bytes]:
         """Rewrites reports for this configuration's rosters.
@@ -84,6 +96,9 @@ class Remapper:
             listed = self._site.named(self._cell, configuration.name).city.key_index
             if unlisted := sum(counts[key] for key in strays if key not in listed):
                 self.without_row += unlisted
+                due = self._site.due(report.window).city.key_index
+                if missed := [key for key in strays if key in due and key not in listed]:
+                    self._missed = time.monotonic(), missed[0][0]
                 self._strays[report.gateway] = max(report.window, self._strays.get(report.gateway, 0))
         gateways = {
             city.gateway.item(city.key_index[key]) for key in keys if counts[key] and key in city.key_index

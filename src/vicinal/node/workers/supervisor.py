@@ -69,6 +69,7 @@ class WorkerBuilder:
         self.history_windows = SPAN
         self.health: dict[str, Any] = {}
         self.warnings: list[str] = []
+        self._problem = ""
 
     @property
     def running(self) -> bool:
@@ -121,7 +122,7 @@ class WorkerBuilder:
     def problem(self) -> str:
         if monotonic_s() - self._overloaded_s < OVERLOAD_MEMORY_S:
             return "this node is overloaded, and has published silent sensors as unknown; give it more cores"
-        return ""
+        return self._problem
 
     def committed(self, value: Value) -> None:
         self._on_commit(value)
@@ -251,7 +252,7 @@ class WorkerBuilder:
         self._unseen.pop(window, None)
         began_s = monotonic_s()
         answer = await self._call(jobs.Absorb(window, self._halo_of(window)))
-        self.health, self.warnings = answer.health, answer.warnings
+        self.health, self.warnings, self._problem = answer.health, answer.warnings, answer.problem
         if self._warm.is_set():
             cells_led = max(len(self._worker.configs) / len(self._replica.config.replicas), 1)
             self._replica.pace.builds_s.append(cells_led * BUILD_ABSORBS * (monotonic_s() - began_s))

@@ -1,6 +1,8 @@
 """Finds out that a majority of a cell's replicas have lost their disks, so that the operator can be told.
 
-Nothing can bring back what only those held. A plain copy of an old disk looks like any other.
+Nothing can bring back what only those held. A replica knows if it started on an empty or restored disk. A
+plain copy of an old disk shows only to others: to a peer that saw the replica hold more, and to a gateway
+whose acknowledged report is newer than anything on any replica.
 """
 
 import math
@@ -24,6 +26,19 @@ class LossFinder:
         self._heard: set[str] = set()
         self._blanks: dict[str, tuple[float, float]] = {}
         """Of those that were blank together with this one: each one's monotonic start, and its `blank_s`."""
+        self.shown = dict(config.shown)
+        """Each peer's boot, and the newest window that it had published, when it was last heard."""
+        self._gone_back: set[str] = set()
+        """Peers that started with less than that, and have not caught up since."""
+        self._started_s = monotonic_s()
+        self._offset_s = math.inf
+        """Of the site's time from the monotonic clock: the least that it has been."""
+        self._held: dict[str, int] = {}
+        """For each replica, the newest window that it had anything of, once it and this one both ran."""
+        self._acknowledged = -1
+        """The newest window of which a report was acknowledged before this replica started."""
+        self._found: list[str] = []
+        self._told = False
 
     @property
     def blank_s(self) -> float | None:
@@ -32,7 +47,8 @@ class LossFinder:
             return None
         return math.inf if self._config.blank_s is None else self._config.blank_s
 
-    def load(self, oldest_window: int, newest_window: int) -> None:
+    def load(self, oldest_window: int, newest_window: int, held_window: int) -> None:
+        self._held[self._config.node] = held_window
         config, self._oldest = self._config, oldest_window
         restored = (
             config.timing.close_s(newest_window) < config.restored_s and newest_window + 1 < config.end_window
@@ -42,11 +58,43 @@ class LossFinder:
             self._blanks[config.node] = monotonic_s(), config.blank_s or math.inf
 
     def hear(self, peer: str, heartbeat: Heartbeat) -> None:
+        self._compare(peer, heartbeat)
         if self.blank_s is not None and peer not in self._heard:
             self._heard.add(peer)
             self._oldest = min(self._oldest, heartbeat.oldest_window)
             if heartbeat.blank_s is not None:
                 self._blanks[peer] = monotonic_s() - heartbeat.running_s, heartbeat.blank_s
+
+    def _compare(self, peer: str, heartbeat: Heartbeat) -> None:
+        started_later = monotonic_s() - heartbeat.running_s > self._started_s
+        self._held.setdefault(peer, heartbeat.loaded_window if started_later else heartbeat.held_window)
+        boot, window = self.shown.get(peer, (heartbeat.boot, -1))
+        if boot != heartbeat.boot and heartbeat.loaded_window < window and not self._is_retracted(window):
+            self._gone_back.add(peer)
+        self.shown[peer] = heartbeat.boot, heartbeat.published_window
+        if 2 * len(self._gone_back) > len(self._config.replicas):
+            self._found = sorted(self._gone_back)
+            self._gone_back.clear()
+        elif heartbeat.trusted_from == 0 and len(self._held) == len(self._config.replicas):
+            self._gone_back.discard(peer)
+
+    def may_lack(self, window: int, acknowledged_s: float) -> bool:
+        """Whether an acknowledgement is older than this boot, and of a later window than its disk had."""
+        if (now_s := self._clock.witnessed_s(monotonic_s())) is not None:
+            self._offset_s = min(self._offset_s, now_s - monotonic_s())
+        started_s = self._started_s + self._offset_s
+        return (
+            window > max(self._acknowledged, self._held[self._config.node])
+            and max(acknowledged_s, self._config.timing.close_s(window)) < started_s < math.inf
+            and not self._is_retracted(window)
+        )
+
+    def hear_acknowledged(self, window: int) -> None:
+        """Call it if `may_lack`, and the report was this cell's."""
+        self._acknowledged = window
+
+    def _is_retracted(self, window: int) -> bool:
+        return bool(self._clock.timeline.void_serials(window, self._config.cell))
 
     def lacks_history(self) -> bool:
         """Whether it is blank, and its peers had published before it started, or have yet to say."""
@@ -57,13 +105,22 @@ class LossFinder:
         )
 
     def take(self) -> list[str]:
-        """Once, a majority that were blank although the cell had published before they started."""
+        """Once for each loss, the replicas of which a majority have lost what they held."""
+        replicas = self._config.replicas
         published_s = self._config.timing.close_s(self._oldest)
-        lost = sorted(node for node, since_s in self._since_s().items() if published_s < since_s)
-        if 2 * len(lost) <= len(self._config.replicas):
-            return []
-        self._blanks.clear()
-        return lost
+        blank = sorted(node for node, since_s in self._since_s().items() if published_s < since_s)
+        if 2 * len(blank) > len(replicas):
+            self._blanks.clear()
+            self._found = blank
+        if (
+            not self._told
+            and len(self._held) == len(replicas)
+            and self._acknowledged > max(self._held.values())
+        ):
+            self._found = self._found or sorted(replicas)
+        found, self._found = self._found, []
+        self._told |= bool(found)
+        return found
 
     def next_blank_s(self) -> float | None:
         """The `ReplicaConfig.blank_s` of its next boot, when its disk will have windows."""

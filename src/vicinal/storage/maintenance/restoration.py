@@ -2,6 +2,7 @@
 
 import math
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -18,7 +19,8 @@ NAME = "restored"
 SLACK_S = 60.0
 """For the clocks of the machines that took the backup and restored it."""
 BLANK, BLANK_FORMAT = "blank", 2
-_MAGIC, _BLANK_MAGIC = b"VICIREST", b"VICIBLNK"
+SHOWN, SHOWN_FORMAT = "peers", 1
+_MAGIC, _BLANK_MAGIC, _SHOWN_MAGIC = b"VICIREST", b"VICIBLNK", b"VICIPEER"
 
 
 def note_restoration(data_dir: Path, backup_taken_s: float) -> None:
@@ -63,10 +65,23 @@ def blank_s(files: CellFiles) -> float | None:
         return math.inf
 
 
+def keep_shown(files: CellFiles, shown: dict[str, tuple[str, int]]) -> None:
+    """Saves what a replica has seen its peers hold."""
+    write_atomic(files.folder / SHOWN, wrap(_SHOWN_MAGIC, SHOWN_FORMAT, msgspec.json.encode(shown)))
+
+
+def read_shown(files: CellFiles) -> dict[str, tuple[str, int]]:
+    path = files.folder / SHOWN
+    with suppress(Damaged, OSError):
+        body = unwrap(_SHOWN_MAGIC, SHOWN_FORMAT, path.read_bytes(), path)
+        return msgspec.json.decode(body, type=dict[str, tuple[str, int]])
+    return {}
+
+
 def note_loss(files: CellFiles, nodes: list[str]) -> None:
     """Like damage, it is a problem until the operator deletes the note."""
     reason = (
-        f"data may be lost, as a majority ({', '.join(nodes)}) started on empty or restored disks: what only "
+        f"data may be lost, as a majority ({', '.join(nodes)}) started on empty or older disks: what only "
         "they held is gone unless gateways send it again, and versions may have gone back"
     )
     set_aside(files.folder, [], reason)
