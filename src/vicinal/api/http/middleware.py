@@ -118,7 +118,7 @@ async def add_headers(private: bool, request: web.Request, response: web.StreamR
     for name, value in HEADERS.items():
         headers.setdefault(name, value)
     origin = request.headers.get("Origin")
-    if private:
+    if private and headers["Cache-Control"] != HEADERS["Cache-Control"]:
         headers.add("Vary", "Origin")
     if origin is not None and (not private or _LOCAL_ORIGIN.fullmatch(origin)):
         headers["Access-Control-Allow-Origin"] = origin if private else "*"
