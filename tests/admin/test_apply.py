@@ -1,11 +1,9 @@
 """`apply` against the real protocol of six nodes in two cells, which cannot reach each other."""
 
 import asyncio
-import dataclasses
 import re
 import shutil
 import time
-from contextlib import nullcontext
 from datetime import datetime
 from types import SimpleNamespace
 
@@ -21,8 +19,7 @@ from vicinal.admin.client import AdminClient
 from vicinal.aio import Background
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.node.cluster.config_state import ConfigState
-from vicinal.node.messages.cluster import News
-from vicinal.replication.timeline import Retraction, Timeline
+from vicinal.replication.timeline import Timeline
 from vicinal.site.auth.tokens import Access
 from vicinal.site.plan import Contents
 from vicinal.site.provisioning.create import create_site
@@ -239,15 +236,3 @@ def test_a_folder_whose_edit_is_not_the_nodes_is_refused_until_it_is_taken_out(r
         assert "added" in site.site.newest.city.sensor_ids
 
     run(story)
-
-
-@pytest.mark.parametrize(("seen", "recut"), [(True, False), (False, True), (False, False)])
-def test_a_plan_is_passed_unasked_only_if_the_nodes_saw_the_leap_that_dated_it(tmp_path, seen, recut):
-    site, now_s = create_site(tmp_path / "site", grid_city(4)), time.time()
-    site.plans[-1] = dataclasses.replace(site.plans[-1], made_s=now_s + 900)
-    timeline = Timeline((), (Retraction(1, 2, 1000, step_s=900, seen=seen),))
-    refused = nullcontext() if seen or recut else pytest.raises(InputError, match="only if it is right")
-    with refused:
-        apply._check_correction(
-            site, Request(recut=recut), {"n1": News(now_s, now_s, None, timeline=timeline)}
-        )

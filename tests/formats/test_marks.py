@@ -10,21 +10,12 @@ import pytest
 from tests.site.cities import grid_city
 from vicinal.node.node import Node
 from vicinal.site.provisioning.create import create_site
-from vicinal.storage import uptime
 from vicinal.storage.files import CellFiles
 from vicinal.storage.maintenance.restoration import blank_s, mark_blank
 
 SAMPLE = Path(__file__).parent / "released" / "a3f2484-marks.tar.xz"
-BOOT, BOOTED_S = "0123456789abc", 1_798_761_600.5
+BOOTED_S = 1_798_761_600.5
 MARK = "56494349424c4e4b020000002e5edd9a313739383736313630302e35"
-
-
-@pytest.mark.parametrize("boot", [BOOT, "a later boot"])
-def test_the_uptime_is_read(tmp_path, monkeypatch, boot):
-    shutil.unpack_archive(SAMPLE, tmp_path)
-    monkeypatch.setattr(uptime, "boot_id", lambda: boot)
-    monkeypatch.setattr(uptime, "suspended_s", lambda: 0.0)
-    assert uptime.read_offset_s(tmp_path) == (BOOTED_S if boot == BOOT else None)
 
 
 @pytest.mark.parametrize("marked", [False, True])

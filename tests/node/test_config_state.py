@@ -118,7 +118,7 @@ def test_only_a_node_with_no_window_takes_the_retractions_of_nodes_that_share_no
     tmp_path, newest, takes
 ):
     site, now_s = create_site(tmp_path / "site", make_city(4, 1), loopback_addresses(4)), 10 * FENCE
-    theirs = Timeline((Stretch(0, now_s),), (Retraction(5, 2 * FENCE, 1000),), term=2, settled=1000)
+    theirs = Timeline((Stretch(0, now_s),), (Retraction(5, 2 * FENCE, 1000),))
     states = ([SimpleNamespace(newest_window=window) for window in each] for each in newest)
     cells = {number: SimpleNamespace(states=each) for number, each in enumerate(states)}
 

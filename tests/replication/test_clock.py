@@ -1,10 +1,12 @@
 from random import Random
 
-import msgspec
 import pytest
 
+from vicinal.core.configuration import TimeEntry
+from vicinal.core.process import KernelClock, kernel_clock
 from vicinal.core.timing import FOREVER, Timing
-from vicinal.replication.clock import INSIST_S, AgreedClock
+from vicinal.replication.acceptance import refused_step
+from vicinal.replication.clock import AgreedClock
 from vicinal.replication.interfaces import ReplicaConfig
 from vicinal.replication.messages import Heartbeat
 from vicinal.replication.recovery.voting_floor import EARLY_S, MARGIN_S, VotingFloor
@@ -20,26 +22,38 @@ class Node:
     def __init__(self, *stretches, made_s=TRUE_S - 100 * DAY_S):
         self.at_s = self.error_s = 0.0
         timeline = Timeline(tuple(Stretch(int(TRUE_S + a), int(TRUE_S + b)) for a, b in stretches))
-        self.clock = AgreedClock(lambda: TRUE_S + self.at_s + self.error_s, timeline=timeline, made_s=made_s)
+        self.kernel = KernelClock()
+        self.clock = AgreedClock(
+            lambda: TRUE_S + self.at_s + self.error_s,
+            timeline=timeline,
+            made_s=made_s,
+            kernel=lambda: self.kernel,
+        )
         self.clock.hear_timeline("n0", timeline)
 
-    def hear(self, own, *peers, gateways=(), kept=None, seconds=1):
+    def hear(self, own, *peers, gateways=(), kept=None, seconds=1, steady=False, gained_s=0):
         """Returns the error of the time that it would publish by, if any."""
         for _ in range(seconds):
             self.at_s, self.error_s = self.at_s + 1, own
             true_s = TRUE_S + self.at_s
             for number, error_s in enumerate(gateways):
-                self.clock.hear_gateway(f"g{number}", true_s + error_s, self.at_s)
+                self.clock.hear_gateway(f"g{number}", true_s + error_s, self.at_s, steady, gained_s)
             for number, error_s in enumerate(peers):
                 witnessed_s = None if kept is None or number else true_s + kept
                 self.clock.hear_peer(f"n{number}", true_s + error_s, self.at_s, self.at_s, witnessed_s)
         now_s = self.clock.witnessed_s(self.at_s)
         return now_s if now_s is None else round(now_s - true_s, 2)
 
+    def step(self):
+        return refused_step(self.clock, self.at_s)
+
+    def accept(self):
+        self.clock.accept(self.clock.timeline.entry + 1, TimeEntry(*self.step()[:2]))
+
 
 def running():
     node = Node((-DAY_S, 0))
-    assert node.hear(0, 0, 0, gateways=[0.3]) == 0
+    assert node.hear(0, 0, 0, gateways=[0.3], steady=True) == 0
     return node
 
 
@@ -69,12 +83,6 @@ def test_nodes_that_start_a_little_ahead_wait_for_a_gateway(errors):
     assert node.hear(*errors, gateways=[0.3], seconds=2) == 0
 
 
-def test_the_wait_for_a_retraction_is_no_shutdown_in_which_the_clocks_may_have_returned():
-    made = (Retraction(100, 200, 1000, at_s=1600, step_s=90),)
-    assert not Timeline((Stretch(0, 1000), Stretch(1605, 1700)), made).may_have_returned()
-    assert Timeline((Stretch(0, 1000), Stretch(1700, 1800)), made).may_have_returned()
-
-
 def test_a_lone_clock_is_not_believed():
     node = Node((-DAY_S, 0))
     assert node.hear(0, gateways=[0], seconds=20) is None
@@ -97,18 +105,91 @@ def test_time_runs_on_when_every_node_leaps_and_the_gateways_do_not(leap_s, gate
     assert running().hear(leap_s, leap_s, leap_s, gateways=gateways, seconds=100) == 0
 
 
-def test_a_leap_that_the_gateways_share_is_followed_and_so_is_its_correction():
+@pytest.mark.parametrize("step_s", [-DAY_S, -90, -20, -3, 3, 20, 90, DAY_S])
+def test_a_jump_that_the_gateways_share_is_never_followed(step_s):
     node = running()
-    assert node.hear(HOUR_S, HOUR_S, HOUR_S, gateways=[HOUR_S], seconds=100) == HOUR_S
-    assert node.hear(0, 0, 0, gateways=[0], seconds=2) == 0
-    assert node.clock.correction == (HOUR_S, True, 0)
+    assert (
+        node.hear(step_s, step_s, step_s, gateways=[step_s], seconds=7 * HOUR_S if step_s == 90 else 700) == 0
+    )
+    assert node.step()[:2] == (TRUE_S + node.at_s + step_s, step_s)
+    assert node.hear(0, 0, 0, gateways=[0]) == 0 and node.step() is None
+
+
+@pytest.mark.parametrize("step_s", [-DAY_S, -20, 20, DAY_S])
+def test_the_operator_can_accept_any_jump_once(step_s):
+    node = running()
+    node.hear(step_s, step_s, step_s, gateways=[step_s], seconds=15)
+    entry = TimeEntry(*node.step()[:2])
+    node.clock.accept(2, entry)
+    assert node.hear(step_s, step_s, step_s, gateways=[step_s]) == step_s and node.step() is None
+    node.clock.accept(2, entry)
+    assert node.hear(2 * step_s, 2 * step_s, 2 * step_s, gateways=[2 * step_s], seconds=15) == step_s
+
+
+def test_the_operator_can_accept_a_time_while_no_gateway_is_up():
+    node = Node((-9 * DAY_S, -DAY_S))
+    assert node.hear(0, 0, 0, seconds=20) is None
+    node.clock.accept(2, TimeEntry(TRUE_S + node.at_s, 0))
+    assert node.hear(0, 0, 0) == 0
+
+
+@pytest.mark.parametrize(("step_s", "taken"), [(5, True), (HOUR_S, True), (-20, True), (-HOUR_S, False)])
+def test_a_step_to_the_time_of_gateways_that_have_not_jumped_is_taken_unless_it_goes_far_back(step_s, taken):
+    """The nodes' machines were paused, or their clocks had drifted."""
+    assert running().hear(step_s, step_s, step_s, gateways=[step_s], steady=True) == step_s * taken
+
+
+def test_a_few_steady_gateways_do_not_outweigh_many_that_jumped():
+    node = running()
+    node.clock.hear_gateway("steady", TRUE_S + node.at_s + 90, node.at_s, True)
+    assert node.hear(90, 90, 90, gateways=[90] * 9, seconds=5) == 0
+
+
+@pytest.mark.parametrize(
+    ("step_s", "gained_s", "away_s", "taken"),
+    [(90, 0, 0, True), (90, 90, 0, False), (10, 0, 0, False), (90, 0, 40, False)],
+)
+def test_an_old_gateway_shows_a_pause_only_by_a_step_that_it_would_have_told_of(
+    step_s, gained_s, away_s, taken
+):
+    """It gains on the stale time of the first receipt, and forgets its gain when it starts again."""
+    node = running()
+    node.hear(0, 0, 0, gateways=[0], steady=None)
+    node.hear(0, 0, 0, seconds=1 + away_s)
+    node.hear(0, 0, 0, gateways=[step_s], steady=None, gained_s=gained_s)
+    later_s = step_s * (step_s > 15)
+    assert node.hear(*[step_s] * 3, gateways=[step_s], steady=None, gained_s=later_s) == step_s * taken
+
+
+@pytest.mark.parametrize(("slept_s", "taken"), [(HOUR_S, True), (60, False)])
+def test_a_suspension_that_the_kernel_counted_is_no_jump(slept_s, taken):
+    node = running()
+    node.kernel = KernelClock(suspended_s=slept_s)
+    assert node.hear(HOUR_S, HOUR_S, HOUR_S, gateways=[HOUR_S]) == HOUR_S * taken
+
+
+@pytest.mark.parametrize("before", [False, True, None])
+@pytest.mark.parametrize("after", [False, True])
+@pytest.mark.parametrize("step_s", [-20, HOUR_S])
+def test_only_a_step_forward_that_synchronises_the_clocks_needs_no_operator(before, after, step_s):
+    node = Node((-DAY_S, -100))
+    node.kernel = KernelClock(synchronised=before)
+    assert node.hear(0, 0, 0, gateways=[0], seconds=30) == 0
+    node.kernel, taken = KernelClock(synchronised=after), before is False and after and step_s > 0
+    assert node.hear(step_s, step_s, step_s, gateways=[step_s], seconds=3) == step_s * taken
+    assert node.clock.unsynchronised == (pytest.approx((TRUE_S - 59, TRUE_S + 31), abs=1) if taken else None)
+
+
+def test_the_kernel_is_read():
+    found = kernel_clock()
+    assert found.suspended_s >= 0 and found.synchronised in (False, True, None)
 
 
 @pytest.mark.parametrize("step_s", [-HOUR_S, -200 * DAY_S, -TRUE_S])
 def test_a_step_back_into_the_sites_past_is_not_followed_and_retracts_nothing(step_s):
     node = running()
     assert node.hear(step_s, step_s, step_s, gateways=[step_s], seconds=300) == 0
-    assert not node.clock.correction
+    assert not node.clock.restart_due
     assert Node((-DAY_S, 0)).hear(step_s, step_s, step_s, gateways=[step_s], seconds=300) is None
 
 
@@ -147,136 +228,70 @@ def test_no_leap_of_any_clocks_makes_more_time_pass_for_the_retention(seed):
     for _ in range(6):
         error_s = random.choice([0, 10 ** random.uniform(2, 8)])
         node.hear(error_s, error_s, error_s, gateways=random.choice([[], [0], [error_s]]), seconds=50)
+        if node.step() and random.random() < 0.5:
+            node.accept()
+            node.hear(error_s, error_s, error_s, gateways=[error_s], seconds=2)
         since_s = node.clock.timeline.run_back_s(node.clock.witnessed_s(node.at_s), HOUR_S)
         assert since_s <= TRUE_S + node.at_s - HOUR_S + STEP_S
 
 
 def test_a_timeline_that_missed_a_retraction_does_not_bring_the_future_back():
     ahead = Timeline((Stretch(0, 1000), Stretch(9000, 9100)))
-    corrected = ahead.retracting(1100, Retraction(110, 910, ahead.next_serial()))
-    assert corrected.merged(ahead) == ahead.merged(corrected) == corrected
-    assert corrected.stretches == (Stretch(0, 1000),)
+    corrected = ahead.accepting(2, TimeEntry(1100, -8000, (110, 910), 1000))
+    assert corrected.merged(ahead) == corrected and not corrected.may_work_with(ahead)
+    assert corrected.stretches == (Stretch(0, 1000), Stretch(1100, 1100))
     assert [corrected.void_serials(window) for window in (109, 110, 909, 910)] == [0, 1000, 1000, 0]
 
 
-@pytest.mark.parametrize(
-    "run_s",
-    [
-        400,
-        pytest.param(7 * HOUR_S, marks=pytest.mark.xfail(strict=True, reason="the step may be the mistake")),
-    ],
-)
-def test_a_correction_reaches_back_to_the_start_of_its_leap(run_s):
-    timeline = Timeline((Stretch(0, 1000), Stretch(1090, 1090 + run_s, leapt=True)))
-    assert timeline.leap_start_s(90, seen=True) == 1090
+def test_only_a_retraction_of_an_earlier_release_comes_from_a_peer():
+    ahead, earlier = Timeline((Stretch(9000, 9100),)), Timeline((Stretch(0, 9),), (Retraction(1, 9, 1000),))
+    assert ahead.merged(earlier) == earlier.merged(ahead) == earlier
+    assert ahead.may_work_with(earlier) and not earlier.may_work_with(ahead)
+    assert ahead.merged(ahead.accepting(2, TimeEntry(1100, -8000, (110, 910), 1000))) == ahead
 
 
-@pytest.mark.parametrize(("led_s", "from_s"), [(0, 1090), (50, 1040), (600, 1030)])
-def test_a_retraction_reaches_back_for_gateways_that_leapt_first_but_not_into_the_sites_past(led_s, from_s):
-    timeline = Timeline((Stretch(0, 1000), Stretch(1090, 1500, leapt=True, led_s=led_s)))
-    assert timeline.leap_start_s(90, seen=True) == from_s
+@pytest.mark.parametrize("run_s", [400, 7 * HOUR_S])
+@pytest.mark.parametrize("off_s", [0, 5, 200])
+def test_a_correction_reaches_back_to_the_start_of_its_leap(run_s, off_s):
+    timeline = Timeline((Stretch(0, 1000), Stretch(1090 + off_s, 1090 + off_s + run_s)))
+    assert timeline.suspect_from_s(-90, 1000 + off_s + run_s) == 1090
+
+
+def test_a_short_leap_at_a_start_is_named_however_many_longer_gaps_came_before():
+    stretches = [Stretch(1000 * at, 1000 * at + 500) for at in range(2 * STRETCHES_MAX)]
+    end_s = stretches[-1].end_s
+    timeline = Timeline().extended(*stretches, Stretch(end_s + 25, end_s + 300))
+    assert timeline.suspect_from_s(-20, end_s + 280) == end_s + 20
 
 
 def test_a_node_inherits_a_leap_and_never_a_future():
     node, at = Node(), int(TRUE_S)
-    past = Timeline((Stretch(at - 900, at - 500), Stretch(at - 100, at, leapt=True)))
+    past = Timeline((Stretch(at - 900, at - 500), Stretch(at - 100, at)))
     node.clock.inherit(past.extended(Stretch(at + 900, at + 950)), at)
     node.clock.inherit(past, at)
-    assert node.clock.timeline.undoes_leaps(400, restarted=False) and node.clock.timeline.end_s == at
+    assert node.clock.timeline == past
 
 
-def test_a_timeline_of_format_1_is_read():
-    found = msgspec.msgpack.decode(msgspec.msgpack.encode([[[5, 900]], [[1, 9, 1000]]]), type=Timeline)
-    assert found == Timeline((Stretch(5, 900),), (Retraction(1, 9, 1000),))
-
-
-def test_a_timeline_of_format_2_is_read():
-    stored = [[[5, 900, 7, True, 60]], [[1, 9, 1000, 20, 90, True, 0, ["c"]]], 3, 1000]
-    stretch, retraction = Stretch(5, 900, 7, True, 60), Retraction(1, 9, 1000, 20, 90, True, 0, ("c",))
-    found = msgspec.msgpack.decode(msgspec.msgpack.encode(stored), type=Timeline)
-    assert found == Timeline((stretch,), (retraction,), 3, 1000)
-
-
-def test_a_later_term_drops_a_retraction_unless_a_majority_had_it():
-    went_on, retracting = Timeline(term=5), Timeline(term=2).retracting(0, Retraction(1, 9, 1000))
-    assert went_on.merged(retracting).retractions == retracting.merged(went_on).retractions == ()
-    settled = retracting.in_next_term()
-    assert went_on.merged(settled).retractions == settled.merged(went_on).retractions == settled.retractions
-
-
-@pytest.mark.parametrize(("leap_s", "seconds"), [(90, 50), (300, 280), (HOUR_S, 3 * HOUR_S)])
-def test_a_leap_is_undone_at_once_however_long_it_lasted(leap_s, seconds):
-    node = running()
-    assert node.hear(leap_s, leap_s, leap_s, gateways=[leap_s], seconds=seconds) == leap_s
-    assert node.hear(0, 0, 0, gateways=[0], seconds=12) == 0
-    assert node.clock.correction
-
-
-@pytest.mark.parametrize("step_s", [-300, -HOUR_S, -3 * HOUR_S])
-def test_a_step_back_of_another_length_does_not_undo_a_shutdown(step_s):
+@pytest.mark.parametrize("step_s", [-3 * HOUR_S, -2 * DAY_S])
+def test_a_step_back_that_fits_into_no_gap_names_no_period(step_s):
     node = Node((-9 * DAY_S, -DAY_S - 2 * HOUR_S), (-DAY_S, 0))
     assert node.hear(0, 0, 0, gateways=[0.3]) == 0
     assert node.hear(step_s, step_s, step_s, gateways=[step_s], seconds=100) == 0
-    assert node.hear(step_s, step_s, step_s, gateways=[step_s], seconds=int(INSIST_S)) == step_s
-    assert not node.clock.correction
+    assert "most likely wrong" in node.step().misdating()
 
 
-@pytest.mark.parametrize(("down_s", "step_s"), [(70, -100), (HOUR_S, -HOUR_S), (DAY_S, -HOUR_S)])
-def test_a_step_back_over_what_may_have_been_a_shutdown_must_stand_for_ten_minutes(down_s, step_s):
-    node = Node((-9 * DAY_S, -down_s))
-    assert node.hear(0, 0, 0, gateways=[0.3], seconds=20) == 0
-    for _ in range(2):
-        assert node.hear(step_s, step_s, step_s, gateways=[step_s], seconds=int(INSIST_S) // 2 + 10) == 0
-        assert node.hear(0, 0, 0, gateways=[0], seconds=40) == 0
-        assert not node.clock.correction
-        node.clock.timeline = Node(
-            (-9 * DAY_S, node.at_s - 20 - down_s), (node.at_s - 20, node.at_s)
-        ).clock.timeline
-    assert node.hear(step_s, step_s, step_s, gateways=[step_s], seconds=int(INSIST_S) + 2) == step_s
-    assert node.clock.correction == (-step_s, False, INSIST_S)
-
-
-@pytest.mark.parametrize(
-    ("before_s", "since_s", "at_once"), [(10, 25, True), (10, 115, False), (900, 600, True)]
-)
-def test_a_restart_undoes_a_leap_at_once_only_if_the_time_before_it_had_stood_for_longer(
-    before_s, since_s, at_once
-):
-    """Otherwise the leap may have corrected a clock that is slow at every boot."""
-    node = running()
-    node.hear(0, 0, 0, gateways=[0], seconds=before_s)
-    node.hear(130, 130, 130, gateways=[130], seconds=since_s)
-    restarted = Node()
-    restarted.at_s, restarted.clock.timeline = node.at_s + 20, node.clock.timeline
-    assert restarted.hear(0, 0, 0, gateways=[0], seconds=20) == (0 if at_once else None)
-    assert (restarted.clock.correction or (0, False))[1] == at_once
-
-
-def test_nodes_that_restart_out_of_a_short_leap_at_boot_still_retract_it():
+def test_nodes_that_restart_out_of_a_short_leap_at_boot_wait_for_the_operator():
     node = Node((-DAY_S, -40), (270, 300))
-    assert node.hear(0, 0, 0, gateways=[0], seconds=int(INSIST_S) - 5) is None
-    assert node.hear(0, 0, 0, gateways=[0], seconds=10) == 0
-    assert node.clock.correction.waited_s >= INSIST_S
+    assert node.hear(0, 0, 0, gateways=[0], seconds=100) is None
+    assert node.step() == (TRUE_S + 100, -200, TRUE_S + 100)
+    node.accept()
+    assert node.hear(0, 0, 0, gateways=[0]) == 0
 
 
-def test_a_paused_machine_confirms_nothing_by_what_it_heard_before():
+def test_a_paused_machine_takes_the_time_of_its_only_peer_once_the_gateways_have_it():
     node = running()
-    assert node.clock.confirmed_since(0, node.at_s) is False
-    node.hear(0, 0, gateways=[0.3], kept=0)
-    assert node.clock.confirmed_since(0, node.at_s)
-    paused_s = node.at_s + 0.5
     assert node.hear(0, 100, kept=100, seconds=8) == 0
-    assert not node.clock.confirmed_since(paused_s, node.at_s) and not node.clock.correction
     assert node.hear(0, 100, kept=100, gateways=[100.3]) == 100
-
-
-def test_a_node_that_no_gateway_calls_confirms_the_time_by_those_of_its_peers():
-    node = running()
-    node.hear(0, 0, kept=0, seconds=40)
-    assert not node.clock.confirmed_since(node.at_s, node.at_s)
-    now_s = TRUE_S + node.at_s
-    node.clock.hear_peer("n0", now_s, node.at_s, node.at_s, now_s, (now_s, 4))
-    assert node.clock.confirmed_since(node.at_s, node.at_s)
 
 
 @pytest.mark.parametrize("rate", [0.04, -0.1, 0.001])
@@ -306,10 +321,11 @@ def test_a_retraction_voids_nothing_in_a_cell_that_it_spares():
 def test_a_node_that_hears_no_gateway_lets_those_of_its_peer_break_the_tie():
     node = running()
     node.hear(0, 0, seconds=40)
-    node.clock.hear_peer(
-        "n0", TRUE_S + node.at_s + 40, node.at_s, node.at_s, None, (TRUE_S + node.at_s + 40, 4)
-    )
-    assert node.clock.witnessed_s(node.at_s) == TRUE_S + node.at_s + 40
+    later_s = TRUE_S + node.at_s + 40
+    node.clock.hear_peer("n0", later_s, node.at_s, node.at_s, later_s - 40, (later_s, 4))
+    assert node.step().by_s == 40
+    node.clock.hear_peer("n0", later_s, node.at_s, node.at_s, later_s, (later_s, 4))
+    assert node.clock.witnessed_s(node.at_s) == later_s
 
 
 @pytest.mark.parametrize(
@@ -343,7 +359,7 @@ def test_many_leaps_do_not_count_as_time_that_was_run(leap_s):
     node = Node((-10, 0))
     for leaps in range(4 * STRETCHES_MAX):
         error_s = leaps * leap_s
-        assert node.hear(error_s, error_s, error_s, gateways=[error_s], seconds=12) == error_s
+        assert node.hear(error_s, error_s, error_s, gateways=[error_s], seconds=12, steady=True) == error_s
     timeline, now_s = node.clock.timeline, node.clock.witnessed_s(node.at_s)
     assert timeline.run_back_s(now_s, node.at_s + 11) is None
     assert timeline.merged(timeline).run_back_s(now_s, node.at_s / 2)

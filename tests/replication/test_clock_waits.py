@@ -22,13 +22,16 @@ def test_after_a_shutdown_one_clock_that_is_behind_does_not_make_the_nodes_wait_
     assert Node((-DAY_S, -600)).hear(0, 0, -behind_s, seconds=25) == 0
 
 
-@pytest.mark.parametrize("at_a_boot", [False, unless("the correction may be the mistake", True)])
+@pytest.mark.parametrize("at_a_boot", [False, True])
 def test_publishing_resumes_within_two_minutes_of_a_leaps_correction(at_a_boot):
     async def story(faults):
         await faults.shutdown(5, 900) if at_a_boot else faults.world.set_clocks(900)
         await asyncio.sleep(60)
         faults.world.set_clocks(0)
-        await asyncio.sleep(120)
+        await asyncio.sleep(10)
+        if at_a_boot:
+            await faults.world.accept()
+        await asyncio.sleep(110)
         complaints.append(faults.world.complaint())
 
     complaints = []
@@ -36,8 +39,9 @@ def test_publishing_resumes_within_two_minutes_of_a_leaps_correction(at_a_boot):
     assert complaints == [None]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its version would fall meanwhile")
-def test_a_period_that_holds_the_start_of_a_retraction_is_readable_whenever_its_windows_are():
+def test_a_period_that_holds_the_start_of_a_leap_is_readable_whenever_its_windows_are():
+    """Running nodes retract nothing. After the operator's retraction it waits, or its version would fall."""
+
     async def story(faults):
         host, first = faults.hosts[0], clocks.TIMING.window_at(true_s() - 50)
         faults.world.set_clocks(90)

@@ -102,8 +102,8 @@ def test_with_one_replica_down_gateways_that_are_ahead_do_not_hold_back_a_restar
 def test_a_retraction_that_a_recut_brings_from_other_nodes_spares_the_cell():
     async def story(world, host, *_):
         first = TIMING.window_at(true_s())
-        timeline = host.clock.timeline.retracting(
-            true_s(), Retraction(first, first + 99, 1000, spared=("cell",))
+        timeline = replace(
+            host.clock.timeline, retractions=(Retraction(first, first + 99, 1000, spared=("cell",)),)
         )
         for each in world.hosts.values():
             each.crash()
@@ -275,8 +275,8 @@ def test_two_replicas_that_each_retracted_by_itself_learn_of_the_others_retracti
         first = TIMING.window_at(true_s()) + 100
         for late, host in enumerate((one, other)):
             host.crash()
-            host.clock.timeline = host.clock.timeline.retracting(
-                true_s(), Retraction(first + late, first + 999, 1000)
+            host.clock.timeline = replace(
+                host.clock.timeline, retractions=(Retraction(first + late, first + 999, 1000),)
             )
             host.boot()
         await asyncio.sleep(5)

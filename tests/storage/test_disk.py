@@ -22,7 +22,7 @@ from tests.storage.contract import BASE, report_of, value_of
 from tests.storage.writer import CELL
 from vicinal.core.errors import Damaged, InputError, Unavailable
 from vicinal.replication.store import FOREVER, SPAN, Mended, StoredReport, Vote, digest_of
-from vicinal.replication.timeline import Retraction, Timeline
+from vicinal.replication.timeline import Retraction
 from vicinal.site import locks, paths
 from vicinal.site.auth import credentials
 from vicinal.site.auth.tokens import Access, Role
@@ -38,7 +38,7 @@ from vicinal.storage.disk import Disk
 from vicinal.storage.files import CellFiles
 from vicinal.storage.maintenance.backup import back_up, restore
 from vicinal.storage.maintenance.labelling import label_files
-from vicinal.storage.maintenance.retraction import reinstate, retract
+from vicinal.storage.maintenance.retraction import retract
 from vicinal.storage.store import SqliteStore
 
 
@@ -396,32 +396,6 @@ def test_a_retraction_takes_out_only_its_windows_and_keeps_their_files(tmp_path)
     assert any(void[0].detail[:100] in path.read_bytes() for path in copies)
 
 
-def test_what_a_retraction_set_aside_is_restored_above_what_was_published_meanwhile(tmp_path):
-    files, real = CellFiles(tmp_path, CELL), [value_of(BASE), value_of(BASE + 1, 2), value_of(BASE + SPAN, 7)]
-    use(tmp_path, lambda store: store.commit(real))
-    use(tmp_path, lambda store: store.add_reports([StoredReport.of(BASE + 2, b"real")]))
-    wrong = Retraction(BASE + 1, BASE + SPAN + 1, 1000)
-    retract(files, [wrong])
-    use(tmp_path, lambda store: store.commit([value_of(BASE + 1, 1001), value_of(BASE + 2, 1001)]))
-    use(tmp_path, lambda store: store.add_reports([StoredReport.of(BASE + 2, b"misdated")]))
-    undoing = Retraction(wrong.first, wrong.end, 2000, restores=1000)
-    for _ in range(2):
-        retract(files, [undoing], [wrong])
-        reinstate(
-            files,
-            Timeline((), (wrong, undoing)),
-            undoing,
-            lambda summary, detail, by: (summary, b"%d" % by + detail),
-        )
-
-    async def look(store):
-        raised = [type(v)(v.window, v.serial + 2000, v.used, v.summary, b"2000" + v.detail) for v in real[1:]]
-        assert [await store.value(window) for window in await store.serials(0, FOREVER)] == [real[0], *raised]
-        assert await store.reports(BASE + 2) == [StoredReport.of(BASE + 2, b"real")]
-
-    use(tmp_path, look)
-
-
 def test_a_second_leap_within_a_retraction_keeps_no_report_of_the_future(tmp_path):
     files, first = CellFiles(tmp_path, CELL), Retraction(BASE, BASE + SPAN, 1000)
     late, early = StoredReport.of(BASE + 1, b"late"), StoredReport.of(BASE + 9, b"early")
@@ -434,35 +408,6 @@ def test_a_second_leap_within_a_retraction_keeps_no_report_of_the_future(tmp_pat
         assert await store.pending() == {late.window: 1}
 
     use(tmp_path, look)
-
-
-def test_serials_do_not_double_with_each_restoration(tmp_path):
-    files, made = CellFiles(tmp_path, CELL), []
-    use(tmp_path, lambda store: store.commit([value_of(BASE, 2)]))
-    for serial in range(1 << 30, (1 << 30) + 10_000, 2000):
-        made += [
-            Retraction(BASE, BASE + 1, serial),
-            Retraction(BASE, BASE + 1, serial + 1000, restores=serial),
-        ]
-        retract(files, made[-2:-1], made[:-2])
-        retract(files, made[-1:], made[:-1])
-        reinstate(files, Timeline((), tuple(made)), made[-1], lambda summary, detail, _: (summary, detail))
-    with closing(Archive(tmp_path, CELL)) as archive:
-        assert archive.serials(0, FOREVER) == {BASE: made[-1].serial + 2}
-
-
-@pytest.mark.parametrize("lifts", [(3000, 5000), (5000, 3000)])
-def test_real_windows_come_back_though_two_nodes_weighed_their_retraction_differently(tmp_path, lifts):
-    files, made = CellFiles(tmp_path, CELL), [Retraction(BASE, BASE + 1, 1000, lift=lift) for lift in lifts]
-    use(tmp_path, lambda store: store.commit([value_of(BASE)]))
-    retract(files, made[:1])
-    use(tmp_path, lambda store: store.commit([replace(value_of(BASE, lifts[0] + 1), detail=b"misdated")]))
-    retract(files, made[1:], made[:1])
-    undoing = Retraction(BASE, BASE + 1, 2000, restores=1000, lift=20_000)
-    retract(files, [undoing], made)
-    reinstate(files, Timeline((), (*made, undoing)), undoing, lambda summary, detail, _: (summary, detail))
-    with closing(Archive(tmp_path, CELL)) as archive:
-        assert archive.value(BASE) == replace(value_of(BASE), serial=20_001)
 
 
 def test_an_old_sqlite_is_refused_by_name(tmp_path, monkeypatch):

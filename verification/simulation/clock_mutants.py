@@ -2,24 +2,13 @@
 
 from unittest.mock import patch
 
-from vicinal.replication import retractor
+from msgspec.structs import replace
+
+from vicinal.replication import acceptance
 from vicinal.replication.clock import AgreedClock
 from vicinal.replication.gateway_clocks import GatewayClocks
 from vicinal.replication.replica import Replica
-from vicinal.replication.retractor import Retractor
 from vicinal.replication.timeline import Timeline
-
-
-def _union(ours, theirs):
-    return tuple(sorted({*ours.retractions, *theirs.retractions}))
-
-
-def _any_gap_is_a_leap(original=Timeline.undoes_leaps):
-    def undoes_leaps(timeline, step_s, restarted):
-        leapt = tuple(each._replace(leapt=True) for each in timeline.stretches)
-        return original(Timeline(leapt), step_s, restarted)
-
-    return patch.object(Timeline, "undoes_leaps", undoes_leaps)
 
 
 def _median_is_enough(original=AgreedClock._start):
@@ -29,33 +18,46 @@ def _median_is_enough(original=AgreedClock._start):
     return patch.object(AgreedClock, "_start", start)
 
 
+def _any_gateway_is_steady(original=GatewayClocks.recent):
+    return patch.object(
+        GatewayClocks, "recent", lambda clocks, at_s, only_steady=False: original(clocks, at_s)
+    )
+
+
+def _old_gateways_never_gain(original=GatewayClocks.stayed_steady):
+    return patch.object(GatewayClocks, "stayed_steady", lambda *given: original(*given[:-1], 0))
+
+
+def _future_stays(original=Timeline.accepting):
+    def accepting(timeline, number, entry):
+        return original(timeline, number, entry).extended(*timeline.stretches)
+
+    return patch.object(Timeline, "accepting", accepting)
+
+
+def _nothing_is_weighed(original=acceptance.outweighing_serial):
+    def serial(views):
+        return original([replace(each, weight=0) for each in views])
+
+    return patch.object(acceptance, "outweighing_serial", serial)
+
+
 MUTANTS = {
-    "any gap counts as a leap that was seen": _any_gap_is_a_leap,
-    "one node's word is enough to retract": lambda: patch.object(
-        AgreedClock, "confirmed_since", lambda *_: True
-    ),
+    "a jump that the gateways share is followed": _any_gateway_is_steady,
+    "an old gateway's jump is taken for a pause": _old_gateways_never_gain,
+    "paused nodes keep their stale time": lambda: patch.object(AgreedClock, "_may_step", lambda *_: False),
     "a starting node believes the median alone": _median_is_enough,
-    "a retraction that no majority had is applied late": lambda: patch.object(
-        Timeline, "retractions_with", _union
+    "nodes start in time that was run through": lambda: patch.object(AgreedClock, "_may_be", lambda *_: True),
+    "an entry leaves the future in the timeline": _future_stays,
+    "a peer that lacks an entry gives the time": lambda: patch.object(
+        Timeline, "may_work_with", lambda *_: True
     ),
-    "nothing is restored when the clocks return": lambda: patch.object(
-        Retractor, "_clocks_returned", lambda *_: False
+    "an error begins with the nodes' start": lambda: patch.object(
+        Timeline, "suspect_from_s", lambda timeline, _, to_s: min(timeline.stretches[-1].start_s, to_s)
     ),
-    "a mistaken restoration stands": lambda: patch.object(Retractor, "_mistaken_restorations", lambda _: []),
-    "a leap keeps the windows that have passed": lambda: patch.object(
-        Timeline, "leap_start_s", lambda *_: None
-    ),
-    "a return while the nodes are stopped goes unseen": lambda: patch.object(
-        AgreedClock, "_returned_while_down", lambda *_: False
-    ),
-    "a return that only gateways saw goes unseen": lambda: patch.object(
-        GatewayClocks, "gained_s", lambda *_: 0
-    ),
-    "a leap begins with the nodes'": lambda: patch.object(GatewayClocks, "jumped_s", lambda *_: 0),
-    "reports are taken just before a retraction": lambda: patch.object(AgreedClock, "retracting", False),
-    "a retraction's serial does not outweigh its windows": lambda: patch.object(
-        retractor, "OUTWEIGHED_MAX", 0
-    ),
+    "a retraction ends with the newest window": lambda: patch.object(acceptance, "SPREAD_S", 0),
+    "reports are taken just before a retraction": lambda: patch.object(AgreedClock, "restart_due", False),
+    "a retraction's serial does not outweigh its windows": _nothing_is_weighed,
     "a period is read before a retracted window is back": lambda: patch.object(
         Replica, "_awaits_republishing", lambda *_: False
     ),

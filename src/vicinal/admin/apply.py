@@ -27,7 +27,7 @@ from vicinal.admin.exchange import (
 )
 from vicinal.admin.stragglers import advice_on
 from vicinal.core.configuration import SharedSettings
-from vicinal.core.errors import InputError, Unavailable
+from vicinal.core.errors import Unavailable
 from vicinal.core.timing import FOREVER, time_text
 from vicinal.node.messages.cluster import News
 from vicinal.replication.reconfiguration.messages import AskNotes, Notes
@@ -126,7 +126,6 @@ async def _make(
     site = client.site
     alters_results = not change.recut_because and _alters_results(site, change)
     if change.recut_because:
-        _check_correction(site, request, news)
         notes = await _prepare_recut(client, change, notes, news, say)
     else:
         confirmation.require(quorums := _quorums(site, change), notes)
@@ -252,16 +251,6 @@ def _concerned(site: Site, change: Change) -> list[Cell]:
     corrections = old.corrections if new.corrections is None else new.corrections
     districts = districts_concerned(old.city, new.city or old.city, old.corrections, corrections)
     return [cell for cell in change.cells if districts.intersection(cell.districts)]
-
-
-def _check_correction(site: Site, request: Request, news: dict[str, News]) -> None:
-    """A plan that is passed gets no window back, if the step that made it seem misdated was the mistake."""
-    plan, doubted = site.plans[-1], any(each.timeline.in_doubt() for each in news.values())
-    if doubted and not request.recut and plan.made_in_a_leap(agreed_now_s(news)):
-        raise InputError(
-            f"the clocks have been set back to before plan {plan.number} was made, and no node saw them "
-            "leap; check the nodes' time, and only if it is right run this again with --recut"
-        )
 
 
 def _holders(site: Site, news: dict[str, News]) -> set[str]:

@@ -12,6 +12,7 @@ import msgspec
 
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.node.messages.cluster import AskNews, Grants, News, Release, SiteReply, SiteRequest
+from vicinal.replication.acceptance import AskTime, TimeView
 from vicinal.replication.messages import Done
 from vicinal.rpc.connection import RpcConnection
 from vicinal.site import paths
@@ -25,7 +26,9 @@ from vicinal.site.site import Site
 
 CONNECT_S = 3.0
 ASK_S = 5.0
-_REPLIES: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(SiteReply | Done)
+_REPLIES: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(SiteReply | TimeView | Done)
+
+Order = SiteRequest | Release | AskTime
 
 
 class AdminClient:
@@ -41,9 +44,7 @@ class AdminClient:
     def strangers(self) -> list[str]:
         return sorted(name for name, shown in self._certificates.items() if self.access.peer(shown) != name)
 
-    async def call(
-        self, name: str, request: SiteRequest | Release, timeout_s: float = ASK_S, anyone: bool = False
-    ) -> Any:
+    async def call(self, name: str, request: Order, timeout_s: float = ASK_S, anyone: bool = False) -> Any:
         """Asks one node. Unless `anyone` is set, it refuses a stranger."""
         if name not in self._connections or self._connections[name].closed.is_set():
             node = self.site.node(name)
@@ -66,7 +67,7 @@ class AdminClient:
         return await self._connections[name].call(request, timeout_s)
 
     async def call_all(
-        self, request: SiteRequest | Release, names: list[str] | None = None, anyone: bool = False
+        self, request: Order, names: list[str] | None = None, anyone: bool = False
     ) -> dict[str, Any]:
         """Asks the named nodes, or all, at once. Returns the answers of those that give one."""
 

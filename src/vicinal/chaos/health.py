@@ -36,6 +36,7 @@ class Status(msgspec.Struct):
     cells: list[CellStatus]
     current_cells: list[str]
     gateways: list[_Gateway]
+    problems: list[str] = []
 
 
 async def status(session: aiohttp.ClientSession, url: str) -> Status | None:

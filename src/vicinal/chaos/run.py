@@ -37,6 +37,7 @@ SLOW_KINDS = {
     "restore-all": 3,
     "slow-node": 3,
     "storm": 2,
+    "clocks-jump": 4,
     **dict.fromkeys(("stall", "boot-two-wrong-clocks", "clocks-leap", "blackout-in-edit"), 4),
     **dict.fromkeys(("edit", "edit-one-down"), 4),
     **dict.fromkeys(("add-nodes", "retire-node", "recut", "kill-in-change"), 8),

@@ -1,14 +1,20 @@
 """Sets up a long-running process: its logging, its limits on files and cores, and its machine's boot."""
 
+import ctypes
 import logging
 import math
 import os
 import resource
 import secrets
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
+from typing import NamedTuple
+
+_TIME_ERROR, _NTP_BYTES = 5, 256
+"""What `ntp_gettime` returns for an unsynchronised clock, and room for the structure that it fills."""
 
 
 def start_logging(name: str, level: int = logging.INFO) -> None:
@@ -39,6 +45,24 @@ def suspended_s() -> float:
     """For how long the monotonic clock has stood still since the boot."""
     since_boot = getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)
     return abs(time.clock_gettime(since_boot) - time.clock_gettime(time.CLOCK_MONOTONIC))
+
+
+class KernelClock(NamedTuple):
+    """What the kernel knows of this machine's clocks."""
+
+    suspended_s: float = 0.0
+    synchronised: bool | None = None
+    """Whether a time service has set the wall clock, and keeps it right. None if the system cannot say."""
+
+
+def kernel_clock() -> KernelClock:
+    state = read(ctypes.create_string_buffer(_NTP_BYTES)) if (read := _ntp_gettime()) else -1
+    return KernelClock(suspended_s(), None if state < 0 else state != _TIME_ERROR)
+
+
+@cache
+def _ntp_gettime() -> Callable[[object], int] | None:
+    return getattr(ctypes.CDLL(None), "ntp_gettime", None)
 
 
 def core_count() -> int:

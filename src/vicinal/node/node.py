@@ -97,7 +97,6 @@ class Node:
         orders = GatewayOrders(
             data_dir,
             lambda: (
-                self._timekeeper.resend,
                 config_state.superseded,
                 *(cell.outage() for cell in self._cells.values()),
             ),
@@ -114,7 +113,9 @@ class Node:
             lambda: self._server.crowded(),
             background,
         )
-        self._link = Link(access, self._ingest, config_state, self._from_peer, self._from_peer_at_once)
+        self._link = Link(
+            access, self._ingest, config_state, self._from_peer, self._from_peer_at_once, self._timekeeper
+        )
         self._reads = ReadProcess(
             [str(site.path), name, str(data_dir)],
             self._cells,
@@ -164,6 +165,7 @@ class Node:
         return self._clock.now_s(monotonic_s()) or time.time()
 
     def _take_up(self, configuration: Configuration) -> None:
+        self._timekeeper.take_up()
         for name, cell in list(self._cells.items()):
             cell.take_up(self._config(name))
             if self._name not in cell.config.replicas:
@@ -298,7 +300,11 @@ class Node:
             gateways=self._ingest.gateway_statuses(),
             problems=problems,
             loaded_cells=self._pool.loaded_cells(),
-            warnings=[*self._config_state.warnings(), *(each for cell in awake for each in cell.warnings())],
+            warnings=[
+                *self._config_state.warnings(),
+                *self._timekeeper.warnings(),
+                *(each for cell in awake for each in cell.warnings()),
+            ],
             counters={**self._ingest.counters, **self._server.counters},
             deleted_before=self._config_state.retention.deleted_before,
             clock_agreed=agreed_s is not None,
@@ -334,6 +340,6 @@ def run(site_path: Path, name: str, data_dir: Path | None = None) -> None:
             label_files(data_dir)
             uvloop.run(serve())
     except Restart as reason:
-        log.warning("starting again, %s", str(reason) or "to retract windows that were published too soon")
+        log.warning("starting again, %s", reason)
         command = ["-Pm", "vicinal", "central", str(site_path), "--node", name, "--data", str(data_dir)]
         os.execv(sys.executable, [sys.executable, *command])

@@ -2,6 +2,9 @@
 
 Nodes tend to share a source of time, so they can be wrong together. They publish only at a time that is
 *witnessed*: by gateways, by a peer that has kept running, or by following on from the site's `Timeline`.
+From then on they keep it by their monotonic clocks. They follow drift, but no jump of the wall clocks: that
+waits until the clocks return, or the operator accepts it. `_may_step` has the exceptions.
+
 Every clock is kept as an offset from this machine's monotonic clock. Monotonic time is always passed in.
 """
 
@@ -11,6 +14,8 @@ from dataclasses import dataclass
 from statistics import median_low
 from typing import NamedTuple
 
+from vicinal.core.configuration import TimeEntry
+from vicinal.core.process import KernelClock
 from vicinal.replication.gateway_clocks import AGREEMENT_S as AGREEMENT_S
 from vicinal.replication.gateway_clocks import EARLIEST_S, GatewayClocks, Offsets
 from vicinal.replication.gateway_clocks import GATEWAY_MEMORY_S as GATEWAY_MEMORY_S
@@ -26,8 +31,6 @@ It is less than any difference between time zones.
 """
 SILENCE_S = 12.0
 """How long a starting node listens before it takes the gateways to be silent."""
-INSIST_S = 600.0
-"""Nodes and gateways must agree for this long to set the time back, unless that undoes a leap."""
 NOTE_S = 10.0
 GATEWAYS_AGREED_MIN = 3
 
@@ -35,33 +38,12 @@ GatewayTime = tuple[float, int]
 """The median time of the gateways that a node hears, and how many agree with it."""
 
 
-class Correction(NamedTuple):
-    """A step back that makes the windows after it a mistake."""
-
-    step_s: float
-    seen: bool
-    """Whether running nodes saw the leap that it undoes."""
-    waited_s: float = 0.0
-    """How long the nodes went on by the old time, or by none, before they believed it."""
-
-
 class _Peer(NamedTuple):
-    asked_s: float
     heard_s: float
     wall_s: float
     witnessed_s: float | None
     gateways: list[float]
     """An offset for each gateway that agrees with the median of those that it hears."""
-
-
-@dataclass
-class _Insisting:
-    """Nodes and gateways keep agreeing on a time that the site has passed."""
-
-    offset_s: float
-    since_s: float
-    last_s: float
-    corrects: bool
 
 
 @dataclass
@@ -83,9 +65,6 @@ class _Witnessed:
     """Windows are published by this time."""
 
     offset_s: float
-    since_s: float
-    leapt_after_s: float | None
-    """If it began with a leap, for how long the time before it had stood."""
     noted: tuple[float, float] | None = None
     """The monotonic and the agreed time at which it last extended the timeline."""
 
@@ -97,7 +76,8 @@ class AgreedClock:
     |---|---|---|
     | Unset, agreed | Agreed | Most of the nodes that are heard agree |
     | Unset, agreed | Witnessed | `_start` finds a witness |
-    | Witnessed | Witnessed, at another time | `_run_on` finds a witness for a step |
+    | Witnessed | Witnessed, at another time | A peer has taken that step, or `_may_step` allows it |
+    | Witnessed | Agreed | The operator accepts a step |
     """
 
     def __init__(
@@ -107,28 +87,28 @@ class AgreedClock:
         timeline: Timeline | None = None,
         made_s: float = 0.0,
         silence_s: float = SILENCE_S,
+        kernel: Callable[[], KernelClock] = KernelClock,
     ) -> None:
         """Starts unset. While the node is `alone`, its own clock counts as the nodes' median."""
         self.wall_s = wall_s
         self.timeline = timeline or Timeline()
-        self.correction: Correction | None = None
-        """Set if taking up the present time calls for a retraction."""
-        self.left_offset_s: float | None = None
-        """The offset that this node last ran with, if its machine has not been booted since."""
-        self.has_lone_cell = False
-        """Whether this node is some cell's only replica, and so must make its own retractions."""
+        self.refused_s = 0.0
+        """How far the nodes' clocks are ahead of the site's time, while only the operator can allow that."""
+        self.unsynchronised: tuple[float, float] | None = None
+        """The period that was dated by clocks which the kernel has since synchronised with a step."""
         self._applied = self.timeline.retractions
         self._state: _Unset | _Agreed | _Witnessed = _Unset()
         self._alone = alone
         self._made_s = made_s
         self._silence_s = silence_s
+        self._read_kernel = kernel
+        self._kernel = self._kernel_before = KernelClock()
+        """Now, and when this machine's clock last had the site's time."""
         self._kept_offset_s: float | None = None
         self._peers: dict[str, _Peer] = {}
         self._timelines: dict[str, Timeline] = {}
         self._gateways = GatewayClocks()
         self._listening_s: float | None = None
-        self._insisting: _Insisting | None = None
-        self._in_term = False
 
     @property
     def witnessed(self) -> bool:
@@ -136,13 +116,8 @@ class AgreedClock:
 
     @property
     def restart_due(self) -> bool:
-        """Whether the retractions are no longer those that this node's files have undergone."""
+        """Whether there are retractions that this node's files have yet to undergo."""
         return self.timeline.retractions != self._applied
-
-    @property
-    def retracting(self) -> bool:
-        """Whether a report that is taken now might be set aside with the windows of a wrong time."""
-        return self.correction is not None or self.restart_due
 
     @property
     def last_s(self) -> float:
@@ -164,15 +139,21 @@ class AgreedClock:
     def vouched_s(self, monotonic_s: float) -> float | None:
         """The time, if reports may be taken by it and gateways may prove their clocks against it."""
         now_s = self.witnessed_s(monotonic_s)
-        return None if self.retracting else now_s
+        return None if self.restart_due else now_s
 
     def kept_s(self, monotonic_s: float) -> float | None:
         """The latest time that two nodes' own clocks have agreed on, run on. No clock can set it back."""
         return None if self._kept_offset_s is None else monotonic_s + self._kept_offset_s
 
-    def stood_s(self, monotonic_s: float) -> float:
-        """For how long the time has been witnessed without a step."""
-        return monotonic_s - self._state.since_s if isinstance(self._state, _Witnessed) else 0.0
+    def accept(self, number: int, entry: TimeEntry) -> None:
+        """Takes up an entry of the chain, once. After a step it finds its time again, as at a start."""
+        if number <= self.timeline.entry:
+            return
+        self.timeline = self.timeline.accepting(number, entry)
+        self._timelines.clear()
+        if isinstance(self._state, _Witnessed) and entry.step_s:
+            self._state, self.refused_s = _Agreed(self._state.offset_s + entry.step_s), 0.0
+            self._peers.clear()
 
     def hear_peer(
         self,
@@ -186,9 +167,7 @@ class AgreedClock:
         if monotonic_s - asked_s <= AGREEMENT_S:
             at_s = (asked_s + monotonic_s) / 2
             theirs = [gateways[0] - at_s] * gateways[1] if gateways else []
-            self._peers[peer] = _Peer(
-                asked_s, monotonic_s, wall_s - at_s, witnessed_s and witnessed_s - at_s, theirs
-            )
+            self._peers[peer] = _Peer(monotonic_s, wall_s - at_s, witnessed_s and witnessed_s - at_s, theirs)
             self._decide(monotonic_s)
 
     def hear_timeline(self, peer: str, timeline: Timeline) -> None:
@@ -201,8 +180,14 @@ class AgreedClock:
         if (timeline.end_s or math.inf) <= min(witnessed_s, self.wall_s()) + STEP_S:
             self.timeline = self.timeline.merged(timeline)
 
-    def hear_gateway(self, gateway: str, sent_s: float, monotonic_s: float, gained_s: int = 0) -> None:
-        self._gateways.hear(gateway, sent_s, monotonic_s, gained_s)
+    def hear_gateway(
+        self, gateway: str, sent_s: float, monotonic_s: float, steady: bool | None = None, gained_s: int = 0
+    ) -> None:
+        offset_s = sent_s - monotonic_s
+        if steady is None:
+            agrees = self.witnessed and _near(offset_s, self._state.offset_s)
+            steady = agrees or self._gateways.stayed_steady(gateway, offset_s, monotonic_s, gained_s)
+        self._gateways.hear(gateway, offset_s, monotonic_s, steady)
         if not self.witnessed and sent_s >= EARLIEST_S:
             self._decide(monotonic_s)
 
@@ -222,26 +207,12 @@ class AgreedClock:
         recent = self._gateways.recent(monotonic_s)
         return None if (at_s := recent.median_s) is None else (monotonic_s + at_s, recent.agreeing(at_s))
 
-    def confirmed_since(self, since_s: float, monotonic_s: float) -> bool:
-        """Whether a majority of nodes keep this time and gateways bear it out, by what was heard since then.
-
-        What was heard earlier proves nothing: a paused machine cannot tell how long ago that was.
-        """
-        offset_s, peers = self._state.offset_s, self._recent_peers(monotonic_s)
-        agreed = sum(peer.asked_s >= since_s and _near(peer.witnessed_s, offset_s) for peer in peers)
-        majority = 2 * (1 + agreed) > 1 + len(peers) and (agreed > 0 or self._alone())
-        gateways = self._gateways.since(max(since_s, monotonic_s - GATEWAY_MEMORY_S))
-        if not self._gateways.recent(monotonic_s):  # No gateway calls a retired node.
-            gateways = Offsets(
-                sorted(at for peer in peers if peer.asked_s >= since_s for at in peer.gateways)
-            )
-        return offset_s is not None and majority and gateways.bear_out(offset_s)
-
     def _follows(self, own: float, monotonic_s: float) -> bool:
         """The common case of a lone node, which has no heartbeat to decide on."""
         match self._state:
             case _Witnessed(offset_s, noted=(noted_s, _)):
-                return abs(own - offset_s) <= OWN_CLOCK_S and monotonic_s - noted_s < NOTE_S
+                fresh = monotonic_s - noted_s < NOTE_S
+                return abs(own - offset_s) <= OWN_CLOCK_S and fresh and not self.refused_s
         return False
 
     def _recent_peers(self, monotonic_s: float) -> list[_Peer]:
@@ -249,6 +220,7 @@ class AgreedClock:
 
     def _decide(self, monotonic_s: float) -> None:
         self._listening_s = monotonic_s if self._listening_s is None else self._listening_s
+        self._kernel, self.refused_s = self._read_kernel(), 0.0
         peers, own = self._recent_peers(monotonic_s), self.wall_s() - monotonic_s
         voices = [own, *(peer.wall_s for peer in peers)]
         kept = [peer.witnessed_s for peer in peers if peer.witnessed_s is not None]
@@ -259,7 +231,7 @@ class AgreedClock:
         if not isinstance(state := self._state, _Witnessed):
             chosen = self._start(middle, voices, kept, monotonic_s)
         elif middle is None:
-            chosen = self._break_tie(state.offset_s, voices, peers, monotonic_s) if peers else None
+            chosen = self._break_tie(state.offset_s, voices, kept, peers, monotonic_s) if peers else None
         else:
             chosen = self._run_on(state.offset_s, middle, kept, monotonic_s)
         if chosen is not None:
@@ -268,6 +240,10 @@ class AgreedClock:
                 self._kept_offset_s = chosen
         elif not self.witnessed and middle is not None:
             self._state = _Agreed(own if abs(own - middle) <= OWN_CLOCK_S else middle)
+            if not self._may_be(middle, monotonic_s):
+                self.refused_s = monotonic_s + middle - self.last_s
+        if _near(own, self._state.offset_s):
+            self._kernel_before = self._kernel
         self._note(monotonic_s)
 
     def _start(
@@ -295,21 +271,19 @@ class AgreedClock:
         contradicted = possible.at_least(last_s - monotonic_s).have_a_time()
         contradicted |= any(last_s - monotonic_s <= voice < middle - STEP_S for voice in voices)
         follows_on = -STEP_S <= monotonic_s + middle - last_s <= FOLLOWS_ON_S
-        insisting = self._insisted(middle, monotonic_s)
-        return middle if follows_on and not contradicted and not (insisting and insisting.corrects) else None
+        return middle if follows_on and not contradicted else None
 
     def _run_on(self, present: float, middle: float, kept: list[float], monotonic_s: float) -> float | None:
         """The offset to go on with, or None for the same."""
         if _near(middle, present) or any(_near(middle, each) for each in kept):
             return middle
-        return (
-            middle
-            if self._may_step(present, middle, self._gateways.recent(monotonic_s), monotonic_s)
-            else None
-        )
+        if self._may_step(present, middle, self._gateways.recent(monotonic_s), monotonic_s):
+            return middle
+        self.refused_s = middle - present
+        return None
 
     def _break_tie(
-        self, present: float, voices: list[float], peers: list[_Peer], monotonic_s: float
+        self, present: float, voices: list[float], kept: list[float], peers: list[_Peer], monotonic_s: float
     ) -> float | None:
         """No majority of nodes agree, so the gateways choose among them.
 
@@ -322,94 +296,57 @@ class AgreedClock:
         best = max(voices, key=lambda voice: (gateways.agreeing(voice), -abs(voice - median)))
         if _near(best, present):
             return best if gateways.bear_out(best) else None
-        return best if self._may_step(present, best, gateways, monotonic_s) else None
+        if not _prefer(gateways, best, present):
+            return None
+        taken = any(_near(best, each) for each in kept) and self._may_be(best, monotonic_s)
+        if taken or self._may_step(present, best, gateways, monotonic_s):
+            return best
+        self.refused_s = best - present
+        return None
 
     def _may_step(self, present: float, offset_s: float, gateways: Offsets, monotonic_s: float) -> bool:
-        """Whether more gateways have this time than the present one, and the timeline allows it."""
-        preferred = gateways.bear_out(offset_s) and gateways.agreeing(offset_s) > gateways.agreeing(present)
-        return preferred and self._may_be(offset_s, monotonic_s)
+        """Whether a jump is known to have been made by this machine's monotonic clock, or to mend the time.
+
+        The kernel counted it as a suspension. Or else the gateways have the new time, and either they have
+        not jumped, or the kernel has just synchronised this clock.
+        """
+        if _near(offset_s, present + self._kernel.suspended_s - self._kernel_before.suspended_s):
+            return True
+        if not (_prefer(gateways, offset_s, present) and self._may_be(offset_s, monotonic_s)):
+            return False
+        steady = self._gateways.recent(monotonic_s, only_steady=True)
+        if steady.bear_out(offset_s, out_of=len(self._gateways.recent(monotonic_s))):
+            return True
+        just_set = self._kernel_before.synchronised is False and self._kernel.synchronised
+        if just_set and offset_s > present and _near(offset_s, self.wall_s() - monotonic_s):
+            from_s = self.timeline.suspect_from_s(offset_s - present, monotonic_s + offset_s)
+            self.unsynchronised = from_s or self.last_s, monotonic_s + present
+            return True
+        return False
 
     def _may_be(self, offset_s: float, monotonic_s: float) -> bool:
-        """Whether the timeline allows this time, on which nodes and gateways agree."""
-        time_s, insisting = monotonic_s + offset_s, self._insisted(offset_s, monotonic_s)
-        passed = time_s >= (self.timeline.end_s or 0) - STEP_S and not (insisting and insisting.corrects)
-        if passed or self._undoes_leaps(offset_s, monotonic_s):
-            return True
-        if not insisting:
-            corrects = self.timeline.may_undo_a_gap(time_s, self._made_s)
-            insisting = self._insisting = _Insisting(offset_s, monotonic_s, monotonic_s, corrects)
-        insisting.offset_s, insisting.last_s = offset_s, monotonic_s
-        return monotonic_s - insisting.since_s >= INSIST_S
-
-    def _insisted(self, offset_s: float, monotonic_s: float) -> _Insisting | None:
-        insisting = self._insisting
-        unbroken = insisting and monotonic_s - insisting.last_s < GATEWAY_MEMORY_S
-        return insisting if insisting and unbroken and _near(insisting.offset_s, offset_s) else None
-
-    def _step_back_s(self, offset_s: float, monotonic_s: float) -> float:
-        state = self._state
-        before = state.offset_s if isinstance(state, _Witnessed) else (self.timeline.end_s or 0) - monotonic_s
-        return before - offset_s
-
-    def _undoes_leaps(self, offset_s: float, monotonic_s: float) -> bool:
-        return self.timeline.undoes_leaps(self._step_back_s(offset_s, monotonic_s), not self.witnessed)
+        """Whether the site has yet to run through this time, or all but."""
+        return monotonic_s + offset_s >= (self.timeline.end_s or 0) - STEP_S
 
     def _adopt(self, offset_s: float, monotonic_s: float) -> None:
         if isinstance(state := self._state, _Witnessed) and _near(offset_s, state.offset_s):
             state.offset_s = offset_s
-            return
-        self._note(monotonic_s, every_s=0.0)
-        step_s, insisting = self._step_back_s(offset_s, monotonic_s), self._insisted(offset_s, monotonic_s)
-        if not self._shares_timeline():
-            self.correction = None
-        elif self._undoes_leaps(offset_s, monotonic_s):
-            self.correction = Correction(step_s, seen=True)
-        elif insisting and insisting.corrects and monotonic_s - insisting.since_s >= INSIST_S - STEP_S:
-            waited_s = monotonic_s - insisting.since_s  # With no time to go on by, the timeline stood still.
-            self.correction = Correction(step_s + waited_s * (not self.witnessed), False, waited_s)
         else:
-            self.correction = None
-        leapt_after_s = self.stood_s(monotonic_s) if self.witnessed and step_s < -STEP_S else None
-        if not self.witnessed and self._returned_while_down(offset_s):
-            leapt_after_s = 0.0
-        self._state, self._insisting = _Witnessed(offset_s, monotonic_s, leapt_after_s), None
-
-    def _returned_while_down(self, offset_s: float) -> bool:
-        """The machine's monotonic clock shows such a jump as well as a running node's would.
-
-        After a reboot the gateways' can. Few may have been heard, so the jump must then be the very one.
-        """
-        if (doubted := self.timeline.in_doubt()) is None:
-            return False
-        if self.left_offset_s is not None:
-            return offset_s - self.left_offset_s > STEP_S
-        return doubted.is_undone_by(self._gateways.gained_s(offset_s))
-
-    def _shares_timeline(self) -> bool:
-        """A node that holds no cell hears the time, but nothing of retractions."""
-        return bool(self._timelines) or self.has_lone_cell or self._alone()
+            self._note(monotonic_s, every_s=0.0)
+            self._state, self._kernel_before = _Witnessed(offset_s), self._kernel
 
     def _note(self, monotonic_s: float, every_s: float = NOTE_S) -> None:
         """Extends the timeline now and then."""
-        state = self._state
-        if not isinstance(state, _Witnessed) or self.restart_due:
-            return
-        if not self._in_term and self._shares_timeline():
-            self._in_term, self.timeline = True, self.timeline.in_next_term()
-        if self.correction:  # Peers that have yet to follow know it by the length of the gap.
-            return
-        now_s = monotonic_s + state.offset_s
-        noted_s, since_s = state.noted or (-math.inf, now_s)
-        if monotonic_s - noted_s >= every_s:
-            stretch = Stretch(int(min(since_s, now_s)), int(now_s))
-            if state.leapt_after_s is not None and not state.noted:
-                stretch = stretch._replace(
-                    leapt=True,
-                    stood_s=int(state.leapt_after_s),
-                    led_s=int(self._gateways.jumped_s(state.offset_s, monotonic_s)),
-                )
-            self.timeline = self.timeline.extended(stretch)
-            state.noted = monotonic_s, now_s
+        if isinstance(state := self._state, _Witnessed) and not self.restart_due:
+            now_s = monotonic_s + state.offset_s
+            noted_s, since_s = state.noted or (-math.inf, now_s)
+            if monotonic_s - noted_s >= every_s:
+                self.timeline = self.timeline.extended(Stretch(int(min(since_s, now_s)), int(now_s)))
+                state.noted = monotonic_s, now_s
+
+
+def _prefer(gateways: Offsets, offset_s: float, present: float) -> bool:
+    return gateways.bear_out(offset_s) and gateways.agreeing(offset_s) > gateways.agreeing(present)
 
 
 def _near(one: float | None, other: float | None) -> bool:

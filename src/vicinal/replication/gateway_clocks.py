@@ -2,16 +2,15 @@
 
 import math
 from bisect import bisect_left, bisect_right
-
-from vicinal.replication.timeline import STEP_S
+from typing import NamedTuple
 
 AGREEMENT_S = 2.0
 """Two clocks this close agree."""
 GATEWAY_MEMORY_S = 30.0
 GATEWAY_SHARE_MIN = 0.3
 """Of the gateways with a possible time, this share must agree with a time to witness it."""
-POLL_S_MAX = 2048.0
-"""NTP's clients all take a step of their source within two of their longest intervals."""
+GAINED_S_MIN = 15.0
+"""Gateways of release 0.3 tell of no shorter jump."""
 EARLIEST_S = 1_577_836_800
 """2020. A clock that says less has not been set."""
 
@@ -26,8 +25,8 @@ class Offsets(list[float]):
     def agreeing(self, offset_s: float) -> int:
         return bisect_right(self, offset_s + AGREEMENT_S) - bisect_left(self, offset_s - AGREEMENT_S)
 
-    def bear_out(self, offset_s: float) -> bool:
-        return self.agreeing(offset_s) >= max(GATEWAY_SHARE_MIN * len(self), 1)
+    def bear_out(self, offset_s: float, out_of: int = 0) -> bool:
+        return self.agreeing(offset_s) >= max(GATEWAY_SHARE_MIN * max(len(self), out_of), 1)
 
     def at_least(self, offset_s: float) -> "Offsets":
         return Offsets(self[bisect_left(self, offset_s) :])
@@ -37,40 +36,41 @@ class Offsets(list[float]):
         return self.median_s is not None and 2 * self.agreeing(self.median_s) > len(self)
 
 
+class _Heard(NamedTuple):
+    at_s: float
+    offset_s: float
+    steady: bool
+    """`Batch.steady`"""
+
+
 class GatewayClocks:
     def __init__(self) -> None:
-        self._heard: dict[str, tuple[float, float, int]] = {}
-        self._jumps: dict[str, tuple[float, float]] = {}
-        """When each was last heard to have jumped ahead, and to what offset."""
-        self._recent = -math.inf, Offsets()
+        self._heard: dict[str, _Heard] = {}
+        self._recent = dict.fromkeys((False, True), (-math.inf, Offsets()))
 
-    def hear(self, gateway: str, sent_s: float, monotonic_s: float, gained_s: int = 0) -> None:
-        if sent_s >= EARLIEST_S:
-            if gateway in self._heard and sent_s - monotonic_s > self._heard[gateway][1] + STEP_S:
-                self._jumps[gateway] = monotonic_s, sent_s - monotonic_s
-            self._heard[gateway] = (monotonic_s, sent_s - monotonic_s, gained_s)
+    def hear(self, gateway: str, offset_s: float, monotonic_s: float, steady: bool) -> None:
+        if monotonic_s + offset_s >= EARLIEST_S:
+            self._heard[gateway] = _Heard(monotonic_s, offset_s, steady)
 
-    def since(self, monotonic_s: float) -> Offsets:
-        return Offsets(sorted(offset_s for at_s, offset_s, _ in self._heard.values() if at_s > monotonic_s))
+    def stayed_steady(self, gateway: str, offset_s: float, monotonic_s: float, gained_s: int) -> bool:
+        """For a gateway too old to say: whether it has not jumped since its last batch, and was steady then.
 
-    def gained_s(self, offset_s: float) -> float:
-        """The median `Batch.gained_s` of those that have this time."""
-        heard = self._heard.values()
-        return (
-            Offsets(sorted(by_s for _, at_s, by_s in heard if abs(at_s - offset_s) <= AGREEMENT_S)).median_s
-            or 0
+        If it seems to have, but has not gained on the nodes' last receipt, this machine was paused.
+        """
+        last = self._heard.get(gateway)
+        if last is None or not last.steady:
+            return False
+        moved_s, lately = offset_s - last.offset_s, monotonic_s - last.at_s < GATEWAY_MEMORY_S
+        return abs(moved_s) <= AGREEMENT_S or (
+            lately and not gained_s and moved_s > GAINED_S_MIN + AGREEMENT_S
         )
 
-    def jumped_s(self, offset_s: float, monotonic_s: float) -> float:
-        """How long ago the first of them jumped to this time, or zero if none has lately."""
-        ages_s = (
-            monotonic_s - at_s for at_s, to_s in self._jumps.values() if abs(to_s - offset_s) <= AGREEMENT_S
-        )
-        return max((age_s for age_s in ages_s if age_s < POLL_S_MAX), default=0.0)
-
-    def recent(self, monotonic_s: float) -> Offsets:
+    def recent(self, monotonic_s: float, only_steady: bool = False) -> Offsets:
         """Worked out at most once a second, unless there are few."""
-        worked_out_s, offsets = self._recent
-        if len(self._heard) < 32 or not offsets or monotonic_s - worked_out_s > 1.0:
-            self._recent = monotonic_s, self.since(monotonic_s - GATEWAY_MEMORY_S)
-        return self._recent[1]
+        worked_out_s, offsets = self._recent[only_steady]
+        if len(self._heard) < 32 or not (offsets or only_steady) or monotonic_s - worked_out_s > 1.0:
+            since_s = monotonic_s - GATEWAY_MEMORY_S
+            heard = (each for each in self._heard.values() if each.steady or not only_steady)
+            offsets = Offsets(sorted(each.offset_s for each in heard if each.at_s > since_s))
+            self._recent[only_steady] = monotonic_s, offsets
+        return offsets

@@ -127,10 +127,8 @@ class Peers:
         if heartbeat.yours not in ("", self._config.process):
             self._note_double(self._config.node)
             raise Unavailable(f"{peer} knows another process as {self._config.node}")
-        # One whose retractions would change ours must be heard, or neither would ever learn of the other's.
-        ours, theirs = self._timeline(), heartbeat.timeline
-        if ours.retractions == ours.retractions_with(theirs) != theirs.retractions:
-            raise Unavailable(f"{peer} has yet to retract windows")
+        if not self._timeline().may_work_with(heartbeat.timeline):
+            raise Unavailable(f"{peer} and {self._config.node} have yet to take up the same time")
 
     def _note_double(self, node: str) -> None:
         now_s = monotonic_s()

@@ -191,8 +191,7 @@ class Replica:
 
     async def handle(self, request: Request) -> Reply:
         """Answers a peer."""
-        if not isinstance(request, Hello):
-            self._check_retractions()
+        self._check_retractions()
         match request:
             case Hello():
                 return self._heartbeat(request)
@@ -256,7 +255,7 @@ class Replica:
         return max([self.state.newest_window, *self.state.votes, *self.state.waiting])
 
     def _check_retractions(self) -> None:
-        if self._clock.retracting:
+        if self._clock.restart_due:
             raise Unavailable(f"{self.config.node} is about to start again, to retract windows")
 
     def _linger_s(self, waited_s: float) -> float:
@@ -273,6 +272,7 @@ class Replica:
         """Our copy first. A peer that confirms, loses its disk and catches up then finds it again here."""
         share = Share.of(reports, self.config.node)
         await self._store(share)
+        self._check_retractions()
         if self.config.peers:
             await self.peers.ask_any(share)
 

@@ -241,6 +241,7 @@ _OTHERS = (
     *((full_disk, two_full_disks) if hasattr(psutil.Process, "rlimit") else ()),
     *(fast_clock_one_down, operations.restore, operations.restore_all),
     *(load.slow_node, load.stall, load.storm, clocks.boot_two_wrong_clocks, clocks.clocks_leap),
+    clocks.clocks_jump,
     *(operations.edit, operations.edit_one_down, operations.blackout_in_edit),
 )
 _CHANGES = (operations.add_nodes, operations.retire_node, operations.recut, operations.kill_in_change)

@@ -5,17 +5,19 @@ import time
 
 from msgspec.structs import replace
 
-from vicinal.chaos import fault_shim
-from vicinal.chaos.cluster import FEW, MOST, SIDES, between
+from vicinal.chaos import fault_shim, health
+from vicinal.chaos.cluster import FEW, MOST, SIDES, Cluster, between
 from vicinal.chaos.faults import helpers
 from vicinal.chaos.history import Fault, load_joined
 from vicinal.chaos.nemesis import CLOCK_ERRORS_S, Nemesis
+from vicinal.live.readers.http import node_urls, open_session
 from vicinal.live.schedule import sleep_until
 
 QUIET_PHASE_S = 0.75
 """Within each second, when no datagram is in flight. One that was would be stamped by the other clock."""
 LEAPS_S = (3600, 40 * 86_400, 365 * 86_400)
 UNHEARD_S = 35.0
+TOLD_S = 5.0
 
 
 def node_clock(s: Nemesis) -> Fault:
@@ -76,6 +78,32 @@ def clocks_leap(s: Nemesis) -> Fault:
         cluster.dials[node][fault_shim.CLOCK_S] = 0
     cluster.network.heal(reset=True)
     return fault
+
+
+def clocks_jump(s: Nemesis) -> Fault:
+    """Every clock jumps, of nodes, gateways and sensors, and jumps back.
+
+    No node is excused: all must publish on time by the true time, and say that the clocks have jumped.
+    """
+    cluster, error_s = s.cluster, s.random.choice((*CLOCK_ERRORS_S, *LEAPS_S)) * s.random.choice((-1, 1))
+    sleep_until(int(time.time()) + 1 + QUIET_PHASE_S)
+    start_s = time.time()
+    for dial in cluster.dials.values():
+        dial[fault_shim.CLOCK_S] = error_s
+    time.sleep(s.window_s + TOLD_S)
+    silent = asyncio.run(_not_telling(cluster))
+    sleep_until(int(time.time()) + 1 + QUIET_PHASE_S)
+    for dial in cluster.dials.values():
+        dial[fault_shim.CLOCK_S] = 0
+    stuck = f"the status of {' and '.join(silent)} did not tell of the jump" * bool(silent)
+    return Fault(s.kind, start_s, time.time(), strands=True, stuck=stuck, note=f"by {error_s:+} s")
+
+
+async def _not_telling(cluster: Cluster) -> list[str]:
+    async with open_session(cluster.site, 0) as session:
+        said = {node: await health.status(session, url) for node, url in node_urls(cluster.site).items()}
+    told = {node for node, each in said.items() if each and "vicinal time accept" in " ".join(each.problems)}
+    return sorted(said.keys() - told - cluster.site.gone)
 
 
 def gateway_clocks(s: Nemesis) -> Fault:

@@ -428,9 +428,8 @@ class ConfigState:
             if self._site.is_alone(self._name) or all(
                 self._name not in cell.replicas for cell in self._site.plans[-1].cells
             ):
-                self._clock.hear_peer(
-                    peer, news.wall_s, asked_s, monotonic_s(), news.witnessed_s, news.gateways
-                )
+                kept_s = news.witnessed_s if news.timeline.entry == self._clock.timeline.entry else None
+                self._clock.hear_peer(peer, news.wall_s, asked_s, monotonic_s(), kept_s, news.gateways)
             if self.resends:
                 self.resends.hear(peer, news.outages)
             self._foundings[peer] = news.founding, news.disk

@@ -6,7 +6,6 @@ Batches that come at about the same time go through each step together, since th
 import asyncio
 import logging
 import math
-import time
 from collections import Counter, defaultdict
 from collections.abc import Callable
 from functools import partial
@@ -17,7 +16,6 @@ import msgspec
 
 from vicinal.aio import Background, monotonic_s
 from vicinal.core.errors import InputError, Unavailable
-from vicinal.core.process import boot_id, suspended_s
 from vicinal.core.report import (
     BATCH_REPORTS_MAX,
     SKEW_S_MAX,
@@ -170,7 +168,7 @@ class Ingest:
         submissions, current_here = [], self._config_state.is_current()
         for gateway, body, reply in queue:
             if isinstance(batch := _read_batch(gateway, body), Batch):
-                self._clock.hear_gateway(gateway, batch.sent_s, at_s, batch.gained_s)
+                self._clock.hear_gateway(gateway, batch.sent_s, at_s, batch.steady, batch.gained_s)
                 self._config_state.hear_gateway(batch)
                 current = current_here and batch.plan <= self._site.newest.number
                 submissions.append(_Submission(batch, reply, [Outcome.RETRY] * len(batch.reports), current))
@@ -346,8 +344,7 @@ class Ingest:
         held = (cell for cell in self._site.newest.cells if self._forwarder.node in cell.replicas)
         patience_s = PATIENCE_S_A_GATEWAY * sum(len(cell.gateways) for cell in held)
         gateways_s = self._clock.gateways_agreed_s(monotonic_s()) or 0.0
-        uptime = boot_id(), time.monotonic() + suspended_s()
-        retracted, restored = map(self._clock.timeline.latest_windows, (False, True))
+        retractions = self._clock.timeline.for_gateways()
         answers, crowded_s = [], CROWDED_RETRY_S * self._crowded()
         for submission in submissions:
             batch, outcomes, status, retry_s = submission.batch, submission.outcomes, 200, crowded_s
@@ -370,11 +367,10 @@ class Ingest:
                 resend(batch.gateway, self._routes.holders_apart(batch.gateway, self._forwarder.node)),
                 patience_s,
                 schedule,
-                retracted,
-                restored,
+                retractions[-1][1:] if retractions else None,
+                retractions=retractions,
                 revocations=self._access.revocations(batch.revoked) if batch.format > 2 else (),
                 gateways_s=gateways_s,
-                uptime=uptime,
                 unwritten=not submission.written,
             )
             answers.append((status, _encode(receipt)))

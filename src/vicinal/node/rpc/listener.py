@@ -22,6 +22,8 @@ from vicinal.node.ingest.http import Inlet
 from vicinal.node.ingest.server import GatewayServer
 from vicinal.node.messages.cluster import AskNews, Grants, Learn, Propose, Release, SiteRequest, Stranger
 from vicinal.node.rpc.peers import REQUESTS, ToCell
+from vicinal.node.timekeeper import Timekeeper
+from vicinal.replication.acceptance import AskTime
 from vicinal.replication.messages import Done
 from vicinal.rpc.connection import Handler, RpcConnection
 from vicinal.site.auth import tls
@@ -36,7 +38,7 @@ CONNECTIONS_MAX = 4
 """From one node: its replicas' and its read process's, and one of each that it may have given up."""
 STRANGER_BYTES_MAX = 32 << 20
 """Room for the credentials of 200,000 gateways."""
-_ORDERS: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(SiteRequest | Release)
+_ORDERS: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(SiteRequest | Release | AskTime)
 
 
 @lru_cache
@@ -70,7 +72,9 @@ class Link:
         config_state: ConfigState,
         on_peer_request: Handler,
         at_once: Callable[[ToCell], object] = lambda _: None,
+        timekeeper: Timekeeper | None = None,
     ) -> None:
+        self._timekeeper = timekeeper
         self._at_once = at_once
         self._access = access
         self._ingest = ingest
@@ -107,7 +111,9 @@ class Link:
         self._shaking[task] = None
         task.add_done_callback(self._shaking.pop)
 
-    async def _from_operator(self, request: SiteRequest | Release) -> object:
+    async def _from_operator(self, request: SiteRequest | Release | AskTime) -> object:
+        if isinstance(request, AskTime):
+            return self._timekeeper and await self._timekeeper.answer(request)
         if isinstance(request, Release):
             return self._ingest.orders.order_release(request.gateway, request.order)
         return await self._config_state.handle(request)

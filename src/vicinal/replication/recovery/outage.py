@@ -39,9 +39,8 @@ class OutageFinder:
                 if self._judged or now_s < resumed_s + SECOND_PEER_S:
                     return None
             self._judged = True
-            for each in self._clock.timeline.latest:  # What came before a retraction would be misdated again.
-                if each.covers(newest + 1) and not each.restores:
-                    stopped_s = max(stopped_s, each.at_s)
+            if (last := self._clock.timeline.latest) and last.covers(newest + 1):
+                stopped_s = max(stopped_s, last.at_s)  # What came before it would be misdated again.
             if stopped_s < resumed_s and newest + 1 < config.end_window:
                 self._outage = (stopped_s, resumed_s)
         return self._outage
