@@ -1,5 +1,7 @@
 # Reading with one node down and another restarted
 
+The reads of exact rows that are described here were deleted when [exact results became revisable](revising-exact-results.md).
+
 A replica that restarts cannot tell an old disk from a current one, so it is trusted only with windows that began
 after its boot, until it has caught up from both peers. With the third node down it never does. No majority can then
 confirm an older window. Release 0.1.0 answered 503 to all history, and to a fresh change feed, whose cursor describes

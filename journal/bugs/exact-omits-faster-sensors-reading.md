@@ -11,3 +11,5 @@
   report, and half the windows of an irregular sensor stayed partial, so the two stamps are now stored with the window.
 - **Test:** `tests/gateway/test_completeness.py::test_a_faster_sensor_is_exact_only_with_all_its_readings`.
 - **Script:** `exact-omits-faster-sensors-reading.py`
+- **Closed:** A reading that was overtaken now gives a [revised](../revising-exact-results.md) result:
+  `test_a_fast_sensor_with_no_rhythm_ends_with_the_readings_that_were_overtaken`.

@@ -9,3 +9,5 @@
   the notices.
 - **Test:** `tests/gateway/test_inputs.py::test_http_says_202_only_for_readings_that_are_kept_and_count`.
 - **Script:** `http-answers-202-for-dropped-readings.py`
+- **Closed:** A second value for a stamp of an exact window now gets 422 too, and the result is
+  [revised](../revising-exact-results.md) to partial. See `tests/gateway/test_revision.py`.

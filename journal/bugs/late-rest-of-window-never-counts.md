@@ -8,3 +8,5 @@
   Past that size, or on a full disk, the oldest go: the nodes keep only a report's means, so they cannot join two parts.
 - **Test:** `tests/gateway/test_spool.py::test_a_file_that_was_acknowledged_long_ago_comes_back_for_late_readings`.
 - **Script:** `late-rest-of-window-never-counts.py`
+- **Closed:** A deleted file now [leaves a trace](../revising-exact-results.md#a-deleted-spool-file), so the rest is
+  refused by name and kept: `test_the_rest_of_a_window_whose_first_part_has_left_the_shelf_is_refused`.

@@ -14,3 +14,5 @@
 - **Test:** `python -m benchmarks.screening` measures the misses. Expected to fail, in `tests/alerts/test_fleets.py`:
   `test_four_gateways_that_fail_alike_open_nothing`, `test_a_lone_thermometer_that_breaks_and_reads_6_degrees_high_is_suspect` and
   `test_a_source_that_only_one_sensor_smells_opens_an_alert_if_it_lifts_its_district_over`
+- **Closed:** Of these, the flag: its row is now [revised](../revising-exact-results.md). See
+  `test_a_flag_that_late_witnesses_overturn_is_cleared_under_a_new_version`.

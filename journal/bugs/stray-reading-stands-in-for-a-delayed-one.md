@@ -57,3 +57,5 @@
   `test_a_stray_reading_does_not_stand_in_for_a_windows_last` and
   `test_a_stray_reading_anywhere_in_the_beat_does_not_stand_in_at_the_windows_far_end`. The open case is
   `test_an_extra_reading_does_not_stand_in_for_a_delayed_one`, an expected failure.
+- **Closed:** An exact result is now [revised](../revising-exact-results.md) when the delayed reading comes, and the
+  tests for strays are deleted. The open case passes.

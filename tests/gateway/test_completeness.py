@@ -240,7 +240,6 @@ def test_an_extra_reading_does_not_stand_in_for_a_delayed_one(tmp_path):
     assert street.exact[0] == 30
 
 
-@pytest.mark.xfail(strict=True, reason="an extra reading keeps the next window's early tick in its own")
 def test_an_extra_reading_leaves_a_sensor_that_ticks_on_the_boundary_exact(tmp_path):
     street, stamps = Street(tmp_path), [k + (-0.02 if k in (23, 26, 30) else 0.02) for k in range(50)]
     street.play([(21.5, 21.5, 31), *((s, s, 20) for s in stamps)], 70)

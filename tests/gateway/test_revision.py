@@ -86,6 +86,12 @@ def test_a_fast_sensor_with_no_rhythm_ends_with_the_readings_that_were_overtaken
     assert {window: street.exact.get(window) for window in right} == pytest.approx(right)
 
 
+def test_extra_readings_of_past_windows_leave_no_window_partial(tmp_path):
+    street, extras = Street(tmp_path, 2), [(60.5, s + 0.6, 32) for s in range(10, 40, 2)]
+    street.play([*extras, *((s + 0.3, s + 0.25, 20) for s in range(64))], 64.5)
+    assert street.exact == {window: 24 if 5 <= window < 20 else 20 for window in range(32)}
+
+
 @pytest.mark.parametrize("restarted", [False, True])
 def test_a_reading_that_was_taken_for_the_next_windows_tick_goes_back_once_that_tick_comes(
     tmp_path, restarted

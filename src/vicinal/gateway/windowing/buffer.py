@@ -48,7 +48,7 @@ class ReadingBuffer:
         self.names = roster.names(kind_table)
         self._numbers = np.arange(len(self.names))
         self.arrivals = Arrivals(len(self.names), timing)
-        self.cadences = Cadences(timing)
+        self.cadences = Cadences(len(self.names), timing)
         pairs = zip(roster.sensors, roster.kinds, strict=True)
         self.full_names = [f"{sensor}/{kind_table[code].name}" for sensor, code in pairs]
         self.full_rows = {name: row for row, name in enumerate(self.full_names)}
@@ -269,7 +269,8 @@ class ReadingBuffer:
         stamps = [each for each, _ in sheet.readings(row)]
         shifted = (each + self._jitter_ms for each in stamps)
         ticks = {each // period_ms for each in shifted if each % period_ms <= 2 * self._jitter_ms}
-        if not (len(stamps) == size or (0 in ticks and len(ticks) == len(stamps) and size not in ticks)):
+        on_beat = 0 in ticks and size not in ticks and len(ticks) in (len(stamps), size)
+        if not (len(stamps) == size or on_beat):
             return False
         earlier, last = (
             [each for each, _ in past.readings(row)] if past else []

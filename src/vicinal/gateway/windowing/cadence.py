@@ -67,8 +67,10 @@ class Around(NamedTuple):
 class Cadences:
     """Remembers which sensors are fast, since a window with only its first readings does not show that."""
 
-    def __init__(self, timing: Timing) -> None:
+    def __init__(self, sensors: int, timing: Timing) -> None:
         self.fast: dict[int, Cadence] = {}
+        self._newest = np.zeros(sensors, np.int64)
+        """The newest window in which each sensor had a reading in every period."""
         self._gaps: dict[int, dict[int, list[int]]] = {}
         """The latest of each fast sensor, by the window that they end in."""
         self._size, self._period_ms = timing.readings, 1000 * timing.period_s
@@ -80,6 +82,7 @@ class Cadences:
         If the window is `recent`, the next one's readings may be still to come.
         """
         lacking = {}
+        np.maximum(self._newest, around.window, out=self._newest, where=covered)
         for row in self._irregular(around):
             stamps = self._stamps(around.sheet, row, 0)
             if not stamps:
@@ -122,10 +125,10 @@ class Cadences:
         return [] if UNDATED in stamps[:1] else [stamp + windows * self._window_ms for stamp in stamps]
 
     def _learn(self, row: int, window: int, windows: list[list[int]]) -> None:
-        """`windows` are the stamps of the last three."""
+        """`windows` are the stamps of the last three. Extra readings of the past make no sensor fast now."""
         plainly_fast = self._shows_fast(windows)
         if row not in self.fast:
-            if plainly_fast:
+            if plainly_fast and window >= self._newest[row]:
                 self._gaps[row] = {window - 1: _gaps(windows[0] + windows[1])}
                 self.fast[row] = Cadence.of(sorted(_gaps([stamp for each in windows for stamp in each])))
             else:
