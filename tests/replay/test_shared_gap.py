@@ -9,8 +9,6 @@ from vicinal.recording.periods import Outage
 from vicinal.replay.run import Replay
 from vicinal.results.table import district_values, sensor_values
 
-UNSEEN = pytest.mark.xfail(strict=True, reason="the reports are just those of a window with no step")
-
 
 class WithGap(Memory):
     """Some gateways hear nothing in the last 6 seconds."""
@@ -40,12 +38,18 @@ def with_step(step, where, outages=()):
 
 @pytest.mark.parametrize(
     ("step", "where"),
-    [(0, "town"), (25, "town"), (-25, "town"), (25, "district"), pytest.param(25, "gateway", marks=UNSEEN)],
+    [(0, "town"), (25, "town"), (-25, "town"), (25, "district")],
 )
 def test_bounds_hold_through_a_step_in_a_gap_that_all_of_a_gateways_sensors_share(step, where):
     for (values, truth), rows in zip(with_step(step, where), (8, 1), strict=True):
         gappy = values.observed < 1
         assert gappy.sum() == rows and ((values.lo <= truth) & (truth <= values.hi))[gappy].all()
+
+
+def test_a_step_that_no_sensor_anywhere_heard_is_outside_the_bounds_which_are_those_of_a_calm_window():
+    for (values, truth), (calm, _) in zip(with_step(25, "gateway"), with_step(0, "gateway"), strict=True):
+        assert np.array_equal([values.lo, values.hi], [calm.lo, calm.hi])
+        assert (truth > values.hi)[values.observed < 1].all()
 
 
 def test_a_shared_gap_with_no_step_keeps_its_narrow_bounds():
@@ -59,12 +63,13 @@ def test_one_gateway_that_hears_a_step_is_enough_for_all_that_miss_it(monkeypatc
         assert ((values.lo <= truth) & (truth <= values.hi))[values.observed < 1].all()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a late report is compared with no others")
-def test_bounds_hold_through_such_a_step_in_a_report_that_comes_late():
+@pytest.mark.parametrize(("step", "where"), [(0, "town"), (25, "town"), (-25, "town"), (25, "district")])
+def test_bounds_hold_through_such_a_step_in_a_report_that_comes_late(step, where):
     late = Outage(
         "gateway", Town(side=4, each=8).layout.city.gateway_ids[0], START_S + 190, START_S + 225, True
     )
-    (values, truth), _ = with_step(25, "town", [late])
+    (values, truth), _ = with_step(step, where, [late])
     gappy = (values.observed > 0) & (values.observed < 1)
     assert gappy.sum() == 8
     assert ((values.lo <= truth) & (truth <= values.hi))[gappy].all()
+    assert step or (values.hi - values.lo).max() < 2

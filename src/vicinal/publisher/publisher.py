@@ -12,7 +12,7 @@ import numpy as np
 
 from vicinal.alerts.evaluator import Evaluator
 from vicinal.alerts.history import History
-from vicinal.core.arrays import Bools
+from vicinal.core.arrays import Bools, Floats
 from vicinal.core.configuration import CellConfiguration
 from vicinal.core.estimates import DistrictError, Evidence, Observations, Reason
 from vicinal.core.layout import Layout
@@ -31,7 +31,7 @@ from vicinal.publisher.sensors import (
     silent_rows,
     with_received,
 )
-from vicinal.publisher.steps import allow_for_steps
+from vicinal.publisher.steps import allow_for_steps, steps_in
 from vicinal.results import codec
 from vicinal.results.block import NO_STANDING, Block, Cause, SensorRows, Standing, Summary
 from vicinal.results.columns import Column
@@ -134,6 +134,9 @@ class Publisher:
         estimated, holes, evidence = self._estimate(window, received, standing, overloaded)
         block = first_block(window, received, standing, estimated, holes, evidence, outside)
         block = with_calibrated_limits(self.layout, block, correction)
+        if (received.count[: self.layout.owned] < self._indices.readings).any():
+            with self._guard("screen", window):
+                block = replace(block, steps=steps_in(received, self.screen.memory, window))
         block = replace(block, summary=replace(block.summary, configuration=self.configuration.name))
         with self._guard("alerts", window):
             return self._with_heard(block, received)
@@ -149,7 +152,7 @@ class Publisher:
         held = received.rank()
         self.skipped_reports += received.add(window, reports, self.configuration.correction(window))
         fresh = received.rank() > held
-        standing = self._screened(window, received, fresh, block.standing)
+        standing = self._screened(window, received, fresh, block.standing, block.steps)
         block = revised_block(block, received, standing, fresh)
         if block.summary.districts is not before.districts:
             with self._guard("alerts", window):
@@ -247,7 +250,14 @@ class Publisher:
         heard = heard_in(block, received, self.screen.memory, self.configuration.settings.simulated)
         return replace(block, summary=replace(block.summary, heard=heard))
 
-    def _screened(self, window: int, received: Received, fresh: Bools, before: Standing | None) -> Standing:
+    def _screened(
+        self,
+        window: int,
+        received: Received,
+        fresh: Bools,
+        before: Standing | None,
+        steps: Floats | None = None,
+    ) -> Standing:
         """Marks the suspects among the `fresh` sensors, and replaces errors that cannot be right."""
         standing = before or NO_STANDING
         with self._guard("screen", window):
@@ -266,7 +276,7 @@ class Publisher:
                 received.overrule(part[absurd], sd[absurd])
                 city = self.layout.city
                 self._overruled |= {city.gateway_ids[each]: window for each in city.gateway[part[absurd]]}
-            allow_for_steps(received, self.screen.memory, window, part)
+            allow_for_steps(received, self.screen.memory, window, part, steps)
         return standing
 
     def _forget(self, window: int, standing: Standing) -> None:

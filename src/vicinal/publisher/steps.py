@@ -1,9 +1,11 @@
 """Allows for a sudden step that a gateway has missed.
 
 A gateway imputes from its own sensors, so it cannot know of a step in seconds that all of them lost. But the
-sensors of other gateways show it, if it is their district's or the whole cell's.
+sensors of other gateways show it, if it is their district's or the whole cell's. A block keeps the steps that
+its window showed, for the reports that come late.
 """
 
+from collections.abc import Iterator
 from itertools import product
 
 import numpy as np
@@ -18,30 +20,63 @@ DOUBTED = 0.8
 """The deviation of the error, as a share of how far a gateway's move differs from the step."""
 
 
-def allow_for_steps(received: Received, memory: Memory, window: int, part: Ints) -> None:
-    """Widens the errors of these part-filled sensors, where their gateway heard none of the kind in full."""
+def steps_in(received: Received, memory: Memory, window: int) -> Floats | None:
+    """For each district row, the size of its own step or the cell's. None if there was none."""
+    indices = received.indices
+    own, steps = _moves(received, memory, window), np.zeros(indices.totals, np.float32)
+    for group, counted in _comparisons(received):
+        step = _step(*(sums(group, each, group.max() + 1)[group] for each in own * counted))
+        np.maximum.at(steps, indices.pair_total, np.abs(step))
+    return steps if steps.any() else None
+
+
+def allow_for_steps(received: Received, memory: Memory, window: int, part: Ints, kept: Floats | None) -> None:
+    """Widens the errors of these part-filled sensors, where their gateway heard none of the kind in full.
+
+    `kept` are the `steps_in` a block that they revise.
+    """
     indices = received.indices
     pair = indices.sensor_pair
-    whole = np.bincount(pair[received.count == indices.readings], minlength=indices.pairs + 1) > 0
-    if len(part := part[~whole[pair[part]]]):
-        sd = DOUBTED * np.append(_missed(received, memory, window, whole[:-1]), 0)[pair[part]]
+    if len(part := part[~_whole(received)[pair[part]]]):
+        missed = _missed(received, memory, window)
+        if kept is not None:
+            missed = np.maximum(missed, kept[indices.pair_total])
+        sd = DOUBTED * np.append(missed, 0)[pair[part]]
         wider = sd > np.maximum(received.sd[part], received.leq_sd[part] / LEQ_OVER_PLAIN)
         received.overrule(part[wider], sd[wider])
 
 
-def _missed(received: Received, memory: Memory, window: int, whole: Bools) -> Floats:
-    """For each pair: how much it may have missed of the step of all others, or of the `whole` ones."""
-    indices, move = received.indices, received.mean - memory.value
-    at = np.flatnonzero((memory.window == window - 1) & ~received.suspect & ~np.isnan(move))
-    own = np.array(
-        [
-            sums(indices.sensor_pair[at], each, indices.pairs)
-            for each in (np.ones(len(at)), move[at], memory.step[at])
-        ]
-    )
-    missed, kind = np.zeros(indices.pairs), indices.layout.total_channel[indices.pair_total]
-    for group, counted in product((indices.pair_total, kind), (np.ones_like(whole), whole)):
-        heard, moved, usual = (np.bincount(group, each)[group] - each for each in own * counted)
-        step = moved / heard.clip(1) * (np.abs(moved) > SUDDEN * usual)
+def _missed(received: Received, memory: Memory, window: int) -> Floats:
+    """For each pair: how much it may have missed of the others' step."""
+    own, missed = _moves(received, memory, window), np.zeros(received.indices.pairs)
+    for group, counted in _comparisons(received):
+        step = _step(*(np.bincount(group, each)[group] - each for each in own * counted))
         missed = np.maximum(missed, np.minimum(np.abs(step - own[1] / own[0].clip(1)), np.abs(step)))
     return missed
+
+
+def _whole(received: Received) -> Bools:
+    """For each pair, and then for none: whether it heard any sensor in full."""
+    indices = received.indices
+    return (
+        np.bincount(indices.sensor_pair[received.count == indices.readings], minlength=indices.pairs + 1) > 0
+    )
+
+
+def _comparisons(received: Received) -> Iterator[tuple[Ints, Bools]]:
+    """Pairs are taken together by district row and by kind, all of them or only the whole ones."""
+    indices, whole = received.indices, _whole(received)[:-1]
+    kind = indices.layout.total_channel[indices.pair_total]
+    return product((indices.pair_total, kind), (np.ones_like(whole), whole))
+
+
+def _moves(received: Received, memory: Memory, window: int) -> Floats:
+    """(3, pairs): how many sensors were just heard, and the sums of their moves and usual steps."""
+    indices, move = received.indices, received.mean - memory.value
+    at = np.flatnonzero((memory.window == window - 1) & ~received.suspect & ~np.isnan(move))
+    terms = np.ones(len(at)), move[at], memory.step[at]
+    return np.array([sums(indices.sensor_pair[at], each, indices.pairs) for each in terms])
+
+
+def _step(heard: Floats, moved: Floats, usual: Floats) -> Floats:
+    return np.asarray(moved / heard.clip(1) * (np.abs(moved) > SUDDEN * usual))

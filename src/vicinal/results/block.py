@@ -221,6 +221,8 @@ class Block:
     standing: Standing = NO_STANDING
     extra: Ints | None = None
     """For each sensor of the layout, the `Report.extra` that it was last taken with. None if all are zero."""
+    steps: Floats | None = None
+    """For each district row, the sudden step that a late report may have missed. None if there was none."""
 
     def view(self, view: View) -> SensorRows:
         return self.overlays[view].over(self.sensors) if view in self.overlays else self.sensors

@@ -91,6 +91,7 @@ class _Detail(msgspec.Struct, array_like=True):
     screened_holes: list[_Hole] = []
     standing: Columns | None = None
     extra: Column | None = None
+    steps: Column | None = None
 
 
 def encode(block: Block) -> tuple[bytes, bytes]:
@@ -128,6 +129,7 @@ def encode(block: Block) -> tuple[bytes, bytes]:
         stored_holes[len(block.holes) :],
         _pack_fields(block.standing) if len(block.standing.sensor) else None,
         None if block.extra is None else pack(block.extra),
+        None if block.steps is None else pack(block.steps),
     )
     return _wrap(summary), _wrap(detail)
 
@@ -190,6 +192,7 @@ def decode(summary: bytes, detail: bytes) -> Block:
         holes[len(stored.holes) :],
         Standing(**_unpack_fields(stored.standing)) if stored.standing else NO_STANDING,
         unpack(stored.extra) if stored.extra else None,
+        unpack(stored.steps) if stored.steps else None,
     )
 
 
