@@ -18,13 +18,13 @@ HAZE = Rule("haze", "pm25", 55.5, average_s=120, duration_s=20, clear_s=20)
 
 
 class Fleet:
-    """Gateways 290 m apart, two abreast. The first half are in district d0, and the rest in d1."""
+    """Gateways 290 m apart, two abreast. By default the first half are in d0, and the rest in d1."""
 
-    def __init__(self, rule=HAZE, gateways=4, each=8, seed=0):
+    def __init__(self, rule=HAZE, gateways=4, each=8, seed=0, district=None):
         self.rule, self.rng = rule, np.random.default_rng(seed)
         self.sensor = np.arange(gateways * each)
         self.gateway = self.sensor // each
-        self.district = 2 * self.gateway // gateways
+        self.district = 2 * self.gateway // gateways if district is None else district
         north, east = np.divmod(self.gateway, 2) + self.rng.uniform(-0.4, 0.4, (2, len(self.sensor)))
         city = City.from_columns(
             [f"s{i:04}" for i in self.sensor],

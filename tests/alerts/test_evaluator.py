@@ -183,12 +183,18 @@ def test_a_notice_does_not_go_on_denying_a_threshold_that_is_really_passed():
 
 
 @pytest.mark.parametrize(
-    ("since", "cause", "clears"), [(5, Cause.PATCH, False), (0, Cause.PATCH, True), (5, Cause.MUTED, True)]
+    ("read", "since", "cause", "clears"),
+    [
+        (999.9, 5, Cause.PATCH, False),
+        (999.9, 0, Cause.PATCH, False),
+        (70, 0, Cause.PATCH, True),
+        (999.9, 5, Cause.MUTED, True),
+    ],
 )
-def test_sensors_that_turn_suspect_during_an_alert_keep_it_open_until_muted(since, cause, clears):
+def test_suspects_that_lift_a_district_over_keep_its_alert_open_until_muted(read, since, cause, clears):
     cell = Cell()
     cell.run(5, mean=36)
-    state = cell.run(30, suspects=[broken(999.9, START + since, cause)])
+    state = cell.run(30, suspects=[broken(read, START + since, cause)])
     assert (not open_alerts(state)) == clears
 
 

@@ -65,11 +65,12 @@ def test_a_fleet_that_is_up_to_30_s_late_lacks_no_data_and_clears(late):
 
 
 @pytest.mark.parametrize("every_s", [300, 420, 480, 900])
-def test_a_fleet_that_sends_all_at_once_lacks_no_data_and_clears_by_its_second_clean_round(every_s):
+def test_a_fleet_that_sends_all_at_once_lacks_no_data_and_clears_by_its_third_clean_round(every_s):
+    """Its results lag behind the first clean round, and they must be under too."""
     fleet = Fleet(SMOKE)
     beat = {"every_s": every_s, "phase_s": 10 * fleet.window}
     fleet.run(every_s // 10, 100, **beat)
-    fleet.run(every_s // 10 + 1, 10, **beat)
+    fleet.run(2 * every_s // 10 + 1, 10, **beat)
     assert fleet.story() == ["warned", "opened", "cleared"] and not fleet.story(rule="dark")
     assert "under" not in verdicts(fleet.run(130, np.nan)[-10:])
     assert fleet.story(rule="dark") == ["opened"]
@@ -89,9 +90,9 @@ def test_sensors_that_send_every_five_minutes_are_not_dark_and_smoke_is_told(tog
     assert fleet.story() == ["warned", "opened", "cleared"] and not fleet.story(rule="dark")
 
 
-def thermometers(every_s, together=False):
+def thermometers(every_s, together=False, rule=DEFAULT_RULES[0]):
     """Four in each district, once each has sent twice, and their beat."""
-    fleet = Fleet(DEFAULT_RULES[0], gateways=2, each=4)
+    fleet = Fleet(rule, gateways=2, each=4)
     turn = 0 if together else (2 * fleet.sensor % 8 + fleet.district) * every_s // 8
     beat = {"every_s": every_s, "phase_s": 10 * fleet.window + turn}
     fleet.run(2 * every_s // 10, 32, **beat)
@@ -103,17 +104,27 @@ def test_a_few_sensors_that_send_every_half_hour_open_and_clear_an_alert(togethe
     fleet, beat = thermometers(1800, together)
     states = fleet.run(250, 38, **beat)
     assert "under" not in verdicts(states[90:]) and fleet.story() == ["warned", "opened"]
+    assert not fleet.publisher.warnings()
     states += fleet.run(400, 31, **beat)
     assert fleet.story() == ["warned", "opened", "cleared"] and not any(lacking(states))
     assert "under" not in verdicts(fleet.run(230, np.nan)[-10:])
     assert fleet.story(rule="dark")[-1] == "opened"
 
 
-@pytest.mark.xfail(strict=True, reason="most of their readings are too old to stand in")
-def test_a_few_sensors_that_send_hourly_open_an_alert():
+def test_a_rule_that_hourly_sensors_cannot_decide_is_never_under_in_heat_and_the_operator_is_told():
     fleet, beat = thermometers(3600)
-    fleet.run(430, 38, **beat)
-    assert "opened" in fleet.story()
+    [warning] = fleet.publisher.warnings()
+    assert "the rule heat" in warning and "d0, d1" in warning and "average_s to 3600" in warning
+    assert "under" not in verdicts(fleet.run(200, 38, **beat)) and fleet.story()[0] == "warned"
+    assert not any(track.alert for track in fleet.states[719].tracks)
+
+
+def test_with_the_average_that_the_operator_is_told_hourly_sensors_open_and_clear_an_alert():
+    fleet, beat = thermometers(3600, rule=edit(DEFAULT_RULES[0], average_s=3600))
+    fleet.run(430, 41, **beat)
+    assert "opened" in fleet.story() and not fleet.publisher.warnings()
+    fleet.run(520, 29, **beat)
+    assert fleet.story()[-1] == "cleared"
 
 
 def test_a_slow_sensors_made_up_reading_stays_made_up_for_as_long_as_it_stands_in():
@@ -221,8 +232,11 @@ def test_old_readings_do_not_outvote_the_sensors_that_are_heard(gateways):
     beat = {"every_s": np.where(fleet.sensor % 4, 1800, 10), "phase_s": 10 * fleet.window}
     fleet.run(190, 12, **beat)
     states = fleet.run(160, 400, **beat)
-    assert "under" not in verdicts(states[3 if gateways == 8 else 100 :])
-    assert gateways < 8 or fleet.story() == ["warned", "opened"]
+    assert "under" not in verdicts(states[3:])
+    if gateways == 8:
+        assert fleet.story() == ["warned"]
+        fleet.run(25, 400, **beat)
+        assert fleet.story() == ["warned", "opened"]
 
 
 def test_a_few_broken_slow_sensors_that_send_in_one_window_are_still_outvoted():
@@ -240,15 +254,16 @@ def test_one_crackling_microphone_is_suspect_and_opens_nothing():
     assert fleet.summary.suspects.row.tolist() == [0, 100] and not fleet.story()
 
 
-def test_a_loud_sound_at_one_microphone_counts_until_that_is_found_out():
+def test_a_loud_sound_at_one_microphone_gives_a_warning_and_then_a_notice():
     fleet = Fleet(Rule("loud", "noise", 58), each=8)
     fleet.run(35, 55)
     states = fleet.run(35, np.where(fleet.sensor == 0, 80, 55))
-    assert verdicts(states)[4] == "over" and "over" not in verdicts(states[5:])
-    assert "opened" not in fleet.story()
+    assert set(verdicts(states[4:])) == {"undecided"} and fleet.story() == ["warned"]
+    assert set(verdicts(fleet.run(10, np.where(fleet.sensor == 0, 80, 55)))) == {"undecided"}
+    assert fleet.story() == ["warned", "warning_ended"]
+    assert fleet.story(rule="suspect:noise") == ["notice"]
 
 
-@pytest.mark.xfail(strict=True, reason="until then it reads just as a loud sound beside one microphone does")
 def test_a_microphone_that_breaks_opens_nothing_in_the_minute_before_it_is_found_out():
     fleet = Fleet(Rule("loud", "noise", 58, average_s=10, duration_s=20), each=8)
     fleet.run(10, 55)
@@ -256,34 +271,85 @@ def test_a_microphone_that_breaks_opens_nothing_in_the_minute_before_it_is_found
     assert "opened" not in fleet.story()
 
 
-@pytest.mark.xfail(strict=True, reason="it reads just as sensors that are saturated by a fire do")
-def test_four_gateways_that_fail_alike_open_nothing():
+def test_a_loud_sound_that_two_microphones_hear_opens_an_alert():
+    fleet = Fleet(Rule("loud", "noise", 58, average_s=10, duration_s=20), each=8)
+    fleet.run(10, 55)
+    fleet.run(3, np.where(fleet.sensor < 2, 80, 55))
+    assert fleet.story() == ["warned", "opened"]
+
+
+def test_four_gateways_that_fail_alike_at_once_are_taken_for_the_air():
+    """A limit: sensors that a fire saturates send the same readings."""
     fleet = Fleet(gateways=24)
     fleet.run(15, 10)
     fleet.run(15, np.where(fleet.gateway < 4, 999.9, 10))
-    assert "opened" not in fleet.story()
+    assert fleet.story() == ["warned", "opened"] and not len(fleet.summary.suspects.row)
 
 
-@pytest.mark.xfail(strict=True, reason="it reads just as heat that fills the outage does")
-def test_a_lone_thermometer_that_breaks_and_reads_6_degrees_high_is_suspect():
-    assert lone_thermometer(38).summary.suspects.row.tolist() == [0]
+def test_a_fault_under_a_third_of_the_kinds_margin_is_taken_for_the_air():
+    """A limit: sound sensors differ by as much."""
+    fleet = Fleet(edit(DEFAULT_RULES[0], average_s=10, duration_s=20))
+    fleet.run(5, 34.9)
+    fleet.run(10, np.where(fleet.sensor == 0, 37.4, 34.9))
+    assert "opened" in fleet.story() and not len(fleet.summary.suspects.row)
 
 
-@pytest.mark.xfail(strict=True, reason="it reads just as a broken sensor does")
-def test_a_source_that_only_one_sensor_smells_opens_an_alert_if_it_lifts_its_district_over():
+@pytest.mark.parametrize(("live", "story"), [(1, ["warned"]), (2, ["warned", "opened"])])
+def test_a_thermometer_that_reads_6_degrees_high_amid_silent_ones_opens_nothing_alone(live, story):
+    """It is its district's only one."""
+    fleet = Fleet(
+        edit(DEFAULT_RULES[0], average_s=30, duration_s=30), 48, 1, district=np.arange(48).clip(0, 1)
+    )
+    fleet.run(15, 32)
+    states = fleet.run(20, np.where(fleet.sensor < live, 38, np.where(fleet.sensor < 17, np.nan, 32)))
+    assert not len(fleet.summary.suspects.row) and "under" not in verdicts(states[3:])
+    assert fleet.story() == story
+
+
+@pytest.mark.parametrize("rule", [HAZE, edit(HAZE, average_s=3600)])
+def test_a_source_that_only_one_sensor_smells_is_not_under_if_it_lifts_its_district_over(rule):
+    fleet = Fleet(rule)
+    fleet.run(15, 10)
+    states = fleet.run(20, np.where(fleet.sensor == 0, 2000, 10))
+    assert set(verdicts(states[-10:])) == {"undecided"} and not fleet.story()
+    assert fleet.story(rule="suspect:pm25") == ["notice"] and not fleet.story("d1", "suspect:pm25")
+
+
+def test_a_broken_sensor_that_cannot_lift_its_district_over_leaves_it_under_and_raises_nothing():
     fleet = Fleet()
     fleet.run(15, 10)
-    fleet.run(20, np.where(fleet.sensor == 0, 900, 10))
-    assert "opened" in fleet.story()
+    states = fleet.run(20, np.where(fleet.sensor == 0, 500, 10))
+    assert set(verdicts(states)) == {"under"} and not any(state.tracks for state in states)
 
 
-@pytest.mark.xfail(strict=True, reason="the nodes get the very reports of an outage with no fire")
-def test_a_fire_that_only_silent_sensors_would_see_is_warned_of():
+def test_sensors_that_read_nothing_do_not_cancel_a_source_that_one_sensor_smells():
     fleet = Fleet(gateways=8)
-    fleet.run(30, 10)
-    air, silent = np.where(fleet.gateway == 0, 400, 10), fleet.gateway == 0
-    fleet.run(20, np.where(silent, np.nan, air))
-    assert air[fleet.district == 0].mean() < HAZE.threshold or "warned" in fleet.story()
+    fleet.run(15, 50)
+    states = fleet.run(
+        20, np.select([fleet.sensor == 0, np.isin(fleet.sensor, [9, 14, 19, 25, 30])], [400, 0.4], 50)
+    )
+    assert verdicts(states)[-1] == "undecided" and fleet.story(rule="suspect:pm25") == ["notice"]
+
+
+def test_heat_that_leaps_as_a_change_to_fahrenheit_does_is_not_under_and_opens_nothing():
+    fleet = Fleet(edit(DEFAULT_RULES[0], average_s=30, duration_s=30), gateways=24, each=4)
+    fleet.run(5, 20)
+    states = fleet.run(12, np.where(fleet.gateway < 8, 60, 20))
+    assert set(verdicts(states[2:])) == {"undecided"} and "opened" not in fleet.story()
+    assert fleet.story(rule="suspect:temperature") == ["notice"]
+
+
+def test_a_fire_that_only_silent_sensors_would_see_gets_the_verdicts_of_an_outage_with_no_fire():
+    """A limit: the nodes get the same reports. The fire is told of once those sensors are heard."""
+    burning, calm = fleets = Fleet(gateways=8), Fleet(gateways=8)
+    air, silent = np.where(calm.gateway == 0, 400, 10), calm.gateway == 0
+    for fleet, level in zip(fleets, (air, 10), strict=True):
+        fleet.run(30, 10)
+        fleet.run(20, np.where(silent, np.nan, level))
+    assert air[calm.district == 0].mean() > HAZE.threshold and burning.states == calm.states
+    assert not burning.story()
+    assert verdicts(burning.run(12, air))[-1] != "under"
+    assert burning.story() + burning.story(rule="suspect:pm25")
 
 
 def test_a_suspect_that_dies_still_holds_its_alert_open():

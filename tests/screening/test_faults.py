@@ -88,13 +88,6 @@ def test_a_wide_patch_that_leaps_to_fahrenheit_is_not_believed(first_share):
     assert set(causes(block)) == set(np.flatnonzero(inside))
 
 
-@pytest.mark.xfail(strict=True, reason="it reads just as gateways that change to Fahrenheit do")
-def test_real_heat_of_60_degrees_across_eight_gateways_is_believed():
-    town = Town("temperature")
-    town.run(3, lambda: town.air(20, 0.2))
-    assert not causes(town.run(20, lambda: town.air(20, 0.2) + 40 * (town.gateway < 8)))
-
-
 def test_a_few_thermometers_of_whole_degrees_are_stuck_only_once_their_neighbours_have_left_them():
     town = Town("temperature")
     coarse = np.arange(len(town.x)) % 40 == 0

@@ -47,7 +47,7 @@ class Mark(IntFlag):
     UNLIKELY = 2
     """Short of the chance that warns."""
     SUSPECT = 4
-    """Over as read, but not as screened."""
+    """Its suspects alone make it over, or keep it from being under."""
     LACKING = 8
     """The district has lately given the rule too little to go on."""
     SIMULATED = 32

@@ -53,7 +53,8 @@ def summary(alert: Alert, terms: Terms | None, known: Known, lacking: bool) -> s
         suspects = known.suspects or alert.steps[0].known.suspects
         named = ", ".join(suspects) + " and any others on the map" * (len(suspects) == SUSPECTS_MAX)
         return (
-            f"{what} went {past} {threshold} by suspect sensors alone. This is not an alert. Check {named}."
+            f"{what} may be {past} {threshold}, by suspect sensors alone. "
+            f"This is not an alert, and the district is not known to be safe. Check {named}."
         )
     if event == Event.CLEARED:
         return f"{what} is back {short} {threshold}."

@@ -13,7 +13,7 @@ from vicinal.core.spread import CONFIDENCE_DEFAULT, check_confidence
 DARK = "dark"
 """The built-in alert for a district that cannot be seen."""
 SUSPECT = "suspect"
-"""The built-in notice for a district that is over only by its suspect sensors."""
+"""The built-in notice for a district that may be over, by its suspect sensors alone."""
 WATCHDOG = "watchdog"
 CORRECTION = "correction"
 SPAN_S_MAX = 86_400

@@ -3,12 +3,13 @@
 import numpy as np
 
 from vicinal.core.arrays import Bools, Floats, Ints
-from vicinal.core.estimates import Evidence
+from vicinal.core.channels import kind_of
+from vicinal.core.estimates import Evidence, Reason
 from vicinal.publisher.district_errors import energy, level_db
 from vicinal.publisher.indices import Indices
 from vicinal.publisher.observations import Received, sums
-from vicinal.results.block import CADENCE_S_MAX, Block, Cause, Heard
-from vicinal.screening.memory import Memory
+from vicinal.results.block import CADENCE_S_MAX, Block, Cause, Doubt, Heard, View
+from vicinal.screening.memory import NEVER, Memory
 
 STANDS_S_MAX = 2400
 """A slow sensor's reading stands in until its next is overdue, if that is within this long.
@@ -39,24 +40,28 @@ def heard_in(block: Block, received: Received, memory: Memory, trial: bool) -> H
     used, held = read[sensor] & sound, awaited[sensor] & sound
     if (old := held & (age[sensor] > CADENCE_S_MAX // window_s)).any():
         # A sensor that has turned suspect since may be the first to have met a hazard.
-        doubted = np.zeros(indices.totals, np.int64)
-        np.maximum.at(doubted, layout.row_total, (since * (cause > Cause.MUTED))[sensor])
-        held &= ~old | (memory.window[sensor] >= doubted[layout.row_total])
-    linear = np.where(read[sensor], rows.mean, memory.value[sensor]).astype(np.float64)
-    linear[layout.owned :] = energy(linear[layout.owned :])
+        turned = np.zeros(indices.totals, np.int64)
+        np.maximum.at(turned, layout.row_total, (since * (cause > Cause.MUTED))[sensor])
+        held &= ~old | (memory.window[sensor] >= turned[layout.row_total])
+    linear = _linear(indices, np.where(read[sensor], rows.mean, memory.value[sensor]))
     sensors, mean = _means(indices, used, linear)
     current, current_mean = _means(indices, used | held, linear) if held.any() else (sensors, mean)
     oddest, odd = _oddest(indices, (used | held) & (strikes[sensor] > 0), linear, current, current_mean)
-    slow = _slow(indices, used, np.where(oddest, 0, memory.stands_for(window)[sensor]), linear)
+    doubt, instead = block.standing.doubts(len(read))
+    if (doubted := (doubt > 0) & (cause == 0) & (read | awaited)).any():
+        doubt, value = doubt * doubted, np.where(read, received.mean, memory.value)
+        current_mean = _means(indices, used | held, _overruled(indices, linear, held, doubt, value))[1]
+        screened = block.summary.view(View.SCREENED)
+        believed = np.where(screened.reason == Reason.KNOWN, screened.mean, _levels(indices, current_mean))
+        odd = np.maximum(odd, _doubted(indices, believed, used | held, linear, doubted, value, instead))
+    slow = _slow(
+        indices, used, np.where(oddest | doubted[sensor], 0, memory.stands_for(window)[sensor]), linear
+    )
     current_mean, mean = _levels(indices, current_mean), _levels(indices, mean)
     if before and before.current is not None and before.current_mean is not None:
         fuller = (before.current > current) & (before.simulated == simulated)
         current = np.where(fuller, before.current, current)
         current_mean = np.where(fuller, before.current_mean, current_mean)
-    turned = (cause > Cause.MUTED) & (memory.cause == 0) & (memory.strikes > 0) & (age > 0)
-    found_out = sums(layout.row_total, turned[sensor], indices.totals) > 0
-    if before and before.found_out is not None:
-        found_out |= before.found_out
     waits = (current > sensors).any()
     tainted = np.zeros(indices.totals, bool)
     if made_up.any() and not simulated.all():
@@ -72,8 +77,8 @@ def heard_in(block: Block, received: Received, memory: Memory, trial: bool) -> H
         current if waits else None,
         current_mean if waits else None,
         slow,
-        odd,
-        found_out if found_out.any() else None,
+        odd.astype(np.float32) if odd.any() else None,
+        _missing(received, memory, window, sound & (~read & (age > 0) & (age <= due))[sensor]),
         gateways if gateways.any() else None,
         tainted if tainted.any() else None,
     )
@@ -108,16 +113,21 @@ def _means(indices: Indices, chosen: Bools, linear: Floats) -> tuple[Ints, Float
     return count.astype(np.int32), mean
 
 
+def _linear(indices: Indices, levels: Floats) -> Floats:
+    """Sensor rows' values, with each Leq as energy."""
+    linear = levels.astype(np.float64)
+    linear[indices.layout.owned :] = energy(linear[indices.layout.owned :])
+    return linear
+
+
 def _levels(indices: Indices, linear: Floats) -> Floats:
     levels = linear.copy()
     levels[indices.total_is_leq] = level_db(linear[indices.total_is_leq])
     return levels.astype(np.float32)
 
 
-def _oddest(
-    indices: Indices, odd: Bools, linear: Floats, count: Ints, mean: Floats
-) -> tuple[Bools, Floats | None]:
-    """Of the `odd` sensor rows, each district row's highest and lowest; and `Heard.odd`."""
+def _oddest(indices: Indices, odd: Bools, linear: Floats, count: Ints, mean: Floats) -> tuple[Bools, Floats]:
+    """Of the `odd` sensor rows, each district row's highest and lowest; and their `Heard.odd`."""
     layout, at = indices.layout, np.flatnonzero(odd)
     oddest, shifts = np.zeros(len(odd), bool), np.zeros((indices.totals, 2))
     total = layout.row_total[at]
@@ -125,7 +135,61 @@ def _oddest(
     for side, shift in enumerate(np.outer([1, -1], over_others / layout.total_size[total])):
         np.maximum.at(shifts[:, side], total, shift)
         oddest[at[(shift > 0) & (shift == shifts[total, side])]] = True
-    return oddest, shifts.astype(np.float32) if oddest.any() else None
+    return oddest, shifts
+
+
+def _overruled(indices: Indices, linear: Floats, held: Bools, doubt: Ints, value: Floats) -> Floats:
+    """Where the screen has set the `held` readings aside, those that overruled them stand in for them."""
+    layout, overruling = indices.layout, doubt == Doubt.OVERRULING
+    newest = np.full(len(value), np.nan)
+    for kind in np.unique(layout.city.kind[overruling]).tolist():
+        ours = layout.city.kind == kind
+        newest[ours] = np.median(value[ours & overruling])
+    newest = _linear(indices, newest[layout.row_sensor])
+    return np.where(held & np.isfinite(newest), newest, linear)
+
+
+def _doubted(
+    indices: Indices,
+    believed: Floats,
+    current: Bools,
+    linear: Floats,
+    doubted: Bools,
+    value: Floats,
+    instead: Floats,
+) -> Floats:
+    """`Heard.odd` for the `doubted` sensors: how far each row lies from its readings, with theirs replaced.
+
+    So it also covers what they have done to the estimates of silent sensors, in any district.
+    """
+    layout, shifts = indices.layout, np.zeros((indices.totals, 2))
+    sensor, leq = layout.row_sensor, indices.total_is_leq
+    mean = _means(indices, current, np.where(doubted[sensor], _linear(indices, instead[sensor]), linear))[1]
+    believed = np.where(leq, energy(believed.astype(np.float64) * leq), believed)
+    for kind in np.unique(layout.city.kind[doubted]).tolist():
+        ours, rows = doubted & (layout.city.kind == kind), kind_of(layout.total_channel) == kind
+        usual = np.median(instead[ours])
+        without = np.where(mean == mean, mean, np.where(leq, energy(usual * leq), usual))
+        for side, sign in enumerate((1, -1)):
+            if (sign * (value[ours] - instead[ours]) > 0).any():
+                shifts[rows, side] = np.nan_to_num(sign * (believed - without)[rows]).clip(0)
+    return shifts
+
+
+def _missing(received: Received, memory: Memory, window: int, on_time: Bools) -> Ints | None:
+    """`Heard.missing`. A gateway that reports vouches for a sensor that has paused for as long before."""
+    indices, unread = received.indices, received.count == 0
+    if not unread.any():
+        return None
+    layout, most = indices.layout, CADENCE_S_MAX // indices.layout.timing.window_s
+    pace = np.where((memory.pace > 0) & (memory.pace < -NEVER), memory.pace, most)
+    pause = np.where(received.reported[layout.city.gateway], memory.longest.clip(max=most), 0)
+    never, patience = unread & (memory.window == NEVER), np.maximum(pace, pause)
+    overdue = unread & ~never & (window - memory.window >= patience + patience // 2)
+    sensor, slow = layout.row_sensor, (memory.pace > 1) & (memory.pace < -NEVER)
+    chosen = overdue[sensor], never[sensor], on_time & slow[sensor]
+    counts = [sums(layout.row_total, each, indices.totals) for each in chosen]
+    return np.column_stack(counts).astype(np.int32) if np.any(counts) else None
 
 
 def _slow(indices: Indices, used: Bools, windows: Ints, linear: Floats) -> Floats | None:

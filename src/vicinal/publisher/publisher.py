@@ -26,6 +26,7 @@ from vicinal.publisher.heard import heard_in
 from vicinal.publisher.indices import Indices
 from vicinal.publisher.limits import with_calibrated_limits
 from vicinal.publisher.observations import Received
+from vicinal.publisher.paces import undecidable
 from vicinal.publisher.sensors import (
     estimated_rows,
     silent_rows,
@@ -72,7 +73,7 @@ class Publisher:
         history: History | None = None,
     ) -> None:
         """Starts cold. Without a `history`, alerts know only what is absorbed, and make no corrections."""
-        self.layout = layout
+        self.layout, self._rules = layout, rules
         self.alerts = Evaluator(layout, rules, history)
         self.errors = Counter(estimator=0, screen=0, alerts=0)
         self.skipped_reports = 0
@@ -216,7 +217,7 @@ class Publisher:
             f"gateway {name} reports absurd errors for its imputed readings, so the centre's own are used"
             for name, window in sorted(self._overruled.items())
             if window >= since
-        ]
+        ] + list(undecidable(self.layout, self._rules, self.screen.memory))
 
     def snapshot(self) -> bytes:
         return msgspec.msgpack.encode(

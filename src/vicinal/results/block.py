@@ -44,6 +44,18 @@ class Cause(IntEnum):
     """It sends a number that stands for no reading, such as 6553.5."""
 
 
+class Doubt(IntEnum):
+    """Why a reading that is believed cannot open an alert. The numbers are stored, so they never change."""
+
+    NONE = 0
+    LONE = 1
+    """It stands apart amid silent sensors."""
+    OVERRULING = 2
+    """It is a quick sensor's, and the last readings of slow ones say otherwise."""
+    REWIRED = 3
+    """It leapt with all its gateway's sensors, and with no others."""
+
+
 @dataclass(frozen=True)
 class Rows:
     """Results as columns.
@@ -107,7 +119,7 @@ NO_SUSPECTS = Suspects(*(np.zeros(0, kind) for kind in ("i4", "u1", "i8", "f4", 
 
 @dataclass(frozen=True)
 class Standing:
-    """The screen's state: the sensors of the layout, halo included, that are suspect or have been odd.
+    """The screen's state: the sensors of the layout, halo included, that are suspect, odd or in doubt.
 
     A revision may overturn a verdict here, and the row's `suspect` then follows under a new version.
     """
@@ -118,6 +130,16 @@ class Standing:
     since: Ints
     last_read: Floats
     """What a faulty sensor that has fallen silent last read, and so may be reading still. Else NaN."""
+    doubt: Ints | None = None
+    instead: Floats | None = None
+    """What other evidence says that a sensor in doubt should read. Both are None if no sensor is in doubt."""
+
+    def doubts(self, sensors: int) -> tuple[Ints, Floats]:
+        """The `doubt` and `instead` of every sensor."""
+        doubt, instead = np.zeros(sensors, np.uint8), np.full(sensors, np.nan, np.float32)
+        if self.doubt is not None:
+            doubt[self.sensor], instead[self.sensor] = self.doubt, self.instead
+        return doubt, instead
 
     def spread(self, sensors: int) -> tuple[Ints, Ints, Ints]:
         """The strikes, cause and since of every sensor."""
@@ -134,8 +156,8 @@ NO_STANDING = Standing(*(np.zeros(0, kind) for kind in ("i4", "u1", "u1", "i8", 
 class Heard:
     """What each district row's sensors said, suspects apart. It is there even when the row is unknown.
 
-    A row with any real reading leaves out the made-up ones. The optional fields came with format 3, and are
-    None where they have nothing to say.
+    A row with any real reading leaves out the made-up ones. The optional fields are None where they have
+    nothing to say, and before format 3.
     """
 
     sensors: Ints
@@ -151,10 +173,11 @@ class Heard:
     """(4, groups) of the readings that stand for more windows than this one, or for none as they are odd:
     the district row, those windows, the sensors and their mean."""
     odd: Floats | None = None
-    """(rows, 2): how far one sensor that may yet prove suspect raises the row, and how far one lowers it.
+    """(rows, 2): how far the row may be too high, and too low, by its oddest sensor or by those in doubt.
     An Leq's are in energy."""
-    found_out: Bools | None = None
-    """Whether a sensor that had been odd turns suspect in this window."""
+    missing: Ints | None = None
+    """(rows, 3): of the silent sensors, how many are overdue by their own pace, how many have never been
+    heard, and how many are sound and not yet due, however slow."""
     made_up: Bools | None = None
     """For each gateway of the layout: whether it gave made-up readings."""
     tainted: Bools | None = None

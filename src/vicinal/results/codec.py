@@ -146,8 +146,13 @@ def decode_summary(summary: bytes) -> Summary:
         Suspects(**_unpack_fields(stored.suspects)) if stored.suspects else NO_SUSPECTS,
         None if stored.screened is None else replace(districts, **_unpack_fields(stored.screened)),
         None if stored.first is None else replace(districts, **_unpack_fields(stored.first)),
-        Heard(**_unpack_fields(stored.heard)) if stored.heard else None,
+        _unpack_heard(stored.heard) if stored.heard else None,
     )
+
+
+def _unpack_heard(columns: Columns) -> Heard:
+    columns.pop("found_out", None)  # Only format 3 has it.
+    return Heard(**_unpack_fields(columns))
 
 
 def decode_configuration(summary: bytes) -> tuple[int, bytes] | None:

@@ -97,7 +97,7 @@ class BuddyCheck:
         A sensor is left out if witnesses that were heard since it last turned odd have not moved with it.
         `age`, `suspect_for` and `sound_ago` are in windows.
         """
-        x = self._compared(values)
+        x = self.compared(values)
         new, old = np.flatnonzero((age == 0) & (x == x)), x[(age > 0) & (x == x)]
         if not len(old):
             return False
@@ -119,7 +119,8 @@ class BuddyCheck:
                 return True
         return False
 
-    def _compared(self, values: Floats) -> Floats:
+    def compared(self, values: Floats) -> Floats:
+        """The values on the scale of `margin`."""
         return np.log(np.maximum(values, 0) + np.float32(self._knee)) if self._knee else values
 
     def scores(self, values: Floats, wanted: Bools, suspect: Bools, frozen: Bools, last: Floats) -> Scores:
@@ -127,7 +128,7 @@ class BuddyCheck:
 
         The `frozen` sensors used to move, and have stopped. `last` has their previous values.
         """
-        x = self._compared(values)
+        x = self.compared(values)
         heard = np.flatnonzero(x == x)
         score, cause = np.zeros(len(x), np.float32), np.full(len(x), Cause.APART, np.uint8)
         if len(heard) < 3:

@@ -31,6 +31,8 @@ class Memory:
     """The windows between that one and the one before."""
     pace: Ints
     """The lesser of its last two cadences, since an outage makes one long."""
+    longest: Ints
+    """Its longest recent pause, which for one that sends in bursts is far more than its pace."""
     made_up: Bools
     value: Floats
     step: Floats
@@ -43,6 +45,8 @@ class Memory:
     since: Ints
     eased: Ints
     """The newest window in which a sound reading took strikes off."""
+    doubt: Ints
+    instead: Floats
 
     @classmethod
     def blank(cls, layout: Layout) -> "Memory":
@@ -51,6 +55,7 @@ class Memory:
             window=np.full(size, NEVER),
             cadence=np.zeros(size, np.int64),
             pace=np.zeros(size, np.int64),
+            longest=np.zeros(size, np.int64),
             made_up=np.zeros(size, bool),
             value=np.full(size, np.nan, np.float32),
             step=first_steps(layout.kinds)[layout.city.kind],
@@ -60,6 +65,8 @@ class Memory:
             cause=np.zeros(size, np.uint8),
             since=np.zeros(size, np.int64),
             eased=np.zeros(size, np.int64),
+            doubt=np.zeros(size, np.uint8),
+            instead=np.full(size, np.nan, np.float32),
         )
 
     def observe(self, window: int, values: Floats, standing: Standing, made_up: Bools | bool = False) -> None:
@@ -72,6 +79,9 @@ class Memory:
         np.copyto(self.eased, window, where=new & (strikes < self.strikes))
         for kept, now in ((self.strikes, strikes), (self.cause, cause), (self.since, since)):
             np.copyto(kept, now, where=taken)
+        doubt, instead = standing.doubts(len(values))
+        taken = new | later & (doubt > 0)
+        self.doubt[taken], self.instead[taken] = doubt[taken], instead[taken]
         unheard = np.isnan(self.value[standing.sensor])
         self.value[standing.sensor[unheard]] = standing.last_read[unheard]
         move = np.abs(values - self.value)
@@ -80,6 +90,7 @@ class Memory:
         np.copyto(self.repeats, (self.repeats + 1) * (move == 0), where=new)
         gap = window - self.window
         np.copyto(self.pace, np.where(self.cadence > 0, np.minimum(gap, self.cadence), gap), where=new)
+        np.copyto(self.longest, np.maximum(gap, self.longest - 1), where=new & (self.window != NEVER))
         np.copyto(self.cadence, gap, where=new)
         np.copyto(self.made_up, made_up, where=new)
         np.copyto(self.value, values, where=new)

@@ -1,6 +1,7 @@
 """Turns each window's checks into suspicion that lasts."""
 
 import math
+from dataclasses import replace
 from functools import cached_property
 
 import numpy as np
@@ -8,8 +9,9 @@ import numpy as np
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.core.layout import Layout
 from vicinal.core.sentinels import sentinels
-from vicinal.results.block import Cause, Standing
+from vicinal.results.block import Cause, Doubt, Standing
 from vicinal.screening.buddy import GROSS, RELEASE, BuddyCheck, Scores
+from vicinal.screening.doubts import Doubts
 from vicinal.screening.memory import Memory
 from vicinal.screening.persistence import frozen, improbable, rounded, saturated
 
@@ -33,14 +35,14 @@ class Screen:
         self.memory = Memory.blank(layout)
 
     @cached_property
-    def _checks(self) -> list[tuple[Ints, BuddyCheck]]:
-        city = self._layout.city
-        kinds = {code: np.flatnonzero(city.kind == code) for code in np.unique(city.kind).tolist()}
-        return [
-            (sensors, BuddyCheck(city.xy_m[sensors], city.gateway[sensors], self._layout.kinds[code]))
-            for code, sensors in kinds.items()
-            if len(sensors) >= 3
-        ]
+    def _checks(self) -> list[tuple[Ints, BuddyCheck, Doubts]]:
+        city, checks = self._layout.city, list[tuple[Ints, BuddyCheck, Doubts]]()
+        for code in np.unique(city.kind).tolist():
+            if len(sensors := np.flatnonzero(city.kind == code)) >= 3:
+                places = city.xy_m[sensors], city.gateway[sensors]
+                check = BuddyCheck(*places, self._layout.kinds[code])
+                checks.append((sensors, check, Doubts(*places, check)))
+        return checks
 
     def judge(
         self,
@@ -67,7 +69,8 @@ class Screen:
         else:
             strikes, cause, since = before.spread(size)
             cause[judged & (cause == Cause.MUTED)] = Cause.NONE
-        scores = self._check(window, np.where(muted, np.nan, values), judged, (cause | memory.cause) > 0, leq)
+        current = np.where(muted, np.nan, values)
+        scores, overruled = self._check(window, current, judged, (cause | memory.cause) > 0, leq)
         at = np.flatnonzero(
             judged & ((scores.score > RELEASE) | flagged | (memory.strikes > 0) | (strikes > 0))
         )
@@ -83,22 +86,67 @@ class Screen:
         at = np.concatenate([at[~was], caught, np.flatnonzero(muted & (cause != Cause.MUTED))])
         cause[muted], strikes[muted] = Cause.MUTED, 0
         since[at] = np.where(memory.cause[at] > 0, np.minimum(memory.since[at], window), window)
-        listed = np.flatnonzero(strikes | cause)
+        doubt, instead = self._doubts(
+            window, current, values == values, judged, strikes, cause, overruled, before
+        )
+        listed = np.flatnonzero(strikes | cause | doubt)
         last_read = np.full(size, np.nan, np.float32)
         if before is None:
             last_read[listed] = memory.value[listed]
         else:
             last_read[before.sensor] = before.last_read
         last_read = np.where(np.isnan(values[listed]) & (cause[listed] > 0), last_read[listed], np.nan)
-        return Standing(listed.astype(np.int32), strikes[listed], cause[listed], since[listed], last_read)
+        standing = Standing(listed.astype(np.int32), strikes[listed], cause[listed], since[listed], last_read)
+        return replace(standing, doubt=doubt[listed], instead=instead[listed]) if doubt.any() else standing
+
+    def _doubts(
+        self,
+        window: int,
+        current: Floats,
+        heard: Bools,
+        judged: Bools,
+        strikes: Ints,
+        cause: Ints,
+        overruled: Floats,
+        before: Standing | None,
+    ) -> tuple[Ints, Floats]:
+        """Each sensor's `Standing.doubt` and `instead`. One that is silent keeps its own."""
+        memory, suspect = self.memory, cause > 0
+        doubt, instead = before.doubts(len(cause)) if before else (memory.doubt.copy(), memory.instead.copy())
+        np.copyto(doubt, memory.doubt, where=judged)
+        np.copyto(instead, memory.instead, where=judged)
+        news = judged & (memory.window < window)
+        for sensors, _, doubts in self._checks:
+            if not judged[sensors].any():
+                continue
+            own, was, held = current[sensors], doubt[sensors], instead[sensors]
+            last = np.where(news[sensors], memory.value[sensors], np.nan)
+            earlier = np.where(was == Doubt.REWIRED, held, np.nan)
+            faulty = strikes[sensors] > 0, suspect[sensors] | (memory.cause[sensors] > 0)
+            rewired = doubts.rewired(np.where(heard[sensors], own, np.nan), last, *faulty, earlier)
+            standing = ~judged[sensors] & (was == Doubt.OVERRULING), ~heard[sensors] & (was == Doubt.LONE)
+            found = (
+                rewired,
+                np.where(standing[0], held, overruled[sensors]),
+                np.where(standing[1], held, doubts.lone(own, suspect[sensors])),
+            )
+            chosen = [np.isfinite(each) for each in found]
+            doubt[sensors] = np.select(chosen, [Doubt.REWIRED, Doubt.OVERRULING, Doubt.LONE], Doubt.NONE)
+            instead[sensors] = np.select(chosen, found, np.nan)
+        doubt[cause == Cause.MUTED] = Doubt.NONE
+        return doubt, instead
 
     def _check(
         self, window: int, values: Floats, judged: Bools, suspect: Bools, leq: Floats | None
-    ) -> Scores:
-        """The score of a stuck sensor, and of a sentinel, is gross."""
+    ) -> tuple[Scores, Floats]:
+        """The scores, and `Doubts.overruling`. The score of a stuck sensor, and of a sentinel, is gross.
+
+        It gives `values` the last readings of the slow sensors, and takes the sentinels out.
+        """
         memory = self.memory
         size = len(values)
         scores = Scores(*(np.zeros(size, kind) for kind in (np.float32, np.uint8, bool, bool)))
+        overruled = np.full(size, np.nan, np.float32)
         same = judged & (values == memory.value)
         # A sensor that is slower than the window is a witness until its next reading is due.
         age, cadence = np.where(values == values, 0, window - memory.window), memory.cadence
@@ -108,16 +156,21 @@ class Screen:
         stopped = same & frozen(memory.repeats, memory.habit)
         coded = sentinels(values)
         values[coded] = np.nan
-        for sensors, check in self._checks:
+        for sensors, check, doubts in self._checks:
             own = values.take(sensors)
             if not (wanted := judged.take(sensors) & (own == own)).any():
                 continue
+            known = suspect.take(sensors), stopped.take(sensors), memory.value.take(sensors)
             if current.any():
                 suspect_for = (window - memory.since[sensors]).clip(0) * (memory.cause[sensors] > 0)
                 sound_ago = window - 1 - memory.eased[sensors]
                 if check.has_moved(own, age[sensors], suspect_for, memory.strikes[sensors], sound_ago):
-                    own[age[sensors] > 0] = np.nan
-            known = suspect.take(sensors), stopped.take(sensors), memory.value.take(sensors)
+                    old, outvoted = (
+                        current[sensors] & (own == own),
+                        check.scores(own, wanted, *known).score > 1,
+                    )
+                    overruled[sensors] = doubts.overruling(own, old, memory.pace[sensors], outvoted)
+                    own[old] = np.nan
             found = check.scores(own, wanted, *known)
             if leq is not None and ((loud := leq.take(sensors)) - own > check.margin).any():
                 # Rules go by the Leq, which a few loud readings can lift far above the mean.
@@ -139,7 +192,7 @@ class Screen:
         chronic = chronic[(window - memory.since[chronic]) * self._layout.timing.window_s >= CHRONIC_S]
         scores.score[chronic], scores.cause[chronic] = np.inf, memory.cause[chronic]
         scores.score[coded], scores.cause[coded] = np.inf, Cause.SENTINEL
-        return scores
+        return scores, overruled
 
     def _step(
         self, window: int, at: Ints, scores: Scores, flagged: Bools, listed: Bools

@@ -87,11 +87,12 @@ class Assessment:
         judge, judgement = self._judge, self.judgement
         verdict, mean = judgement.judged["verdict"], judgement.judged["mean"]
         lacking = self._visible.lacking[judge.series_row] | np.isnan(mean)
-        clear = (verdict == Verdict.UNDER.value) & (judge.excess(judgement.worst) < 0) & ~lacking
-        suspect = (judge.excess(judgement.as_read) >= 0) & ~(judge.excess(mean) >= 0)
-        for series in np.flatnonzero(suspect).tolist():
-            value = judgement.as_read[series] if np.isnan(mean[series]) else mean[series]
-            suspect[series] = self._over_if_believed(series, value, -1)
+        clear = (
+            (verdict == Verdict.UNDER.value) & (judge.excess(judgement.worst) + judgement.pull < 0) & ~lacking
+        )
+        suspect = judgement.disputed.copy()
+        for series in np.flatnonzero((judge.excess(judgement.as_read) >= 0) & np.isnan(mean)).tolist():
+            suspect[series] = self._over_if_believed(series, judgement.as_read[series], -1)
         for key, track in self._tracks.items() if self._suspects else ():
             if (
                 track.alert

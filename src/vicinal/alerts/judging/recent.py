@@ -42,6 +42,8 @@ class Seen(IntFlag):
     """Its sensors report in every window."""
     SIMULATED = 32
     LATE = 64
+    ATTENDED = 128
+    """Not too many of its sensors are overdue. A district is also `SEEN` if that holds with the unheard."""
 
 
 @dataclass(frozen=True)
@@ -181,8 +183,10 @@ class Recent:
         rows = np.vstack([_row_flags(sample), self._rows[slots[noted]]])
         districts = np.vstack([_district_flags(sample), self._districts[slots[noted]]])
         read = _has(rows, Seen.READINGS)
+        for sign in (Seen.READINGS, Seen.ATTENDED):
+            rows, districts = (_on_their_way(flags, self.judge.lag, sign) for flags in (rows, districts))
         return Visibility(
-            *self._darkness(*(_on_their_way(flags, self.judge.lag) for flags in (rows, districts))),
+            *self._darkness(rows, districts),
             unread=np.where(read.any(0), read.argmax(0), self.length),
         )
 
@@ -191,22 +195,25 @@ class Recent:
         minute, lag, district_of = self._dark_after, self._lag, self._row_district
         reported, seen = _has(districts, Seen.READINGS), _has(rows, Seen.SEEN)
         rapid = _has(rows, Seen.RAPID).any(0)
-        patience = np.where(rapid, minute, self._cadence)
+        # A few slow sensors earn no patience for a row whose others are overdue.
+        hurried = rapid | (_since(rows, _has(rows, Seen.ATTENDED)) >= minute)
+        patience = np.where(hurried, minute, self._cadence)
+        deserted = _since(districts, _has(districts, Seen.ATTENDED))
         overdue = ~_has(rows[0], Seen.AWAITED)
         silent, unseen = _since(districts, reported), _since(rows, seen) * overdue
         unread = _since(rows, seen & _has(rows, Seen.READINGS)) * overdue
-        lacking = (silent[district_of] >= lag) | (2 * unread >= patience)
+        lacking = (np.maximum(silent, deserted)[district_of] >= lag) | (2 * unread >= patience)
 
         # Where only slow sensors have been heard so far, a district may not have had its turn yet.
         awaited = ~reported.any(0) & (_has(rows, Seen.READINGS).any() and not rapid.any())
-        dark = silent >= np.where(awaited, self._cadence, minute)
+        dark = (silent >= np.where(awaited, self._cadence, minute)) | (deserted >= minute)
         dark[district_of[unseen >= patience]] = True
         dark &= len(rows) > 1  # A site's first window began before its gateways did.
 
         # The newest windows may still be on their way, so sight is judged a little before them.
         lately = slice(lag - 1, lag - 1 + minute)
-        bright = reported[lately].all(0) & (silent < lag)
-        patchy = rapid & ~_has(rows[lately], Seen.SEEN | Seen.AWAITED).all(0)
+        bright = (reported & _has(districts, Seen.SEEN))[lately].all(0) & (np.maximum(silent, deserted) < lag)
+        patchy = hurried & ~_has(rows[lately], Seen.SEEN | Seen.AWAITED).all(0)
         bright[district_of[patchy | (2 * unseen >= patience)]] = False
         return lacking, dark, bright
 
@@ -225,9 +232,9 @@ class Recent:
         return slot if self._windows[slot] == window else None
 
 
-def _on_their_way(flags: Ints, lag: int) -> Ints:
-    """Where the last readings came late, by up to `lag` windows, those since are taken to be like them."""
-    last = _has(flags[: lag + 1], Seen.READINGS).argmax(0)
+def _on_their_way(flags: Ints, lag: int, sign: Seen) -> Ints:
+    """Where the last window with the `sign` came up to `lag` late, those since are taken to be like it."""
+    last = _has(flags[: lag + 1], sign).argmax(0)
     theirs = flags[last, np.arange(len(last))]
     return np.where((np.arange(len(flags))[:, None] < last) & _has(theirs, Seen.LATE), theirs, flags)
 
@@ -242,12 +249,14 @@ def _row_flags(sample: Sample) -> Ints:
         + Seen.RAPID.value * sample.rapid
         + Seen.SIMULATED.value * terms[:, samples.SIMULATED]
         + Seen.LATE.value * sample.late
+        + Seen.ATTENDED.value * ~sample.deserted
     )
     return np.asarray(flags, np.uint8)
 
 
 def _district_flags(sample: Sample) -> Ints:
     flags = Seen.NOTED.value + Seen.READINGS.value * sample.reported + Seen.LATE.value * sample.any_late
+    flags += Seen.ATTENDED.value * sample.attended + Seen.SEEN.value * sample.answered
     return np.asarray(flags, np.uint8)
 
 

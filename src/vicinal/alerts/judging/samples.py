@@ -16,16 +16,24 @@ from vicinal.core.estimates import Reason
 from vicinal.core.layout import Layout
 from vicinal.core.spread import KNOT_Z
 from vicinal.results import rollup
-from vicinal.results.block import Heard, Summary, View
+from vicinal.results.block import Cause, Heard, Summary, View
 
 HEARD_SHARE_MIN = 0.75
 """Of a row's sensors. With fewer, their mean can warn, but decides nothing."""
 
+DARK_SHARE = 0.75
+"""A district is dark when more of its sensors than this are overdue."""
+
 # The columns after those of `rollup`.
-SEEN, GLIMPSED, SIMULATED, READ_KNOWN, READ_TOTAL, FOUND_OUT, HEARD = range(rollup.TERMS, rollup.TERMS + 7)
+SEEN, GLIMPSED, SIMULATED, READ_KNOWN, READ_TOTAL = range(rollup.TERMS, rollup.TERMS + 5)
 """A window is *seen* if its value can be relied on, and *glimpsed* if it has one from too few sensors."""
-ODD = slice(HEARD + 1, HEARD + 3)
-POLL = slice(ODD.stop, ODD.stop + 4)
+HEARD, HEARD_TOTAL, HELD, SUSPECTS_HEARD, MUTED = range(READ_TOTAL + 1, READ_TOTAL + 6)
+"""The sound sensors that gave a reading, the sum of those, the slow ones whose last reading stands in, the
+suspects that gave one, and the muted."""
+ODD = slice(MUTED + 1, MUTED + 3)
+PULL, FRESH_PULL = slice(ODD.stop, ODD.stop + 2), slice(ODD.stop + 2, ODD.stop + 4)
+"""How far the suspects would lower and raise the sum of the row's sensors; and those that gave a reading."""
+POLL = slice(FRESH_PULL.stop, FRESH_PULL.stop + 4)
 """Sums over the readings of w, w times the value, w times its square, and w squared, where w is the number
 of windows that a reading stands for."""
 TERMS = POLL.stop
@@ -47,8 +55,14 @@ class Sample:
     """Whether its sensors keep up with the windows: some gave several readings, or most gave all theirs."""
     slow: Floats | None
     """`Heard.slow`, with places among `rows`."""
+    deserted: Bools
+    """Whether too many of its sensors are overdue, as `DARK_SHARE` has it."""
     districts: Ints
-    """Places among the sampler's districts. The next four follow it."""
+    """Places among the sampler's districts. The rest follow it."""
+    attended: Bools
+    """Whether few enough of its sensors are overdue."""
+    answered: Bools
+    """The same, if those that have never been heard are overdue too."""
     reported: Bools
     """Whether any of its gateways did."""
     observed: Floats
@@ -92,9 +106,17 @@ class Sampler:
         served = np.bincount(match.pair_row, match.pair_size * ~silent[match.pair_gateway])
         plain = ~is_leq(layout.total_channel)
         heard = summary.heard or Heard(np.zeros(len(plain), int), np.full(len(plain), np.nan), plain & False)
-        reports, readings, sensors, revised, real = (
+        missing = np.zeros((3, len(plain))) if heard.missing is None else heard.missing.T
+        reports, readings, sensors, revised, real, overdue, never = (
             np.bincount(layout.total_district, each * plain)[match.their_districts]
-            for each in (served, read.count, layout.total_size, read.version > 1, ~heard.simulated)
+            for each in (
+                served,
+                read.count,
+                layout.total_size,
+                read.version > 1,
+                ~heard.simulated,
+                *missing[:2],
+            )
         )
         rows, size = match.their_rows, layout.total_size
         current, mean = heard.sensors, heard.mean
@@ -102,6 +124,7 @@ class Sampler:
             attended = served >= HEARD_SHARE_MIN * size
             current = np.where(attended, heard.current, current)
             mean = np.where(attended, heard.current_mean, mean)
+        expected = np.maximum(current, heard.sensors + missing[2] * (served >= HEARD_SHARE_MIN * size))
         count = summary.view(View.SCREENED).count
         rapid = count > np.where(heard.sensors > 0, heard.sensors, size)
         rapid |= count >= HEARD_SHARE_MIN * size * layout.timing.readings
@@ -109,10 +132,13 @@ class Sampler:
             match.rows,
             *_terms(summary, heard, layout, rows, current[rows], mean[rows].astype(np.float64)),
             late=read.version[rows] > 1,
-            awaited=((current > heard.sensors) & (current >= HEARD_SHARE_MIN * size))[rows],
+            awaited=((expected > heard.sensors) & (expected >= HEARD_SHARE_MIN * size))[rows],
             rapid=rapid[rows],
             slow=None if heard.slow is None else _among(heard.slow, rows, len(size)),
+            deserted=(missing[0] > DARK_SHARE * size)[rows],
             districts=match.districts,
+            attended=overdue <= DARK_SHARE * sensors,
+            answered=overdue + never <= DARK_SHARE * sensors,
             reported=reports + readings > 0,
             observed=readings / (sensors * layout.timing.readings),
             any_late=revised > 0,
@@ -169,10 +195,67 @@ def _terms(
     as_read = np.where(read.reason[rows] == Reason.KNOWN.value, read.mean[rows], samples.mean)
     terms[:, READ_KNOWN] = np.isfinite(as_read)
     terms[:, READ_TOTAL] = np.nan_to_num(linear(as_read, is_leq(channel)))
-    terms[:, FOUND_OUT] = 0 if heard.found_out is None else heard.found_out[rows]
+    terms[:, HEARD_TOTAL] = sensors * np.nan_to_num(linear(heard.mean[rows], is_leq(channel)))
+    terms[:, HELD] = current - sensors
+    _add_suspects(terms, summary, heard, layout, rows, samples.mean)
     terms[:, ODD] = 0 if heard.odd is None else heard.odd[rows]
     terms[:, POLL] = _poll_terms(sensors, np.nan_to_num(heard.mean[rows].astype(np.float64)), 1.0)
     return terms, samples.extremes()
+
+
+def _add_suspects(
+    terms: Floats, summary: Summary, heard: Heard, layout: Layout, rows: Ints, mean: Floats
+) -> None:
+    """Fills the suspects' columns. Among slow sensors, one that is silent counts at its last reading."""
+    terms[:, [SUSPECTS_HEARD, MUTED]] = terms[:, PULL] = terms[:, FRESH_PULL] = 0
+    suspects, place = summary.suspects, np.full(len(layout.total_size), -1)
+    place[rows] = np.arange(len(rows))
+    if not len(ours := np.flatnonzero(place[layout.row_total[suspects.row]] >= 0)):
+        return
+    total, muted = layout.row_total[suspects.row[ours]], suspects.cause[ours] == Cause.MUTED.value
+    at, read, estimate = place[total], suspects.read[ours], suspects.estimate[ours]
+    fresh, leq = np.isfinite(read) & ~muted, is_leq(layout.total_channel[total])
+    if heard.made_up is not None:
+        fresh &= (
+            heard.made_up[layout.city.gateway[layout.row_sensor[suspects.row[ours]]]]
+            == heard.simulated[total]
+        )
+    slow = np.isnan(read) & ~muted & (4 * terms[at, HELD] >= layout.total_size[total])
+    last_read = read if suspects.last_read is None else suspects.last_read[ours]
+    read = np.select([fresh, slow], [read, last_read], np.nan)
+    pull = linear(read, leq) - linear(np.where(np.isnan(estimate), mean[at], estimate), leq)
+    pull = (np.nan_to_num(pull)[:, None] * rollup.SIDES).clip(0)
+    for columns, each in (
+        (SUSPECTS_HEARD, fresh),
+        (MUTED, muted),
+        (PULL, pull),
+        (FRESH_PULL, pull * fresh[:, None]),
+    ):
+        np.add.at(terms[:, columns], at, each)
+
+
+def without_muted(sums: Floats, last: Floats) -> None:
+    """A mute acts at once: in a span in which one began, only the suspects of the `last` window count."""
+    begun = np.flatnonzero(last[:, MUTED] * sums[:, rollup.WINDOWS] > sums[:, MUTED])
+    for columns in (PULL, FRESH_PULL):
+        sums[begun, columns] = last[begun, columns] * sums[begun, rollup.WINDOWS, None]
+
+
+def suspects_pull(sums: Floats, size: Ints) -> Floats:
+    """(rows, 2): how much lower and higher the span's mean is if its suspects are right.
+
+    The sensors that were heard may be the first to show a change, so they also count by their share of the
+    readings.
+    """
+    readings = np.maximum(sums[:, HEARD] + sums[:, SUSPECTS_HEARD], 1)
+    windows = np.maximum(sums[:, SEEN] + sums[:, GLIMPSED], 1)
+    return np.maximum(sums[:, PULL] / (windows * size)[:, None], sums[:, FRESH_PULL] / readings[:, None])
+
+
+def newest(sums: Floats, size: Ints, channel: Ints) -> Floats:
+    """The mean of the span's readings, in the rows that mostly rest on older ones. Otherwise NaN."""
+    slow = (2 * sums[:, HELD] >= size * sums[:, rollup.WINDOWS]) & (sums[:, HEARD] > 0)
+    return level(sums[:, HEARD_TOTAL] / np.where(slow, sums[:, HEARD], np.nan), is_leq(channel))
 
 
 def _poll_terms(sensors: Floats | Ints, mean: Floats, windows: Floats | float) -> Floats:

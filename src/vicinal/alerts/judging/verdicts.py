@@ -2,10 +2,15 @@
 
 An average goes on over a gap with the windows that exist, and its bound has room for the rest. That is
 enough to be over. To be under, nearly all of the span must have been seen.
+
+Where the evidence disagrees, the bound reaches each view of it, and so the verdict is undecided. The views
+are the screened value with and without its doubtful sensors, the suspects' own readings, and among slow
+sensors a poll of their readings, the newest of those, and the district's own results.
 """
 
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -87,9 +92,29 @@ class Judgement:
     """NaN unless the span has a suspect reading."""
     worst: Floats
     """The end of the bound that is nearest the hazard, at the confidence that an all-clear needs."""
+    pull: Floats
+    """How much nearer the hazard the suspects' readings lie. The published bound has this room too."""
     gapped: Bools
     """Whether the span lacks a window."""
     simulated: Bools
+    disputed: Bools
+    """Whether its suspects alone keep it from being under, or would make its value over."""
+
+
+class _Rolled(NamedTuple):
+    """What the spans say. Each array has an entry for each row, or each series."""
+
+    mean: Floats
+    offsets: Floats
+    observed: Floats
+    as_read: Floats
+    may_be_under: Bools
+    may_be_over: Bools
+    results: Floats
+    results_offsets: Floats
+    """With `results`: the average of the district's results, which a poll may have replaced as `mean`."""
+    suspects_room: Floats
+    """(rows, 2)"""
 
 
 class Judge:
@@ -147,30 +172,44 @@ class Judge:
 
     def _judgement(self, spans: list[tuple[Floats, Floats]]) -> Judgement:
         count = len(self.keys)
-        judged, offsets = np.empty(count, JUDGED), np.empty((count, 2, KNOTS))
-        mean, as_read, can_be = np.empty(count), np.empty(count), np.empty((count, 2), bool)
-        gapped, simulated = np.empty((2, count), bool)
+        judged, (gapped, simulated) = np.empty(count, JUDGED), np.empty((2, count), bool)
+        bounds, flags = np.empty((2, count, 2, KNOTS)), np.empty((2, count), bool)
+        mean, observed, as_read, results = np.empty((4, count))
+        whole = _Rolled(
+            mean, bounds[0], observed, as_read, flags[0], flags[1], results, bounds[1], np.empty((count, 2))
+        )
         for (average, series, places), (sums, extremes) in zip(self._averages, spans, strict=True):
             gapped[series] = sums[places, rollup.WINDOWS] < average.windows
             simulated[series] = sums[places, samples.SIMULATED] > 0
-            rolled = self._roll(average, sums.copy(), extremes)
-            for column, values in zip(
-                (mean, offsets, judged["observed"], as_read, can_be), rolled, strict=True
-            ):
+            for column, values in zip(whole, self._roll(average, sums.copy(), extremes), strict=True):
                 column[series] = values[places]
-        down, up = (offsets * self._weights).sum(-1).T
-        judged["mean"] = mean
-        judged["lo"] = np.maximum(mean - down, np.minimum(mean, self._limits[0]))
-        judged["hi"] = np.minimum(mean + up, np.maximum(mean, self._limits[1]))
+        value, offsets = self._led_by_results(whole)
+        room = whole.suspects_room * (self.side[:, None] == rollup.SIDES)
+        down, up = ((offsets * self._weights).sum(-1) + room).T
+        judged["mean"], judged["observed"] = value, observed
+        judged["lo"] = np.maximum(value - down, np.minimum(value, self._limits[0]))
+        judged["hi"] = np.minimum(value + up, np.maximum(value, self._limits[1]))
         # From here on, up is toward the hazard.
         offsets = np.where(self.side[:, None, None] > 0, offsets, offsets[:, ::-1])
         down, up = (offsets * self._weights).sum(-1).T
-        excess = self.excess(mean)
-        under, over = (-excess > up) & can_be[:, 0], (excess >= down) & can_be[:, 1]
+        excess, pull = self.excess(value), room.sum(-1)
+        sound, over = (-excess > up) & whole.may_be_under, (excess >= down) & whole.may_be_over
+        under = sound & (-excess > up + pull)
+        disputed = sound & ~under | (excess < 0) & (excess + pull >= 0)
         judged["verdict"] = Verdict.UNDECIDED.value + over.astype(int) - under
         judged["probability"] = probability_over(excess, offsets)
-        worst = mean + self.side * (offsets * self._clear_weights).sum(-1)[:, 1]
-        return Judgement(judged, as_read, worst, gapped, simulated)
+        worst = value + self.side * (offsets * self._clear_weights).sum(-1)[:, 1]
+        return Judgement(judged, as_read, worst, pull, gapped, simulated, disputed)
+
+    def _led_by_results(self, rolled: _Rolled) -> tuple[Floats, Floats]:
+        """The mean and offsets. Results that are over are not overridden by a poll that is not.
+
+        They may lag behind it, or be the first to show a hazard. So they warn, and their bound takes in its.
+        """
+        led = (self.excess(rolled.results) >= 0) & (self.excess(rolled.mean) < 0)
+        polled = rolled.offsets + ((rolled.mean - rolled.results)[:, None] * rollup.SIDES)[:, :, None]
+        offsets = np.where(led[:, None, None], np.maximum(rolled.results_offsets, polled), rolled.offsets)
+        return np.where(led, rolled.results, rolled.mean), offsets
 
     def excess(self, values: Floats, series: slice | int = slice(None)) -> Floats:
         """How far past their thresholds they are. One that equals it may be stored a hair short of it."""
@@ -185,8 +224,7 @@ class Judge:
         theirs = {(terms.question, name): series for series, (terms, name) in enumerate(keys)}
         return shared_places([theirs.get((terms.question, name), -1) for terms, name in self.keys])
 
-    def _roll(self, average: Average, sums: Floats, extremes: Floats) -> tuple[Floats, ...]:
-        """The mean, offsets, share observed, mean as read, and whether it may be under and may be over."""
+    def _roll(self, average: Average, sums: Floats, extremes: Floats) -> _Rolled:
         layout, span = self.layout, average.windows
         channel = layout.total_channel[self.rows[average.rows]]
         size, readings = layout.total_size[self.rows[average.rows]], layout.timing.readings
@@ -201,22 +239,21 @@ class Judge:
         known = np.where(sums[:, rollup.SUSPECT] > 0, sums[:, samples.READ_KNOWN], 0)
         as_read = samples.level(sums[:, samples.READ_TOTAL] / np.where(known, known, np.nan), is_leq(channel))
         mean, offsets = rolled.mean, self._possible(rolled, sums, windows, channel)
-        # A loud sound that only one sensor hears is common, so it counts until that sensor is found out.
-        doubted = ~is_leq(channel) | (sums[:, samples.FOUND_OUT] > 0) & (span > 1)
-        if (odd := sums[:, samples.ODD] * doubted[:, None]).any():
+        if (odd := sums[:, samples.ODD]).any():
             offsets = (
                 offsets + _room(mean, odd / np.maximum(seen + glimpsed, 1)[:, None], channel)[:, :, None]
             )
+        results, results_offsets = np.where(void, np.nan, mean), offsets
+        newest = np.nan_to_num(samples.newest(sums, size, channel) - mean)[:, None] * rollup.SIDES
+        offsets = np.maximum(offsets, newest[:, :, None])
         if (sums[:, samples.POLL.start] > sums[:, samples.HEARD]).any():
-            poll, *polled = samples.polled(sums, span, size, channel, mean, offsets)
+            poll, *polled = samples.polled(sums, span, size, channel, mean, results_offsets)
             mean[poll], offsets[poll] = polled
             void[poll], may_be_under[poll], may_be_over[poll] = False, True, True
-        return (
-            np.where(void, np.nan, mean),
-            offsets,
-            observed,
-            as_read,
-            np.column_stack([may_be_under, may_be_over]),
+        room = _room(mean, samples.suspects_pull(sums, size), channel)
+        mean = np.where(void, np.nan, mean)
+        return _Rolled(
+            mean, offsets, observed, as_read, may_be_under, may_be_over, results, results_offsets, room
         )
 
     def _possible(self, rolled: rollup.Rolled, sums: Floats, windows: Floats, channel: Ints) -> Floats:
@@ -235,10 +272,10 @@ class Judge:
         return np.array([by_rule[terms] for terms, _ in self.keys]).reshape(-1, 1, KNOTS)
 
 
-def _room(mean: Floats, odd: Floats, channel: Ints) -> Floats:
-    """(rows, 2): how much lower and higher the mean is without its oddest sensor, which may be broken."""
+def _room(mean: Floats, shift: Floats, channel: Ints) -> Floats:
+    """(rows, 2): a shift of the mean down and up, in its own unit. That of an Leq is given in energy."""
     leq, mean = is_leq(channel)[:, None], mean[:, None]
-    return np.abs(samples.level(samples.linear(mean, leq) + odd * rollup.SIDES, leq) - mean) * (odd > 0)
+    return np.abs(samples.level(samples.linear(mean, leq) + shift * rollup.SIDES, leq) - mean) * (shift > 0)
 
 
 def probability_over(excess: Floats, offsets: Floats) -> Floats:

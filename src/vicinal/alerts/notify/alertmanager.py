@@ -199,8 +199,7 @@ class AlertmanagerSender:
         labels = self._labels(
             view.simulated, alertname=view.rule, district=view.district, severity=view.severity
         )
-        labels |= {"severity": "warning"} if isinstance(view, WarningView) else {}
-        labels |= {"severity": "info"} if isinstance(view, NoticeView) else {}
+        labels |= {"severity": "warning"} if isinstance(view, WarningView | NoticeView) else {}
         notes: dict[str, Any] = {"id": view.id, "summary": view.text, "state": view.state, "link": view.link}
         notes["lacking_data"] = "true" if view.lacking_data else "false"
         known = view.latest or view.steps[-1]

@@ -55,7 +55,7 @@ class Alerts(Answer):
     clear: bool
     """Whether all that was asked about is surely under, with nothing open."""
     undecided: list[str]
-    """Districts that are not surely under, for a rule that has no alert open there."""
+    """Districts that are not under at the 99% of an all-clear, for a rule that has no alert open there."""
     open: list[AlertView]
     warnings: list[WarningView]
     notices: list[NoticeView]
@@ -236,7 +236,7 @@ def _undecided(reader: AlertReader, status: Status, chosen: _Chosen) -> list[str
     unwatched, trial = set() if chosen.rule in (DARK, SUSPECT) else asked, reader.views().simulated
     for judged, series, key in _series(reader, status, chosen):
         unwatched.clear()
-        under = judged.is_under(series) and (trial or not judged.has(series, Mark.SIMULATED))
+        under = judged.has(series, Mark.CLEAR) and (trial or not judged.has(series, Mark.SIMULATED))
         if not under and status.tracks.get(key, Track(*key)).level != Level.ALERT:
             found.add(key[1])
     return sorted(found | unwatched)

@@ -1,0 +1,126 @@
+"""Readings that the screen believes, but on evidence that a fault would give as well.
+
+They count in the screened value, so they can raise a warning. Each has a value `instead`, which is what the
+other evidence says, and an alert must hold with that too.
+"""
+
+from functools import cached_property
+
+import numpy as np
+from scipy.spatial import KDTree
+
+from vicinal.core.arrays import Bools, Floats, Ints
+from vicinal.screening.buddy import QUORUM, WHOLE_GATEWAYS, BuddyCheck
+from vicinal.screening.neighbours import WITNESSES
+
+CLOSE = 0.75
+"""A live sensor that has come this share of the way vouches for a lone one."""
+WHOLE_MIN = 3
+"""Fewer sensors than this that leap together say nothing of their gateway."""
+STILL = 1 / 3
+"""A witness that moves by less than this share of a leap has stayed."""
+REACH = 2.0
+"""Air that crosses a gateway's sensors within a window soon reaches those within this many of its widths."""
+PEERS = 3
+"""A gateway is compared with the median of so many."""
+
+
+class Doubts:
+    """For the sensors of one kind. Values are in real units, and each answer is NaN where it has no doubt."""
+
+    def __init__(self, xy_m: Floats, gateway: Ints, check: BuddyCheck) -> None:
+        self._xy_m, self._check = xy_m, check
+        self._gateway = np.unique(gateway, return_inverse=True)[1]
+
+    def lone(self, values: Floats, suspect: Bools) -> Floats:
+        """Sensors amid silent ones that stand a margin from the nearest live ones, if none comes close."""
+        check, instead = self._check, np.full(len(values), np.nan, np.float32)
+        live = np.flatnonzero((values == values) & ~suspect)
+        if not 3 <= len(live) < len(values):
+            return instead
+        x = check.compared(values)
+        far = live[np.abs(x[live] - np.median(x[live])) > check.margin / 2]
+        lone = far[np.isfinite(x[check.neighbours.of(far)]).sum(axis=1) < QUORUM]
+        if len(lone):
+            near = check.neighbours.among(lone, live)
+            middle = np.median(x[near], axis=1)
+            gap = x[lone] - middle
+            leaning = (x[near] - middle[:, None]) * np.sign(gap)[:, None] > np.abs(gap)[:, None] * CLOSE
+            odd = (np.abs(gap) > check.margin) & ~leaning.any(axis=1)
+            instead[lone[odd]] = np.median(values[near[odd]], axis=1)
+        return instead
+
+    def overruling(self, values: Floats, old: Bools, pace: Ints, outvoted: Bools) -> Floats:
+        """Quick sensors that are believed only because the `old` readings of slow ones were set aside.
+
+        The `outvoted` would have been odd with those as witnesses. They vouch for all that moved with them.
+        """
+        x = self._check.compared(values)
+        quick = ~old & (2 * pace <= np.median(pace[old]))
+        moved = quick & (np.abs(x - np.median(x[old])) > self._check.margin)
+        return np.where(moved & (outvoted & quick).any(), np.median(values[old]), np.nan)
+
+    def rewired(self, values: Floats, last: Floats, odd: Bools, suspect: Bools, before: Floats) -> Floats:
+        """Gateways whose sensors all leapt in one window, while other gateways' sensors among them stayed.
+
+        Air does not follow a gateway's wiring, but a bad update does. The first such gateways are odd,
+        until enough have followed to look like a hazard. So a doubt begins with one that is `odd`, takes in
+        those that follow a few at a time, and lasts until the gateway reads as its sound peers do.
+        `values` has only this window's readings, `last` those before, and `before` the doubts so far.
+        With no sound peers left, `instead` follows the sensor's own small changes.
+        """
+        check, gateway, heard = self._check, self._gateway, values == values
+        x, instead = check.compared(values), before.copy()
+        leap, least = x - check.compared(last), check.margin / 2  # A leap may straddle two windows.
+        if not ((np.abs(leap) > least).any() or np.isfinite(before).any()):
+            return instead
+        size = np.bincount(gateway, heard)
+        alike = np.maximum(*(np.bincount(gateway, side * leap > least) for side in (-1, 1)))
+        whole = (alike >= WHOLE_MIN) & (alike >= 0.9 * size)
+        doubted = np.bincount(gateway, np.isfinite(before)) > 0
+        # One that is still leaping may have been only a second ahead of the rest.
+        ahead = doubted & (~whole | (np.bincount(gateway, suspect) > 0))
+        following = ahead.any() and (whole & ~doubted).sum() < WHOLE_GATEWAYS
+        carried = np.abs(leap) <= STILL * least
+        instead[carried] += (values - last)[carried]
+        for members in (np.flatnonzero((gateway == each) & heard) for each in np.flatnonzero(whole)):
+            if not (following or odd[members].any()):
+                instead[members] = np.nan
+            elif not doubted[gateway[members[0]]] and self._ends_sharply(members, leap, whole):
+                instead[members] = last[members]
+        leaping = whole[gateway] & np.isfinite(instead)
+        return np.where(leaping, instead, self._beside_peers(values, instead, odd | suspect))
+
+    @cached_property
+    def _tree(self) -> KDTree:
+        return KDTree(self._xy_m)
+
+    def _ends_sharply(self, members: Ints, leap: Floats, whole: Bools) -> bool:
+        """Whether some other sensors are near enough to a gateway's to tell, and nine tenths stayed."""
+        xy_m = self._xy_m[members]
+        reach_m = REACH * np.hypot(*np.ptp(xy_m, axis=0))
+        near = self._tree.query(xy_m, len(members) + 4 * WITNESSES, distance_upper_bound=reach_m)[1]
+        near = np.unique(near[near < len(leap)])
+        near = near[~whole[self._gateway[near]] & np.isfinite(leap[near])]
+        moved = leap[near] / np.nanmedian(leap[members]) > STILL
+        return len(near) >= 2 and moved.sum() <= len(near) // 10
+
+    def _beside_peers(self, values: Floats, instead: Floats, suspect: Bools) -> Floats:
+        """Sets `instead` to what the nearest sound gateways read, and ends the doubt where that agrees."""
+        gateway, heard = self._gateway, values == values
+        doubted = np.bincount(gateway, np.isfinite(instead)) > 0
+        if not (judged := np.unique(gateway[heard & doubted[gateway]])).size:
+            return instead
+        peers = np.unique(gateway[heard & ~doubted[gateway] & ~suspect])
+        count = np.maximum(np.bincount(gateway, heard), 1)
+        level, expected, east, north = (
+            np.bincount(gateway, np.where(heard & np.isfinite(each), each, 0)) / count
+            for each in (values, instead, *self._xy_m.T)
+        )
+        if len(peers) >= PEERS:
+            centres = np.column_stack([east, north])
+            nearest = KDTree(centres[peers]).query(centres[judged], PEERS)[1]
+            expected[judged] = np.median(level[peers[nearest]], axis=1)
+        apart = np.abs(self._check.compared(level) - self._check.compared(expected)) > self._check.margin
+        kept = np.where(apart, expected, np.nan)
+        return np.where(np.isin(gateway, judged), kept[gateway], instead)

@@ -1,0 +1,100 @@
+"""Whole gateways that go wrong one after another, as a bad update makes them, and air that is unlike them."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace as edit
+
+from tests.alerts.fleet import HAZE, Fleet, verdicts
+from vicinal.core.rules import DEFAULT_RULES
+
+HEAT, SMOKE = edit(DEFAULT_RULES[0], average_s=30, duration_s=30, clear_s=20), edit(HAZE, average_s=30)
+
+
+def roll_out(fleet, batches, air, wrong, windows=3, second=0):
+    """Each batch of gateways starts to read `wrong` at that second of a window. Returns the last levels."""
+    level = np.full((len(fleet.sensor), 10), float(air))
+    for batch in batches:
+        updated = np.isin(fleet.gateway, batch)
+        level[updated, second:] = wrong
+        fleet.run(1, level)
+        level[updated] = wrong
+        fleet.run(windows - 1, level)
+    return level
+
+
+@pytest.mark.parametrize(("rule", "air", "wrong"), [(SMOKE, 12, 400), (HEAT, 25, 45), (HEAT, 32, 39)])
+@pytest.mark.parametrize(
+    ("batches", "windows", "second"),
+    [
+        (range(8), 3, 0),
+        (range(16), 1, 4),
+        ([(0, 1), (2, 3), (4, 5), (6, 7)], 2, 7),
+        ([5, 12, 0, 3, 9, 6, 1, 15, 2, 7, 4], 2, 0),
+    ],
+    ids=["a district", "the town", "in pairs", "in no order"],
+)
+def test_gateways_that_leap_in_turn_open_nothing_and_are_not_under(
+    rule, air, wrong, batches, windows, second
+):
+    fleet = Fleet(rule, gateways=16, each=6)
+    fleet.run(5, air)
+    states = fleet.run(12, roll_out(fleet, batches, air, wrong, windows, second))
+    assert set(verdicts(states)) == {"undecided"} and fleet.states[-1].tracks
+    assert "opened" not in fleet.story() + fleet.story("d1")
+    assert verdicts(fleet.run(12, air))[-1] == "under" and fleet.publisher.screen.memory.doubt.sum() == 0
+
+
+def test_the_doubt_outlasts_a_silence_and_a_change_of_publisher():
+    fleet = Fleet(SMOKE, gateways=16, each=6)
+    fleet.run(5, 12)
+    level = roll_out(fleet, range(8), 12, 400)
+    fleet.run(2, np.nan)
+    fleet.publisher = Fleet(SMOKE, gateways=16, each=6).publisher
+    fleet.publisher.absorb(fleet.window - 1, *fleet.built, [])
+    assert "over" not in verdicts(fleet.run(10, level))
+
+
+def test_smoke_that_goes_on_to_cover_the_sound_gateways_opens_an_alert():
+    fleet = Fleet(SMOKE, gateways=16, each=6)
+    fleet.run(5, 12)
+    roll_out(fleet, range(8), 12, 400)
+    fleet.run(6, 400)
+    assert "opened" in fleet.story() and "opened" in fleet.story("d1")
+
+
+def test_a_town_whose_every_gateway_has_gained_an_offset_still_gets_its_alert():
+    fleet = Fleet(HEAT, gateways=8, each=6)
+    fleet.run(5, 20)
+    roll_out(fleet, range(8), 20, 30)
+    for level in np.arange(30, 50, 0.25):
+        fleet.run(1, level)
+    fleet.run(6, 50)
+    assert fleet.story() == ["warned", "opened"]
+
+
+@pytest.mark.parametrize("rows_a_window", [0.2, 0.5, 1, 2])
+@pytest.mark.parametrize("each", [3, 8])
+def test_a_sharp_front_that_crosses_the_gateways_in_turn_opens_an_alert(rows_a_window, each):
+    fleet = Fleet(SMOKE, gateways=16, each=each)
+    north = (fleet.layout.city.lat - 47) / 0.0026 + 0.5
+    fleet.run(5, 12)
+    for window in range(int(5 / rows_a_window) + 5):
+        front = np.minimum((window + np.arange(10) / 10) * rows_a_window, 4)
+        fleet.run(1, np.where(north[:, None] < front, 400, 12))
+    assert "opened" in fleet.story()
+
+
+def test_heat_that_reaches_one_of_two_gateways_a_second_early_opens_an_alert():
+    fleet = Fleet(HEAT)
+    fleet.run(5, 5)
+    roll_out(fleet, [0], 5, 45, windows=1, second=9)
+    fleet.run(8, np.where(fleet.gateway < 2, 45, 5))
+    assert fleet.story() == ["warned", "opened"]
+
+
+def test_a_broken_gateway_holds_back_no_alert_for_smoke_over_several_at_once():
+    fleet = Fleet(SMOKE, gateways=24, each=6)
+    fleet.run(5, 12)
+    level = roll_out(fleet, [23], 12, 3000)
+    fleet.run(6, np.where(fleet.gateway[:, None] < 8, 400, level))
+    assert fleet.story() == ["warned", "opened"]
