@@ -60,7 +60,7 @@ class Doubts:
         moved = quick & (np.abs(x - np.median(x[old])) > self._check.margin)
         return np.where(moved & (outvoted & quick).any(), np.median(values[old]), np.nan)
 
-    def rewired(self, values: Floats, last: Floats, odd: Bools, suspect: Bools, before: Floats) -> Floats:
+    def rewired(self, values: Floats, last: Floats, odd: Bools, before: Floats) -> Floats:
         """Gateways whose sensors all leapt in one window, while other gateways' sensors among them stayed.
 
         Air does not follow a gateway's wiring, but a bad update does. The first such gateways are odd,
@@ -78,8 +78,9 @@ class Doubts:
         alike = np.maximum(*(np.bincount(gateway, side * leap > least) for side in (-1, 1)))
         whole = (alike >= WHOLE_MIN) & (alike >= 0.9 * size)
         doubted = np.bincount(gateway, np.isfinite(before)) > 0
-        # One that is still leaping may have been only a second ahead of the rest.
-        ahead = doubted & (~whole | (np.bincount(gateway, suspect) > 0))
+        # One that has most of its leap in this window was only a second or two ahead of the rest.
+        earlier, now = (np.bincount(gateway, np.nan_to_num(each)) for each in (last - before, values - last))
+        ahead = doubted & ~(whole & (STILL * np.abs(now) > np.abs(earlier)))
         following = ahead.any() and (whole & ~doubted).sum() < WHOLE_GATEWAYS
         carried = np.abs(leap) <= STILL * least
         instead[carried] += (values - last)[carried]
@@ -89,7 +90,7 @@ class Doubts:
             elif not doubted[gateway[members[0]]] and self._ends_sharply(members, leap, whole):
                 instead[members] = last[members]
         leaping = whole[gateway] & np.isfinite(instead)
-        return np.where(leaping, instead, self._beside_peers(values, instead, odd | suspect))
+        return np.where(leaping, instead, self._beside_peers(values, instead, odd))
 
     @cached_property
     def _tree(self) -> KDTree:
@@ -105,13 +106,13 @@ class Doubts:
         moved = leap[near] / np.nanmedian(leap[members]) > STILL
         return len(near) >= 2 and moved.sum() <= len(near) // 10
 
-    def _beside_peers(self, values: Floats, instead: Floats, suspect: Bools) -> Floats:
+    def _beside_peers(self, values: Floats, instead: Floats, odd: Bools) -> Floats:
         """Sets `instead` to what the nearest sound gateways read, and ends the doubt where that agrees."""
         gateway, heard = self._gateway, values == values
         doubted = np.bincount(gateway, np.isfinite(instead)) > 0
         if not (judged := np.unique(gateway[heard & doubted[gateway]])).size:
             return instead
-        peers = np.unique(gateway[heard & ~doubted[gateway] & ~suspect])
+        peers = np.unique(gateway[heard & ~doubted[gateway] & ~odd])
         count = np.maximum(np.bincount(gateway, heard), 1)
         level, expected, east, north = (
             np.bincount(gateway, np.where(heard & np.isfinite(each), each, 0)) / count

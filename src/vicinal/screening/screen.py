@@ -122,8 +122,9 @@ class Screen:
             own, was, held = current[sensors], doubt[sensors], instead[sensors]
             last = np.where(news[sensors], memory.value[sensors], np.nan)
             earlier = np.where(was == Doubt.REWIRED, held, np.nan)
-            faulty = strikes[sensors] > 0, suspect[sensors] | (memory.cause[sensors] > 0)
-            rewired = doubts.rewired(np.where(heard[sensors], own, np.nan), last, *faulty, earlier)
+            rewired = doubts.rewired(
+                np.where(heard[sensors], own, np.nan), last, strikes[sensors] > 0, earlier
+            )
             standing = ~judged[sensors] & (was == Doubt.OVERRULING), ~heard[sensors] & (was == Doubt.LONE)
             found = (
                 rewired,

@@ -32,11 +32,13 @@ class Bound(NamedTuple):
     lo: float
     mean: float
     hi: float
+    room: float = 0.0
+    """How much of it one microphone may be making up, which can warn but opens no alert."""
 
     def side(self, threshold: float) -> int:
         """1 if it is surely over, -1 if surely under, and else 0."""
         margin = MARGIN + (self.hi - self.lo) / 2
-        return (self.lo >= threshold + margin) - (self.hi < threshold - margin)
+        return (self.lo - self.room >= threshold + margin) - (self.hi < threshold - margin)
 
     def likely_over(self, threshold: float) -> bool:
         return self.mean >= threshold + MARGIN + (self.hi - self.lo) / 4
@@ -121,9 +123,10 @@ def _averages(
         earlier = range(window - span + 1, window)
         if known(window) and all(each in bounds and known(each) for each in earlier):
             pairs = ((bounds[each], revised.get(each, bounds[each])) for each in earlier)
+            room = max(bounds[each].room for each in (window, *earlier))
             either = [(min(a.lo, b.lo), min(a.mean, b.mean), max(a.hi, b.hi)) for a, b in pairs]
-            energies = 10 ** (np.array([bounds[window], *either]) / 10)
-            averages[window] = Bound(*(10 * np.log10(energies.mean(axis=0))).tolist())
+            energies = 10 ** (np.array([bounds[window][:3], *either]) / 10)
+            averages[window] = Bound(*(10 * np.log10(energies.mean(axis=0))).tolist())._replace(room=room)
     return averages
 
 

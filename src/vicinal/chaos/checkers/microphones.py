@@ -1,0 +1,41 @@
+"""How much of a district's noise one microphone may be making up. An alert must hold without it."""
+
+import math
+
+import numpy as np
+from scipy.spatial import KDTree
+
+from vicinal.core.arrays import Floats
+from vicinal.core.city import City
+from vicinal.core.kinds import Kind
+from vicinal.core.timing import Timing
+
+NEIGHBOURS = 12
+APART_DB = 8.0
+"""The screen needs 11.7 dB, but may have heard other neighbours than these."""
+DOUBTED_S = 60
+
+
+class Microphones:
+    def __init__(self, city: City, timing: Timing) -> None:
+        self._city, self._sensors = city, np.flatnonzero(city.kind == Kind.NOISE)
+        xy_m = city.xy_m[self._sensors]
+        self._near = KDTree(xy_m).query(xy_m, range(2, min(NEIGHBOURS + 1, len(xy_m)) + 1))[1]
+        self._doubted_until = np.zeros(len(xy_m), np.int64)
+        self._windows = max(math.ceil(DOUBTED_S / timing.window_s), 6)
+
+    def room_db(self, window: int, truth: Floats) -> dict[str, float]:
+        """How far each district falls without the loudest of those that have lately stood apart.
+
+        Give it the windows in turn. `truth` is (sensors, readings).
+        """
+        energy = (10 ** (truth[self._sensors].astype(np.float64) / 10)).mean(axis=1)
+        apart = energy > 10 ** (APART_DB / 10) * np.median(energy[self._near], axis=1)
+        self._doubted_until[apart] = window + self._windows
+        doubted, district, found = self._doubted_until >= window, self._city.district[self._sensors], {}
+        for each in np.unique(district[doubted]).tolist():
+            ours = energy[district == each]
+            if len(ours) > 1:
+                without = (ours.sum() - energy[doubted & (district == each)].max()) / (len(ours) - 1)
+                found[self._city.district_ids[each]] = max(10 * math.log10(ours.mean() / without), 0.0)
+        return found
