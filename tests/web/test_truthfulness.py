@@ -60,6 +60,104 @@ def test_a_district_that_lacks_data_is_not_drawn_as_under(page, rig, clock):
     expect(page.locator("#reading .line.under")).to_have_count(0)
 
 
+def test_an_exercise_never_looks_like_a_real_alert(page, rig, clock):
+    (story := Story(rig, clock)).publish(4, made_up=[0, 1], pm25={"d0": 2})
+    visit(page, rig, "#district=d0")
+    expect(page.locator("#answer h2")).to_have_text("Exercise: 1 district on alert")
+    expect(page).to_have_title("Exercise: Alert – Vicinal")
+    for place in ("#risk .line.alert", "#reading .line.alert", ".label .alert"):
+        expect(page.locator(place)).to_contain_text("exercise")
+    story.publish(4, made_up=[0, 1], pm25={"d0": 2, "d2": 1})
+    expect(page.locator("#answer")).to_contain_text("1 district on alertExercise: 1 district on alert")
+    expect(page).to_have_title("Alert – Vicinal")
+    lines = page.locator("#risk .line.alert")
+    expect(lines).to_have_text([re.compile(r"^d2 alert\d"), re.compile("^d0 alert exercise")])
+    assert len(set(lines.evaluate_all("all => all.map(each => getComputedStyle(each).borderLeftColor)"))) == 2
+    story.publish(4, pm25={"d2": 1})
+    expect(page.locator("#recent li")).to_have_text([re.compile("d0 smoke alert withdrawn.* exercise$")])
+
+
+def test_made_up_readings_are_shown_by_each_rules_own_verdict_and_give_no_all_clear(page, rig, clock):
+    (story := Story(rig, clock)).publish(made_up=range(6))
+    visit(page, rig, "#district=d0&kind=temperature")
+    expect(page.locator("#answer")).to_contain_text(re.compile("^No alerts known.*3 districts are made up"))
+    story.publish(made_up=range(6), pm25={"d0": 2})
+    expect(page.locator("#reading .judged .line > :first-child")).to_have_text(
+        ["smoke pending exercise", "heat under exercise"]
+    )
+    expect(page.locator(".line.undecided")).to_have_count(0)
+
+
+def test_a_verdict_that_is_under_but_too_unsure_for_an_all_clear_is_undecided(page, rig, clock):
+    Story(rig, clock).publish(silent=[0], pm25={"d0": -0.2})
+    visit(page, rig, "#district=d0&kind=temperature")
+    answers = (page.request.get(f"{rig.url('n1')}/v1/alerts{path}").json() for path in ("", "/verdicts"))
+    alerts, verdicts = answers
+    [smoke] = (each for each in verdicts["verdicts"] if (each["rule"], each["district"]) == ("smoke", "d0"))
+    assert (smoke["verdict"], smoke["clear"], alerts["clear"], alerts["undecided"]) == (
+        "under",
+        False,
+        False,
+        ["d0"],
+    )
+    expect(page.locator("#answer h2")).to_have_text("1 district undecided")
+    expect(page.locator("#reading .judged .line > :first-child")).to_have_text(
+        [re.compile("^smoke undecided"), "heat under"]
+    )
+
+
+def test_a_dark_district_that_gets_a_warning_is_still_dark_and_its_value_an_estimate(
+    page, rig, clock, monkeypatch
+):
+    monkeypatch.setattr(Story, "RULES", (Rule("smoke", "pm25", 11.9, districts=("d0",), **SMOKE),))
+    (story := Story(rig, clock)).publish(pm25={"d0": -2})
+    story.publish(8, silent=[0, 1])
+    visit(page, rig)
+    expect(page.locator("#answer")).to_contain_text("1 district under a warning1 district dark")
+    expect(page.locator(".label .warning")).to_have_text("△ d0 smoke≈ 12.0 µg/m³■ dark")
+
+
+def test_past_alerts_that_cannot_be_read_are_said_to_be_missing(page, rig, clock):
+    (story := Story(rig, clock)).publish(4, pm25={"d0": 2})
+    story.publish(8)
+    refusal = {"status": 503, "json": {"error": "unavailable", "message": "no majority"}}
+    page.route(past := "**/v1/alerts?state=past*", lambda route: route.fulfill(**refusal))
+    visit(page, rig)
+    expect(page.locator("#recent")).to_have_text(re.compile("^In the last dayPast alerts cannot be read"))
+    page.unroute(past)
+    expect(page.locator("#recent")).to_have_text(re.compile(r"^In the last day\S+ .*d0 smoke alert cleared"))
+    expect(page.locator("#recent .problem")).to_have_count(0)
+    page.route(past, lambda route: route.fulfill(json={"past": [], "unavailable": ["d0"]}))
+    story.publish()
+    expect(page.locator("#recent")).to_contain_text("The past alerts of 1 district cannot be read")
+
+
+def test_a_twin_that_was_replaced_is_not_listed_as_an_alert_of_its_own(page, rig, clock):
+    def with_twin(route):
+        with contextlib.suppress(Error):
+            body = route.fetch().json()
+            twin = {"id": "twin", "state": "replaced"}
+            body["past"] += [each | twin | {"replaced_by": each["id"]} for each in body["past"]]
+            route.fulfill(json=body)
+
+    (story := Story(rig, clock)).publish(4, pm25={"d0": 2})
+    story.publish(8)
+    page.route("**/v1/alerts?state=past*", with_twin)
+    visit(page, rig)
+    expect(page.locator("#recent li")).to_have_text([re.compile("d0 smoke alert cleared")])
+
+
+def test_a_silent_gateways_last_notice_is_dated_and_not_shown_as_current(page, rig, clock):
+    (story := Story(rig, clock)).publish()
+    visit(page, rig, "#gateway=g0")
+    expect(page.locator("#reading .problem")).to_contain_text("its clock is wrong")
+    story.publish(silent=[0])
+    expect(page.locator("#reading")).to_contain_text(
+        re.compile("When it was last heard, at .*its clock is wrong")
+    )
+    expect(page.locator("#reading .problem")).to_have_count(0)
+
+
 def test_a_rules_terms_are_not_rounded_and_the_title_tells_of_a_pending_district(
     page, rig, clock, monkeypatch
 ):

@@ -6,9 +6,10 @@ import numpy as np
 from playwright.sync_api import expect
 
 from tests.api.rig import REMOTE, W
-from tests.publisher.town import LEVELS, KnownErrors, reports
+from tests.publisher.town import LEVELS, KnownErrors
 from vicinal.core.city import City
 from vicinal.core.rules import Rule
+from vicinal.gateway.windowing.aggregate import Aggregator
 from vicinal.publisher.publisher import Publisher
 from vicinal.replication.store import Value
 
@@ -52,11 +53,20 @@ class Story:
         self.publisher = Publisher(self.layout, self.RULES)
         self.publisher.estimator = KnownErrors(self.layout, unknown_gateways=[REMOTE])
 
-    def publish(self, windows=1, silent=(), **rises):
-        """`silent` numbers gateways. `rises` give, for a kind, what is added in each district or sensor."""
-        city = self.layout.city
-        silent = [sorted(city.gateway_ids, key=lambda name: (len(name), name))[number] for number in silent]
-        silent = [city.gateway_index[name] for name in silent]
+    def publish(self, windows=1, silent=(), made_up=(), **rises):
+        """`silent` and `made_up` number gateways. `rises` add to a kind, by district or sensor."""
+        layout, city = self.layout, self.layout.city
+        order = [
+            city.gateway_index[name] for name in sorted(city.gateway_ids, key=lambda name: (len(name), name))
+        ]
+        closers = {
+            order[number]: (
+                Aggregator(city.roster(order[number]), layout.timing, layout.kinds),
+                number in made_up,
+            )
+            for number in range(len(order))
+            if number not in silent
+        }
         readings = np.repeat(LEVELS[city.kind, None], 10, axis=1).astype(np.float32)
         for kind, added in rises.items():
             for i in np.flatnonzero(city.kind == self.layout.kinds.named(kind).code):
@@ -65,9 +75,11 @@ class Story:
                 )
         for _ in range(windows):
             self.window += 1
-            block = self.publisher.build(
-                self.window, None, reports(self.layout, readings, silent, self.window), []
-            )
+            reports = [
+                closer.close(self.window, readings[city.members[gateway]], simulated)
+                for gateway, (closer, simulated) in closers.items()
+            ]
+            block = self.publisher.build(self.window, None, reports, [])
             self.publisher.absorb(self.window, *block, [])
             self.clock.set(self.window)
             self.rig.run(self.rig.commit(self.rig.cell, [Value(self.window, 1, b"", *block)], self.rig.names))

@@ -79,6 +79,8 @@ class VerdictView(KnownView):
     """Surely over, but not yet for the rule's duration."""
     lacking_data: bool = False
     simulated: bool = False
+    clear: bool = False
+    """Whether it counts toward an all-clear: under at 99%, on readings that are as real as the site."""
     corrected: "VerdictView | None" = None
     """What late data has since shown. The rest is what was known at the time."""
 
@@ -183,6 +185,10 @@ class Verdicts:
         """Surely, and with readings."""
         return self.verdict(series) == Verdict.UNDER and not self.has(series, Mark.LACKING)
 
+    def is_clear(self, series: int, trial: bool) -> bool:
+        """Whether it counts toward an all-clear. Made-up readings do only in a `trial` of the whole site."""
+        return self.has(series, Mark.CLEAR) and (trial or not self.has(series, Mark.SIMULATED))
+
     def has(self, series: int, mark: Mark) -> bool:
         return bool(self.state.marks and self.state.marks[series] & mark)
 
@@ -276,6 +282,7 @@ class Views:
         view = self.bare_verdict((terms.name, district), verdicts.verdict(series), verdicts.known(series))
         view.lacking_data = verdicts.has(series, Mark.LACKING)
         view.simulated = verdicts.has(series, Mark.SIMULATED)
+        view.clear = verdicts.is_clear(series, self.simulated)
         if track:
             view.level, view.pending = track.level, track.phase == Phase.PENDING
         return view

@@ -14,7 +14,7 @@ from vicinal.alerts.notify import cap
 from vicinal.alerts.notify.receiver import Delivery, DeliveryLog
 from vicinal.alerts.notify.snapshot import RECENT_S, Snapshot
 from vicinal.alerts.records import Page
-from vicinal.alerts.state import Alert, Event, Key, Level, Link, Mark, Track, public_rule
+from vicinal.alerts.state import Alert, Event, Key, Level, Link, Track, public_rule
 from vicinal.alerts.status import Head, Status
 from vicinal.alerts.views import (
     AlertView,
@@ -236,8 +236,7 @@ def _undecided(reader: AlertReader, status: Status, chosen: _Chosen) -> list[str
     unwatched, trial = set() if chosen.rule in (DARK, SUSPECT) else asked, reader.views().simulated
     for judged, series, key in _series(reader, status, chosen):
         unwatched.clear()
-        under = judged.has(series, Mark.CLEAR) and (trial or not judged.has(series, Mark.SIMULATED))
-        if not under and status.tracks.get(key, Track(*key)).level != Level.ALERT:
+        if not judged.is_clear(series, trial) and status.tracks.get(key, Track(*key)).level != Level.ALERT:
             found.add(key[1])
     return sorted(found | unwatched)
 

@@ -67,7 +67,7 @@ export class City {
   site = null;
   cells = [];
   risk = null; // see `assess`
-  past = [];
+  past = { records: [], failed: false, unavailable: [], more: false };
   #nodes;
   #aheadS = 0;
   #alertsS = 0;
@@ -87,15 +87,23 @@ export class City {
       this.refreshAlerts();
     }, 1000);
     this.refreshAlerts = paced(async () => {
-      this.risk = assess(...(await Promise.all([nodes.get("/v1/alerts", { state: "open" }), nodes.get("/v1/alerts/verdicts")])));
+      this.risk = assess(...(await Promise.all([nodes.get("/v1/alerts", { state: "open" }), nodes.get("/v1/alerts/verdicts")])), this.site?.simulated);
       this.#alertsS = this.nowS;
       changed();
       refreshPast();
     }, 1000);
     const refreshPast = paced(async () => {
       const from = Math.floor(this.nowS - PAST.spanS);
-      this.past = (await nodes.get("/v1/alerts", { state: "past", from, limit: PAST.limit })).past;
-      changed();
+      try {
+        const { past, unavailable = [], next } = await nodes.get("/v1/alerts", { state: "past", from, limit: PAST.limit });
+        // A twin that was replaced goes on under another id, and is no alert of its own.
+        this.past = { records: past.filter((each) => !each.replaced_by), failed: false, unavailable, more: Boolean(next) };
+      } catch (error) {
+        this.past.failed = true;
+        throw error;
+      } finally {
+        changed();
+      }
     }, 2000);
   }
 

@@ -12,13 +12,15 @@ export function showGateway(city, id, statuses) {
   const silent = city.silentGateways.includes(id), sinceS = Math.min(...about("silent_gateways").map(({ since }) => seconds(since)));
   const [told] = about("gateways").sort((a, b) => b.heard_s - a.heard_s);
   const backlog = told?.backlog ? `A backlog of ${plural(told.backlog, "report")}, as of ${moment(told.heard_s)}.` : "No backlog is known.";
+  const troubles = told ? [...told.notices, ...told.dropped] : [], past = silent || city.overdue(told?.heard_s);
   fill(
     "reading",
     element("h2", id, " ", silent ? tag("silent", "dark") : tag("reporting")),
     element("div.quiet", "Gateway"),
     silent && sinceS < Infinity && element("p", `Silent since ${moment(sinceS)}, for ${duration(city.closeS - sinceS)}.`),
     element("p", backlog),
-    told?.notices.map((notice) => element("p.problem", notice)),
+    troubles.length && past && element("p", `When it was last heard, at ${moment(told.heard_s)}, it said this, which may no longer hold:`),
+    troubles.map((trouble) => element(past ? "p.quiet" : "p.problem", trouble)),
   );
   const sensors = city.sensorsWith("gateway", id), groupOf = ({ flags }) => (flags & SUSPECT ? "suspect" : GROUPS[flags & STATUS]);
   const groups = Map.groupBy(sensors, groupOf);

@@ -14,7 +14,7 @@ export function showFreshness(city, nodes) {
   const stale = Boolean(problem) && !(closeS === null && nodes.starting), [worst] = city.risk?.lines ?? [];
   const news = { alert: "Alert – ", clearing: "Alert – ", pending: "Past a threshold – ", warning: "Warning – ", dark: "Dark – " }[worst?.stage] ?? "";
   document.body.classList.toggle("stale", stale);
-  document.title = `${stale ? "Not live – " : news}Vicinal`;
+  document.title = `${stale ? "Not live – " : news && worst.exercise ? `Exercise: ${news}` : news}Vicinal`;
   byId("stale").hidden = !stale;
   fill("stale", problem);
   const window = closeS === null ? "no window yet" : `window to ${clock(closeS)}`;

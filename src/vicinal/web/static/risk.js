@@ -3,11 +3,20 @@
 import { state } from "./address.js";
 import { amount, bound, clock, duration, element, figure, fill, kindName, link, listed, moment } from "./text.js";
 import { exactDuration, percent, plural, seconds, tag } from "./text.js";
-import { isHazard, isSettled, nearest, reach } from "./verdicts.js";
+import { isHazard, isSettled, look, nearest, reach } from "./verdicts.js";
 
 const THRESHOLD_AT = 0.6; // of a gauge's width
 const UNDECIDED_SHOWN = 4, NEAREST_SHOWN = 3, OTHERS_SHOWN = 5;
+const HEADLINES = [
+  [["alert", "clearing"], "on alert"],
+  [["pending"], "past a threshold"],
+  [["warning"], "under a warning"],
+  [["dark"], "dark"],
+  [["undecided"], "undecided"],
+  [["notice"], "in doubt by suspect sensors alone"],
+];
 
+const tags = (line) => [tag(line.stage, look(line)), line.exercise && [" ", tag("exercise")]];
 const side = (terms) => (terms.below ? "under" : "over");
 const meaning = (terms) => `${side(terms)} ${terms.threshold} ${terms.unit}, ${exactDuration(terms.average_s)} ${terms.stat === "leq" ? "Leq" : "average"}`;
 const since = (time) => `since ${moment(seconds(time))}`;
@@ -15,29 +24,28 @@ const since = (time) => `since ${moment(seconds(time))}`;
 /** All is clear only if the node says so, and what it said is fresh. */
 export function showAnswer(city, stale) {
   if (!city.risk) return fill("answer", element("h2.unknown", "Alerts are not known yet"));
-  const { byDistrict, blind, clear, groups } = city.risk, old = stale || city.alertsOverdue;
-  const worst = [...byDistrict.values()].map(([line]) => line.stage);
-  const told = (stages, words) => {
-    const n = worst.filter((stage) => stages.includes(stage)).length;
-    return n && `${plural(n, "district")} ${words}`;
-  };
-  const [first, ...rest] = [
-    told(["alert", "clearing"], "on alert"),
-    told(["pending"], "past a threshold"),
-    told(["warning"], "under a warning"),
-    told(["dark"], "dark"),
-    told(["undecided"], "undecided"),
-    told(["notice"], "over by suspect sensors alone"),
-  ].filter(Boolean);
+  const { byDistrict, blind, madeUp, clear, groups } = city.risk, old = stale || city.alertsOverdue;
+  const [first, ...rest] = [false, true].flatMap((exercise) => counts(byDistrict, exercise));
   const sure = clear && !old, calm = !sure ? "No alerts known" : groups.length ? "All clear" : "No rule watches this city";
   fill(
     "answer",
-    element(`h2.${first ? worst[0] : sure ? "under" : "unknown"}`, first ?? calm),
-    rest.length && element("p", rest.join(" · ")),
+    element(`h2.${first ? look(first) : sure ? "under" : "unknown"}`, first?.text ?? calm),
+    rest.length && element("p", rest.map(({ text }) => text).join(" · ")),
     !first && sure && groups.length && element("p.quiet", "Every district is surely on the safe side of every threshold."),
+    madeUp.size && element("p", tag("exercise"), ` The readings of ${plural(madeUp.size, "district")} are made up. They give no all-clear.`),
     old && element("p.problem", "This list is out of date. It is not an all-clear."),
     !old && blind.size && element("p.problem", `No fresh verdict for ${plural(blind.size, "district")}. This is not an all-clear.`),
   );
+}
+
+/** A district counts at its most pressing stage. It also counts for as long as it is dark, or has a notice. */
+function counts(byDistrict, exercise) {
+  const districts = [...byDistrict.values()].map((lines) => lines.filter((line) => Boolean(line.exercise) === exercise).map(({ stage }) => stage));
+  return HEADLINES.flatMap(([stages, words]) => {
+    const lasting = ["dark", "notice"].includes(stages[0]);
+    const n = districts.filter((own) => (lasting ? own.includes(stages[0]) : stages.includes(own[0]))).length;
+    return n ? { stage: stages[0], exercise, text: `${exercise ? "Exercise: " : ""}${plural(n, "district")} ${words}` } : [];
+  });
 }
 
 export function showRisk(city) {
@@ -63,7 +71,7 @@ export function showRisk(city) {
     "risk",
     ...hazards.map(group),
     plain("dark", "a hazard may go unseen", dark),
-    plain("suspect", "over only by its suspect sensors", notices),
+    plain("suspect", "may be over, by its suspect sensors alone", notices),
     ...first.map(group),
   );
   fill("calm", ...groups.filter((each) => !hazards.includes(each) && !first.includes(each)).map(group));
@@ -71,10 +79,10 @@ export function showRisk(city) {
 
 function lineLink(city, line, scale) {
   const { district, stage, terms, known, alert } = line;
-  const name = element("span", element("b", city.nameOf(district)), " ", stage !== "under" && tag(stage), known && (alert ?? known).lacking_data && [" ", tag("lacking data", "unknown")]);
+  const name = element("span", element("b", city.nameOf(district)), " ", ...(stage !== "under" ? tags(line) : []), known && (alert ?? known).lacking_data && [" ", tag("lacking data", "unknown")]);
   const value = known ? figures(line) : element("span.quiet", since(alert.opened));
   const made = link("district", district, (terms ?? alert.terms)?.kind, [name, value, known && gauge(line, scale)]);
-  made.classList.add("line", stage);
+  made.classList.add("line", ...look(line).split("."));
   if (state.choice?.scope === "district" && state.choice.id === district) made.ariaCurrent = "true";
   return made;
 }
@@ -112,10 +120,10 @@ export function judgements(city, district) {
 }
 
 function judgement(city, line) {
-  const { rule, stage, terms, known, alert } = line, head = element("span", element("b", rule), " ", tag(stage));
+  const { rule, stage, terms, known, alert } = line, head = element("span", element("b", rule), " ", ...tags(line));
   if (!known) {
     const when = element("span.quiet", since(alert.opened));
-    return element("div.judged", element(`div.line.${stage}`, head, when), element("p.quiet", alert.summary));
+    return element("div.judged", element(`div.line.${look(line)}`, head, when), element("p.quiet", alert.summary));
   }
   const { lines } = city.risk.groups.find((group) => group.rule === rule), { kind } = terms;
   const facts = {
@@ -132,7 +140,7 @@ function judgement(city, line) {
   const notes = { pending: `It is surely ${side(terms)}. The alert opens once that has lasted ${exactDuration(terms.duration_s)}.` };
   return element(
     "div.judged",
-    element(`div.line.${stage}`, head, value, gauge(line, scaleOf(terms, lines))),
+    element(`div.line.${look(line)}`, head, value, gauge(line, scaleOf(terms, lines))),
     element("dl", Object.entries(facts).flatMap(([name, fact]) => (fact ? [element("dt", name), element("dd", fact)] : []))),
     element("p.quiet", notes[stage] ?? alert?.summary),
   );
@@ -146,8 +154,20 @@ export function showRecent(city) {
       ? `corrected: ${clock(seconds(record.start))} to ${clock(seconds(record.end))} was ${shown(record)}`
       : `${record.type} ${record.state}, after ${duration(seconds(record.closed) - seconds(record.opened))}`;
     const name = link("district", record.district, record.terms?.kind, city.nameOf(record.district));
-    const made = element("li", element("span.quiet", `${moment(seconds(record.issued ?? record.closed))} `), name, ` ${record.rule} ${what}`);
+    const made = element("li", element("span.quiet", `${moment(seconds(record.issued ?? record.closed))} `), name, ` ${record.rule} ${what}`, record.simulated && [" ", tag("exercise")]);
     return Object.assign(made, { title: record.summary });
   };
-  fill("recent", city.past.length && [element("h2", "In the last day"), element("ul", listed("recent", city.past, OTHERS_SHOWN, item))]);
+  const { records, failed, unavailable, more } = city.past;
+  const lack = failed
+    ? `Past alerts cannot be read just now${records.length ? ", so this list may be out of date" : ""}. Trying again.`
+    : unavailable.length && `The past alerts of ${plural(unavailable.length, "district")} cannot be read just now.`;
+  fill(
+    "recent",
+    (records.length || lack) && [
+      element("h2", "In the last day"),
+      lack && element("p.problem", lack),
+      element("ul", listed("recent", records, OTHERS_SHOWN, item)),
+      more && element("p.quiet", "Only the newest are listed."),
+    ],
+  );
 }

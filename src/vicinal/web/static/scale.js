@@ -1,7 +1,7 @@
 // Colours. The ramp darkens steadily, and each status has its own shape, so nothing rests on hue alone.
 
 export const RAMP = ["#f4d98c", "#f5b96e", "#f0975c", "#e3725a", "#c95267", "#a13c74", "#712f75", "#3b2160"];
-export const INK = "#1c2530", ACCENT = "#1f4e79", ALARM = "#a8231a", CAUTION = "#a35400";
+export const INK = "#1c2530", ACCENT = "#1f4e79", ALARM = "#a8231a", CAUTION = "#a35400", EXERCISE = "#5b3fa3";
 export const STATUS_COLOURS = { exact: "#7fa3bf", partial: "#e69f00", unknown: INK };
 const STEPS = [0.05, 0.1, 0.2, 0.25, 0.5, 1, 2, 2.5, 5, 10, 20, 25, 50, 100, 200, 500, 1000, 2000];
 

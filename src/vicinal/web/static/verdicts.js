@@ -7,8 +7,10 @@ const STAGES = ["under", "notice", "undecided", "dark", "warning", "pending", "c
 export const rank = (line) => STAGES.indexOf(line.stage);
 export const isHazard = (line) => rank(line) >= STAGES.indexOf("undecided") && line.stage !== "dark";
 export const isSettled = (line) => rank(line) > STAGES.indexOf("dark");
+/** The style classes of a line, joined by dots. */
+export const look = ({ stage, exercise }) => (exercise && stage !== "under" ? `${stage}.exercise` : stage);
 
-/** A district is `doubted` if the node does not count its verdict of `under` as safe. */
+/** A verdict is `doubted` if the node does not count it as safe, even if it is `under`. */
 function stageOf(verdict, alert, doubted) {
   if (alert?.type === "alert") return alert.clearing ? "clearing" : "alert";
   if (verdict?.verdict === "over") return "pending";
@@ -23,19 +25,22 @@ export const reach = ({ terms, known }) => (known.mean === null ? 0 : terms.belo
 export const nearest = (lines) => lines.filter(({ stage }) => stage === "under").sort((a, b) => reach(b) - reach(a))[0];
 
 const chance = ({ known }) => Math.round(20 * (known.probability ?? 0));
-const byRisk = (a, b) => rank(b) - rank(a) || chance(b) - chance(a) || reach(b) - reach(a);
+/** Anything real comes before an exercise. */
+export const urgency = (line) => rank(line) + (line.stage !== "under" && !line.exercise ? STAGES.length : 0);
+const byRisk = (a, b) => urgency(b) - urgency(a) || chance(b) - chance(a) || reach(b) - reach(a);
 
 /**
- * From the answers of /v1/alerts and /v1/alerts/verdicts. A line is {rule, district, stage, terms, known, alert},
+ * From the answers of /v1/alerts and /v1/alerts/verdicts. A line is {rule, district, stage, exercise, terms, known, alert},
  * and a group is {rule, terms, lines}. Both are sorted with the most pressing first.
  */
-export function assess(alerts, { rules, verdicts }) {
+export function assess(alerts, { rules, verdicts }, trial) {
   const key = ({ rule, district }) => JSON.stringify([rule, district]), lines = new Map();
-  const blind = new Set([...alerts.stale, ...alerts.unavailable]), undecided = new Set(alerts.undecided);
+  const blind = new Set([...alerts.stale, ...alerts.unavailable]);
   const add = (alert, known, terms) => {
-    const { rule, district } = alert ?? known;
-    const doubted = known.lacking_data || blind.has(district) || (known.simulated && undecided.has(district));
-    lines.set(key({ rule, district }), { rule, district, stage: stageOf(known, alert, doubted), terms, known, alert });
+    const { rule, district, simulated: exercise } = alert ?? known;
+    // Made-up readings are never clear, unless the whole site is a trial, so theirs go by the verdict alone.
+    const doubted = (!known.clear && (trial || !known.simulated)) || known.lacking_data || blind.has(district);
+    lines.set(key({ rule, district }), { rule, district, stage: stageOf(known, alert, doubted), exercise, terms, known, alert });
   };
   for (const verdict of verdicts) add(null, verdict, rules[verdict.rule]);
   for (const alert of [...alerts.warnings, ...alerts.open]) {
@@ -43,11 +48,11 @@ export function assess(alerts, { rules, verdicts }) {
   }
   const groups = [...Map.groupBy([...lines.values()].sort(byRisk), (line) => line.rule)]
     .map(([rule, own]) => ({ rule, terms: own[0].terms, lines: own }));
-  const weight = ({ lines: [first], terms }) => 10 * rank(first) + (isSettled(first) ? 1 : -1) * SEVERITIES.indexOf(terms.severity);
-  const plain = (stage) => (alert) => ({ rule: alert.rule, district: alert.district, stage, alert });
+  const weight = ({ lines: [first], terms }) => 10 * urgency(first) + (isSettled(first) ? 1 : -1) * SEVERITIES.indexOf(terms.severity);
+  const plain = (stage) => (alert) => ({ rule: alert.rule, district: alert.district, stage, exercise: alert.simulated, alert });
   const dark = alerts.open.filter((alert) => !alert.terms).map(plain("dark")), notices = alerts.notices.map(plain("notice"));
   groups.sort((a, b) => weight(b) - weight(a));
-  const all = [...groups.flatMap((group) => group.lines), ...dark, ...notices].sort((a, b) => rank(b) - rank(a));
+  const all = [...groups.flatMap((group) => group.lines), ...dark, ...notices].sort((a, b) => urgency(b) - urgency(a));
   return {
     groups,
     dark,
@@ -55,6 +60,7 @@ export function assess(alerts, { rules, verdicts }) {
     lines: all,
     byDistrict: Map.groupBy(all, (line) => line.district),
     blind,
+    madeUp: new Set(trial ? [] : verdicts.filter(({ simulated }) => simulated).map(({ district }) => district)),
     clear: alerts.clear,
   };
 }

@@ -2,9 +2,9 @@
 
 import { state } from "./address.js";
 import { Dots, MARKS } from "./dots.js";
-import { ACCENT, ALARM, CAUTION, INK, RAMP, STATUS_COLOURS, Scale } from "./scale.js";
+import { ACCENT, ALARM, CAUTION, EXERCISE, INK, RAMP, STATUS_COLOURS, Scale } from "./scale.js";
 import { KINDS, amount, byId, count, element, figure, kindName } from "./text.js";
-import { rank } from "./verdicts.js";
+import { look, urgency } from "./verdicts.js";
 
 const LABEL_PX = { x: 66, y: 34 }, MARKED_LABEL_PX = { x: 96, y: 34 };
 const SENSOR_ZOOM = 15;
@@ -116,14 +116,14 @@ export class View {
       if (!this.#outlines.has(district)) this.#outlines.set(district, this.#outline(district));
       const { ground, border } = this.#outlines.get(district);
       const row = rows.get(district.id), status = row?.status ?? "unknown";
-      const chosen = choice?.scope === "district" && choice.id === district.id, stage = this.#worst(district.id)?.stage;
+      const chosen = choice?.scope === "district" && choice.id === district.id, { stage, exercise } = this.#worst(district.id) ?? {};
       const colour = mode === "status" || status === "unknown" ? STATUS_COLOURS[status] : scale.colour(row.mean);
       ground.setStyle({
         fillColor: row && mode !== "truth" ? colour : "#fff",
         fillOpacity: faint || status === "unknown" ? 0.16 : 0.85,
       });
       border.setStyle({
-        color: BORDERS[stage] ?? (chosen ? ACCENT : "#6b7785"),
+        color: exercise ? EXERCISE : BORDERS[stage] ?? (chosen ? ACCENT : "#6b7785"),
         weight: chosen ? 3.5 : stage ? 2.2 : 0.8,
         dashArray: stage === "undecided" ? "5 5" : null,
       });
@@ -143,16 +143,17 @@ export class View {
   /** A marked district's label says what for, whatever kind is on show. Where labels overlap, the pressing win. */
   #drawLabels(rows) {
     const { kind, mode, choice } = state, taken = [], view = this.map.getBounds();
-    const claim = ({ id }) => 2 * rank(this.#worst(id) ?? { stage: "under" }) + (id === choice?.id);
+    const claim = ({ id }) => 2 * urgency(this.#worst(id) ?? { stage: "under" }) + (id === choice?.id);
     this.#labels.clearLayers();
     for (const { id, centre } of this.#city.districts.sort((a, b) => claim(b) - claim(a))) {
       const at = this.map.latLngToContainerPoint(centre), row = rows.get(id), line = this.#worst(id), name = this.#city.nameOf(id);
       const near = ({ x, y, room }) => Math.abs(x - at.x) < room.x && Math.abs(y - at.y) < room.y;
       if (!view.contains(centre) || taken.some(near)) continue;
       taken.push({ ...at, room: line ? MARKED_LABEL_PX : LABEL_PX });
-      const judged = line?.known?.mean != null && element("b", amount(line.known.mean, line.terms.kind));
+      const judged = line?.known?.mean != null && element("b", line.known.lo < line.known.hi && "≈ ", amount(line.known.mean, line.terms.kind));
+      const dark = line?.known && this.#city.risk.byDistrict.get(id).some(({ stage }) => stage === "dark");
       const html = line
-        ? element(`div.marked.${line.stage}`, `${SIGNS[line.stage]} ${name} ${line.rule}`, judged)
+        ? element(`div.marked.${look(line)}`, line.exercise && element("i", "exercise"), `${SIGNS[line.stage]} ${name} ${line.rule}`, judged, dark && element("i", `${SIGNS.dark} dark`))
         : element("div", name, row && mode === "value" && element("b", reading(row.status, row.mean, kind)));
       const icon = L.divIcon({ className: "label", html, iconSize: [0, 0] });
       this.#labels.addLayer(L.marker(centre, { icon, interactive: false, keyboard: false }));
