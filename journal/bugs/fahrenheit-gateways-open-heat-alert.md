@@ -9,3 +9,5 @@
 - **Expected failure:** Real heat that leaps so far is not believed either:
   `tests/screening/test_faults.py::test_real_heat_of_60_degrees_across_eight_gateways_is_believed`.
 - **Script:** `fahrenheit-gateways-open-heat-alert.py`
+- **Closed** ([how](../alerts-disagreement.md))**:** Heat that leaps so far is still suspect, but is now undecided, with a
+  notice: `test_heat_that_leaps_as_a_change_to_fahrenheit_does_is_not_under_and_opens_nothing`.

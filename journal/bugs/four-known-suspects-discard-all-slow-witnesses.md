@@ -16,3 +16,5 @@
   slow ones send. `test_smoke_is_believed_at_four_quick_sensors_of_which_some_are_broken` has that as an expected failure.
 - **Test:** In `tests/alerts/test_slow_towns.py`, `test_four_quick_sensors_that_break_in_turn_open_nothing` and
   `test_quick_sensors_that_break_at_once_stay_suspect_once_the_slow_ones_have_sent`
+- **Closed** ([how](../alerts-disagreement.md))**:** Its cost is now an undecided verdict with a notice, in
+  `test_smoke_is_not_under_at_four_quick_sensors_of_which_some_are_broken`.

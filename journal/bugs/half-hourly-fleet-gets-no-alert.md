@@ -15,3 +15,5 @@
   fail: `test_a_few_sensors_that_send_hourly_open_an_alert`
 - **Script:** `front-room-holds-back-slow-fleets-heat-alert.py`, with `WINDOW=60 EVERY=1800`. Its limit of 30 minutes is met
   at 39 °C, and not at 36 °C
+- **Closed** ([how](../alerts-disagreement.md))**:** For hourly sensors, `status` names the rule and the `average_s` that it
+  needs, with which the alert opens and clears. They are no longer dark between readings.

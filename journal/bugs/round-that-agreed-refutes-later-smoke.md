@@ -11,3 +11,4 @@
   as a second model tester showed. 0.3.2 believes it. Its readings are those of the expected failure
   `test_smoke_is_believed_at_four_quick_sensors_of_which_some_are_broken`, with three.
 - **Test:** `tests/alerts/test_slow_towns.py::test_a_round_that_agreed_with_a_suspect_does_not_refute_the_smoke_that_follows`
+- **Closed** ([how](../alerts-disagreement.md))**:** What was still open is now undecided, with a notice.

@@ -1,4 +1,4 @@
-# Open: screening misses small faults, and believes wide ones
+# Screening misses small faults, and believes wide ones
 
 - **Found by:** The screening benchmark, on 0.2.0.
 - **How it showed:** Four adjacent gateways that send 999.9 µg/m³ raise an alert. A small real source is called suspect.
@@ -16,3 +16,6 @@
   `test_a_source_that_only_one_sensor_smells_opens_an_alert_if_it_lifts_its_district_over`
 - **Closed:** Of these, the flag: its row is now [revised](../revising-exact-results.md). See
   `test_a_flag_that_late_witnesses_overturn_is_cleared_under_a_new_version`.
+- **Closed** ([how](../alerts-disagreement.md))**:** A source that one sensor smells is undecided, with a notice, and a lone
+  sensor amid silent ones only warns. Four gateways that fail alike at once, and faults under a third of the margin, are
+  limits of the fault model, each with a passing test.

@@ -9,3 +9,5 @@
 - **Not tried:** Leaving stuck sensors out of the count, since that made
   [broken ones a majority](four-known-suspects-discard-all-slow-witnesses.md). So without the wild one, five of seven are too few.
 - **Test:** `tests/alerts/test_slow_towns.py::test_smoke_is_believed_at_five_quick_sensors_beside_two_stuck_ones_and_a_wild_one`
+- **Closed** ([how](../alerts-disagreement.md))**:** Where the sound sensors are too few to be believed, they now keep the
+  verdict undecided, with a notice.
