@@ -8,7 +8,8 @@ from vicinal.core.estimates import Evidence, Reason
 from vicinal.publisher.district_errors import energy, level_db
 from vicinal.publisher.indices import Indices
 from vicinal.publisher.observations import Received, sums
-from vicinal.results.block import CADENCE_S_MAX, Block, Cause, Doubt, Heard, View
+from vicinal.results.block import CADENCE_S_MAX, Block, Cause, DistrictRows, Doubt, Heard, View
+from vicinal.results.rollup import SIDES
 from vicinal.screening.memory import NEVER, Memory
 
 STANDS_S_MAX = 2400
@@ -51,8 +52,7 @@ def heard_in(block: Block, received: Received, memory: Memory, trial: bool) -> H
     if (doubted := (doubt > 0) & (cause == 0) & (read | awaited)).any():
         doubt, value = doubt * doubted, np.where(read, received.mean, memory.value)
         current_mean = _means(indices, used | held, _overruled(indices, linear, held, doubt, value))[1]
-        screened = block.summary.view(View.SCREENED)
-        believed = np.where(screened.reason == Reason.KNOWN, screened.mean, _levels(indices, current_mean))
+        believed = _narrowest(block.summary.view(View.SCREENED), _levels(indices, current_mean))
         odd = np.maximum(odd, _doubted(indices, believed, used | held, linear, doubted, value, instead))
     slow = _slow(
         indices, used, np.where(oddest | doubted[sensor], 0, memory.stands_for(window)[sensor]), linear
@@ -149,6 +149,12 @@ def _overruled(indices: Indices, linear: Floats, held: Bools, doubt: Ints, value
     return np.where(held & np.isfinite(newest), newest, linear)
 
 
+def _narrowest(rows: DistrictRows, otherwise: Floats) -> Floats:
+    """(2, rows): the ends of each row's bound at the least confidence. That room is not given twice."""
+    ends = rows.mean + SIDES[:, None] * rows.offsets[:, :, 0].T
+    return np.where(rows.reason == Reason.KNOWN, ends, otherwise)
+
+
 def _doubted(
     indices: Indices,
     believed: Floats,
@@ -172,7 +178,7 @@ def _doubted(
         without = np.where(mean == mean, mean, np.where(leq, energy(usual * leq), usual))
         for side, sign in enumerate((1, -1)):
             if (sign * (value[ours] - instead[ours]) > 0).any():
-                shifts[rows, side] = np.nan_to_num(sign * (believed - without)[rows]).clip(0)
+                shifts[rows, side] = np.nan_to_num(sign * (believed[side] - without)[rows]).clip(0)
     return shifts
 
 
