@@ -14,3 +14,5 @@
 - **Expected failure:** The cost is that an edit needs a majority of each cell whose sensors it changes:
   `tests/admin/test_apply.py::test_an_edit_needs_only_the_first_cells_nodes`.
 - **Script:** `edit-during-partition-loses-acknowledged-reports.py`
+- **Closed:** Readings that their window's list lacks are refused, and named in `status`. The need for two nodes of each
+  changed cell is intended, so its expected failure is deleted. See [the start read](../start-read.md).

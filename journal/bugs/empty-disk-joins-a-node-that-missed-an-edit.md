@@ -1,4 +1,4 @@
-# A node on an empty disk and one that had missed an edit published without it (partly open)
+# A node on an empty disk and one that had missed an edit published without it
 
 - **Found by:** A model tester. 0.3.2 does the same.
 - **How it showed:** One node was down while an edit added a sensor and an offset. The other two died, and one started on
@@ -20,3 +20,5 @@
   names a change which never was can hold it until `apply`. A peer's word releases a restored node up to 6 s later.
 - **Test:** `tests/node/test_emptied.py`, with an expected failure for what is left, and
   `tests/replication/test_recovery.py`. The expected failure `test_a_node_on_an_empty_disk_waits_too` is also a plain copy's case.
+- **Closed:** An edit now needs all three registrars, so any node that kept its disk has it. The wait for gateways is gone.
+  See [the start read](../start-read.md), `tests/node/test_start_read.py` and `tests/node/test_emptied.py`.

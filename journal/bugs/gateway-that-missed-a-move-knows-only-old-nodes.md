@@ -12,3 +12,5 @@
   heard. Refusing the hand-over would let one dead pole keep a node in service for ever.
 - **Test:** `tests/admin/test_stragglers.py`. The open case is
   `test_a_gateway_that_missed_the_move_has_a_node_left_to_call`, an expected failure.
+- **Closed:** It is a stated limit, and `tests/admin/test_stragglers.py` asserts it: only a new bundle helps, and
+  `--hand-over` names the gateway.

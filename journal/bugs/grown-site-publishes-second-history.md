@@ -17,3 +17,5 @@
   expected failure for what is left.
 - **Expected failure:** For the cost, `tests/node/test_plan_check.py`.
 - **Script:** `grown-site-publishes-second-history.py`
+- **Closed:** `status` is unhealthy until the first node has a bundle of the grown site, which rules this out. Disk names are
+  gone. An empty disk still waits for `apply`, as intended. See [the start read](../start-read.md).

@@ -1,4 +1,4 @@
-# Open: until the first `apply`, nodes can judge by different rules
+# Until the first `apply`, nodes can judge by different rules
 
 - **Found by:** A model, in the manual of 0.2.0.
 - **How it showed:** A rule that is in one node's first `alerts.toml` alone is judged only while that node publishes.
@@ -9,3 +9,5 @@
   `journal/edits.md` has the other options.
 - **Test:** `tests/alerts/test_settings.py::test_nodes_whose_first_files_differ_judge_by_the_same_rules`, which is expected
   to fail
+- **Closed:** Nodes publish together only with the same settings. One that is outvoted takes up the registrars', and warns.
+  See [the start read](../start-read.md) and `tests/node/test_start_read.py`.

@@ -9,3 +9,6 @@
   word for an edit is not signed.
 - **Test:** `test_a_folder_whose_edit_is_not_the_nodes_is_refused_until_it_is_taken_out`
 - **Script:** `old-copy-forks-the-chain-after-a-restore.py`
+- **Closed:** `apply` and `mute` refuse a folder that lacks a change which a gateway names, until `--accept-loss`. A lost
+  change that no gateway knows, such as a mute, is still found only by its digest. See [the start read](../start-read.md) and
+  `tests/node/test_start_read.py`.

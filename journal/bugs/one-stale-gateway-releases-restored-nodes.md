@@ -1,4 +1,4 @@
-# Restored nodes trusted the first gateway that they heard (partly open)
+# Restored nodes trusted the first gateway that they heard
 
 - **Found by:** A model tester, on the fix for [restored nodes](restored-nodes-publish-without-their-edits.md) in 0.3.2.
 - **How it showed:** One gateway of four was off during a calibration. All nodes were restored from before it, on old
@@ -17,3 +17,5 @@
 - **Test:** `tests/node/test_edit_check.py::test_a_gateway_that_missed_the_edit_does_not_end_the_wait` and the two
   after it, with the expected failure `test_it_waits_for_gateways_that_come_over_a_minute_after_one_that_missed_the_edit`
 - **Script:** `one-stale-gateway-releases-restored-nodes.py`, `restored-nodes-trust-the-first-gateway.py`
+- **Closed:** No gateway and no timer releases them now, and one empty disk beside a sound peer does not wait at all. See
+  [the start read](../start-read.md) and `tests/node/test_start_read.py`.

@@ -6,3 +6,5 @@
 - **Fix:** Each configuration's parts and its predecessor must be there too. The loss of the very last edit still leaves
   no trace in the backup; peers or `apply` send it again.
 - **Test:** `test_a_restore_names_a_configurations_missing_file`
+- **Closed:** A restored node no longer acts on its backup's word: it needs a sound peer or `apply`. See [the start
+  read](../start-read.md).

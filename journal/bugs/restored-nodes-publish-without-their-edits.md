@@ -15,3 +15,5 @@
 - **Test:** `tests/node/test_edit_check.py`, with the expected failure `test_a_node_on_an_empty_disk_waits_too`
 - **Script:** `restored-nodes-publish-without-their-edits.py`, `restored-nodes-ignore-late-gateways.py`,
   `restored-nodes-are-held-again-at-every-restart.py`
+- **Closed:** Nodes that all lost their disks wait for `apply`, whatever gateways say. Empty disks on the first bundles do so
+  once any gateway has called. See [the start read](../start-read.md) and `tests/node/test_start_read.py`.

@@ -13,3 +13,5 @@
 - **Expected failure:**
   `tests/admin/test_apply.py::test_an_edit_whose_registrar_stalls_as_it_accepts_it_does_not_apply_from_the_past`.
 - **Script:** `slow-edit-applies-from-the-past.py`, `interrupted-edit-surfaces-late-with-its-old-date.py`
+- **Closed:** `apply` prints the first window that is sure to have the edit, and readings that have no row are refused. See
+  [the start read](../start-read.md), which lists the tests.

@@ -15,3 +15,7 @@
   second had started, and the loss went unseen (`restart-hides-the-loss-of-two-replicas.py`). A file now marks it.
 - **Test:** `tests/replication/test_recovery.py::test_the_loss_of_two_disks_is_found_and_that_of_one_is_not`, and an
   expected failure beside it for plain copies.
+- **Closed:** A survivor now finds plain copies by what it saw them hold, and gateways name their newest acknowledged window.
+  The loss itself is a stated limit, which
+  `test_an_acknowledged_window_is_lost_only_with_two_disks_and_its_gateway_shows_that` asserts. See [the start
+  read](../start-read.md).

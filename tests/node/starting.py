@@ -49,11 +49,11 @@ class Starting(AdminClient):
     def data(self, name):
         return self.root / f"{name}-data"
 
-    async def start(self, *names):
+    async def start(self, *names, wait_s=5):
         for name in names or self.names:
             self.tasks[name] = Background()
             self.tasks[name].spawn(self._run(name))
-        await asyncio.sleep(5)
+        await asyncio.sleep(wait_s)
 
     async def _run(self, name):
         async def call(peer, _, request, timeout_s):

@@ -6,6 +6,7 @@ import shutil
 
 import pytest
 
+from tests.admin.editing import decide
 from tests.node import starting
 from tests.node.starting import now_s
 from vicinal.aio import monotonic_s
@@ -15,6 +16,7 @@ from vicinal.node.cluster.start_read import StartRead
 from vicinal.replication.reconfiguration.messages import Notes
 from vicinal.replication.reconfiguration.quorums import Quorum, read_quorum, write_quorum
 from vicinal.site.site import Site
+from vicinal.storage.datadir import Stamp, write_stamp
 
 RULE = '[[rules]]\nname = "loud"\nkind = "noise"\nthreshold = {}\n'
 ALL = ("n1", "n2", "n3")
@@ -48,7 +50,7 @@ def test_readers_and_writers_share_two_registrars(count, read, write):
     assert quorum.sound_readers + write > count
 
 
-@pytest.mark.parametrize("first", itertools.combinations(ALL, 2))
+@pytest.mark.parametrize("first", list(itertools.combinations(ALL, 2)))
 def test_a_new_site_starts_on_any_two_nodes_with_no_command_and_no_gateway(play, first):
     async def story(site):
         await site.start(first[0])
@@ -59,6 +61,41 @@ def test_a_new_site_starts_on_any_two_nodes_with_no_command_and_no_gateway(play,
         await site.start(*set(ALL).difference(first))
         site.report(knows=1)
         assert site.acting() == dict.fromkeys(ALL, 1) and not any(map(site.problems, ALL))
+
+    play(story)
+
+
+@pytest.mark.parametrize("changed", [False, True])
+def test_so_does_one_that_an_earlier_release_ran(play, changed):
+    """Its data folders have a stamp, and no mark. The third node has never started."""
+
+    async def story(site):
+        for name in "n1", "n2":
+            site.data(name).mkdir()
+            write_stamp(site.data(name), Stamp(site.site.id, name))
+        if changed:
+            decide(site.site, 5, folder=site.data("n1") / "site")
+        await site.start("n1", "n2")
+        site.report(knows=1)
+        assert site.acting() == dict.fromkeys(("n1", "n2"), 1 + changed)
+        await site.stop("n1")
+        await site.start("n3")
+        site.report(knows=1)
+        assert site.acting() == dict.fromkeys(("n2", "n3"), 1 + changed)
+
+    play(story)
+
+
+def test_empty_disks_on_the_first_bundles_give_running_gateways_time_to_call(play):
+    async def story(site):
+        await edited(site)
+        await site.lose("empty")
+        await site.start(wait_s=0.1)
+        for second in range(70):
+            assert not site.acting()
+            if second == 3:
+                site.report(knows=1)
+            await asyncio.sleep(1)
 
     play(story)
 
@@ -145,7 +182,7 @@ def test_a_read_counts_only_peers_that_all_ran_at_one_moment_between_two_answers
 
 
 @pytest.mark.parametrize("disk", ["empty", "restored", "copied"])
-@pytest.mark.parametrize(("lost", "down"), itertools.permutations(ALL, 2))
+@pytest.mark.parametrize(("lost", "down"), list(itertools.permutations(ALL, 2)))
 def test_one_lost_disk_with_a_peer_down_acts_at_once_and_has_the_edit(play, disk, lost, down):
     """No gateway is heard."""
 
@@ -198,6 +235,18 @@ def test_they_need_no_gateway_to_know_it_after_a_restore_or_on_later_bundles(pla
         assert not site.acting()
         await site.start("n3")
         assert site.acting() == dict.fromkeys(ALL, 3)
+
+    play(story)
+
+
+def test_nodes_in_the_operators_own_folder_never_wait_for_apply(play):
+    async def story(site):
+        await edited(site)
+        await site.lose("restored")
+        for name in ALL:
+            shutil.copytree(site.site.path, site.root / name, dirs_exist_ok=True)
+        await site.start()
+        assert site.acting() == dict.fromkeys(ALL, 2)
 
     play(story)
 
@@ -305,7 +354,7 @@ def test_nodes_whose_first_files_differ_judge_by_the_same_rules(play, odd, late)
         await site.start(*set(ALL) - {late})
         assert len(site.acting()) == 2 * (odd == late)
         assert odd == late or "different rules" in site.problems(odd)
-        await site.start(late)
+        await site.start(late, wait_s=10)
         assert len(site.acting()) == 3
         assert [rules_of(site, name)["loud"] for name in ALL] == [70] * 3
         await asyncio.sleep(6)

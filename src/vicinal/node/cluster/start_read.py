@@ -13,7 +13,8 @@ left, only the operator ends the wait.
 | `EMPTIED`      | a gateway showed that the site had run   | any sound node, while the site has no change  |
 | `LOST`         | it was restored, or is empty and not new | nothing else                                  |
 
-`NEW` nodes count for each other, so that a site's first start needs no command.
+`NEW` nodes count for each other, so that a site's first start needs no command. They first give gateways a
+moment to show that it is none.
 
 A site's only node has nobody to ask. It waits a little for nodes that may have joined since its disk was
 copied, and on a bundle for a gateway. It stops if either knows of a change that it lacks.
@@ -22,11 +23,13 @@ copied, and on a bundle for a gateway. It stops if either knows of a change that
 import hashlib
 import logging
 from dataclasses import dataclass
+from functools import lru_cache
 from pathlib import Path
 
 import msgspec
 
 from vicinal.aio import monotonic_s
+from vicinal.core.configuration import SharedSettings
 from vicinal.core.errors import Unavailable
 from vicinal.replication.reconfiguration.messages import Disk, Notes, Standing
 from vicinal.replication.reconfiguration.quorums import Quorum
@@ -71,9 +74,7 @@ class StartRead:
         return Disk.LOST if changed and self._disk is not Disk.SOUND else self._disk
 
     def standing(self) -> Standing:
-        site = self._site
-        founding = b"" if site.newest.signed_settings else msgspec.msgpack.encode(site.founding)
-        return Standing(self.disk, founding and hashlib.sha256(founding).digest())
+        return Standing(self.disk, b"" if self._site.newest.signed_settings else _digest(self._site.founding))
 
     def is_done(self) -> bool:
         """Whether it has read from the registrars of the newest plan."""
@@ -83,6 +84,8 @@ class StartRead:
         """Raises `Unavailable` unless the node, which started `running_s` ago, may act on this window."""
         if self._site.is_alone(self._name) and running_s < GATEWAY_WAIT_S:
             raise Unavailable(f"{self._name} is waiting to hear whether the site has grown")
+        if self.disk is Disk.NEW and running_s < GATEWAY_WAIT_S:
+            raise Unavailable(f"{self._name} is waiting to hear whether the site has run before")
         if problem := self.problem(window):
             raise Unavailable(problem)
 
@@ -222,3 +225,10 @@ class StartRead:
                 datadir.write_disk(self._data_dir, disk)
             except OSError as error:
                 log.warning("its next start will ask again whether it lacks a change: %s", error)
+
+
+@lru_cache(2)
+def _digest(settings: SharedSettings) -> bytes:
+    """Equal settings have one digest, even if one has 35 where the other was read back as 35.0."""
+    typed = msgspec.msgpack.decode(msgspec.msgpack.encode(settings), type=SharedSettings)
+    return hashlib.sha256(msgspec.msgpack.encode(typed, order="deterministic")).digest()
