@@ -89,12 +89,15 @@ def read_kept(data_dir: Path) -> Kept | None:
     """
     path = data_dir / NAME
     try:
-        kept = msgspec.json.decode(path.read_bytes(), type=Kept)
+        data = path.read_bytes()
+        kept = msgspec.json.decode(data, type=Kept)
     except FileNotFoundError:
         return None
     except (OSError, InputError, msgspec.DecodeError, UnicodeDecodeError) as error:
         raise Damaged(f"{path} cannot be read ({error})") from None
-    if kept.checksum != (0 if kept.format == 1 else kept.sum()):
+    # Encoding it again would not give the same bytes, once any of its structs has gained a field.
+    unsummed = data.replace(b',"checksum":%d' % kept.checksum, b"", 1)
+    if kept.checksum != (0 if kept.format == 1 else zlib.crc32(unsummed)):
         raise Damaged(f"{path} fails its checksum")
     return kept
 
