@@ -336,6 +336,7 @@ def test_a_gateway_is_enough_for_a_lone_node_on_a_bundle_only_if_it_kept_its_dis
         await asyncio.sleep(70)
         assert bool(site.acting()) == (disk == "kept")
         await site.apply()
+        site.report(9)
         assert site.acting() == {"n1": 2}
 
     play(story, 1)

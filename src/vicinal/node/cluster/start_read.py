@@ -17,7 +17,8 @@ left, only the operator ends the wait.
 moment to show that it is none.
 
 A site's only node has nobody to ask. It waits a little for nodes that may have joined since its disk was
-copied, and on a bundle for a gateway. It stops if either knows of a change that it lacks.
+copied, and on a bundle for a gateway. It stops if either knows of a change that it lacks, unless the
+operator has been in touch since its start.
 """
 
 import hashlib
@@ -63,7 +64,7 @@ class StartRead:
         self._answers: dict[str, _Answers] = {}
         self._read: dict[Quorum, tuple[Disk, ...]] = {}
         """The quorums that it has read from, and the disks that it took for sound."""
-        self._awaits_gateway = self._on_bundle
+        self._awaits_gateway = self._may_be_outdated = self._on_bundle
         self._written_off = datadir.read_written_off(data_dir)
         self._claim = 0, "", 0.0
         """The newest configuration that another has named, who did, and when this node began to lack it."""
@@ -92,7 +93,7 @@ class StartRead:
     def problem(self, window: int) -> str | None:
         """What keeps the node from acting on this window."""
         alone, stopped = self._site.is_alone(self._name), "publishes and serves nothing until"
-        if alone and (lacking := self.lacking()):
+        if alone and self._may_be_outdated and (lacking := self.lacking()):
             return (
                 f"{lacking[1]} knows of change {lacking[0]}, which {self._name} lacks, so it {stopped} "
                 "it has fetched that, or you run `vicinal apply`"
@@ -170,7 +171,7 @@ class StartRead:
 
     def hear_operator(self, written_off: int) -> None:
         """The node has all that the operator's folder has. Later ones, up to `written_off`, are given up."""
-        self._awaits_gateway = False
+        self._awaits_gateway = self._may_be_outdated = False
         self._set_disk(Disk.SOUND)
         if written_off > self._written_off:
             self._written_off = written_off
