@@ -1,5 +1,7 @@
 # Clocks that are wrong together
 
+Following a shared leap, and retracting it unasked, was [given up after release 0.3.3](running-nodes-keep-their-time.md).
+
 ## The problem
 
 The nodes used the median of their own clocks. Nodes share a source of time, so the median is often wrong with them.

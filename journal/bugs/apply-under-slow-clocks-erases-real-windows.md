@@ -8,3 +8,5 @@
 - **Fix:** Unless the nodes saw the leap, `apply` refuses, and asks the operator to check the time and give `--recut`.
 - **Test:** `tests/admin/test_apply.py::test_a_plan_is_passed_unasked_only_if_the_nodes_saw_the_leap_that_dated_it`
 - **Script:** `apply-under-slow-clocks-erases-real-windows.py`
+- **Closed:** That check went, as only the operator sets the site's time back. Nodes that start in the past date no
+  change: `tests/admin/test_clocks.py`. See [the rule](../running-nodes-keep-their-time.md).

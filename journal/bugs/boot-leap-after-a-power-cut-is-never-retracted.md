@@ -1,4 +1,4 @@
-# A leap that came with a long power cut is not retracted (open)
+# A leap that came with a long power cut is not retracted
 
 - **Found by:** A model tester, on 0.3.1.
 - **How it showed:** After a power cut of 100 s, all clocks were 150 s ahead for 100 s. Those windows stayed exact and
@@ -15,3 +15,5 @@
   `tests/replication/test_clock_simulation.py::test_a_short_leap_that_came_with_a_longer_power_cut_is_retracted`, an
   expected failure.
 - **Script:** `boot-leap-after-a-power-cut-is-never-retracted.py`
+- **Closed:** The correction is refused like any jump, `status` names the period, and `vicinal time accept` retracts it.
+  See [the rule](../running-nodes-keep-their-time.md).

@@ -16,3 +16,5 @@
 - **Test:** In `tests/replication/test_clock_simulation.py`,
   `test_wrongly_retracted_windows_are_restored_when_the_clocks_return_during_a_restart`, the one beside it in which only
   gateways see that, and an expected failure for a reboot of all.
+- **Closed:** Nodes retract nothing by themselves, so there is nothing to restore. See [the
+  rule](../running-nodes-keep-their-time.md).

@@ -16,3 +16,5 @@
   The ten minutes are
   `tests/replication/test_clock_waits.py::test_publishing_resumes_within_two_minutes_of_a_leaps_correction`.
 - **Script:** `fast-boot-clocks-publish-the-future-unconfirmed.py`
+- **Since:** The ten minutes are gone: publishing resumes with `vicinal time accept`, under [the new
+  rule](../running-nodes-keep-their-time.md). The other two expected failures remain.

@@ -1,4 +1,4 @@
-# Gateways that took a leap before the nodes left misdated exact windows (partly open)
+# Gateways that took a leap before the nodes left misdated exact windows
 
 - **Found by:** A model tester, on 0.3.1.
 - **How it showed:** Gateways leapt 80 s ahead, and the nodes 55 s later. After the correction, the leap's first windows
@@ -16,3 +16,5 @@
   `tests/replication/test_clock_simulation.py::test_all_that_a_leap_dated_is_retracted_however_it_began_and_ended`, with
   an expected failure beside it for such a lead.
 - **Script:** `gateways-that-leap-first-stay-misdated.py`
+- **Closed:** The nodes never follow the gateways' leap, so its reports are never taken. See [the
+  rule](../running-nodes-keep-their-time.md).

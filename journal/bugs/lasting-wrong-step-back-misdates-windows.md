@@ -1,4 +1,4 @@
-# A wrong step back that stands for ten minutes misdates its windows (open)
+# A wrong step back that stands for ten minutes misdates its windows
 
 - **Found by:** A model, in the output of a tester's script, on 0.3.2 before its release.
 - **How it showed:** All clocks were 90 s slow for eleven minutes. After their return, those windows stayed exact with
@@ -12,3 +12,4 @@
   that have clocks of their own. It does nothing for a step that retracted nothing.
 - **Test:** `tests/replication/test_clock_simulation.py::test_a_wrong_step_back_that_stands_leaves_no_misdated_window`,
   an expected failure.
+- **Closed:** No length of time makes running nodes follow a step. See [the rule](../running-nodes-keep-their-time.md).

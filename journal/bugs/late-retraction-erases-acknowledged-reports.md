@@ -10,3 +10,5 @@
   peer that is down has acted on it, so it needs the term anyway.
 - **Test:** `tests/replication/test_clock_simulation.py::test_a_retraction_that_reached_no_majority_is_dropped`.
 - **Script:** `late-retraction-erases-acknowledged-reports.py`
+- **Closed:** A retraction is now an entry in the chain, so no node has one that the others went on without. The test is
+  `Episodes.late_entry`. See [the rule](../running-nodes-keep-their-time.md).

@@ -16,3 +16,5 @@
 - **Test:**
   `tests/replication/test_clock_simulation.py::test_the_windows_of_a_leap_are_retracted_though_they_have_passed`, with
   an expected failure in `test_clock.py` for six hours.
+- **Closed:** Running nodes keep their time however long a leap lasts. One that came with a boot is named, however long
+  it lasted. See [the rule](../running-nodes-keep-their-time.md).

@@ -10,3 +10,5 @@
 - **Test:** `tests/replication/test_clock.py::test_a_node_inherits_a_leap_and_never_a_future`,
   and `test_the_first_node_of_a_site_that_has_moved_in_a_leap_corrects_its_own_cell` in `tests/node/test_timekeeper.py`.
 - **Script:** `recut-to-new-nodes-in-a-leap-stops-the-site.py`
+- **Closed:** The second test went with the rule. A step and its retraction reach every node by the chain. See [the
+  rule](../running-nodes-keep-their-time.md).

@@ -8,3 +8,5 @@
 - **Test:**
   `tests/replication/test_clock.py::test_a_node_that_no_gateway_calls_confirms_the_time_by_those_of_its_peers`.
 - **Script:** `retired-nodes-stay-stuck-after-a-leap.py`
+- **Closed:** Its fix and test went with the rule. A retraction reaches every node by the chain. See [the
+  rule](../running-nodes-keep-their-time.md).

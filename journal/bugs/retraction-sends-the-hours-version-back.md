@@ -21,3 +21,5 @@
 - **Expected failure:** For the cost,
   `tests/replication/test_clock_waits.py::test_a_period_that_holds_the_start_of_a_retraction_is_readable_whenever_its_windows_are`.
 - **Script:** `retraction-sends-the-hours-version-back.py`
+- **Closed:** Leaps retract nothing, and the operator's retraction is refused if its versions would overflow. The 503
+  remains after the operator's. See [the rule](../running-nodes-keep-their-time.md).

@@ -1,4 +1,4 @@
-# A shared step of under a minute leaves misdated exact windows (open)
+# A shared step of under a minute leaves misdated exact windows
 
 - **Found by:** Two model testers, on 0.3.1 and on 0.3.2 before its release.
 - **How it showed:** All clocks stepped back 20 s for 40 s, and 20 s of windows were exact under a wrong time. A leap of
@@ -19,3 +19,5 @@
 - **Test:** `tests/replication/test_clock_simulation.py::test_a_short_step_of_all_clocks_leaves_no_misdated_window`, an
   expected failure.
 - **Script:** `short-step-back-is-exact-under-wrong-time.py`
+- **Closed:** Running nodes follow no shared jump of over 2 s, so nothing is taken under the wrong time. See [the
+  rule](../running-nodes-keep-their-time.md).

@@ -9,3 +9,5 @@
 - **Test:**
   `tests/replication/test_clock.py::test_a_restart_undoes_a_leap_at_once_only_if_the_time_before_it_had_stood_for_longer`.
 - **Script:** `slow-boot-clock-erases-real-windows.py`
+- **Closed:** Its fix and test went with the rule. Nodes that start in the past wait, and retract nothing. See [the
+  rule](../running-nodes-keep-their-time.md).

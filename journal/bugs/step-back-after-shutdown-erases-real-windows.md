@@ -14,3 +14,5 @@
 - **Test:**
   `tests/replication/test_clock_simulation.py::test_windows_that_were_wrongly_retracted_are_restored_when_the_clocks_return`.
 - **Script:** `step-back-after-shutdown-erases-real-windows.py`
+- **Closed:** Its fix and tests went with the rule. Nodes follow no such step: `test_a_passing_error_retracts_nothing`.
+  See [the rule](../running-nodes-keep-their-time.md).

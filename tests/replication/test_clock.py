@@ -277,7 +277,7 @@ def test_a_step_back_that_fits_into_no_gap_names_no_period(step_s):
     node = Node((-9 * DAY_S, -DAY_S - 2 * HOUR_S), (-DAY_S, 0))
     assert node.hear(0, 0, 0, gateways=[0.3]) == 0
     assert node.hear(step_s, step_s, step_s, gateways=[step_s], seconds=100) == 0
-    assert "most likely wrong" in node.step().misdating()
+    assert "they are wrong unless" in node.step().misdating()
 
 
 def test_nodes_that_restart_out_of_a_short_leap_at_boot_wait_for_the_operator():

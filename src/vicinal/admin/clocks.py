@@ -98,11 +98,12 @@ def _describe(site: Site, step: Step, views: Views, wish: Wish, say: Say) -> boo
     if wish.retracts:
         return True
     if step.by_s < 0 or newest_s > step.to_s + 2 * AGREEMENT_S:
-        whole = f", or `--retract-from {time_text(step.suspect_from_s)}` for all that may be misdated"
+        whole = ""
+        if step.by_s and step.suspect_from_s:
+            whole = f", or `--retract-from {time_text(step.suspect_from_s)}` for all that may be misdated"
         raise InputError(
             "nothing is changed, as the site has published past that time. If the clocks are wrong, set "
-            "them. If they are right, add `--retract-from now` to take back what lies in the future"
-            + (whole if step.by_s and step.suspect_from_s else "")
+            "them. If they are right, add `--retract-from now` to take back what lies in the future" + whole
         )
     if step.by_s and step.suspect_from_s:
         period = f"{time_text(step.suspect_from_s)} --retract-until {time_text(step.to_s - step.by_s)}"

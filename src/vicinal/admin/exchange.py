@@ -14,6 +14,7 @@ from vicinal.replication.reconfiguration.messages import AskNotes, AskPlan, Atte
 from vicinal.replication.reconfiguration.protocol import TRANSFER_S
 from vicinal.replication.recovery.voting_floor import GATEWAY_WAIT_S
 from vicinal.replication.store import FOREVER
+from vicinal.replication.timeline import STEP_S
 from vicinal.site.plan import (
     Configuration,
     checked_header,
@@ -128,7 +129,9 @@ async def ask_news(client: AdminClient, names: list[str]) -> dict[str, News]:
 
 
 def agreed_now_s(news: dict[str, News]) -> float:
-    times = sorted(each.now_s for each in news.values() if each.now_s is not None)
+    """Nodes that have started in time which the site has run through date no change by it."""
+    told = ((each.now_s, each.timeline.end_s or 0) for each in news.values())
+    times = sorted(now_s for now_s, end_s in told if now_s is not None and now_s >= end_s - STEP_S)
     if not times:
         raise Unavailable("the nodes do not yet agree on the time; see `vicinal status`")
     return times[len(times) // 2]

@@ -51,7 +51,9 @@ class Step(NamedTuple):
     def misdating(self) -> str:
         """What it means for the results, if the clocks are right."""
         if self.suspect_from_s is None:
-            return "the site has run through that time, so the clocks are most likely wrong"
+            return (
+                "no shutdown could hide that error, so they are wrong unless the site first started with it"
+            )
         start, end = time_text(self.suspect_from_s), time_text(self.to_s - self.by_s)
         error = f"{abs(self.by_s):.0f} s too {'early' if self.by_s > 0 else 'late'}"
         return f"if they are right, results from {start} to {end} may be dated {error}"
