@@ -20,6 +20,7 @@ import numpy as np
 
 from vicinal.alerts.evaluator import Evaluator
 from vicinal.alerts.notify.dispatcher import Dispatcher, Host
+from vicinal.alerts.notify.progress import SILENCE
 from vicinal.core.layout import Layout
 from vicinal.core.spread import NORMAL_CURVE
 from vicinal.node.alerting.disk import LocalHistory, LocalReads
@@ -78,7 +79,7 @@ async def measure(site, data_dir, burning, windows):
         return None
 
     async def ask(*_):
-        return [], {}
+        return SILENCE
 
     with closing(LocalReads(data_dir, lambda: newest)) as reads:
         name = site.cell(cells[0]).replicas[0]

@@ -30,9 +30,10 @@ from verification.simulation.loop import VirtualLoop
 from verification.simulation.world import EPOCH_S, NAMES, Host, World, true_s
 from vicinal.alerts.evaluator import Evaluator
 from vicinal.alerts.notify import alertmanager, dispatcher, webhook
+from vicinal.alerts.notify.progress import SILENCE
 from vicinal.alerts.notify.receiver import Receiver
 from vicinal.alerts.records import RecordReader
-from vicinal.alerts.state import Alert, decode
+from vicinal.alerts.state import ENDED, Alert, decode, version_at
 from vicinal.alerts.status import StatusReader
 from vicinal.alerts.views import Views
 from vicinal.chaos import history
@@ -130,9 +131,9 @@ class Node(Host):
         other = world.hosts[NAMES[world.node_names.index(peer)]]
         if other.thaw_s() or world.cut[self.name, other.name] or world.cut[other.name, self.name]:
             await asyncio.sleep(1)
-            return [], {}
+            return SILENCE
         await asyncio.sleep(0.002)
-        return other.dispatcher.progress(receiver, keys) if other.tasks else ([], {})
+        return other.dispatcher.progress(receiver, keys) if other.tasks else SILENCE
 
 
 class Summaries:
@@ -353,8 +354,10 @@ async def reader(city):
                 "as_of": status.as_of and views.time(status.as_of),
                 "unavailable": sorted(status.unavailable | status.doubtful | page.unread),
                 "next": None,
-                "open": [brief(views, alert) for _, alert in status.open if alert.opening],
-                "past": [brief(views, link.record) for link in page.links if isinstance(link.record, Alert)],
+                "open": [brief(views, alert, track) for track, alert in status.open if alert.opening],
+                "past": [
+                    brief(views, link.record, link) for link in page.links if isinstance(link.record, Alert)
+                ],
             }
             city.answers.append(
                 (SimpleNamespace(asked_s=asked_s, done_s=true_s()), msgspec.json.encode(answer))
@@ -368,10 +371,11 @@ async def reader(city):
                 city.tasks.spawn(read(node))
 
 
-def brief(views, alert):
-    step = alert.opening or alert.steps[0]
-    closed = None if alert.is_open else views.time(alert.steps[-1].window)
+def brief(views, alert, holder):
+    step, last = alert.opening or alert.steps[0], alert.steps[-1].window
+    closed = None if alert.is_open else views.time(last)
     head = {"type": alert.level.value, "id": alert.id, "rule": alert.rule, "district": alert.district}
+    head |= {"version": holder.version or ENDED + version_at(last), "replaced_by": alert.replaced_by}
     return head | {"opened": views.time(step.known.window), "closed": closed}
 
 

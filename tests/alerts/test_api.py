@@ -62,10 +62,10 @@ def ask(city, story, down=False, now_s=time.time, trusted_from=-1):
 def test_what_is_stale_or_recent_goes_by_the_agreed_time_and_not_the_nodes_clock(
     tmp_path, windows_ago, late_s
 ):
-    site, cells = make_site(tmp_path, windows_ago=windows_ago + 6)
+    site, cells = make_site(tmp_path, windows_ago=windows_ago + 7)
     [cell] = cells.values()
     cell.run(3, mean=36)
-    cell.run(3)
+    cell.run(4)
 
     async def story(get):
         answer = await get("/v1/alerts")
@@ -182,9 +182,9 @@ def test_made_up_readings_are_an_all_clear_only_on_a_simulated_site(tmp_path, tr
 
 
 def test_a_rule_that_is_named_suspect_has_its_all_clear_in_the_feed(tmp_path):
-    site, cells = make_site(tmp_path, rules=(edit(HEAT, name="suspect"),), windows_ago=6)
+    site, cells = make_site(tmp_path, rules=(edit(HEAT, name="suspect"),), windows_ago=8)
     for mean in (36, 20):
-        next(iter(cells.values())).run(3, mean=mean)
+        next(iter(cells.values())).run(4, mean=mean)
 
     async def story(get):
         assert b"AllClear" in await get("/v1/alerts/cap")

@@ -18,15 +18,17 @@ from aiohttp.test_utils import TestServer as Server
 from msgspec.structs import replace as edit
 
 from tests.alerts.site import Reads, just_after, make_site, replan
-from tests.alerts.town import HEAT, UNKNOWN, WARY, broken
+from tests.alerts.town import HEAT, NORTH, UNKNOWN, WARY, broken, open_alerts
 from tests.storage.contract import BASE, value_of
 from tests.storage.test_disk import use
 from vicinal.alerts.notify import dispatcher
 from vicinal.alerts.notify.alertmanager import post_of
 from vicinal.alerts.notify.context import Intervals
 from vicinal.alerts.notify.dispatcher import Dispatcher, Host
+from vicinal.alerts.notify.progress import SILENCE
 from vicinal.alerts.notify.receiver import DeliveryLog, Receiver
 from vicinal.alerts.notify.test_message import send_test
+from vicinal.alerts.state import decode
 from vicinal.site.alerts_file import AlertSettings
 from vicinal.storage.datadir import claim
 from vicinal.storage.maintenance.backup import back_up, restore
@@ -85,7 +87,11 @@ class Nodes:
     def start(self, *ranks):
         async def ask(peer, receiver, keys):
             found = self.running.get(self.names.index(peer))
-            return found[0].progress(receiver, keys) if found else (list(self.claimed.intersection(keys)), {})
+            return (
+                found[0].progress(receiver, keys)
+                if found
+                else SILENCE._replace(keys=list(self.claimed.intersection(keys)))
+            )
 
         for rank in ranks:
             (data_dir := self.path / str(rank)).mkdir(exist_ok=True)
@@ -145,7 +151,7 @@ async def test_each_step_reaches_the_webhook_once_through_failovers(hook, nodes)
     await nodes.stop(1)
     shutil.rmtree(nodes.path / "0")
     nodes.start(0)
-    nodes.cell.run(6)
+    nodes.cell.run(7)
     await nodes.all_know(hook, 4)
     assert hook.events() == ["warned", "opened", "data_lost", "cleared"]
     assert len({message["alert"]["id"] for message in hook.accepted}) == 1
@@ -161,13 +167,13 @@ async def test_an_all_clear_is_held_while_it_is_out_of_date_and_failures_are_log
     nodes.cell.run(3, mean=36)
     await until(lambda: len(hook.tries) >= 2)
     assert nodes.running[0][0].receivers[0].error == "it answered 500"
-    nodes.cell.run(6)
+    nodes.cell.run(7)
     nodes.cell.run(3, mean=36)
     hook.refuse = lambda message: False
     await until(lambda: len(hook.accepted) == 4 and nodes.running[0][0].receivers[0].error is None)
     assert hook.events() == ["warned", "opened"] * 2
     assert ["since ended" in message["text"] for message in hook.accepted] == [True, True, False, False]
-    nodes.cell.run(6)
+    nodes.cell.run(7)
     await until(lambda: hook.events().count("cleared") == 2)
     logged = list(DeliveryLog(nodes.path / "0").read(0, 2e9))
     assert [(each.event, each.error) for each in logged[:2]] == [
@@ -182,7 +188,7 @@ async def test_a_withdrawal_releases_no_all_clear_that_was_held_back(hook, nodes
     for mean, windows in ((36, 3), (20, 6), (36, 3)):
         nodes.cell.run(windows, mean=mean)
     nodes.cell.evaluator = nodes.cell.replica(rules=[])
-    nodes.cell.run(1, mean=36)
+    nodes.cell.run(2, mean=36)
     nodes.start(0)
     await until(lambda: "withdrawn" in hook.events())
     assert hook.events() == ["warned", "opened", "warned", "opened", "withdrawn"]
@@ -196,7 +202,7 @@ async def test_every_step_that_was_refused_comes_later_and_in_order(hook, nodes)
         nodes.cell.run(8, mean=36)
         nodes.cell.run(3, **UNKNOWN)
     nodes.cell.run(8, mean=36)
-    nodes.cell.run(6)
+    nodes.cell.run(7)
     await until(lambda: hook.tries)
     hook.refuse = lambda message: False
     await until(lambda: "cleared" in hook.events())
@@ -247,7 +253,7 @@ def test_deliveries_are_read_in_order_of_time_even_if_the_clock_stepped_back(tmp
 @with_webhook
 async def test_a_node_that_is_behind_sends_no_all_clear_and_one_far_behind_sends_nothing(hook, nodes):
     nodes.cell.run(3, mean=36)
-    nodes.cell.run(6)
+    nodes.cell.run(7)
     nodes.late_s = 600
     nodes.start(0)
     await asyncio.sleep(3 * INTERVALS.resend_s)
@@ -267,7 +273,7 @@ async def test_an_alert_from_a_node_that_missed_a_whole_earlier_one_is_no_repeat
     behind, first = cell.cut_off(), cell.window
     nodes.start(0)
     cell.run(3, mean=36)
-    cell.run(6)
+    cell.run(7)
     await nodes.all_know(hook, 3)
     await nodes.stop()
     for window in range(first, cell.window):
@@ -286,10 +292,10 @@ async def test_an_alert_that_goes_on_after_a_lost_block_had_cleared_it_is_told_a
     cell.run(3, mean=36)
     cell.run(5)
     behind = cell.cut_off()
-    cleared = cell.run(1).window
+    cleared = cell.run(2).window - 1
     await nodes.all_know(hook, 3)
     await nodes.stop()
-    del cell.summaries[cleared]
+    del cell.summaries[cleared], cell.summaries[cleared + 1]
     cell.evaluator = behind
     cell.run(4, mean=36)
     nodes.start(0)
@@ -298,7 +304,7 @@ async def test_an_alert_that_goes_on_after_a_lost_block_had_cleared_it_is_told_a
 
 
 @with_webhook
-async def test_an_alert_that_another_replaces_is_withdrawn_only_where_it_was_told(hook, nodes):
+async def test_an_alert_that_another_replaces_is_closed_only_where_it_was_told(hook, nodes):
     cell = nodes.cell
     cell.run(4)
     behind, first = cell.cut_off(), cell.window
@@ -314,9 +320,10 @@ async def test_an_alert_that_another_replaces_is_withdrawn_only_where_it_was_tol
     cell.run(1, mean=36, only=None)
     nodes.start(0)
     await nodes.all_know(hook, 6)
-    [withdrawal] = [message for message in hook.accepted if message["event"] == "withdrawn"]
-    assert withdrawal["alert"]["id"] == hook.accepted[0]["alert"]["id"]
-    assert "open under another id" in withdrawal["text"]
+    [closing] = [message for message in hook.accepted if message["event"] == "replaced"]
+    assert closing["alert"]["id"] == hook.accepted[0]["alert"]["id"]
+    heir = open_alerts(decode(hidden[first + 7].alerts))[NORTH]
+    assert closing["alert"]["replaced_by"] == heir.id and f"goes on as {heir.id}" in closing["text"]
 
 
 @with_webhook
@@ -337,7 +344,7 @@ async def test_a_step_that_two_builders_each_take_is_told_once(hook, nodes):
 async def test_a_leap_of_the_clock_and_its_correction_repeat_nothing(hook, nodes):
     nodes.start(0)
     nodes.cell.run(3, mean=36)
-    nodes.cell.run(6)
+    nodes.cell.run(7)
     await nodes.all_know(hook, 3)
     await nodes.stop()
     nodes.late_s = 40 * 86_400
@@ -381,19 +388,18 @@ async def test_a_restarted_node_repeats_nothing_and_a_refused_message_blocks_no_
     await until(lambda: len(hook.tries) >= 5)
     await nodes.stop()
     nodes.start(0)
-    nodes.cell.run(6)
+    nodes.cell.run(7)
     await until(lambda: "cleared" in hook.events())
     assert hook.events() == ["warned", "opened", "cleared"]
 
 
-@pytest.mark.xfail(strict=False, reason="a backup leaves out what webhooks accepted")
 @with_webhook
 async def test_after_all_nodes_are_restored_a_new_warning_waits_behind_no_repeats(hook, nodes):
     name, data_dir = nodes.names[0], nodes.path / "0"
     with claim(data_dir, nodes.site.id, name):
         await asyncio.to_thread(use, data_dir, lambda store: store.commit([value_of(BASE)]))
     nodes.cell.run(3, mean=36)
-    nodes.cell.run(6)
+    nodes.cell.run(7)
     nodes.start(0)
     await nodes.all_know(hook, 3)
     await nodes.stop()
@@ -535,7 +541,7 @@ def test_an_alert_whose_threshold_is_eased_ends_in_alertmanager_though_its_distr
             nodes.start(0)
             await all_firing(urls, "heat")
             nodes.cell.evaluator = nodes.cell.replica(rules=[edit(HEAT, threshold=37)])
-            nodes.cell.run(1, mean=36, sd=1, observed=0.5)
+            nodes.cell.run(2, mean=36, sd=1, observed=0.5)
             await all_firing(urls)
             await nodes.stop()
 
@@ -574,7 +580,7 @@ def test_a_node_that_returns_does_not_fire_again_what_its_peers_have_resolved(tm
             old = SimpleNamespace(summaries=dict(nodes.cell.summaries))
             nodes.start(1)
             await all_firing(urls, "heat")
-            nodes.cell.run(3)
+            nodes.cell.run(4)
             await all_firing(urls)
             nodes.cells = {nodes.name: old}
             nodes.start(0)
@@ -586,7 +592,6 @@ def test_a_node_that_returns_does_not_fire_again_what_its_peers_have_resolved(tm
     asyncio.run(story())
 
 
-@pytest.mark.xfail(strict=False, reason="it cannot tell slow peers from dead ones")
 def test_a_node_that_returns_fires_nothing_again_even_if_its_peers_answer_too_late(tmp_path):
     async def story():
         async with alertmanagers(tmp_path, 1) as (urls, _):
@@ -595,9 +600,9 @@ def test_a_node_that_returns_fires_nothing_again_even_if_its_peers_answer_too_la
             old = SimpleNamespace(summaries=dict(nodes.cell.summaries))
             nodes.start(1)
             await all_firing(urls, "heat")
-            nodes.cell.run(3)
+            nodes.cell.run(4)
             await all_firing(urls)
-            nodes.running[1][0].progress = lambda receiver, keys: ([], {})  # As after a timeout.
+            nodes.running[1][0].progress = lambda receiver, keys: SILENCE  # As after a timeout.
             nodes.cells = {nodes.name: old}
             nodes.start(0)
             [receiver] = nodes.running[0][0].receivers
@@ -645,7 +650,7 @@ def test_in_alertmanager_a_warning_gives_way_to_its_alert_and_a_new_sender_leave
                 return "is now under" in summary and "20.6 °C" in summary
 
             await until(says_it_is_under)
-            nodes.cell.run(4)
+            nodes.cell.run(5)
             await all_firing(urls)
             await send_test(nodes.settings, "http://map/")
             await all_firing(urls, "test")

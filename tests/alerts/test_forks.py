@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from dataclasses import replace
-from itertools import pairwise
+from itertools import groupby, pairwise
 
 import numpy as np
 import pytest
@@ -12,6 +12,7 @@ from tests.alerts.site import Reader, just_after, make_site
 from tests.alerts.town import HEAT, NORTH, UNKNOWN, WARY, Cell, events, open_alerts
 from vicinal.alerts.merge import SETTLE_S
 from vicinal.alerts.state import Alert, Verdict, decode, encode
+from vicinal.alerts.views import Views
 
 SETTLE = SETTLE_S // 10
 AT_ONCE = edit(HEAT, duration_s=0, clear_s=10)
@@ -171,14 +172,42 @@ def test_a_block_that_lost_its_vote_gives_no_warning_and_opens_nothing_that_the_
     assert [step.window for step in steps] == [later.window] * int(later.districts.mean[0] > 35)
 
 
-@pytest.mark.xfail(strict=True, reason="the next block repeats the opening of one that may yet win")
-def test_an_opening_that_lost_its_vote_is_never_told():
-    cell = Cell([AT_ONCE])
+def test_an_opening_that_lost_its_vote_is_provisional_and_is_revised_under_a_higher_version(tmp_path):
+    site, cells = make_site(tmp_path, rules=(AT_ONCE,))
+    [cell] = cells.values()
     cell.run(4)
     lost, later = (cell.build(cell.window + step, mean=36 + step) for step in range(2))
     cell.commit(cell.build(lost.window, cell.cut_off()))
-    known = open_alerts(cell.commit(later))[NORTH].opening.known
-    assert (known.window, known.mean) == (later.window, 37)
+    cell.commit(later)
+    status = Reader(site, cells).read(just_after(cell)).status
+    [(before, first)] = status.open
+    assert status.heads["north"].is_provisional(first)
+    cell.run(1, mean=38)
+    [(after, alert)] = Reader(site, cells).read(just_after(cell)).status.open
+    assert (alert.id, alert.opening.known.window, alert.opening.known.mean) == (first.id, later.window, 37)
+    assert after.version > before.version
+
+
+def test_a_version_rises_with_each_step_and_with_no_other_window_and_an_ending_waits_for_the_next(tmp_path):
+    site, cells = make_site(tmp_path, rules=(WARY,))
+    [cell], views, shown = cells.values(), Views(site.settings.timing, "http://map"), []
+    cell.run(4)
+    for mean in [36] * 5 + [20] * 8:
+        cell.run(1, mean=mean)
+        seen = Reader(site, cells).read(just_after(cell))
+        present = (views.present(alert, track, None, False) for track, alert in seen.status.open)
+        [view] = [*present, *map(views.record, seen.recent)]
+        shown.append((view.version, type(view).__name__, view.state, view.clearing))
+    stages = [(*stage, len(list(same))) for (_, *stage), same in groupby(shown)]
+    assert stages == [
+        ("WarningView", "open", False, 2),
+        ("AlertView", "open", False, 3),
+        ("AlertView", "open", True, 5),
+        ("AlertView", "open", True, 1),  # This block has ended it.
+        ("AlertView", "cleared", False, 2),
+    ]
+    versions = [version for version, *_ in shown]
+    assert versions == sorted(versions) and len(set(versions)) == 4
 
 
 def test_a_builder_that_missed_a_whole_alert_does_not_use_its_id_again():
@@ -266,9 +295,12 @@ def test_a_spell_after_an_ending_that_its_builder_lacked_is_a_new_alert_at_once(
     cell.run(1)
     cell.commit(cell.build(cell.window, behind, mean=36))
     seen = Reader(site, cells).read(just_after(cell))
-    assert [link.record.id for link in seen.recent] == [first.id] != [seen.open[0].id]
-    assert seen.open[0].opening.window == cell.window - 1
-    assert [open_alerts(cell.run(1, mean=36))[NORTH]] == seen.open
+    [second] = seen.status.successors  # It is sent now, while the list has the first as going on.
+    assert seen.open == [first] and not seen.recent
+    assert second.id != first.id and second.opening.window == cell.window - 1
+    assert open_alerts(cell.run(1, mean=36))[NORTH] == second
+    seen = Reader(site, cells).read(just_after(cell))
+    assert (seen.open, [link.record.id for link in seen.recent]) == ([second], [first.id])
 
 
 @pytest.mark.parametrize("failed", [True, False])

@@ -7,7 +7,9 @@ from msgspec.structs import replace as edit
 
 from tests.alerts.site import Reader, just_after, make_site
 from tests.alerts.town import HEAT, NORTH, Cell, events, open_alerts
+from vicinal.alerts.notify.cap import Writer
 from vicinal.alerts.state import Alert, decode
+from vicinal.alerts.views import Views
 from vicinal.core.timing import Timing
 
 AT_ONCE = edit(HEAT, duration_s=0, clear_s=10)
@@ -68,7 +70,7 @@ def test_no_id_recurs_and_all_that_either_side_told_is_listed_once(tmp_path, pas
     assert not decode(fork.cell.summaries[fork.cell.window - 1].alerts).gaps[:-1]
 
 
-def test_an_alert_that_gives_way_to_one_from_the_gap_is_in_doubt_and_then_withdrawn(tmp_path):
+def test_an_alert_that_gives_way_to_one_from_the_gap_is_in_doubt_and_then_replaced(tmp_path):
     fork = Fork(tmp_path, PASTS["open"])
     [first], second = fork.told, open_alerts(fork.cell.run(1, mean=36))[NORTH]
     fork.cell.summaries |= fork.lost
@@ -76,7 +78,7 @@ def test_an_alert_that_gives_way_to_one_from_the_gap_is_in_doubt_and_then_withdr
     fork.cell.run(3, mean=36)
     listed = fork.listed()
     assert listed.keys() == {first, second.id} and listed[first].is_open
-    assert events(listed[second.id]) == ["opened", "withdrawn"]
+    assert events(listed[second.id]) == ["opened", "replaced"] and listed[second.id].replaced_by == first
 
 
 @pytest.mark.parametrize("away", [8, 600])
@@ -223,7 +225,10 @@ def test_an_all_clear_that_a_stall_held_up_is_not_undone_by_a_builder_that_lacke
     for summary in (held_up, later):
         cell.commit(summary)
         seen = Reader(site, cells).read(just_after(cell))
-        assert [link.record.id for link in seen.recent] == [name]
+        assert seen.status.unsettled == {name} and not seen.recent
+    cell.run(1, mean=mean)
+    seen = Reader(site, cells).read(just_after(cell))
+    assert [link.record.id for link in seen.recent] == [name]
     assert [alert.id != name for alert in seen.open] == [True] * (mean == 36)
 
 
@@ -235,11 +240,26 @@ def test_a_sites_first_builders_give_an_alert_one_id_unless_a_whole_one_fits_bet
     assert all(one != other for one, other in zip(ids, ids[7:], strict=False))
 
 
-@pytest.mark.xfail(strict=True, reason="a builder with no history has only its window to name the alert by")
-def test_a_sites_first_builders_of_adjacent_windows_always_give_an_alert_one_id():
-    cell = Cell([edit(HEAT, duration_s=0, clear_s=60)])
-    built = (cell.build(window, cell.replica(), mean=36) for window in range(cell.window, cell.window + 8))
-    assert len({open_alerts(decode(each.alerts))[NORTH].id for each in built}) == 1
+@pytest.mark.parametrize("order", [1, -1])
+def test_twins_from_a_sites_first_builders_are_merged_and_neither_is_withdrawn(tmp_path, order):
+    twins = 0
+    for start in range(180_000_000, 180_000_008):
+        (path := tmp_path / str(start)).mkdir()
+        site, cells = make_site(path, rules=(edit(HEAT, duration_s=0, clear_s=60),), start=start)
+        [cell], told = cells.values(), set()
+        for summary in [cell.build(start + step, cell.replica(), mean=36) for step in range(2)][::order]:
+            told.add(open_alerts(cell.commit(summary))[NORTH].id)
+        for _ in range(6):
+            seen = Reader(site, cells).read(just_after(cell))
+            [alert], past = seen.open, [link for link in seen.recent if isinstance(link.record, Alert)]
+            assert {alert.id, *(link.record.id for link in past)} == told
+            for link in past:
+                assert (events(link.record)[-1], link.record.replaced_by) == ("replaced", alert.id)
+                message = Writer(site, "town", Views(site.settings.timing, "http://map")).message(link)
+                assert b"<msgType>Update<" in message and b"AllClear" not in message
+            cell.run(1, mean=36)
+        twins += len(told) - 1
+    assert twins == 1
 
 
 def test_a_warning_from_the_gap_gives_way_to_an_alert_that_was_told_since(tmp_path):

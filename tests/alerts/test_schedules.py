@@ -7,7 +7,7 @@ being a checkpoint or by calling it void, is not shown to readers before that ot
 import asyncio
 import os
 import random
-from collections import Counter
+from collections import Counter, defaultdict
 from types import SimpleNamespace
 
 import msgspec
@@ -20,7 +20,7 @@ from vicinal.alerts.notify.snapshot import Snapshot
 from vicinal.alerts.state import Alert, decode
 from vicinal.alerts.views import Views
 from vicinal.chaos.checkers.alerts import alerts_tell_one_story
-from vicinal.chaos.checkers.verdict import Findings, Promise
+from vicinal.chaos.checkers.verdict import Findings
 from vicinal.core.errors import Unavailable
 
 RULES = (edit(HEAT, duration_s=10, clear_s=20),)
@@ -131,15 +131,13 @@ def ids_in(summaries):
     return {each.id for each in (*alerts, *(link.record for state in states for link in state.records))}
 
 
-TWINS = pytest.mark.xfail(strict=True, reason="two settled alerts are listed with one opening")
-
-
-@pytest.mark.parametrize("seed", [pytest.param(seed, marks=[TWINS] * (seed == 26)) for seed in range(SEEDS)])
+# The later ones each once listed an ended alert as open again, or lost one from the list.
+@pytest.mark.parametrize("seed", sorted({*range(SEEDS), 64, 112, 124, 133}))
 def test_every_node_tells_one_story_or_refuses(tmp_path, seed):
     schedule, findings = Schedule(tmp_path, seed), Findings()
     asyncio.run(schedule.run())
     alerts_tell_one_story(schedule.answers, findings)
-    assert findings.examples.keys() <= {Promise.PROVISIONAL}  # That one has a test of its own.
+    assert not findings.examples
     assert findings.evidence["alerts"] >= 5 and schedule.counts["sure under faults"] >= 4
 
     void = set().union(*schedule.left.values())
@@ -157,19 +155,20 @@ def test_every_node_tells_one_story_or_refuses(tmp_path, seed):
     assert all(events(each)[-1] == "withdrawn" for each in unbuilt)  # Readers end a retired district's.
 
 
-@pytest.mark.xfail(strict=True, reason="windows that are decided out of turn may each open the alert")
 @pytest.mark.parametrize("seed", [3, 5, 6])
-def test_a_provisional_alert_keeps_its_opening(tmp_path, seed):
-    schedule, findings = Schedule(tmp_path, seed), Findings()
+def test_a_provisional_opening_moves_only_under_a_higher_version(tmp_path, seed):
+    schedule, findings, openings = Schedule(tmp_path, seed), Findings(), defaultdict(set)
     asyncio.run(schedule.run())
     alerts_tell_one_story(schedule.answers, findings)
-    assert not findings.examples
+    for alert in (alert for _, body in schedule.answers for alert in msgspec.json.decode(body)["open"]):
+        assert alert["version"] > 0
+        openings[alert["id"]].add(alert["opened"])
+    assert not findings.examples and max(map(len, openings.values())) > 1
 
 
-@pytest.mark.xfail(strict=True, reason="a block can be read before the one that leaves it behind is decided")
 def test_it_is_one_story_even_if_a_block_is_read_before_the_one_that_overtakes_it(tmp_path):
     schedule, findings = Schedule(tmp_path, 17), Findings()
     schedule.is_overtaken = lambda name, window: False
     asyncio.run(schedule.run())
     alerts_tell_one_story(schedule.answers, findings)
-    assert Promise.ALERTS not in findings.examples
+    assert not findings.examples

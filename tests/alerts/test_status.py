@@ -138,7 +138,7 @@ def test_a_new_plan_keeps_alerts_averages_and_history_and_withdraws_a_retired_di
     seen = read(site, cells, new)
     assert seen.open == [before[NORTH]]
     assert endings(seen) == [("north", "cleared"), ("south", "cleared"), ("south", "withdrawn")]
-    new.run(3)
+    new.run(4)
     assert not read(site, cells, new).open
 
 
@@ -179,7 +179,7 @@ def test_an_old_cells_block_that_is_decided_late_makes_a_new_edition(tmp_path):
     assert before.open and reader.read(just_after(new)).status.edition == before.status.edition
     old.commit(last)
     after = reader.read(just_after(new))
-    assert not after.open and after.status.edition != before.status.edition
+    assert after.status.unsettled and after.status.edition != before.status.edition
 
 
 def test_a_restarted_node_does_not_reopen_what_closed_in_a_cell_that_it_cannot_vouch_for(tmp_path):

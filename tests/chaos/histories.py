@@ -119,9 +119,10 @@ class Record:
             result = row("district", CITY.district_ids[0], Kind.NOISE, *span, level, 0.6, 2) | {"stat": "leq"}
             self.add(Ask.WINDOW, "n1", FINAL_S + 5, [result], window)
 
-    def tell(self, event, close_s, after_s=1.0, name="a", rule="loud", key=None, **more):
+    def tell(self, event, close_s, after_s=1.0, name="a", rule="loud", key=None, restated=False, **more):
         alert = {"id": name, "rule": rule, "district": CITY.district_ids[0], **more}
         message = {"key": key or f"{name}.{event}", "event": event, "time": stamp(close_s), "alert": alert}
+        message["restated"] = restated
         self.received.append(Received(close_s + after_s, msgspec.json.encode(message).decode()))
 
     def correct(self, now, start_s, end_s, got_s):

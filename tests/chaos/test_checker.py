@@ -349,10 +349,46 @@ def repeats_an_opening_under_another_key(record):
     record.tell("opened", START_S + 40, 2, key="second")
 
 
-def moves_a_provisional_opening(record):
-    page = alerts(START_S + 20, open_ids=["a"])
-    page["open"][0] |= {"provisional": True, "opened": stamp(START_S + 10)}
-    record.answers.append(Answer(Ask.ALERTS, "n3", START_S + 20.5, page))
+def shows_versions(record, *changes):
+    """Of an open alert, in successive reads."""
+    for place, change in enumerate(changes):
+        page = alerts(START_S + 20, open_ids=["a"])
+        page["open"][0] |= change
+        record.answers.append(Answer(Ask.ALERTS, "n3", START_S + 20.5 + place, page))
+
+
+def moves_an_opening_under_one_version(record):
+    shows_versions(record, {"version": 5, "provisional": True, "opened": stamp(START_S + 10)}, {"version": 5})
+
+
+def lowers_an_alerts_version(record):
+    shows_versions(record, {"version": 6}, {"version": 5})
+
+
+def tells_two_openings_under_one_version(record):
+    record.tell("opened", CLOSE_S, version=5, opened=stamp(CLOSE_S))
+    record.tell("data_lost", CLOSE_S + 10, version=5, opened=stamp(CLOSE_S - 10))
+
+
+def lists_twins(record, **more):
+    for node, asked_s in zip(NODES, (FINAL_S + 4, FINAL_S + 5, FINAL_S + 6), strict=True):
+        page = alerts(FINAL_S, open_ids=["b"], closed_ids=["a", "twin"])
+        page["open"][0] |= {"opened": stamp(START_S + 50)}
+        page["past"][1] |= {"version": 5, **more}
+        record.answers.append(Answer(Ask.ALERTS, node, asked_s, page))
+
+
+def restates_an_opening_with_no_restore(record):
+    loud_spell(record)
+    record.tell("opened", START_S + 40, 2, key="restored", restated=True)
+
+
+def test_a_higher_version_may_revise_an_opening_or_merge_a_twin():
+    record = faultless()
+    shows_versions(record, {"version": 5, "provisional": True, "opened": stamp(START_S + 10)}, {"version": 6})
+    lists_twins(record, replaced_by="a")
+    dates_an_opening_back_after_telling_it(record, version=6)
+    assert broken(record) == set()
 
 
 def moves_a_settled_opening_that_was_once_provisional(record):
@@ -369,13 +405,13 @@ def gives_a_provisional_alerts_id_to_another_district(record):
     record.answers.append(Answer(Ask.ALERTS, "n3", START_S + 20.5, page))
 
 
-def dates_an_opening_back_after_telling_it(record):
+def dates_an_opening_back_after_telling_it(record, **more):
     record.measure_noise([50, 70, 70, 70, 50])
     record.revise_noise([50, 70, 70, 70, 50])
     miss_the_third_window(record)
     record.tell("warned", START_S + 20)
     record.tell("opened", START_S + 40)
-    record.tell("cleared", START_S + 50, opened=stamp(START_S + 30))
+    record.tell("cleared", START_S + 50, opened=stamp(START_S + 30), **more)
 
 
 def miss_the_third_window(record):
@@ -471,7 +507,12 @@ SPOILERS = {
     Promise.SCREENED: [keeps_broken_sensors_from_the_operator, believes_broken_sensors],
     Promise.TOLD_AFTER: [spell_in_an_outage],
     Promise.CORRECTED: [never_corrects_a_spell, corrects_part_of_a_spell, merges_a_calm_into_a_correction],
-    Promise.PROVISIONAL: [moves_a_provisional_opening, dates_an_opening_back_after_telling_it],
+    Promise.PROVISIONAL: [
+        moves_an_opening_under_one_version,
+        lowers_an_alerts_version,
+        tells_two_openings_under_one_version,
+        dates_an_opening_back_after_telling_it,
+    ],
     Promise.BOUNDS: [gives_bounds_that_miss],
     Promise.FIRST: [forgets_a_first_version],
     Promise.TOLD: [
@@ -521,6 +562,8 @@ SPOILERS = {
         ends_an_alert_twice,
         repeats_an_opening_under_another_key,
         never_settles_an_opening,
+        lists_twins,
+        restates_an_opening_with_no_restore,
         moves_a_settled_opening_that_was_once_provisional,
         gives_a_provisional_alerts_id_to_another_district,
         renames_an_alert,

@@ -9,7 +9,6 @@ import pytest
 
 from benchmarks.recovery import backlog
 from tests.ports import VICINAL
-from vicinal.chaos.checkers.verdict import Promise
 
 pytestmark = pytest.mark.live
 
@@ -25,8 +24,7 @@ def test_a_short_seeded_run_passes_and_leaves_nothing_behind(tmp_path):
     done = chaos(tmp_path, "--minutes", "1", "--window", "3", "--history", "40", "--seed", "1", *kinds)
     assert done.stdout, done.stderr
     verdict = json.loads(done.stdout)
-    moved = [each["promise"] for each in verdict["broken"]] == [Promise.PROVISIONAL]
-    assert moved or (done.returncode, verdict["verdict"], verdict["violations"]) == (0, "pass", 0), (
+    assert (done.returncode, verdict["verdict"], verdict["violations"]) == (0, "pass", 0), (
         done.stdout + done.stderr
     )
     assert verdict["faults"] >= 2
@@ -37,8 +35,6 @@ def test_a_short_seeded_run_passes_and_leaves_nothing_behind(tmp_path):
         p for p in psutil.process_iter(["cmdline"]) if str(tmp_path) in " ".join(p.info["cmdline"] or ())
     ]
     assert not verdict["doubts"]
-    if moved:
-        pytest.xfail("a fault during a vote can move a provisional opening")
 
 
 def test_an_unknown_fault_is_refused_by_name(tmp_path):

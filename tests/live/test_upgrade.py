@@ -14,7 +14,6 @@ import pytest
 
 from tests.ports import TURNS
 from vicinal.chaos.checkers import checker
-from vicinal.chaos.checkers.verdict import Promise
 from vicinal.chaos.cluster import VICINAL, Field
 from vicinal.chaos.history import FAULTS, Fault, add_fault, sent_by
 from vicinal.live.readers.log import Ask
@@ -77,11 +76,8 @@ def test_an_upgrade_under_load_loses_nothing(tmp_path, released):
     upgraded = history.story.timing.window_at(end_s)
     reads = [read for read in history.reads if read.ask is not Ask.FIRST or read.windows[0] >= upgraded]
     verdict = checker.check(dataclasses.replace(history, rules=(), reads=reads))
-    moved = [each.promise for each in verdict.broken] == [Promise.PROVISIONAL] and not verdict.doubts
-    assert moved or verdict.verdict == "pass", verdict.describe()
+    assert verdict.verdict == "pass", verdict.describe()
     assert verdict.evidence["hours and days"] and verdict.evidence["alerts owed"]
     assert {each.time_s > end_s for each in history.received} == {False, True}
     spooled = [each for name in new.gateways for each in sent_by(name, site / "data" / "gateways" / name)]
     assert {each.report for each in spooled} >= {each.report for each in history.sent}
-    if moved:
-        pytest.xfail("a fault during a vote can move a provisional opening")

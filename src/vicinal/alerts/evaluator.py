@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from vicinal.alerts import lifecycle, merge
+from vicinal.alerts import lifecycle, merge, settling
 from vicinal.alerts.gaps import GAPS_MAX, Gaps
 from vicinal.alerts.history import History
 from vicinal.alerts.judging.assessment import RECEDE_S, Assessment
@@ -181,10 +181,12 @@ class Evaluator:
             return encode(state)
         missed = window <= self._newest or self._missed(window)
         epoch, gaps = self._epoch(window)
+        resumed = max([self._merger.resumed, epoch, *(end for _, end in gaps)])
         tracks, records = self._advanced(now, window, missed, epoch)
         for alert in () if missed else self._merger.left_out():
             key = alert.rule, alert.district
-            tracks[key], record = lifecycle.set_aside(tracks.get(key) or Track(*key), alert, window)
+            twin = self._tracks.get(key, Track(*key)).alert
+            tracks[key], record = lifecycle.set_aside(tracks.get(key) or Track(*key), alert, twin, window)
             records.append(record)
         if self._gaps and not missed:
             gaps = tuple(gap for gap in gaps if not self._gaps.join(gap, window, tracks, records))
@@ -197,15 +199,17 @@ class Evaluator:
         kept = [
             each for _, each in sorted(tracks.items()) if each.phase != Phase.QUIET or merge.is_lasting(each)
         ]
-        state = replace(
-            state, tracks=tuple(kept), records=tuple(records), missed=missed, epoch=epoch, gaps=gaps
-        )
+        state = replace(state, tracks=tuple(kept), records=tuple(records), missed=missed)
+        state = replace(state, epoch=epoch, gaps=gaps, resumed=resumed)
         triggers = ((each.key, each.trigger) for each in kept if each.trigger)
         openings = {key: trigger for key, trigger in triggers if trigger.step.event == Event.OPENED}
         self._proposed[window] = _Proposal(now.firm_verdicts(), openings, epoch, gaps)
         if missed:
             return encode(replace(state, void=self._merger.void(window, self._proposed)))
-        return encode(replace(state, tracks=tuple(map(_without_trigger, kept))))
+        follows = self._merger.checkpoint == window - 1
+        before = {track.key: track for track in self._merger.chain[0].tracks} if follows else {}
+        stamped = (settling.stamped(_without_trigger(each), window, before.get(each.key)) for each in kept)
+        return encode(replace(state, tracks=tuple(stamped)))
 
     def revised(self, previous: bytes) -> bytes:
         """The state for a revision. It changes only from format 1, whose corrected verdicts are now stale."""
@@ -241,7 +245,7 @@ class Evaluator:
                 trigger = evidence.trigger(self._salt(track.district), epoch)
                 track = lifecycle.raised(track, self._agreed(track, trigger))
             elif evidence and not missed:
-                track, record = lifecycle.reviewed(track, evidence)
+                track, record = lifecycle.reviewed(self._borne_out(track, window), evidence)
                 records.append(record)
             tracks[track.key] = lifecycle.phased(track, evidence) if evidence else track
         return tracks, list(filter(None, records))
@@ -259,6 +263,25 @@ class Evaluator:
             if theirs and window != trigger.step.window and theirs.step.window > (track.closed_at or -1):
                 return theirs
         return trigger
+
+    def _borne_out(self, track: Track, window: int) -> Track:
+        """An opening from a proposal that lost its vote moves to the next window that was over."""
+        alert, series = track.alert, self._judge.series_of.get(track.key)
+        if not (alert and alert.opening) or series is None or alert.raised_at < window - LOOK_BACK_WINDOWS:
+            return track
+
+        def verdict(at: int) -> int | None:
+            told = self._recent.told(at)
+            return int(told.verdicts[series]) if told else None
+
+        if verdict(alert.raised_at) not in (Verdict.UNDER, Verdict.UNDECIDED):
+            return track
+        first = next((at for at in range(alert.raised_at, window) if verdict(at) == Verdict.OVER), None)
+        if first is None or first > alert.steps[-1].window > alert.raised_at:
+            return track
+        opening = replace(alert.opening, known=Known.of(first, self._judge.judge(first).judged[series]))
+        steps = tuple(opening if step.event == Event.OPENED else step for step in alert.steps)
+        return replace(track, alert=replace(alert, steps=steps))
 
     def _missed(self, window: int) -> bool:
         """Whether a block for it would be no checkpoint. A new cell waits longer for what it inherits."""

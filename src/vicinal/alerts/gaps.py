@@ -74,6 +74,6 @@ class Gaps:
             if head is not None and ended - listed:
                 tracks[key] = ours = replace(ours, forks=(*ours.forks, head))
             if theirs.alert and theirs.alert.id not in listed:
-                tracks[key], record = lifecycle.set_aside(ours, theirs.alert, window)
+                tracks[key], record = lifecycle.set_aside(ours, theirs.alert, ours.alert, window)
                 records.append(record)
         return True

@@ -119,16 +119,21 @@ def close(track: Track, event: Event, known: Known) -> tuple[Track, Link | None]
     return replace(quiet, closings=track.closings + 1, closed_at=known.window), record
 
 
-def replaced(alert: Alert, window: int | None = None) -> Link:
-    """The record of one that others went on without, issued in that window. Its end has one date for all."""
-    ended = _stepped(alert, Event.WITHDRAWN, Known(alert.steps[-1].window + 1), lacking=False)
-    step = replace(ended.steps[-1], issued=window)
-    return Link(step.window, None, replace(ended, steps=(*ended.steps[:-1], step), replaced=True))
+def replaced(alert: Alert, twin: Alert | None, window: int | None = None) -> Link:
+    """The record of one that others went on without, issued in that window. Its end has one date for all.
+
+    It is merged into their `twin`, and withdrawn only if they have none.
+    """
+    heir = twin.id if twin and twin.simulated == alert.simulated else None
+    event = Event.REPLACED if heir else Event.WITHDRAWN
+    ended = _stepped(alert, event, Known(alert.steps[-1].window + 1), lacking=False)
+    steps = (*ended.steps[:-1], replace(ended.steps[-1], issued=window))
+    return Link(steps[-1].window, None, replace(ended, steps=steps, replaced=True, replaced_by=heir))
 
 
-def set_aside(track: Track, alert: Alert, window: int) -> tuple[Track, Link]:
+def set_aside(track: Track, alert: Alert, twin: Alert | None, window: int) -> tuple[Track, Link]:
     """Links to the track, in that window's block, an alert that it went on without."""
-    return replace(track, forks=tuple(sorted({*track.forks, window}))), replaced(alert, window)
+    return replace(track, forks=tuple(sorted({*track.forks, window}))), replaced(alert, twin, window)
 
 
 def _stepped(alert: Alert, event: Event, known: Known, lacking: bool) -> Alert:

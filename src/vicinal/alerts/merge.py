@@ -91,6 +91,8 @@ def _followed(ours: Track | None, later: Track, our_epoch: int, epoch: int) -> T
         elif later.trigger and later.trigger.step.window > ended:
             ours = lifecycle.raised(ours, replace(later.trigger, epoch=our_epoch))
     track = max(ours, later, key=lambda each: (each.progress, -each.alert.raised_at if each.alert else 0))
+    if ours.alert and later.alert and ours.alert.id != later.alert.id and ours.progress == later.progress:
+        track = ours  # Of twins the first stands, so that no later block brings back the other.
     warning = ours.alert if ours.level == Level.WARNING and later.closings == ours.closings else None
     if warning and later.alert and warning.steps[0].window < epoch and later.alert.id != warning.id:
         warning = None  # The later alert may have been told under its own id, so the warning gives way.
@@ -116,7 +118,7 @@ class Merger:
         self.chain: list[State] = []
         """The cell's own states that still count."""
         self.newest = -1
-        self.epoch = 0
+        self.epoch = self.resumed = 0
         self._settle, self._live = settle, live
         self._inherited: dict[str, list[State]] = {}
         """The same of each district's earlier cells, until this one has a checkpoint."""
@@ -143,6 +145,7 @@ class Merger:
     def add(self, state: State, inherited: Iterable[str] | None = None) -> None:
         """Takes live states in any order. Of an earlier cell's, only the `inherited` districts count."""
         self.newest, self.epoch = max(self.newest, state.window), max(self.epoch, state.epoch)
+        self.resumed = max(self.resumed, state.resumed)
         if inherited is None:
             self.chain = self._extended(self.chain, state)
         for name in inherited or ():

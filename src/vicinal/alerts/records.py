@@ -79,8 +79,9 @@ class RecordReader:
             for link in (link for link in links if _walk_of(link) in starts):
                 if link.previous is not None and first <= link.previous < window:
                     walks.setdefault(link.previous, set()).add(_walk_of(link))
-                found.append(link)
-                count += end is None or window < end
+                if link.record.id not in status.unsettled:
+                    found.append(link)
+                    count += end is None or window < end
             page.following = window if walks else None
         low, high = page.following or first, math.inf if end is None else end
         links = [

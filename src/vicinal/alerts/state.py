@@ -17,9 +17,12 @@ from vicinal.core.errors import Damaged
 from vicinal.core.kinds import DEFAULT_KINDS
 from vicinal.core.rules import SUSPECT
 
-FORMAT = 3
+FORMAT = 4
 SUSPECTS_MAX = 20
 """How many a verdict names."""
+VERSIONS_A_WINDOW = 32
+ENDED = 10**12
+"""The versions of ended alerts begin here, above those of any that is open."""
 
 Key = tuple[str, str]
 """A rule's name and a district's id."""
@@ -82,12 +85,14 @@ class Event(StrEnum):
     CLEARED = "cleared"
     WARNING_ENDED = "warning_ended"
     WITHDRAWN = "withdrawn"
-    """Its rule has changed, its exercise has ended, or another has taken its place. This is no all-clear."""
+    """Its rule has changed, its exercise has ended, or the nodes lost sight of it. This is no all-clear."""
+    REPLACED = "replaced"
+    """It goes on under the id of its twin."""
     NOTICE = "notice"
     NOTICE_ENDED = "notice_ended"
 
 
-ENDINGS = frozenset({Event.CLEARED, Event.WARNING_ENDED, Event.WITHDRAWN, Event.NOTICE_ENDED})
+ENDINGS = frozenset({Event.CLEARED, Event.WARNING_ENDED, Event.WITHDRAWN, Event.REPLACED, Event.NOTICE_ENDED})
 JUDGED = np.dtype(
     [("verdict", "u1"), *((name, "<f4") for name in ("mean", "lo", "hi", "probability", "observed"))]
 )
@@ -181,7 +186,9 @@ class Alert(msgspec.Struct, frozen=True, array_like=True, tag=0):
     """The windows of the other steps, so that a CAP message can name every earlier one."""
     simulated: bool = False
     replaced: bool = False
-    """Whether it was withdrawn because builders that did not know of it had gone on without it."""
+    """Whether it was closed because builders that did not know of it had gone on without it."""
+    replaced_by: str | None = None
+    """The id under which they had the same hazard, if they had."""
 
     @property
     def lacking_data(self) -> bool:
@@ -208,6 +215,11 @@ class Alert(msgspec.Struct, frozen=True, array_like=True, tag=0):
     def level(self) -> Level:
         """The highest that it has reached."""
         return Level.NONE if self.is_notice else Level.ALERT if self.opening else Level.WARNING
+
+
+def version_at(window: int) -> int:
+    """That of an open alert which a checkpoint of this window has changed."""
+    return VERSIONS_A_WINDOW * window
 
 
 def notice_rule(terms: Terms) -> str:
@@ -274,6 +286,8 @@ class Track(msgspec.Struct, frozen=True, array_like=True):
     """Only where the block is no checkpoint, since one that its builder lacked may have ended `alert`."""
     forks: tuple[int, ...] = ()
     """Other windows from which ended alerts are linked. Those alerts were told across a gap."""
+    version: int = 0
+    """That of `alert`. Only a checkpoint's counts, and formats before 4 have none."""
 
     @property
     def key(self) -> Key:
@@ -300,6 +314,8 @@ class Link(msgspec.Struct, frozen=True, array_like=True):
     window: int
     previous: int | None
     record: Alert | Correction
+    version: int = 0
+    """Only for an ending that readers infer, and that no checkpoint has recorded yet."""
 
 
 class SeriesIndex(msgspec.Struct, frozen=True, array_like=True):
@@ -355,6 +371,8 @@ class State(msgspec.Struct, frozen=True, array_like=True):
     """The end of the last gap in which a whole alert may have come and gone. Format 2 has none."""
     gaps: tuple[Gap, ...] = ()
     """The runs of windows that builders have gone on without, and have yet to look at."""
+    resumed: int = 0
+    """The end of the last gap, however short. Formats before 4 have none."""
 
     @property
     def is_checkpoint(self) -> bool:

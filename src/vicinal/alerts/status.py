@@ -8,6 +8,8 @@ from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import Protocol
 
+from msgspec import structs
+
 from vicinal.alerts import lifecycle
 from vicinal.alerts.merge import (
     GAP_SPANS_MAX,
@@ -17,7 +19,8 @@ from vicinal.alerts.merge import (
     merged,
     since_checkpoint,
 )
-from vicinal.alerts.state import Alert, Event, Key, Known, Link, State, Track, decode
+from vicinal.alerts.settling import Shown, shown, version_of
+from vicinal.alerts.state import ENDED, Alert, Event, Key, Known, Link, State, Track, decode
 from vicinal.alerts.tenure import Tenure, tenures_by_cell
 from vicinal.core.errors import Unavailable, VicinalError
 from vicinal.core.timing import DAY_S, FOREVER, SPAN
@@ -73,12 +76,18 @@ class Head:
         return self.checkpoint == self.summary.window
 
     def is_provisional(self, alert: Alert) -> bool:
-        """Whether a block that is still being decided may turn out to have opened it earlier."""
+        """Whether no checkpoint has its opening, which a block that is still being decided may move."""
+        if alert.is_open and alert.raised_at == self.checkpoint:  # It may come from a rival of that block.
+            return not any(track.alert == alert for track in self.chain[0].tracks)
         return alert.is_open and alert.raised_at > self.checkpoint
 
     @cached_property
     def tracks(self) -> dict[Key, Track]:
         return merged(self.chain)
+
+    @cached_property
+    def shown(self) -> Shown:
+        return shown(self.chain, self.tracks, self.doubtful)
 
 
 @dataclass
@@ -98,6 +107,9 @@ class Status:
     stale: set[str] = field(default_factory=set)
     """Districts that have had no verdicts lately, or ever."""
     tracks: dict[Key, Track] = field(default_factory=dict)
+    unsettled: set[str] = field(default_factory=set)
+    successors: list[Alert] = field(default_factory=list)
+    """As in `Shown`."""
     ended: list[Track] = field(default_factory=list)
     """Those of retired districts."""
     orphans: list[Link] = field(default_factory=list)
@@ -148,23 +160,38 @@ class _Found:
         windows = [state.window for head in reversed(self.heads) for state in head.chain]
         return bool(windows) and not self.doubtful and windows[-1] - windows[0] < len(windows)
 
-    def left_out(self, tenure: Tenure) -> list[Alert]:
-        if len(states := [state for head in self.heads for state in head.chain]) < 2:
+    def left_out(self, tenure: Tenure) -> list[Link]:
+        """The records of the alerts that the present tracks went on without."""
+        if sum(len(head.chain) for head in self.heads) < 2:
             return []
-        return left_out((state.of_districts(tenure.districts) for state in states), self.tracks(tenure))
+        tracks = self.tracks(tenure)
+        twins = {key: track.alert for key, track in tracks.items()}
+        chain = since_checkpoint(self._states(tenure))
+        links = (lifecycle.replaced(a, twins.get((a.rule, a.district))) for a in left_out(chain, tracks))
+        return [structs.replace(link, version=ENDED + version_of(chain)) for link in links]
 
-    def note_left_out(self, tenure: Tenure, status: Status) -> None:
-        """While a block is missing, the next checkpoint may yet go on with such an alert."""
-        alerts = self.left_out(tenure)
+    def show(self, tenure: Tenure, status: Status) -> None:
+        """Adds the alerts of districts that are still in the site."""
+        names, doubtful = tenure.districts, self.doubtful or self.error is not None
+        alone = len(self.heads) == 1 and self.heads[0].doubtful == doubtful
+        seen = self.heads[0].shown if alone else shown(self._states(tenure), doubtful=doubtful)
+        tracks = {key: track for key, track in seen.tracks.items() if key[1] in names}
+        status.tracks |= tracks
+        status.unsettled |= seen.unsettled & {track.alert.id for track in tracks.values() if track.alert}
+        status.successors += (alert for alert in seen.successors if alert.district in names)
+        links = self.left_out(tenure)
         if self.is_whole:
-            status.orphans += map(lifecycle.replaced, alerts)
-        else:
-            status.doubtful |= {alert.district for alert in alerts}
+            status.orphans += links
+        else:  # While a block is missing, the next checkpoint may yet go on with such an alert.
+            status.doubtful |= {link.record.district for link in links}
 
     def tracks(self, tenure: Tenure) -> dict[Key, Track]:
         if len(self.heads) != 1:
-            return merged(state.of_districts(tenure.districts) for head in self.heads for state in head.chain)
+            return merged(self._states(tenure))
         return {key: track for key, track in self.heads[0].tracks.items() if key[1] in tenure.districts}
+
+    def _states(self, tenure: Tenure) -> list[State]:
+        return [state.of_districts(tenure.districts) for head in self.heads for state in head.chain]
 
 
 class StatusReader:
@@ -193,7 +220,7 @@ class StatusReader:
                 status.unread.append(tenure)
             elif not each.error and (long_over or (ended and each.is_whole)):
                 _retire(status, list(each.tracks(tenure).values()), tenure.end - 1)
-                status.orphans += map(lifecycle.replaced, each.left_out(tenure))
+                status.orphans += each.left_out(tenure)
             else:
                 # A district that returns waits until its earlier tenure has been settled.
                 status.unavailable |= tenure.districts & going if head or each.error else set()
@@ -201,8 +228,7 @@ class StatusReader:
                 going |= ours.districts
                 judged = max((state.window for state in head.chain), default=0) if head else tenure.first - 1
                 windows += [] if ended else [(ours.districts, judged)]
-                status.tracks |= each.tracks(ours)
-                each.note_left_out(ours, status)
+                each.show(ours, status)
                 status.heads |= dict.fromkeys(ours.districts, head) if head else {}
                 status.unavailable |= ours.districts if each.error else set()
                 status.doubtful |= ours.districts if each.doubtful else set()

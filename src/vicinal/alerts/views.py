@@ -11,6 +11,7 @@ import numpy as np
 
 from vicinal.alerts import wording
 from vicinal.alerts.state import (
+    ENDED,
     JUDGED,
     Alert,
     Correction,
@@ -27,13 +28,14 @@ from vicinal.alerts.state import (
     Track,
     Verdict,
     public_rule,
+    version_at,
 )
 from vicinal.core.channels import is_leq
 from vicinal.core.timing import Timing
 from vicinal.site.alerts_file import AlertSettings
 from vicinal.site.site import Site
 
-_STATES = {Event.CLEARED: "cleared", Event.WITHDRAWN: "withdrawn"}
+_STATES = {Event.CLEARED: "cleared", Event.WITHDRAWN: "withdrawn", Event.REPLACED: "replaced"}
 
 
 class RuleView(msgspec.Struct):
@@ -87,11 +89,13 @@ class VerdictView(KnownView):
 
 class AlertView(msgspec.Struct, tag="alert"):
     id: str
+    version: int
+    """It rises, by any amount, whenever `type`, `state`, `opened`, `closed` or `replaced_by` changes."""
     rule: str
     district: str
     severity: str
     state: str
-    """`open`, `cleared` or `withdrawn`. A warning or a notice is `ended`, not cleared."""
+    """`open`, `cleared`, `withdrawn` or `replaced`. A warning or a notice is `ended`, not cleared."""
     opened: datetime
     warned: datetime | None
     closed: datetime | None
@@ -106,7 +110,9 @@ class AlertView(msgspec.Struct, tag="alert"):
     steps: list[StepView]
     latest: VerdictView | None = None
     provisional: bool = False
-    """It opened within 30 s of a gap. If a block that is still being decided did too, `opened` moves back."""
+    """It opened within 30 s of a gap. If a block that is still being decided did too, `opened` may move."""
+    replaced_by: str | None = None
+    """The id of the twin that it was merged into. The hazard goes on under that id."""
 
     @property
     def text(self) -> str:
@@ -214,8 +220,11 @@ class Views:
         return f"{self._map_url}/#{urlencode({k: v for k, v in choice.items() if v})}".removesuffix("#")
 
     def record(self, link: Link) -> AlertView | CorrectionView:
-        record = link.record
-        return self.alert(record) if isinstance(record, Alert) else self.correction(record, link.window)
+        if not isinstance(record := link.record, Alert):
+            return self.correction(record, link.window)
+        view = self.alert(record)
+        view.version = link.version or view.version
+        return view
 
     def alert(self, alert: Alert) -> AlertView:
         """An alert as it stood at its last step."""
@@ -224,6 +233,7 @@ class Views:
         steps = [StepView(*self._numbers(step.known), step.event) for step in alert.steps]
         return view(
             id=alert.id,
+            version=version_at(last.window) + ENDED * (not alert.is_open),
             rule=public_rule(alert.rule),
             district=alert.district,
             severity="minor" if alert.is_notice else alert.terms.severity if alert.terms else "moderate",
@@ -239,11 +249,14 @@ class Views:
             link=self.link(alert.district, alert.terms),
             terms=rule_view(alert.terms) if alert.terms else None,
             steps=steps,
+            replaced_by=None if alert.is_open else alert.replaced_by,
         )
 
     def present(self, alert: Alert, track: Track, verdicts: Verdicts | None, stale: bool) -> AlertView:
         """An alert with its newest value. An open alert's words are about that, and not about its opening."""
         view = self.alert(alert)
+        if track.alert and (track.alert.id, track.alert.steps[-1]) == (alert.id, alert.steps[-1]):
+            view.version = track.version or view.version
         view.lacking_data = alert.is_open and (view.lacking_data or stale)
         view.clearing = alert.is_open and track.phase == Phase.CLEARING
         terms, known = alert.terms, alert.steps[-1].known

@@ -31,16 +31,9 @@ def summary(alert: Alert, terms: Terms | None, known: Known, lacking: bool) -> s
     """What an alert means, given these numbers."""
     event, district = alert.steps[-1].event, alert.district
     name = "notice" if alert.is_notice else alert.level.value
-    if event == Event.WITHDRAWN:
-        why = (
-            "the nodes lost sight of it in a fault, and any that still holds is open under another id"
-            if alert.replaced
-            else "what it watched has changed or gone"
-        )
-        return (
-            f"The {name} of the rule {public_rule(alert.rule)} in district {district} is withdrawn, "
-            f"as {why}. This is not an all-clear."
-        )
+    if event in (Event.WITHDRAWN, Event.REPLACED):
+        it = f"The {name} of the rule {public_rule(alert.rule)} in district {district}"
+        return f"{it} {_fate(alert)}. This is not an all-clear."
     if terms is None:
         if event == Event.CLEARED:
             return f"District {district} can be seen again."
@@ -71,6 +64,15 @@ def summary(alert: Alert, terms: Terms | None, known: Known, lacking: bool) -> s
     if verdict == Verdict.UNDER:
         return f"{what} {was} {threshold} and is now {short} it. The {name} stays open until that has lasted."
     return f"{what} {was} {threshold} and may still be."
+
+
+def _fate(alert: Alert) -> str:
+    if alert.replaced_by:
+        return f"was raised twice in a fault, and goes on as {alert.replaced_by}"
+    if alert.replaced:
+        why = "the nodes lost sight of it in a fault, and any that still holds is open under another id"
+        return f"is withdrawn, as {why}"
+    return "is withdrawn, as what it watched has changed or gone"
 
 
 def detail(terms: Terms | None, known: Known, time: datetime) -> str:

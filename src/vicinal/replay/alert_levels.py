@@ -7,6 +7,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from vicinal.alerts.settling import shown
 from vicinal.alerts.state import Level, State, Verdict, decode
 from vicinal.core.rules import DARK
 from vicinal.core.timing import Timing
@@ -58,7 +59,7 @@ def level_table(state: State, timing: Timing) -> pa.Table:
     assert state.index is not None
     dark, judged = [(DARK, district) for district in state.index.districts], state.judged
     keys = [(terms.name, district) for terms, district in state.index.keys(state.rules)] + dark
-    levels = {track.key: track.level for track in state.tracks}
+    levels = {track.key: track.level for track in shown([state]).tracks.values()}
     columns = [
         np.full(len(keys), timing.start_s(state.window) * 1000),
         [district for _, district in keys],

@@ -80,7 +80,8 @@ class AlertmanagerSender:
     async def send(self) -> float | None:
         """One round. Returns how soon it wants the next, if it has not failed."""
         snapshot, intervals = await self._context.snapshot(), self._context.intervals
-        due, firing = await self._unless_behind(self._due(snapshot), snapshot), dict(self._firing)
+        wanted = self._due(snapshot)
+        due, firing = await self._confirmed(wanted, snapshot), dict(self._firing)
         posts: dict[str, tuple[Post, About]] = {}
         for post, about in self._posts(snapshot, due, firing):
             posts.setdefault(post.identity, (post, about))
@@ -105,7 +106,7 @@ class AlertmanagerSender:
         self._posted |= {district: (_number(head), snapshot.now_s) for district, head in due.items()}
         self._firing = firing
         await self._keep()
-        return intervals.resend_s / 3
+        return intervals.retry_s if len(due) < len(wanted) else intervals.resend_s / 3
 
     def _due(self, snapshot: Snapshot) -> Due:
         """A block that may not be the newest is posted only once, as it could undo a peer's all-clear."""
@@ -127,18 +128,24 @@ class AlertmanagerSender:
             name: head for head, names in by_head.items() if is_due(names[0], head) for name in names
         }
 
-    async def _unless_behind(self, due: Due, snapshot: Snapshot) -> Due:
-        """A node that has been away must not fire again what its peers have resolved."""
+    async def _confirmed(self, due: Due, snapshot: Snapshot) -> Due:
+        """A node that has been away must not undo what its peers have posted since."""
+        context, firing = self._context, {alert.district for _, alert in snapshot.status.open}
+        heads = {name: head for name, head in due.items() if name and head}
         doubted = {
             name: head
-            for _, alert in snapshot.status.open
-            if (head := due.get(name := alert.district))
-            and not (name in self._posted and snapshot.is_newest(name) and head.is_checkpoint)
+            for name, head in heads.items()
+            if not snapshot.is_newest(name)
+            or (name in firing and not (name in self._posted and head.is_checkpoint))
         }
-        peers = (peer for name in doubted for peer in self._context.replicas(name))
-        answers = await self._context.ask_all(peers, self.receiver.id, [])
-        behind = {head for head in doubted.values() if any(is_behind(head, each) for _, each in answers)}
-        return {name: head for name, head in due.items() if head not in behind}
+        peers = (peer for name in doubted for peer in context.replicas(name))
+        answers = await context.ask_all(peers, self.receiver.id, [])
+        behind = {head for head in doubted.values() if is_behind(head, answers)}
+        any_of = {head: name for name, head in heads.items()}
+        held = behind | {
+            head for head, name in any_of.items() if not context.is_confirmed(name, snapshot, answers)
+        }
+        return {name: head for name, head in due.items() if head not in held}
 
     def _posts(
         self, snapshot: Snapshot, due: Due, firing: dict[str, _Firing]

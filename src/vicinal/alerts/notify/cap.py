@@ -74,7 +74,8 @@ class Writer:
         if earlier:
             references = (f"{self._sender},{record.id}.{window},{self._stamp(window)}" for window in earlier)
             _add(message, references=" ".join(references))
-        _add(message, incidents=record.id)
+        twin = record.replaced_by if isinstance(record, Alert) else None
+        _add(message, incidents=" ".join(filter(None, (record.id, twin))))
         self._info(SubElement(message, "info"), link, event)
         return message
 
@@ -132,7 +133,7 @@ class Writer:
 
 def _certainty(terms: Terms | None, known: Known, event: Event | None) -> str:
     """CAP's certainty of the hazard. An estimate is never Observed."""
-    if terms is None and event != Event.WITHDRAWN:
+    if terms is None and event not in (Event.WITHDRAWN, Event.REPLACED):
         return "Unlikely" if event == Event.CLEARED else "Observed"
     if known.probability is None:
         return "Unknown"

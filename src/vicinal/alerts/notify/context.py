@@ -2,13 +2,14 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import aiohttp
 
+from vicinal.alerts.notify.progress import Progress
 from vicinal.alerts.notify.receiver import DeliveryLog
-from vicinal.alerts.notify.snapshot import Snapshot
+from vicinal.alerts.notify.snapshot import Snapshot, is_behind
 from vicinal.site.alerts_file import AlertSettings
 
 
@@ -22,10 +23,6 @@ class Intervals:
     post_s_max: float = 10.0
 
 
-Progress = tuple[list[str], dict[str, int]]
-"""A node's answer about a webhook: the keys that were accepted, and each cell's newest checkpoint."""
-
-
 @dataclass(frozen=True)
 class SenderContext:
     node: str
@@ -34,14 +31,30 @@ class SenderContext:
     log: DeliveryLog
     session: aiohttp.ClientSession
     intervals: Intervals
+    now_s: Callable[[], float]
     snapshot: Callable[[], Awaitable[Snapshot]]
     replicas: Callable[[str | None], Sequence[str]]
     """The nodes that speak for a district, in order. For None, those that send the watchdog."""
     replicas_at: Callable[[str, float], Sequence[str]]
     """Those that spoke for it at the close of a window."""
+    senders: Callable[[], set[str]]
+    """Every node that has spoken for a district in the last day."""
     ask: Callable[[str, str, list[str]], Awaitable[Progress]]
-    """Takes a node, a receiver and keys, and gives its `Progress`. That is empty if it does not answer."""
+    """Takes a node, a receiver and keys. It gives `SILENCE` if the node does not answer."""
 
     async def ask_all(self, nodes: Iterable[str], receiver: str, keys: list[str]) -> list[Progress]:
         peers = sorted(set(nodes) - {self.node})
         return await asyncio.gather(*(self.ask(peer, receiver, keys) for peer in peers))
+
+    def is_confirmed(self, district: str, snapshot: Snapshot, answers: Sequence[Progress]) -> bool:
+        """Whether the district's block must be the newest, or a peer has said that it has no later one.
+
+        Silent peers may know better. The block's age is taken afresh, since the node may have been paused.
+        """
+        head, alone = snapshot.status.heads.get(district), set(self.replicas(district)) <= {self.node}
+        if head is None or alone or replace(snapshot, now_s=self.now_s()).is_newest(district):
+            return True
+        return any(
+            head.cell in each.checkpoints or 0 <= each.newest.get(head.cell, -1) <= head.summary.window
+            for each in answers
+        ) and not is_behind(head, answers)

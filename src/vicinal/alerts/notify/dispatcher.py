@@ -11,7 +11,8 @@ from pathlib import Path
 import aiohttp
 
 from vicinal.alerts.notify.alertmanager import AlertmanagerSender
-from vicinal.alerts.notify.context import Intervals, Progress, SenderContext
+from vicinal.alerts.notify.context import Intervals, SenderContext
+from vicinal.alerts.notify.progress import Progress
 from vicinal.alerts.notify.receiver import DeliveryLog, Receiver, receivers_of
 from vicinal.alerts.notify.snapshot import RECENT_MAX, RECENT_S, Snapshot
 from vicinal.alerts.notify.webhook import WebhookSender
@@ -64,7 +65,8 @@ class Dispatcher:
     def progress(self, receiver: str, keys: list[str]) -> Progress:
         """Answers a peer."""
         webhook, snapshot = self._webhooks.get(receiver), self._snapshot
-        return webhook.delivered(keys) if webhook else [], snapshot.checkpoints if snapshot else {}
+        delivered, since_s = (webhook.delivered(keys), webhook.since_s) if webhook else ([], None)
+        return Progress(delivered, snapshot.checkpoints if snapshot else {}, since_s, {})
 
     async def run(self) -> None:
         """Sends to every receiver until it is cancelled."""
@@ -82,14 +84,17 @@ class Dispatcher:
                 self.log,
                 session,
                 self._intervals,
+                host.now_s,
                 self._read,
                 self._replicas,
                 self._replicas_at,
+                self._senders,
                 host.ask,
             )
             for receiver, waker in zip(self.receivers, self._wakers, strict=True):
                 if receiver.kind == "webhook":
                     self._webhooks[receiver.id] = WebhookSender(receiver, context)
+                    tasks.create_task(self._webhooks[receiver.id].survey(waker.set))
                 sender = self._webhooks.get(receiver.id) or AlertmanagerSender(receiver, context)
                 senders.callback(sender.close)
                 tasks.create_task(self._repeat(sender.send, receiver, waker))
@@ -112,7 +117,8 @@ class Dispatcher:
                 continue
             retry_s = self._intervals.retry_s
             with suppress(TimeoutError):
-                await asyncio.wait_for(waker.wait(), max(wait_s, 0.01))
+                async with asyncio.timeout(max(wait_s, 0.01)):  # `wait_for` can swallow a cancellation.
+                    await waker.wait()
             if wait_s > 0:  # A window's blocks come one cell at a time, and a round looks at all of them.
                 await asyncio.sleep(min(GATHER_S_A_CELL * (len(self._host.newest()) - 1), GATHER_S_MAX))
 
@@ -142,6 +148,7 @@ class Dispatcher:
             first,
             {(track.key, track.closed_at, track.corrected_at, track.forks) for track in tracks},
             {link.record.id for link in status.orphans},
+            status.unsettled,
         )
         if starts != self._recent[0]:
             page = await self._past.page(status, lambda rule, district: True, first, None, RECENT_MAX)
@@ -155,6 +162,12 @@ class Dispatcher:
         plan = site.plan_at(max(newest.values(), default=0))
         oldest = min(max(newest.get(cell.id, -1), plan.first_window - 1) for cell in plan.cells)
         return site.settings.timing.close_s(oldest + 1) + STALE_AFTER_S if oldest >= 0 else -math.inf
+
+    def _senders(self) -> set[str]:
+        site = self._host.site
+        first = site.settings.timing.window_at(self._host.now_s() - RECENT_S)
+        cells = (cell for plan in site.plans for cell in plan.cells if site.span(cell.id)[1] > first)
+        return {name for cell in cells for name in cell.replicas}
 
     def _replicas_at(self, district: str, close_s: float) -> Sequence[str]:
         site = self._host.site

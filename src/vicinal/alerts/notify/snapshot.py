@@ -5,9 +5,10 @@ take over, even one with an empty disk. A committed block is already chosen, so 
 this node may have been cut off since, so what it may say depends on the block's age.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
+from vicinal.alerts.notify.progress import Progress
 from vicinal.alerts.state import Alert, Event, Key, Link, Step, Track
 from vicinal.alerts.status import STALE_AFTER_S, Head, Status
 from vicinal.alerts.views import AlertView, Verdicts, Views
@@ -45,14 +46,9 @@ class Snapshot:
             district not in self.status.heads and self.is_fresh(district)
         )
 
-    def has_all_after(self, district: str, close_s: float) -> bool:
-        """Whether it has a checkpoint after that close, or no later window has closed."""
-        head, timing = self.status.heads.get(district), self.views.timing
-        return (
-            self.now_s < close_s + timing.window_s
-            or head is None
-            or timing.close_s(head.checkpoint) > close_s
-        )
+    def has_every_ending(self, district: str) -> bool:
+        """Whether it is too soon for a later block to have ended an alert, and another to settle that."""
+        return self._overdue_s(district) < self.views.timing.window_s
 
     def is_quiet(self, key: Key) -> bool:
         return self.is_fresh(key[1]) and self.track(key).alert is None
@@ -60,7 +56,7 @@ class Snapshot:
     def is_true(self, ended: Alert) -> bool:
         """Whether what its ending says is so now. Without a verdict that speaks for it, nobody can tell."""
         key, event = (ended.rule, ended.district), ended.steps[-1].event
-        if event == Event.WITHDRAWN:
+        if event in (Event.WITHDRAWN, Event.REPLACED):
             return self.is_fresh(ended.district)
         if ended.is_notice or not self.is_quiet(key):
             return self.is_quiet(key)
@@ -108,6 +104,6 @@ class Snapshot:
         return self.now_s - self.views.timing.close_s(head.summary.window + 1)
 
 
-def is_behind(head: Head, checkpoints: Mapping[str, int]) -> bool:
-    """Whether a peer with these `Snapshot.checkpoints` has a later one than this node."""
-    return checkpoints.get(head.cell, -1) > head.checkpoint
+def is_behind(head: Head, answers: Iterable[Progress]) -> bool:
+    """Whether a peer has a later checkpoint than this node."""
+    return any(each.checkpoints.get(head.cell, -1) > head.checkpoint for each in answers)

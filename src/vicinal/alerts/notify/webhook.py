@@ -2,13 +2,16 @@
 
 A district's replicas send in order of rank: each waits its time, asks the others what they have delivered,
 and sends the rest. So a message is normally sent once, and whatever fails, at least once.
+
+Where no node has receipts, as after all were restored, nobody knows what the webhook has been told. It then
+gets the present first, and what had already ended after that.
 """
 
 import asyncio
 import math
 import re
 from collections import Counter
-from collections.abc import Container, Iterable, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 from datetime import UTC, datetime
 from typing import Literal, NamedTuple
 
@@ -27,6 +30,8 @@ BACKLOG_S = 3600
 """A node that has never used a webhook tells it of alerts that ended up to this long ago."""
 CONNECTIONS_MAX = 256
 """Each track has one of its own, so a webhook that is slow to answer delays no other district's alert."""
+OLD_CONNECTIONS_MAX = 16
+"""Likely repeats wait while so many are in use, so that they cannot crowd out the news."""
 ROUND_S = 1.0
 """A round waits this long for answers. Slower ones come during later rounds."""
 PROBES = 3
@@ -46,6 +51,8 @@ class Message(msgspec.Struct, omit_defaults=True):
     link: str
     alert: AlertView | None = None
     correction: CorrectionView | None = None
+    restated: bool = False
+    """The alert is open, whatever was told of it before the nodes lost their receipts."""
 
 
 class Receipts(msgspec.Struct):
@@ -55,6 +62,11 @@ class Receipts(msgspec.Struct):
     keys: dict[str, float] = {}
     """When each was accepted, or last found to be still wanted."""
     format: Literal[1] = 1
+
+    @property
+    def began_s(self) -> float:
+        """What was accepted before this is not known."""
+        return self.since_s + BACKLOG_S
 
     def renew(self, wanted: set[str], now_s: float) -> None:
         """Forgets those that have not been wanted for a day. A leap of the clock ages none."""
@@ -75,6 +87,23 @@ class _Item(NamedTuple):
     """Orders a track's messages. It is after `time_s` if a step was dated before the one before it."""
     record: Alert | Link | None = None
     step: int = 0
+    is_old: bool = False
+    """Whether its record had ended before the receipts began. It is then likely a repeat."""
+
+    @property
+    def lane(self) -> tuple[Key, bool]:
+        """The messages of one lane are sent in order."""
+        return self.track, self.is_old
+
+    @property
+    def raises(self) -> bool:
+        """Whether it is the step that gave an open alert its level."""
+        alert = self.record
+        return (
+            isinstance(alert, Alert)
+            and alert.is_open
+            and alert.steps[self.step] == (alert.opening or alert.steps[0])
+        )
 
     @property
     def replaced(self) -> str | None:
@@ -91,9 +120,7 @@ class _Item(NamedTuple):
     def may_be_sent(self, snapshot: Snapshot) -> bool:
         """Whether it may go now. An ending waits while it would mislead, and holds up no other message."""
         if isinstance(self.record, Alert) and self.event in (Event.CLEARED, Event.WARNING_ENDED):
-            # The next window's block may be on its way without this one, and make an alert of the warning.
-            settled = self.event == Event.CLEARED or snapshot.has_all_after(self.track[1], self.time_s)
-            return settled and snapshot.is_true(self.record)
+            return snapshot.is_true(self.record)
         return self.record is None or snapshot.is_current(self.track[1])
 
 
@@ -105,8 +132,8 @@ class WebhookSender:
         self._ours_s: dict[str, float] = {}
         """When each owed message falls to this node, by the monotonic clock."""
         self._failures: Counter[str] = Counter()
-        self._sending: dict[Key, asyncio.Task[bool]] = {}
-        self._accepts = True
+        self._sending: dict[tuple[Key, bool], asyncio.Task[bool]] = {}
+        self._accepts, self._surveyed = True, False
         self._changes = self._saved_changes = 0
 
     def close(self) -> None:
@@ -114,6 +141,28 @@ class WebhookSender:
             task.cancel()
         if self._changes != self._saved_changes:
             remember(self._path, msgspec.json.encode(self._receipts))
+
+    @property
+    def since_s(self) -> float | None:
+        return None if math.isinf(self._receipts.since_s) else self._receipts.since_s
+
+    async def survey(self, wake: Callable[[], None]) -> None:
+        """Takes over what other nodes owe the webhook, however far back, since they may be about to go."""
+        context, heard = self._context, set[str]()
+        while True:
+            peers = sorted(context.senders() - heard - {context.node})
+            answers = await context.ask_all(peers, self.receiver.id, [])
+            known = {peer: each.since_s for peer, each in zip(peers, answers, strict=True) if each.since_s}
+            heard.update(known)
+            if self._go_back_to(min(known.values(), default=math.inf)) or not self._surveyed:
+                self._surveyed = True
+                wake()
+            await asyncio.sleep(context.intervals.resend_s / 3)
+
+    def _go_back_to(self, since_s: float) -> bool:
+        if earlier := since_s < self._receipts.since_s:
+            self._receipts.since_s, self._changes = since_s, self._changes + 1
+        return earlier
 
     def delivered(self, keys: list[str]) -> list[str]:
         return [key for key in keys if key in self._receipts.keys]
@@ -125,7 +174,7 @@ class WebhookSender:
         self._ours_s = {item.key: self._ours_s.get(item.key) or now_s + self._delay_s(item) for item in owed}
         self._keep_order(owed)
         self._failures = Counter({key: count for key, count in self._failures.items() if key in self._ours_s})
-        due = [item for item in owed if self._ours_s[item.key] <= now_s and item.track not in self._sending]
+        due = [item for item in owed if self._ours_s[item.key] <= now_s and item.lane not in self._sending]
         if due:
             self._begin(await self._left_to_us(due, snapshot))
         failed = await self._await_answers()
@@ -141,19 +190,34 @@ class WebhookSender:
     def _owed(self, snapshot: Snapshot) -> list[_Item]:
         """The messages that the receiver lacks, oldest first."""
         receipts, now_s = self._receipts, snapshot.now_s
-        receipts.since_s = min(receipts.since_s, now_s - BACKLOG_S)
-        items = list(_items(snapshot, receipts.since_s, self._context.settings.webhook_watchdog_s))
+        self._go_back_to(now_s - BACKLOG_S)
+        items = list(_items(snapshot, receipts, self._context.settings.webhook_watchdog_s))
         items += _reopenings(snapshot, items, receipts.keys)
         wanted = {item.key for item in items}
         receipts.renew(wanted, now_s)
         known = {item.replaced for item in items if item.replaced and item.key in receipts.keys}
-        owed = (
+        owed = [
             item
             for item in items
             if not item.is_told(receipts.keys) and item.may_be_sent(snapshot)
-            if not item.replaced or (item.event == Event.WITHDRAWN and item.replaced in known)
-        )
+            if not item.replaced or (item.event in ENDINGS and item.replaced in known)
+        ]
+        present = {item.track for item in owed if not item.is_old}
+        unsure = {item.track for item in owed if self._is_unsure(item, snapshot)}
+        owed = [i for i in owed if i.track not in unsure and not (i.is_old and i.track in present)]
         return sorted(owed, key=lambda item: item.turn_s)
+
+    def _is_inherited(self, item: _Item) -> bool:
+        """Whether it raises an open alert whose end may have been told before the receipts began."""
+        return item.raises and item.time_s < self._receipts.began_s
+
+    def _is_unsure(self, item: _Item, snapshot: Snapshot) -> bool:
+        """Whether its key or its turn depends on the peers' receipts, or on a gap that may be under way."""
+        if self._is_inherited(item) and not snapshot.has_every_ending(item.track[1]):
+            return True
+        return not self._surveyed and (
+            item.is_old or (self._is_inherited(item) and _resumed(item, snapshot) > 0)
+        )
 
     def _replicas(self, item: _Item) -> list[str]:
         return list(self._context.replicas(item.track[1] if item.record else None))
@@ -177,14 +241,15 @@ class WebhookSender:
         for item in (item for item in due if item.record):
             peers.update(context.replicas_at(item.track[1], item.time_s))
         answers = await context.ask_all(peers, self.receiver.id, keys)
-        theirs = {key for delivered, _ in answers for key in delivered}
+        theirs = {key for answer in answers for key in answer.keys}
         self._receipts.keys |= dict.fromkeys(theirs, snapshot.now_s)
         self._changes += len(theirs)
         busy = {self._replicas(item)[0] for item in due if item.key in theirs and self._rank(item)}
         left = []
         for item in (item for item in due if item.key not in theirs):
             head = snapshot.status.heads.get(item.track[1])
-            if head and not head.is_checkpoint and any(is_behind(head, each) for _, each in answers):
+            unconfirmed = item.event in ENDINGS and not context.is_confirmed(item.track[1], snapshot, answers)
+            if unconfirmed or (head and not head.is_checkpoint and is_behind(head, answers)):
                 self._ours_s[item.key] = monotonic_s() + context.intervals.retry_s
             elif self._rank(item) and self._replicas(item)[0] in busy:
                 self._ours_s[item.key] = monotonic_s() + self._delay_s(item)
@@ -195,21 +260,20 @@ class WebhookSender:
 
     def _keep_order(self, items: list[_Item]) -> None:
         """No message falls to this node before an earlier one of its track does."""
-        latest_s: dict[Key, float] = {}
+        latest_s: dict[tuple[Key, bool], float] = {}
         for item in items:
-            at_s = max(self._ours_s[item.key], latest_s.get(item.track, -math.inf))
-            self._ours_s[item.key] = latest_s[item.track] = at_s
+            at_s = max(self._ours_s[item.key], latest_s.get(item.lane, -math.inf))
+            self._ours_s[item.key] = latest_s[item.lane] = at_s
 
     def _begin(self, items: list[_Item]) -> None:
         """Sends each track's messages in order. Hazards go first, and a track that was refused goes last."""
-        tracks: dict[Key, list[_Item]] = {}
+        tracks: dict[tuple[Key, bool], list[_Item]] = {}
         for item in items:
-            tracks.setdefault(item.track, []).append(item)
+            tracks.setdefault(item.lane, []).append(item)
 
-        def urgency(items: list[_Item]) -> tuple[int, bool]:
-            return self._failures[items[0].key], all(
-                i.event not in (Event.OPENED, Event.WARNED) for i in items
-            )
+        def urgency(items: list[_Item]) -> tuple[bool, int, bool]:
+            calm = all(item.event not in (Event.OPENED, Event.WARNED) for item in items)
+            return items[0].is_old, self._failures[items[0].key], calm
 
         async def in_order(items: list[_Item]) -> bool:
             for item in items:
@@ -219,8 +283,9 @@ class WebhookSender:
 
         untried = sum(not self._failures[items[0].key] for items in tracks.values())
         queue = sorted(tracks.values(), key=urgency)[: None if self._accepts else untried + PROBES]
-        for items in queue[: CONNECTIONS_MAX - len(self._sending)]:
-            self._sending[items[0].track] = asyncio.create_task(in_order(items))
+        for items in queue:
+            if len(self._sending) < (OLD_CONNECTIONS_MAX if items[0].is_old else CONNECTIONS_MAX):
+                self._sending[items[0].lane] = asyncio.create_task(in_order(items))
 
     async def _await_answers(self) -> bool:
         """Returns whether any was a refusal."""
@@ -236,38 +301,51 @@ class WebhookSender:
         if not item.may_be_sent(snapshot := await context.snapshot()) or item.is_told(self._receipts.keys):
             return True
         message = _message(item, snapshot, context)
-        error = await self.receiver.post(context.session, message, item.key)
+        if self._is_inherited(item) and (resumed := _resumed(item, snapshot)):
+            # Its end may have been told from blocks that are lost, and then its own key would be dropped.
+            message.key, message.restated = f"{item.key}.restored.{resumed}", True
+        error = await self.receiver.post(context.session, message, message.key)
         if item.record and not (error and self._failures[item.key]):
-            about = (item.key, item.event, public_rule(item.track[0]), item.track[1])
+            about = (message.key, item.event, public_rule(item.track[0]), item.track[1])
             context.log.add(self.receiver, about, message.text, error)
         if error:
             self._failures[item.key] += 1
             self.receiver.fail(error)
         else:
-            self._receipts.keys[item.key] = snapshot.now_s
+            self._receipts.keys |= dict.fromkeys((item.key, message.key), snapshot.now_s)
             self._changes += 1
         return error is None
 
 
-def _items(snapshot: Snapshot, since_s: float, watchdog_s: int) -> Iterator[_Item]:
-    """What ended before `since_s` is left out."""
-    close_s = snapshot.views.timing.close_s
+def _resumed(item: _Item, snapshot: Snapshot) -> int:
+    """The end of the last gap in its district's windows, if that came after it. Otherwise zero."""
+    head = snapshot.status.heads.get(item.track[1])
+    resumed = max((state.resumed for state in head.chain), default=0) if head else 0
+    return resumed if snapshot.views.timing.close_s(resumed) > item.time_s else 0
+
+
+def _items(snapshot: Snapshot, receipts: Receipts, watchdog_s: int) -> Iterator[_Item]:
+    """What ended before the receipts' `since_s` is left out."""
+    close_s, since_s = snapshot.views.timing.close_s, receipts.since_s
     links = [link for link in snapshot.recent if close_s(link.window) >= since_s]
     ended = (link.record for link in reversed(links) if isinstance(link.record, Alert))
-    for alert in (*ended, *(alert for _, alert in snapshot.status.open)):
+    for alert in (*ended, *(alert for _, alert in snapshot.status.open), *snapshot.status.successors):
         dropped = (step for step in snapshot.dropped.get(alert.id, ()) if close_s(step.window) >= since_s)
         steps = sorted({step.number: step for step in (*dropped, *alert.steps)}.items())
         whole, turn_s = replace(alert, steps=tuple(step for _, step in steps)), -math.inf
+        is_old = not alert.is_open and close_s(alert.steps[-1].window) < receipts.began_s
         for place, step in enumerate(whole.steps):
             repeats = step.event in (Event.DATA_LOST, Event.DATA_BACK)
-            key = f"{alert.id}.{step.event}" + (f".{step.number}" if repeats else "")
+            # Two nodes may differ on whether an alert that was left out has a twin. It still ends once.
+            event = Event.WITHDRAWN if step.event == Event.REPLACED else step.event
+            key = f"{alert.id}.{event}" + (f".{step.number}" if repeats else "")
             key += f".{step.known.window}" if step.dated else ""
             turn_s = max(turn_s, time_s := close_s(step.known.window))
-            yield _Item((alert.rule, alert.district), key, step.event, time_s, turn_s, whole, place)
+            yield _Item((alert.rule, alert.district), key, step.event, time_s, turn_s, whole, place, is_old)
     for link in links:
         if isinstance(record := link.record, Correction) and record.is_news:
-            time_s = close_s(link.window)
-            yield _Item((record.rule, record.district), record.id, CORRECTION, time_s, time_s, link)
+            track, time_s = (record.rule, record.district), close_s(link.window)
+            yield _Item(track, record.id, CORRECTION, time_s, time_s, link, is_old=time_s < receipts.began_s)
     if watchdog_s and snapshot.now_s < snapshot.publishing_until_s:
         beat_s = int(snapshot.now_s // watchdog_s * watchdog_s)
         yield _Item(_HEARTBEAT, f"{WATCHDOG}.{beat_s}", WATCHDOG, beat_s, beat_s)
@@ -279,8 +357,7 @@ def _reopenings(snapshot: Snapshot, items: list[_Item], accepted: Iterable[str])
     return [
         item._replace(key=f"{item.key}.{end}")
         for item in items
-        if isinstance(alert := item.record, Alert) and alert.is_open and (end := ends.get(alert.id))
-        if alert.steps[item.step].window == alert.raised_at
+        if item.raises and isinstance(alert := item.record, Alert) and (end := ends.get(alert.id))
         if snapshot.status.heads[alert.district].checkpoint > end
     ]
 

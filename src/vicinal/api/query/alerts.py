@@ -53,7 +53,7 @@ class AlertReader:
                 head = Head(cell.id, entry.summary, state, [state])
                 status.heads |= dict.fromkeys(cell.districts, head)
                 status.sources |= {head.number}
-                status.tracks |= {track.key: track for track in state.tracks}
+                status.tracks |= head.shown.tracks
             else:
                 status.stale |= set(cell.districts)
         return status

@@ -158,7 +158,10 @@ async def cap_message(node: ReadNode, request: web.Request) -> web.Response:
         for state in (await reader.past.states_at(int(window))).values():
             links += [*state.records, *(cap.link_of(track.alert) for track in state.tracks if track.alert)]
     for link in filter(cap.is_public, links):
-        if cap.identifier(link) == wanted:
+        held = (
+            link.record.id in status.unsettled and isinstance(link.record, Alert) and not link.record.is_open
+        )
+        if cap.identifier(link) == wanted and not held:
             return web.Response(body=reader.cap_writer().message(link), content_type=CAP, charset="utf-8")
     if status.unavailable or status.unread:
         raise Unavailable("a cell cannot be confirmed, and may have that message")

@@ -18,6 +18,18 @@ class Alert(msgspec.Struct, frozen=True):
     opened: datetime | None = None
     closed: datetime | None = None
     provisional: bool = False
+    version: int | None = None
+    """None from a release that had none."""
+    replaced_by: str | None = None
+
+    @property
+    def value(self) -> tuple[object, ...]:
+        return self.type, self.rule, self.district, self.opened, self.closed, self.replaced_by
+
+    def agrees_with(self, other: "Alert") -> bool:
+        """Of two records of one ended alert. Only a version can add that it has a twin."""
+        merged = self.version != other.version
+        return self.value[:5] == other.value[:5] and (merged or self.replaced_by == other.replaced_by)
 
 
 class _Answer(msgspec.Struct, frozen=True):
@@ -26,6 +38,13 @@ class _Answer(msgspec.Struct, frozen=True):
     open: list[Alert]
     past: list[Alert]
     next: str | float | None
+    warnings: list[Alert] = []
+
+    @property
+    def versioned(self) -> list[Alert]:
+        """The alerts and warnings that it vouches for."""
+        listed = (each for each in self.open + self.warnings + self.past if each.version is not None)
+        return [each for each in listed if each.district not in self.unavailable]
 
 
 class _Known:
@@ -35,8 +54,11 @@ class _Known:
         self.as_of: datetime | None = None
         self.open: dict[str, Alert] = {}
         self.closed: dict[str, Alert] = {}
+        self.versions: dict[str, int] = {}
 
     def learn(self, answer: _Answer) -> None:
+        for alert in answer.versioned:
+            self.versions[alert.id] = max(self.versions.get(alert.id, 0), alert.version or 0)
         if not answer.unavailable:
             self.as_of = max(filter(None, (self.as_of, answer.as_of)), default=None)
         self.closed |= {alert.id: alert for alert in answer.past if alert.type == "alert"}
@@ -57,7 +79,7 @@ class _Known:
 def alerts_tell_one_story(answers: Iterable[tuple[Read, bytes]], findings: Findings) -> None:
     """The answers come in the order in which they were asked for."""
     known, running = _Known(), list[tuple[float, int, _Answer]]()
-    firsts: dict[tuple[Promise, object], Alert] = {}
+    firsts: dict[tuple[object, ...], Alert] = {}
     for number, (read, body) in enumerate(answers):
         try:
             answer = msgspec.json.decode(body, type=_Answer)
@@ -69,35 +91,35 @@ def alerts_tell_one_story(answers: Iterable[tuple[Read, bytes]], findings: Findi
         heapq.heappush(running, (read.done_s, number, answer))
         for objection in known.objections(answer):
             findings.broke(Promise.ALERTS, f"{read}: {objection}")
-        for promise, contradiction in _contradictions(answer, firsts):
-            findings.broke(promise, f"{read}: {contradiction}")
-    findings.evidence["alerts"] = len({alert.id for alert in firsts.values()})
+        for contradiction in _contradictions(answer, firsts):
+            findings.broke(Promise.ALERTS, f"{read}: {contradiction}")
+        for alert in answer.versioned:
+            if (alert.version or 0) < (highest := known.versions.get(alert.id, 0)):
+                findings.broke(Promise.PROVISIONAL, f"{read}: {alert} comes after version {highest}")
+            if (first := firsts.setdefault(("version", alert.id, alert.version), alert)).value != alert.value:
+                findings.broke(Promise.PROVISIONAL, f"{read}: {alert} contradicts {first}")
+    findings.evidence["alerts"] = len({alert.id for alert in firsts.values() if alert.type == "alert"})
 
 
-def _contradictions(
-    answer: _Answer, firsts: dict[tuple[Promise, object], Alert]
-) -> Iterator[tuple[Promise, str]]:
-    """An id stands for one opening, and an opening has one id and one end.
+def _contradictions(answer: _Answer, firsts: dict[tuple[object, ...], Alert]) -> Iterator[str]:
+    """An id stands for one rule, district and end. Only a twin that names its heir shares an opening.
 
-    Settled alerts are also compared among themselves, so that having once been provisional excuses nothing.
+    A version may revise an opening. Without versions, that is so only while the alert is provisional.
     """
-    yield from ((Promise.ALERTS, f"{a} has ended, yet is provisional") for a in answer.past if a.provisional)
+    yield from (f"{a} has ended, yet is provisional" for a in answer.past if a.provisional)
+    openings: dict[object, Alert] = {}
     for alert in (alert for alert in answer.open + answer.past if alert.type == "alert"):
+        first = firsts.setdefault(("id", alert.id), alert)
+        if (first.rule, first.district) != (alert.rule, alert.district):
+            yield f"{alert} contradicts {first}"
+        if alert.closed and not (first := firsts.setdefault(("closed", alert.id), alert)).agrees_with(alert):
+            yield f"{alert} contradicts {first}"
         opening = (alert.rule, alert.district, alert.opened)
-        for key in (alert.id, opening, *([(alert.id, "closed")] if alert.closed else [])):
-            first = firsts.setdefault((Promise.PROVISIONAL, key), alert)
-            settled = alert if alert.provisional else firsts.setdefault((Promise.ALERTS, key), alert)
-            if _differ(settled, alert):
-                yield Promise.ALERTS, f"{alert} contradicts {settled}"
-            elif _differ(first, alert):
-                moved = (first.rule, first.district) == (alert.rule, alert.district)
-                yield Promise.PROVISIONAL if moved else Promise.ALERTS, f"{alert} contradicts {first}"
+        if not alert.replaced_by and (first := openings.setdefault(opening, alert)) is not alert:
+            yield f"{alert} shares its opening with {first}"
+        for key in (alert.id, opening) if alert.version is None and not alert.provisional else ():
+            first = firsts.setdefault(("settled", key), alert)
+            if (first.id, first.opened) != (alert.id, alert.opened):
+                yield f"{alert} contradicts {first}"
     if len({(alert.rule, alert.district) for alert in answer.open}) < len(answer.open):
-        yield Promise.ALERTS, "one rule has two open alerts in a district"
-
-
-def _differ(one: Alert, other: Alert) -> bool:
-    ends_differ = bool(one.closed and other.closed and one.closed != other.closed)
-    return ends_differ or any(
-        getattr(one, name) != getattr(other, name) for name in ("id", "rule", "district", "opened")
-    )
+        yield "one rule has two open alerts in a district"

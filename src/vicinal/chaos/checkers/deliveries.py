@@ -67,7 +67,7 @@ def alerts_reach_the_receivers(
 
     `clearing` has the first results at the 99% confidence that an all-clear needs, if they differ.
     """
-    webhook = messages.webhook_knowledge(received, findings)
+    webhook = messages.webhook_knowledge(received, findings, times.restored_s)
     alertmanager = messages.alertmanager_knowledge(received, findings)
     by_name, has_alertmanager = {rule.name: rule for rule in rules}, bool(alertmanager)
     if by_name.pop(liars.RULE, None):
@@ -236,7 +236,7 @@ class _Series:
                 wrong = side != 0 and said != ["over" if side > 0 else "under"]
             else:
                 wrong = self._is_held(window) and not any(
-                    e.opened_s <= close_s < e.end_s for e in told.episodes
+                    e.covered_from_s <= close_s < e.end_s for e in told.episodes
                 )
             if wrong:
                 what = f"{self.rule.name} in {self.district}: the close at {close_s} was left as"

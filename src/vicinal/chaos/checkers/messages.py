@@ -13,7 +13,7 @@ from vicinal.chaos.checkers.verdict import Findings, Promise
 from vicinal.chaos.history import Received
 
 WARNED, OPENED, CLEARED = "warned", "opened", "cleared"
-ENDINGS = (CLEARED, "warning_ended", "withdrawn")
+ENDINGS = (CLEARED, "warning_ended", "withdrawn", "replaced")
 _T = TypeVar("_T")
 
 
@@ -33,11 +33,18 @@ class Episode:
     ended_s: float = math.inf
     """When the receiver took it to have ended."""
     earliest_s: float = math.inf
-    """The earliest opening that any message about it gave. Only a provisional one can move."""
+    """The earliest opening that any message about it gave."""
+    openings_s: dict[int, float] = field(default_factory=dict)
+    """By the version that gave it."""
 
     @property
     def opened_s(self) -> float:
         return self.steps[OPENED].time_s if OPENED in self.steps else math.inf
+
+    @property
+    def covered_from_s(self) -> float:
+        """Its opening, or the earlier one to which its highest version has revised that."""
+        return min(self.opened_s, self.openings_s[max(self.openings_s)] if self.openings_s else math.inf)
 
 
 class Correction(NamedTuple):
@@ -65,6 +72,8 @@ class _Alert(msgspec.Struct):
     rule: str
     district: str
     opened: datetime | None = None
+    type: str = "alert"
+    version: int | None = None
 
 
 class _Correction(msgspec.Struct):
@@ -81,6 +90,7 @@ class _Message(msgspec.Struct):
     time: datetime
     alert: _Alert | None = None
     correction: _Correction | None = None
+    restated: bool = False
 
 
 class _Post(msgspec.Struct, rename="camel"):
@@ -89,10 +99,13 @@ class _Post(msgspec.Struct, rename="camel"):
     ends_at: datetime
 
 
-def webhook_knowledge(received: Iterable[Received], findings: Findings) -> Knowledge:
+def webhook_knowledge(
+    received: Iterable[Received], findings: Findings, restored_s: float = math.inf
+) -> Knowledge:
     """Repeats of a key are dropped, as receivers are told to.
 
-    An id is warned of, opened and ended at most once each, and is not used again.
+    An id is warned of, opened and ended at most once each, and is not used again. From `restored_s`, when
+    all nodes lost their receipts, one that is open may be restated.
     """
     knowledge, by_id, keys = Knowledge(Told), dict[str, Episode](), set[str]()
     for got_s, message in _decoded((each for each in received if not each.alertmanager), _Message, findings):
@@ -106,6 +119,10 @@ def webhook_knowledge(received: Iterable[Received], findings: Findings) -> Knowl
         if not (alert := message.alert):
             continue
         episode = by_id.get(alert.id)
+        if episode and message.restated and got_s > restored_s and message.event in episode.steps:
+            if episode.ended_s <= got_s:
+                findings.broke(Promise.ALERTS, f"{alert.id} had ended, and was restated as {message.key}")
+            continue
         if episode and message.event in (WARNED, OPENED) and time_s > episode.end_s:
             what = f"{alert.id} ended at {episode.end_s:.0f}, and was {message.event} at {time_s:.0f}"
             findings.broke(Promise.ALERTS, what)
@@ -120,11 +137,17 @@ def webhook_knowledge(received: Iterable[Received], findings: Findings) -> Knowl
                     Promise.ALERTS, f"{what}, and then {message.event} under the key {message.key}"
                 )
         episode.steps.setdefault(message.event, Step(time_s, got_s))
-        if alert.opened:
-            episode.earliest_s = min(episode.earliest_s, alert.opened.timestamp())
+        _note_opening(episode, alert, findings)
         if message.event in ENDINGS:
             episode.end_s, episode.ended_s = time_s, min(episode.ended_s, got_s)
     return knowledge
+
+
+def _note_opening(episode: Episode, alert: _Alert, findings: Findings) -> None:
+    if alert.opened and alert.type == "alert":
+        episode.earliest_s = min(episode.earliest_s, opened_s := alert.opened.timestamp())
+        if alert.version is not None and episode.openings_s.setdefault(alert.version, opened_s) != opened_s:
+            findings.broke(Promise.PROVISIONAL, f"version {alert.version} of {alert.id} gave two openings")
 
 
 def alertmanager_knowledge(received: Iterable[Received], findings: Findings) -> Knowledge:

@@ -46,7 +46,7 @@ def no_alert_vanishes(
         for alert in owed:
             if alert.id not in listed:
                 findings.broke(Promise.ALERTS, f"{read}: {alert.id} has vanished from its page")
-            elif alert.closed and listed[alert.id] != alert:
+            elif alert.closed and not listed[alert.id].agrees_with(alert):
                 findings.broke(Promise.ALERTS, f"{read}: {listed[alert.id]} contradicts {alert}")
         for alert in (alert for alert in page.alerts if alert.provisional):
             findings.evidence["provisional alerts read"] += 1

@@ -26,7 +26,7 @@ class Promise(StrEnum):
     RECOVERS = "a node recovers by itself"
     FEED = "the change feed delivers every version's window, in order"
     ALERTS = "an alert keeps its identity and never goes back"
-    PROVISIONAL = "an alert keeps the id and opening that it had while it was provisional"
+    PROVISIONAL = "one version of an alert has one value, and its versions never fall"
     TOLD = "every due alert and warning reaches the receiver within 15 s"
     TOLD_AFTER = "an alert for a missed window is told within 30 s of the nodes' return"
     TOLD_TRULY = "no message contradicts the results, and no all-clear is out of date"

@@ -15,6 +15,7 @@ from typing import TYPE_CHECKING, Any
 import msgspec
 
 from vicinal.aio import monotonic_s, together
+from vicinal.alerts.notify.progress import SILENCE, Progress
 from vicinal.core.errors import InputError, Unavailable
 from vicinal.node.messages.alerts import (
     AlertReply,
@@ -31,7 +32,6 @@ from vicinal.site import alerts_file, paths
 from vicinal.site.site import Site
 
 if TYPE_CHECKING:
-    from vicinal.alerts.notify.context import Progress
     from vicinal.alerts.notify.dispatcher import Dispatcher
 
 ASK_S = 1.0
@@ -79,9 +79,8 @@ class Notifier:
         if isinstance(request, AskAlertStatus):
             return AlertStatus(self._own, self._digests())
         running = self._running
-        return (
-            Delivered(*running[1].progress(request.receiver, request.keys)) if running else Delivered([], {})
-        )
+        found = running[1].progress(request.receiver, request.keys) if running else SILENCE
+        return Delivered(found.keys, found.checkpoints, found.since_s, self._own)
 
     def receivers(self) -> list[ReceiverStatus]:
         receivers = self._running[1].receivers if self._running else []
@@ -127,7 +126,7 @@ class Notifier:
         """Cancelling this stops the thread, and waits for it."""
         home, loop = asyncio.get_running_loop(), asyncio.new_event_loop()
 
-        async def ask(peer: str, receiver: str, keys: list[str]) -> "Progress":
+        async def ask(peer: str, receiver: str, keys: list[str]) -> Progress:
             return await asyncio.wrap_future(
                 asyncio.run_coroutine_threadsafe(self._ask(peer, receiver, keys), home)
             )
@@ -157,12 +156,12 @@ class Notifier:
             loop.close()
             thread.shutdown(wait=False)
 
-    async def _ask(self, peer: str, receiver: str, keys: list[str]) -> "Progress":
+    async def _ask(self, peer: str, receiver: str, keys: list[str]) -> Progress:
         with suppress(Unavailable, TimeoutError):
             async with asyncio.timeout(ASK_S):
                 answer: Delivered = await self._call(peer, SITE, AskDelivered(receiver, keys), ASK_S)
-                return answer.keys, answer.checkpoints
-        return [], {}
+                return Progress(answer.keys, answer.checkpoints, answer.since_s, answer.newest)
+        return SILENCE
 
     async def fetch(self, cell: str, window: int) -> list[bytes]:
         """A summary from the cell's replicas. If none answers, they are not waited for again for a while."""

@@ -11,9 +11,15 @@ class AskDelivered(Message, frozen=True, tag="AskDelivered"):
 
 
 class Delivered(Message, frozen=True, tag="Delivered"):
+    """A node with no receivers has only `newest`."""
+
     keys: list[str]
     checkpoints: dict[str, int]
-    """For each cell, the window of the newest on the node's disk."""
+    """For each cell, the window of the newest that the node's senders have seen."""
+    since_s: float | None
+    """How far back the node owes that webhook its messages."""
+    newest: dict[str, int]
+    """The newest window of each cell on the node's disk."""
 
 
 class AskAlertStatus(Message, frozen=True, tag="AskAlertStatus"):
