@@ -22,7 +22,7 @@ def test_a_date_that_is_run_together_is_not_taken_for_unix_time(text):
         time_s(text, "from", DUBLIN)
 
 
-@pytest.mark.parametrize("value", [0, 1701010000, 1701010000_000, 2**31 - 1, 4102444800])
+@pytest.mark.parametrize("value", [0, 1701010000, 1701010000_000, 2**31 - 1, 4102444800, 32_000_000_000])
 def test_unix_time_is_still_taken(value):
     assert time_s(str(value)) in (value, value / 1000)
 

@@ -42,7 +42,8 @@ def time_s(text: str, name: str = "a time", zone: ZoneInfo | None = None) -> flo
     try:
         value = float(text)
         value /= 1000 if value >= YEAR_3000_S else 1
-        if not YEAR_2001_S <= value <= time.time() + YEAR_S and looks_packed(text.strip()):
+        usual = YEAR_2001_S <= value <= time.time() + YEAR_S
+        if not usual and len(text) % 2 == 0 and looks_packed(text):  # No spreadsheet drops a request's zeros.
             raise InputError(
                 f"{name} {text} looks like a date run together; write it like 2027-01-05T13:50:00Z"
             )
