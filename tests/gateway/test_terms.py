@@ -17,7 +17,7 @@ from tests.site.cities import grid_city
 from vicinal.aio import Background
 from vicinal.core.errors import Unavailable
 from vicinal.core.kinds import Kind
-from vicinal.core.report import FORMAT, Batch, Outcome, Receipt, decode_report
+from vicinal.core.report import FORMAT, Batch, Outcome, Receipt, decode_report, received_counts
 from vicinal.core.timing import DAY_S
 from vicinal.gateway import datagram
 from vicinal.gateway.config import FORMAT as KEPT_FORMAT
@@ -99,16 +99,17 @@ class Pole:
             self.core.hear(datagram.encode([sensor], START + 10 * window + second + 0.4, [value]), now_s)
 
     def counts(self, now_s):
-        """The fullest count of each sensor in each window, as the nodes would keep it."""
+        """The latest count of each sensor in each window, as the nodes would keep it."""
         self.core.flush(now_s)
         found, rosters = {}, Rosters(self.site)
         for entry in read_spool(self.data):
             report = decode_report(entry.report)
             roster = rosters.search("g0", report.roster, report.window)
-            for name, count in zip(roster.sensors, np.frombuffer(report.counts, "<u2").tolist(), strict=True):
-                if count > found.get(key := (name, report.window - WINDOW), 0):
-                    found[key] = count
-        return found
+            counts = np.frombuffer(report.counts, "<u2").tolist()
+            for name, *rank in zip(roster.sensors, received_counts([report]).tolist(), counts, strict=True):
+                if rank > found.get(key := (name, report.window - WINDOW), [0, 0]):
+                    found[key] = rank
+        return {key: count for key, (_, count) in found.items()}
 
 
 @pytest.fixture
