@@ -163,6 +163,17 @@ def test_a_kind_keeps_its_unit_after_its_sensors_are_retired(site):
         proposed(site)
 
 
+def test_a_swap_is_a_change_of_its_own_and_counts_from_its_date(site):
+    city = city_of(rows(site))
+    swap = Correction("s1", rows(site)["s1"][2], 0, swapped_s=1000)
+    (line,) = proposed(site, city, (swap,)).lines
+    assert line.startswith("Swaps of devices") and "s1" in line
+    decide(site, 1, city, corrections=(swap,))
+    configuration = site.of_cell(site.homes("sensor", "s1")[0], site.newest.name)
+    assert configuration.swapped_s(99) is None
+    assert configuration.swapped_s(100).nonzero()[0].tolist() == configuration.layout.city.places("s1")
+
+
 def test_a_correction_holds_until_the_date_of_the_next(site):
     cell = site.homes("sensor", "s1")[0]
     city = city_of(rows(site) | {"s1": [*rows(site)["s1"][:2], Kind.PM25, *rows(site)["s1"][3:]]})

@@ -194,6 +194,19 @@ def test_sensors_that_send_hourly_get_room_for_one_event_and_little_more(kind, b
     assert judge(layout, estimates, values[60]).width.max() < most
 
 
+@pytest.mark.parametrize("restarted", [False, True])
+@pytest.mark.parametrize(("kind", "most"), [(Kind.TEMPERATURE, 1), (Kind.PM25, 3)])
+def test_the_districts_of_a_slow_fleet_get_no_room_between_its_readings(kind, most, restarted):
+    layout = replace(town(4, 12, kind=kind), timing=Timing(300, 30))
+    values, waiting = weather(layout, 61), (WINDOWS[:61] + layout.city.gateway) % 3 > 0
+    estimator = taught(layout, values[:60], waiting)
+    if restarted:
+        snapshot, estimator = estimator.snapshot(), Estimator(layout)
+        estimator.restore(snapshot)
+    estimates = estimator.estimate(60, seen(values[60], waiting[60]))
+    assert widest_district(layout, estimates) < most
+
+
 def test_a_district_has_room_for_a_fire_too():
     assert_run_holds(*with_source(Kind.PM25, 280, 16), 40)
 
@@ -205,13 +218,16 @@ def widths(kind, gateways):
     estimator = taught(layout, values[:60], dark_from(values, dark, 30), learn_every=10)
     estimates = estimator.estimate(60, seen(values[60], dark))
     assert not estimates.reason.any() and not any(each.reason for each in estimates.holes)
+    return np.median(judge(layout, estimates, values[60]).width), widest_district(layout, estimates)
+
+
+def widest_district(layout, estimates):
     curves, size = offsets_at(estimates.curves, 0.95).sum(axis=1), layout.total_size
-    of_districts = [
+    return max(
         np.sqrt(each.covariance.sum()) * curves[each.shape] / size[each.total]
         for each in estimates.holes
         if layout.total_channel[each.total] != LEQ
-    ]
-    return np.median(judge(layout, estimates, values[60]).width), max(of_districts)
+    )
 
 
 @pytest.mark.parametrize(

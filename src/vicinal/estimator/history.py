@@ -165,6 +165,15 @@ class History:
         rows = self.rows[: bisect_left(self.edges, before)]
         return np.asarray(self.count[rows, : self._geometry.sensors].any(axis=0))
 
+    def pauses(self, sensors: Ints, last_heard: Floats) -> Floats:
+        """How many whole windows each has missed, on average, between one of its readings and the next."""
+        if not self.rows:
+            return np.zeros(len(sensors))
+        count = self.count[np.ix_(np.array(self.rows), sensors)]
+        steps = count.sum(axis=0, dtype=np.int64) - 1
+        span = last_heard - np.array(self.edges)[(count > 0).argmax(axis=0)]
+        return np.asarray((span // steps.clip(1) - 1).clip(0) * (steps > 0))
+
     def graft(self, sensors: Ints, edges: list[int], total: Floats, count: Floats) -> None:
         """Gives these sensors the past that another history has of them, spread over the blocks of this."""
         own = self.edges or edges

@@ -53,6 +53,8 @@ class Exposure:
 
     dark_s: Floats
     """Since any sensor of its cluster was heard, or since it was itself, unless sensors stand close."""
+    overdue_s: Floats
+    """The part of that which is more than its usual pause."""
     xy_m: Floats
     depth_m: Floats
     deepest_m: Floats
@@ -68,7 +70,14 @@ class Exposure:
 
     @classmethod
     def of(
-        cls, geometry: Geometry, width_m: float, dark_s: Floats, targets: Ints, depth: Floats, rim: Floats
+        cls,
+        geometry: Geometry,
+        width_m: float,
+        dark_s: Floats,
+        targets: Ints,
+        depth: Floats,
+        rim: Floats,
+        overdue_s: Floats,
     ) -> "Exposure":
         """`dark_s` has an entry for each sensor, and is zero for a live one."""
         count, home = len(geometry.clusters), geometry.cluster[targets]
@@ -82,8 +91,10 @@ class Exposure:
             axis=0, initial=-1e6
         ) + unit_m / 2 * geometry.clustered
         touched = 2 * np.pi * width_m**2 * geometry.cluster_size[home] / unit_m**2
+        dark_s = np.where((touched >= FEW) & is_close(geometry, width_m), since_s[home], dark_s[targets])
         return cls(
-            np.where((touched >= FEW) & is_close(geometry, width_m), since_s[home], dark_s[targets]),
+            dark_s,
+            np.minimum(dark_s, overdue_s),
             geometry.sites.xy[targets] * geometry.spacing_m,
             depth * unit_m,
             deepest[geometry.beside].max(axis=1)[home] * unit_m,
@@ -113,8 +124,9 @@ def room(members: Members, exposure: Exposure, district: Ints) -> tuple[Floats, 
     spec = members.spec
     of_sensors, of_districts = (np.zeros((2, len(MISSES), n)) for n in (len(district), district.max() + 1))
     of_sensors[1], of_districts[1] = _source(members, exposure, district)
-    if has_fronts(spec) and (step := _front(exposure, spec.source)).any():
-        of_sensors = np.maximum(of_sensors, step)
+    if has_fronts(spec) and exposure.outside_m.any():
+        of_sensors = np.maximum(of_sensors, _front(exposure, exposure.dark_s, spec.source))
+        step = _front(exposure, exposure.overdue_s, spec.source)
         of_districts = np.maximum(of_districts, [np.bincount(district, each) for each in step])
     return of_sensors, of_districts
 
@@ -129,9 +141,8 @@ def _source(members: Members, exposure: Exposure, district: Ints) -> tuple[Float
     at_m = np.minimum(np.maximum(exposure.depth_m, hides_m), exposure.deepest_m)
     fading = (hides_m**2 - at_m**2).clip(0) + (at_m - exposure.depth_m) ** 2
     followed = 0 if spec.has_leq else ~exposure.lone / HIDDEN[spec.transform]  # What live sensors pass on.
-    most = (
-        peak * (np.exp(-fading / (2 * width_m**2)) - followed).clip(0) * (exposure.dark_s / RISE_S).clip(0, 1)
-    )
+    full = peak * (np.exp(-fading / (2 * width_m**2)) - followed).clip(0)
+    most = full * (exposure.dark_s / RISE_S).clip(0, 1)
     touched, lone = exposure.touched.clip(1), np.flatnonzero(exposure.lone)
     of_sensors = np.minimum(most, peak * np.exp(-MISSES * len(district) / touched))
     if len(lone):
@@ -139,13 +150,14 @@ def _source(members: Members, exposure: Exposure, district: Ints) -> tuple[Float
         of_sensors[:, lone] = LONE_SLACK * np.minimum(most[lone], peak * shares)
         touched[lone] = np.maximum(touched[lone], clump)
 
+    must_hold = exposure.lone & (len(district) < LONE_DISTRICTS)
+    most = np.where(must_hold, most, full * (exposure.overdue_s / RISE_S).clip(0, 1))
     gain = np.expm1(NEPERS_PER_DB * most) / (1 + 0.6 * NEPERS_PER_DB * most) if members.is_leq else most
     whole = np.zeros(len(sizes))
     np.maximum.at(whole, district, gain * touched)
     dark = sizes.sum() ** 2 / (sizes @ sizes)
     share = np.exp(-MISSES * dark) * (DISTRICT_SHARE if spec.source else 1)
-    if len(district) < LONE_DISTRICTS:
-        share = np.where(np.bincount(district, exposure.lone) > 0, LONE_SLACK, share)
+    share = np.where(np.bincount(district, must_hold) > 0, LONE_SLACK, share)
     added = share * np.minimum(whole, np.bincount(district, gain))
     return of_sensors, np.log1p(added / sizes) / NEPERS_PER_DB if members.is_leq else added
 
@@ -165,9 +177,9 @@ def _clumps(xy: Floats, lone: Ints) -> tuple[Floats, Floats]:
     return np.maximum.accumulate(shares[:, lone]), np.exp(-0.5 * away**2).sum(axis=1)
 
 
-def _front(exposure: Exposure, source: float) -> Floats:
+def _front(exposure: Exposure, dark_s: Floats, source: float) -> Floats:
     """(KNOTS, targets), on either side."""
-    ahead_s = np.minimum(exposure.outside_m / FRONT_M_S, exposure.dark_s)
+    ahead_s = np.minimum(exposure.outside_m / FRONT_M_S, dark_s)
     misses = LONE_MISSES[:, None] if exposure.lone.any() else MISSES
-    needed = (2 - 2 * misses * exposure.dark_s.sum() / max(ahead_s.sum(), 1)).clip(0, 1)
+    needed = (2 - 2 * misses * dark_s.sum() / max(ahead_s.sum(), 1)).clip(0, 1)
     return np.asarray(FRONT * source * needed * (ahead_s * FRONT_M_S / FRONT_WIDTH_M).clip(0, 1))

@@ -1,17 +1,28 @@
-"""What could be going on among one kind's silent sensors: the plumes' margin, and the least room."""
+"""What could be going on among one kind's silent sensors: the plumes' margin, and the least room.
+
+A slow sensor has room between its readings, as in any silence. Its district gets room for it only once it is
+overdue, or a sound fleet could never open or clear an alert. Districts are few among a run's estimates, and
+`plume.room` makes an exception where they are not.
+"""
 
 from dataclasses import replace
 
 import numpy as np
 
-from vicinal.core.arrays import Floats
+from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.estimator.covariance.geometry import Geometry
-from vicinal.estimator.history import History
+from vicinal.estimator.history import SPAN_MAX, History
 from vicinal.estimator.kriging.posterior import PosteriorField
 from vicinal.estimator.members import Members
 from vicinal.estimator.plume.margin import RIM, Margin, PlumeRisk, has_rims
 from vicinal.estimator.plume.room import Exposure, strength
 from vicinal.estimator.plume.smoke import Smoke
+
+SLOW, PAUSE_MAX_S = 1.5, 300
+"""A slow sensor is overdue once it has been silent for this many times its last pause.
+
+A longer pause than the second counts only as far as the one before was as long, since it may be an outage.
+"""
 
 
 class UnseenEvents:
@@ -22,6 +33,15 @@ class UnseenEvents:
         self._has_room = strength(spec) > 0 and geometry.span * geometry.spacing_m >= spec.source_width_m
         has_plumes = self._has_room and spec.source and has_rims(geometry)
         self.margin = Margin(members, geometry, history, window_s) if has_plumes else None
+        self._history = history
+        self._pauses_s = np.full((2, geometry.sensors), np.nan)
+        """Each sensor's last, and the one before. NaN until it has been heard, as after a restart."""
+
+    def observe(self, heard: Bools, age: Floats) -> None:
+        """For each new window. `age` is the windows since each sensor was heard before."""
+        if self._has_room:
+            pauses_s = [((age - 1) * self._window_s).clip(0), self._pauses_s[0]]
+            np.copyto(self._pauses_s, pauses_s, where=heard & (age < SPAN_MAX))
 
     def risk(
         self, window: int, values: Floats, age: Floats, field: PosteriorField, wind_m_s: complex, smoke: Smoke
@@ -32,9 +52,22 @@ class UnseenEvents:
         risk = PlumeRisk.none(len(targets), len(districts))
         if not self._has_room:
             return risk
+        pause_s = self._usual_pauses_s(window, targets, age[targets])
+        overdue_s = (dark_s[targets] - SLOW * pause_s).clip(0)
         if self.margin:
             estimate = members.scale.backward(field.mean)
             risk = self.margin.risk(window, values, dark_s, wind_m_s, targets, estimate, district)
             risk = smoke.shared(members, targets, risk)
+            counted = np.bincount(district, (pause_s <= PAUSE_MAX_S) | (overdue_s > 0)) / np.bincount(
+                district
+            )
+            risk = replace(risk, districts=risk.districts * counted[:, None])
         width_m, rim = members.spec.source_width_m, risk.sensors[:, RIM]
-        return replace(risk, exposure=Exposure.of(self._geometry, width_m, dark_s, targets, field.depth, rim))
+        exposure = Exposure.of(self._geometry, width_m, dark_s, targets, field.depth, rim, overdue_s)
+        return replace(risk, exposure=exposure)
+
+    def _usual_pauses_s(self, window: int, targets: Ints, age: Floats) -> Floats:
+        pause_s = np.fmin(self._pauses_s[0, targets], self._pauses_s[1, targets].clip(PAUSE_MAX_S))
+        unheard = np.flatnonzero(np.isnan(pause_s))
+        pause_s[unheard] = self._history.pauses(targets[unheard], window - age[unheard]) * self._window_s
+        return np.asarray(pause_s)
