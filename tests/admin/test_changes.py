@@ -165,7 +165,7 @@ def test_a_kind_keeps_its_unit_after_its_sensors_are_retired(site):
 
 def test_a_swap_is_a_change_of_its_own_and_counts_from_its_date(site):
     city = city_of(rows(site))
-    swap = Correction("s1", rows(site)["s1"][2], 0, swapped_s=1000)
+    swap = Correction("s1", int(rows(site)["s1"][2]), 0, swapped_s=1000)
     (line,) = proposed(site, city, (swap,)).lines
     assert line.startswith("Swaps of devices") and "s1" in line
     decide(site, 1, city, corrections=(swap,))
