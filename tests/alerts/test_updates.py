@@ -44,6 +44,16 @@ def test_gateways_that_leap_in_turn_open_nothing_and_are_not_under(
     assert verdicts(fleet.run(12, air))[-1] == "under" and fleet.publisher.screen.memory.doubt.sum() == 0
 
 
+def test_an_update_that_goes_on_to_a_gateway_with_no_others_near_takes_it_in():
+    fleet = Fleet(SMOKE, gateways=24, each=6, district=np.arange(144) // 138)
+    fleet.run(5, 12)
+    level = np.where((fleet.gateway[:, None] < 12) | (fleet.gateway[:, None] == 23), 12.0, np.nan)
+    for gateway in (0, 1, 2, 3, 4, 23):
+        level[fleet.gateway == gateway] = 400
+        fleet.run(2, level)
+    assert set(verdicts(fleet.run(8, level), 1)) == {"undecided"} and "opened" not in fleet.story("d1")
+
+
 def test_the_doubt_outlasts_a_silence_and_a_change_of_publisher():
     fleet = Fleet(SMOKE, gateways=16, each=6)
     fleet.run(5, 12)
@@ -72,9 +82,10 @@ def test_a_town_whose_every_gateway_has_gained_an_offset_still_gets_its_alert():
     assert fleet.story() == ["warned", "opened"]
 
 
-@pytest.mark.parametrize("rows_a_window", [0.2, 0.5, 1, 2])
+@pytest.mark.parametrize("rows_a_window", [0.2, 0.5, 0.8, 1.3, 2])
 @pytest.mark.parametrize("each", [3, 8])
 def test_a_sharp_front_that_crosses_the_gateways_in_turn_opens_an_alert(rows_a_window, each):
+    """At exactly one row a window, it would follow the wiring as an update does."""
     fleet = Fleet(SMOKE, gateways=16, each=each)
     north = (fleet.layout.city.lat - 47) / 0.0026 + 0.5
     fleet.run(5, 12)

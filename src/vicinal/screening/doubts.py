@@ -11,7 +11,7 @@ from scipy.spatial import KDTree
 
 from vicinal.core.arrays import Bools, Floats, Ints
 from vicinal.screening.buddy import QUORUM, WHOLE_GATEWAYS, BuddyCheck
-from vicinal.screening.neighbours import WITNESSES
+from vicinal.screening.neighbours import SAMPLE, WITNESSES
 
 CLOSE = 0.75
 """A live sensor that has come this share of the way vouches for a lone one."""
@@ -21,6 +21,8 @@ STILL = 1 / 3
 """A witness that moves by less than this share of a leap has stayed."""
 REACH = 2.0
 """Air that crosses a gateway's sensors within a window soon reaches those within this many of its widths."""
+SMALL_SHARE = 0.15
+"""Of the network. A gateway that is less than this, and leaps alone, begins a doubt even if it is not odd."""
 PEERS = 3
 """A gateway is compared with the median of so many."""
 
@@ -30,7 +32,11 @@ class Doubts:
 
     def __init__(self, xy_m: Floats, gateway: Ints, check: BuddyCheck) -> None:
         self._xy_m, self._check = xy_m, check
-        self._gateway = np.unique(gateway, return_inverse=True)[1]
+        _, self._gateway, self._size = np.unique(gateway, return_inverse=True, return_counts=True)
+
+    def _count(self, chosen: Bools) -> Ints:
+        """How many of each gateway's sensors are chosen."""
+        return np.bincount(self._gateway[chosen], minlength=len(self._size))
 
     def lone(self, values: Floats, suspect: Bools) -> Floats:
         """Sensors amid silent ones that stand a margin from the nearest live ones, if none comes close."""
@@ -38,9 +44,9 @@ class Doubts:
         live = np.flatnonzero((values == values) & ~suspect)
         if not 3 <= len(live) < len(values):
             return instead
-        x = check.compared(values)
-        far = live[np.abs(x[live] - np.median(x[live])) > check.margin / 2]
-        lone = far[np.isfinite(x[check.neighbours.of(far)]).sum(axis=1) < QUORUM]
+        x, heard = check.compared(values), values == values
+        far = live[np.abs(x[live] - np.median(x[live[:: len(live) // SAMPLE + 1]])) > check.margin / 2]
+        lone = far[np.count_nonzero(heard.take(check.neighbours.of(far)), axis=1) < QUORUM]
         if len(lone):
             near = check.neighbours.among(lone, live)
             middle = np.median(x[near], axis=1)
@@ -72,22 +78,26 @@ class Doubts:
         check, gateway, heard = self._check, self._gateway, values == values
         x, instead = check.compared(values), before.copy()
         leap, least = x - check.compared(last), check.margin / 2  # A leap may straddle two windows.
-        if not ((np.abs(leap) > least).any() or np.isfinite(before).any()):
-            return instead
-        size = np.bincount(gateway, heard)
-        alike = np.maximum(*(np.bincount(gateway, side * leap > least) for side in (-1, 1)))
+        size = self._size - self._count(~heard)
+        alike = np.maximum(self._count(leap > least), self._count(leap < -least))
         whole = (alike >= WHOLE_MIN) & (alike >= 0.9 * size)
-        doubted = np.bincount(gateway, np.isfinite(before)) > 0
+        if not (whole.any() or np.isfinite(before).any()):
+            return instead
+        doubted = self._count(np.isfinite(before)) > 0
         # One that has most of its leap in this window was only a second or two ahead of the rest.
         earlier, now = (np.bincount(gateway, np.nan_to_num(each)) for each in (last - before, values - last))
         ahead = doubted & ~(whole & (STILL * np.abs(now) > np.abs(earlier)))
-        following = ahead.any() and (whole & ~doubted).sum() < WHOLE_GATEWAYS
+        alone = whole.sum() == 1 and size[whole].sum() < SMALL_SHARE * size.sum()
+        few = alone or (ahead.any() and (whole & ~doubted).sum() < WHOLE_GATEWAYS)
         carried = np.abs(leap) <= STILL * least
         instead[carried] += (values - last)[carried]
+        leap[doubted[gateway]] = 0  # The rest of an earlier gateway's leap is no skirt.
         for members in (np.flatnonzero((gateway == each) & heard) for each in np.flatnonzero(whole)):
-            if not (following or odd[members].any()):
+            if not (few or odd[members].any()):
                 instead[members] = np.nan
-            elif not doubted[gateway[members[0]]] and self._ends_sharply(members, leap, whole):
+            elif not doubted[gateway[members[0]]] and self._ends_sharply(
+                members, leap, whole, ahead.sum() > 1
+            ):
                 instead[members] = last[members]
         leaping = whole[gateway] & np.isfinite(instead)
         return np.where(leaping, instead, self._beside_peers(values, instead, odd))
@@ -96,24 +106,27 @@ class Doubts:
     def _tree(self) -> KDTree:
         return KDTree(self._xy_m)
 
-    def _ends_sharply(self, members: Ints, leap: Floats, whole: Bools) -> bool:
-        """Whether some other sensors are near enough to a gateway's to tell, and nine tenths stayed."""
+    def _ends_sharply(self, members: Ints, leap: Floats, whole: Bools, under_way: bool) -> bool:
+        """Whether nine tenths of the sensors near a gateway's stayed.
+
+        With none near enough to tell, as for a remote gateway, it goes by whether an update is `under_way`.
+        """
         xy_m = self._xy_m[members]
         reach_m = REACH * np.hypot(*np.ptp(xy_m, axis=0))
         near = self._tree.query(xy_m, len(members) + 4 * WITNESSES, distance_upper_bound=reach_m)[1]
         near = np.unique(near[near < len(leap)])
         near = near[~whole[self._gateway[near]] & np.isfinite(leap[near])]
         moved = leap[near] / np.nanmedian(leap[members]) > STILL
-        return len(near) >= 2 and moved.sum() <= len(near) // 10
+        return bool((len(near) >= 2 or under_way) and moved.sum() <= len(near) // 10)
 
     def _beside_peers(self, values: Floats, instead: Floats, odd: Bools) -> Floats:
         """Sets `instead` to what the nearest sound gateways read, and ends the doubt where that agrees."""
         gateway, heard = self._gateway, values == values
-        doubted = np.bincount(gateway, np.isfinite(instead)) > 0
+        doubted = self._count(np.isfinite(instead)) > 0
         if not (judged := np.unique(gateway[heard & doubted[gateway]])).size:
             return instead
         peers = np.unique(gateway[heard & ~doubted[gateway] & ~odd])
-        count = np.maximum(np.bincount(gateway, heard), 1)
+        count = np.maximum(self._count(heard), 1)
         level, expected, east, north = (
             np.bincount(gateway, np.where(heard & np.isfinite(each), each, 0)) / count
             for each in (values, instead, *self._xy_m.T)

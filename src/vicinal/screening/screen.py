@@ -132,6 +132,8 @@ class Screen:
                 np.where(standing[1], held, doubts.lone(own, suspect[sensors])),
             )
             chosen = [np.isfinite(each) for each in found]
+            if not (was.any() or np.any(chosen)):
+                continue
             doubt[sensors] = np.select(chosen, [Doubt.REWIRED, Doubt.OVERRULING, Doubt.LONE], Doubt.NONE)
             instead[sensors] = np.select(chosen, found, np.nan)
         doubt[cause == Cause.MUTED] = Doubt.NONE
