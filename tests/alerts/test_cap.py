@@ -12,6 +12,7 @@ from vicinal.alerts.notify.areas import outline, shapes_of
 from vicinal.alerts.state import Level
 from vicinal.alerts.views import Views
 from vicinal.core.configuration import District
+from vicinal.core.timing import Timing
 
 ALERT = """identifier sender sent status msgType source scope restriction addresses code note references
     incidents info"""
@@ -160,3 +161,15 @@ def test_a_districts_own_boundary_is_used_without_its_holes():
     )()
     first, _ = (corners(text) for _, text in shapes_of(configuration, "north"))
     assert first.tolist() == [[50, 4], [50, 5], [51, 5], [50, 4]]
+
+
+@pytest.mark.parametrize(("window_s", "span"), [(10, "10 s"), (300, "5 min"), (3600, "1 h")])
+def test_a_message_gives_the_districts_name_and_the_span_that_was_averaged(
+    tmp_path, monkeypatch, window_s, span
+):
+    site, cells = make_site(tmp_path, rules=(WARY,), timing=Timing(window_s, 1))
+    monkeypatch.setattr(type(site.newest), "districts", {"north": District("Ballymun")})
+    alert = open_alerts(next(iter(cells.values())).run(3, mean=36))[NORTH]
+    text = Views(site.settings.timing, "http://map", site).alert(alert).summary
+    assert text == f"Air temperature in district Ballymun is over 35 °C ({span} average)."
+    assert parse(site, cap.link_of(alert))["headline"] == "High air temperature in district Ballymun"

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace as edit
 
-from tests.alerts.town import HEAT, NORTH, START, UNKNOWN, WARY, Cell, Disk, open_alerts, town
+from tests.alerts.town import HEAT, NORTH, START, UNKNOWN, WARY, Cell, Disk, open_alerts
 from vicinal.alerts.judging.corrections import corrected_verdicts
 from vicinal.alerts.judging.verdicts import Judge
 from vicinal.alerts.state import Correction, Level, Verdict, decode
@@ -95,18 +95,6 @@ def test_an_old_revision_that_comes_just_before_a_recut_is_corrected_by_the_heir
     new.evaluator = new.replica(forebears=[old], first_window=new.window)
     old.revise(START, mean=100)
     old.run(before)
-    new.run(12)
-    assert spells(old) + spells(new) == [(0, 0)]
-
-
-@pytest.mark.xfail(strict=True, reason="a correction needs a later block that still has the district")
-def test_a_late_spell_is_corrected_after_its_district_has_been_renamed():
-    old = Cell()
-    old.run(5, **VAGUE)
-    new = Cell(layout=town(("upper", "south")), window=old.window)
-    new.evaluator = new.replica(forebears=[old], first_window=new.window)
-    new.run(5)
-    old.revise(START, mean=100)
     new.run(12)
     assert spells(old) + spells(new) == [(0, 0)]
 

@@ -4,12 +4,14 @@ import asyncio
 import base64
 import contextlib
 import json
+import os
 import shutil
 import socket
 import subprocess
 import time
 from dataclasses import replace
 from types import SimpleNamespace
+from unittest import mock
 
 import aiohttp
 import pytest
@@ -26,7 +28,7 @@ from vicinal.alerts.notify.alertmanager import post_of
 from vicinal.alerts.notify.context import Intervals
 from vicinal.alerts.notify.dispatcher import Dispatcher, Host
 from vicinal.alerts.notify.progress import SILENCE
-from vicinal.alerts.notify.receiver import DeliveryLog, Receiver
+from vicinal.alerts.notify.receiver import DeliveryLog, Receiver, proxy_for
 from vicinal.alerts.notify.test_message import send_test
 from vicinal.alerts.state import decode
 from vicinal.site.alerts_file import AlertSettings
@@ -677,3 +679,25 @@ def test_when_publishing_stops_every_alertmanager_loses_the_watchdog_but_no_aler
             assert heat["endsAt"] > time.strftime("%Y-%m-%dT%H", time.gmtime(time.time() + 20 * 3600))
 
     asyncio.run(story())
+
+
+@pytest.mark.parametrize(
+    ("url", "proxy", "no_proxy", "used"),
+    [
+        ("https://pager.example/hook", "proxy.example:3128", "", "http://proxy.example:3128"),
+        ("http://am.city.example:9093", "http://proxy.example:3128", "other,.city.example", None),
+        ("http://localhost:9093", "http://proxy.example:3128", "", None),
+        ("http://127.0.0.1:9093", "http://127.0.0.1:3128", "127.0.0.1", None),
+    ],
+)
+def test_a_proxy_is_used_as_the_environment_says(monkeypatch, url, proxy, no_proxy, used):
+    monkeypatch.setenv(f"{url.partition(':')[0]}_proxy", proxy)
+    monkeypatch.setenv("no_proxy", no_proxy)
+    assert proxy_for(url) == used
+
+
+@with_webhook
+async def test_a_webhook_behind_a_proxy_gets_its_messages(hook, nodes):
+    with mock.patch.dict(os.environ, http_proxy=str(hook.server.make_url("")), no_proxy=""):
+        [receiver] = await send_test(AlertSettings(webhooks=("http://pager.invalid/hook",)), "http://map/")
+    assert receiver.error is None and hook.tries[0][0]["Host"] == "pager.invalid"

@@ -75,3 +75,17 @@ def test_a_mistake_is_named(tmp_path, text, cause):
     (tmp_path / "alerts.toml").write_text(text)
     with pytest.raises(InputError, match=cause):
         load(tmp_path, Kinds())
+
+
+@pytest.mark.parametrize("field", ["webhooks", "alertmanagers"])
+@pytest.mark.parametrize("address", ["ops:hunter2@{}", "hunter2@{}/hook", "{}/hook?room=4&apiKey=hunter2"])
+def test_a_secret_goes_to_another_machine_in_the_clear_only_if_the_file_asks(tmp_path, field, address):
+    def read(scheme, host, line=""):
+        (tmp_path / "alerts.toml").write_text(f'{line}\n{field} = ["{scheme}://{address.format(host)}"]')
+        return getattr(load(tmp_path), field)
+
+    with pytest.raises(InputError, match=f"entry 1 of {field}.*https://.*cleartext_password = true") as error:
+        read("http", "pager.example")
+    assert "hunter2" not in str(error.value)
+    assert read("https", "pager.example") and read("http", "pager.example", "cleartext_password = true")
+    assert read("http", "localhost") and read("http", "[::1]:9093")

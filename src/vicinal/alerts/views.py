@@ -212,6 +212,12 @@ class Views:
         """Earlier releases did not mark the records of a site that was."""
         return self._site is not None and self._site.shared_settings(self._site.due(window)).simulated
 
+    def place(self, record: Alert | Correction) -> wording.Place:
+        """Its district as that was named when it began, so that a later edit rewords no message."""
+        window = record.steps[0].known.window if isinstance(record, Alert) else record.first
+        named = self._site.due(window).districts.get(record.district) if self._site else None
+        return wording.Place(named.name if named and named.name else record.district, self.timing.window_s)
+
     def time(self, window: int) -> datetime:
         return datetime.fromtimestamp(self.timing.close_s(window), UTC)
 
@@ -244,7 +250,7 @@ class Views:
             clearing=False,
             lacking_data=alert.lacking_data,
             simulated=self.is_simulated(alert),
-            summary=wording.summary(alert, alert.terms, last.known, alert.lacking_data),
+            summary=wording.summary(alert, alert.terms, last.known, alert.lacking_data, self.place(alert)),
             detail=wording.detail(alert.terms, last.known, steps[-1].time),
             link=self.link(alert.district, alert.terms),
             terms=rule_view(alert.terms) if alert.terms else None,
@@ -267,7 +273,7 @@ class Views:
                 known = msgspec.structs.replace(known, suspects=alert.steps[-1].known.suspects)
             view.detail = wording.detail(terms, known, view.latest.time)
         if alert.is_open:
-            view.summary = wording.summary(alert, terms, known, view.lacking_data)
+            view.summary = wording.summary(alert, terms, known, view.lacking_data, self.place(alert))
         return view
 
     def correction(self, correction: Correction, issued: int) -> CorrectionView:
@@ -283,7 +289,7 @@ class Views:
             start=start,
             end=end,
             simulated=correction.simulated or self._was_simulated(correction.last),
-            summary=wording.correction(correction, start, end),
+            summary=wording.correction(correction, start, end, self.place(correction)),
             detail=wording.detail(correction.terms, correction.known, self.time(correction.known.window)),
             link=self.link(correction.district, correction.terms),
             terms=rule_view(correction.terms),

@@ -1,6 +1,8 @@
 """The sentences of every message. Each says only what its numbers show."""
 
+import math
 from datetime import datetime
+from typing import NamedTuple
 
 from vicinal.alerts.state import (
     SUSPECTS_MAX,
@@ -23,13 +25,21 @@ _TOLD = {
 }
 
 
+class Place(NamedTuple):
+    """What a sentence needs to know of the site."""
+
+    district: str
+    """Its name, or its id if it has none."""
+    window_s: int
+
+
 def subject(terms: Terms) -> str:
     return _SUBJECTS.get(terms.kind, terms.kind) + (" (Leq)" if is_leq(terms.channel) else "")
 
 
-def summary(alert: Alert, terms: Terms | None, known: Known, lacking: bool) -> str:
+def summary(alert: Alert, terms: Terms | None, known: Known, lacking: bool, place: Place) -> str:
     """What an alert means, given these numbers."""
-    event, district = alert.steps[-1].event, alert.district
+    event, district = alert.steps[-1].event, place.district
     name = "notice" if alert.is_notice else alert.level.value
     if event in (Event.WITHDRAWN, Event.REPLACED):
         it = f"The {name} of the rule {public_rule(alert.rule)} in district {district}"
@@ -39,7 +49,7 @@ def summary(alert: Alert, terms: Terms | None, known: Known, lacking: bool) -> s
             return f"District {district} can be seen again."
         return f"District {district} is dark: its readings are missing, so a hazard may go unseen."
     what = f"{subject(terms)} in district {district}"
-    what, (past, short), threshold = what[0].upper() + what[1:], _sides(terms), _threshold(terms)
+    what, (past, short), threshold = what[0].upper() + what[1:], _sides(terms), _threshold(terms, place)
     if event == Event.NOTICE_ENDED:
         return f"{what} is no longer {past} {threshold} by suspect sensors alone."
     if alert.is_notice:
@@ -90,14 +100,14 @@ def detail(terms: Terms | None, known: Known, time: datetime) -> str:
     return f"{at}: {', '.join(parts)}."
 
 
-def correction(record: Correction, start: datetime, end: datetime) -> str:
+def correction(record: Correction, start: datetime, end: datetime, place: Place) -> str:
     past, short = _sides(record.terms)
     side = {Verdict.OVER: f"was {past}", Verdict.UNDER: f"was {short}"}.get(
         record.now, f"may not have been {past}"
     )
     shown = (
-        f"Late data shows that {subject(record.terms)} in district {record.district} {side} "
-        f"{_threshold(record.terms)} between {start:%Y-%m-%d %H:%M:%S} and {end:%Y-%m-%d %H:%M:%S} UTC"
+        f"Late data shows that {subject(record.terms)} in district {place.district} {side} "
+        f"{_threshold(record.terms, place)} between {start:%Y-%m-%d %H:%M:%S} and {end:%Y-%m-%d %H:%M:%S} UTC"
     )
     if record.told is None:
         return f"{shown}, where the verdict at the time was {record.was.label}."
@@ -117,6 +127,8 @@ def _sides(terms: Terms) -> tuple[str, str]:
     return ("under", "over") if terms.below else ("over", "under")
 
 
-def _threshold(terms: Terms) -> str:
-    span = f"{terms.average_s} s" if terms.average_s % 60 else f"{terms.average_s // 60} min"
-    return f"{terms.threshold:g} {terms.unit} ({span} average)"
+def _threshold(terms: Terms, place: Place) -> str:
+    """An average is over whole windows, however short the rule asks it to be."""
+    span_s = max(1, math.ceil(terms.average_s / place.window_s)) * place.window_s
+    size_s, unit = next(each for each in ((3600, "h"), (60, "min"), (1, "s")) if span_s % each[0] == 0)
+    return f"{terms.threshold:g} {terms.unit} ({span_s // size_s} {unit} average)"

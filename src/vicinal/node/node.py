@@ -276,7 +276,7 @@ class Node:
     def _committed(self, cell: str, value: Value) -> None:
         self._config_state.note_window(value.window)
         self._reads.committed(cell, value)
-        self._notifier.committed(value)
+        self._notifier.committed(cell, value)
 
     def _status(self) -> NodeStatus:
         wall_s, agreed_s = time.time(), self._clock.now_s(monotonic_s())

@@ -5,7 +5,7 @@ import re
 import tomllib
 from pathlib import Path
 from typing import Annotated, Literal
-from urllib.parse import urlsplit
+from urllib.parse import parse_qsl, urlsplit
 
 import msgspec
 from msgspec import Meta
@@ -15,11 +15,14 @@ from vicinal.core.kinds import Kinds
 from vicinal.core.rules import DEFAULT_RULES, SPAN_S_MAX, Rule, check_kinds
 from vicinal.site import paths
 from vicinal.site.files import SECRET, make_folder, write_atomic
+from vicinal.site.settings import is_loopback
 
 log = logging.getLogger(__name__)
 RULES_MAX = 32
 KEPT = "alerts"
 """The folder in a node's data with the last sound copy of the file, and the log of deliveries."""
+_SECRET = re.compile("token|key|secret|pass|pwd|auth|credential|^sig|^code$", re.IGNORECASE)
+"""Matches the names under which receivers take a credential in the query."""
 
 
 class AlertSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -36,6 +39,8 @@ class AlertSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Names this site in CAP messages and in Alertmanager's labels."""
     map_url: str | None = None
     """Where messages link to. By default, a node's own address."""
+    cleartext_password: bool = False
+    """Lets a receiver's password or token travel over `http://` to another machine."""
 
     def __post_init__(self) -> None:
         names = [rule.name for rule in self.rules]
@@ -46,7 +51,12 @@ class AlertSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             raise InputError(f"default_rules has {min(unknown)!r}, but they are {', '.join(defaults)}")
         for field in ("alertmanagers", "webhooks"):
             for place, url in enumerate(getattr(self, field), 1):
-                _check_url(url, f"entry {place} of {field}")
+                _check_url(url, name := f"entry {place} of {field}")
+                if _exposes_secret(url) and not self.cleartext_password:
+                    raise InputError(
+                        f"the password or token in {name} would travel in the clear; use https://, "
+                        "or add cleartext_password = true as the file's first line"
+                    )
         if self.map_url is not None:
             _check_url(self.map_url, "map_url")
         if not re.fullmatch(r"[A-Za-z0-9@_.-]{1,128}", self.sender):
@@ -91,6 +101,14 @@ def keep(site_path: Path, data_dir: Path) -> AlertSettings:
     except OSError as error:
         log.warning("cannot keep a copy of %s: %s", source, error)
     return settings
+
+
+def _exposes_secret(url: str) -> bool:
+    parts = urlsplit(url)
+    has_secret = bool(parts.username or parts.password) or any(
+        _SECRET.search(name) for name, _ in parse_qsl(parts.query)
+    )
+    return has_secret and parts.scheme == "http" and not is_loopback(parts.hostname or "")
 
 
 def _check_url(url: str, name: str) -> None:

@@ -102,9 +102,8 @@ class Writer:
         )
         if isinstance(record, Alert):
             _add(info, onset=self._stamp((record.opening or record.steps[0]).known.window))
-        headline = (
-            f"{'Warning: ' if isinstance(view, WarningView) else ''}{name} in district {record.district}"
-        )
+        district = self._views.place(record).district
+        headline = f"{'Warning: ' if isinstance(view, WarningView) else ''}{name} in district {district}"
         _add(info, headline=headline[:160], description=view.text, web=view.link)
         numbers = {name: getattr(known, name) for name in ("mean", "lo", "hi", "probability", "observed")}
         if view.terms:

@@ -10,12 +10,14 @@ from datetime import UTC, datetime
 from pathlib import Path
 from typing import TypeVar
 from urllib.parse import unquote_to_bytes, urlsplit
+from urllib.request import getproxies, proxy_bypass
 
 import aiohttp
 import msgspec
 
 from vicinal.site.alerts_file import KEPT, AlertSettings
 from vicinal.site.files import make_folder, write_atomic
+from vicinal.site.settings import is_loopback
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
@@ -40,24 +42,46 @@ class Receiver:
         self._url = parts._replace(netloc=parts.netloc.rpartition("@")[2]).geturl()
         if kind == "alertmanager":
             self._url = self._url.rstrip("/").removesuffix("/api/v2/alerts") + "/api/v2/alerts"
+        self._proxy = proxy_for(self._url)
 
     async def post(self, session: aiohttp.ClientSession, body: object, key: str | None = None) -> str | None:
         """Returns what went wrong, if anything did."""
         headers = self._headers | ({"Idempotency-Key": key} if key else {})
         data = msgspec.json.encode(body)
         try:
-            async with session.post(self._url, data=data, headers=headers, allow_redirects=False) as answer:
+            async with session.post(
+                self._url, data=data, headers=headers, proxy=self._proxy, allow_redirects=False
+            ) as answer:
                 error = None if 200 <= answer.status < 300 else f"it answered {answer.status}"
         except (aiohttp.ClientError, TimeoutError, ValueError) as failure:
             error = f"it cannot be reached: {type(failure).__name__}"
         if error is None:
             self.accepted_s = time.time()
+        elif self._proxy:
+            error += (
+                f" (through the proxy that the environment names; to go direct, add {self.host} to no_proxy)"
+            )
         return error
 
     def fail(self, error: str) -> None:
         if error != self.error:
             log.warning("retrying the %s at %s: %s", self.kind, self.host, error)
         self.error = error
+
+
+def proxy_for(url: str) -> str | None:
+    """As `http_proxy`, `https_proxy` and `no_proxy` say. Another machine cannot reach this one's loopback.
+
+    aiohttp's `trust_env` knows nothing of that, and would also send the passwords in `~/.netrc`.
+    """
+    parts = urlsplit(url)
+    if not (proxy := getproxies().get(parts.scheme)) or proxy_bypass(parts.netloc):
+        return None
+    proxy = proxy if "://" in proxy else f"http://{proxy}"
+    with suppress(ValueError):  # A malformed address is reported by each post.
+        if is_loopback(parts.hostname or "") and not is_loopback(urlsplit(proxy).hostname or ""):
+            return None
+    return proxy
 
 
 def receivers_of(settings: AlertSettings) -> list[Receiver]:

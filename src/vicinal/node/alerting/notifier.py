@@ -17,6 +17,7 @@ import msgspec
 from vicinal.aio import monotonic_s, together
 from vicinal.alerts.notify.progress import SILENCE, Progress
 from vicinal.core.errors import InputError, Unavailable
+from vicinal.node.alerting.departed import Departed
 from vicinal.node.messages.alerts import (
     AlertReply,
     AlertRequest,
@@ -60,7 +61,7 @@ class Notifier:
             self._settings = alerts_file.keep(site.path, data_dir)
         except InputError as error:
             self._settings, self._mistake = alerts_file.load_kept(site.path, data_dir), str(error)
-        self._newest = newest
+        self._newest, self._departed = newest, Departed(site, data_dir, now_s)
         self._own: dict[str, int] = {}
         self._theirs: dict[str, int] = {}
         """Each cell's newest window, here and on other nodes. The thread reads them: replace them whole."""
@@ -68,9 +69,11 @@ class Notifier:
         self._differing: dict[str, list[str]] = {}
         self._running: tuple[asyncio.AbstractEventLoop, Dispatcher] | None = None
 
-    def committed(self, value: Value) -> None:
+    def committed(self, cell: str, value: Value) -> None:
         """A revision changes no alert, but a window that was missing may."""
         own, self._own = self._own, self._newest()
+        if value.serial > 1 or value.window < max(self._own.values(), default=0) - 1:
+            self._departed.revised(cell, value.window)
         if (running := self._running) and (value.serial == 1 or own != self._own):
             with suppress(RuntimeError):  # It has just stopped.
                 running[0].call_soon_threadsafe(running[1].wake)
@@ -96,10 +99,10 @@ class Notifier:
             found.append(
                 f"node {peer} has another {', '.join(names)} in {paths.ALERTS}; give all the same file"
             )
-        return found
+        return found + self._departed.problems()
 
     async def run(self) -> None:
-        await together(self._deliver(), self._survey())
+        await together(self._deliver(), self._survey(), self._departed.run())
 
     async def _deliver(self) -> None:
         while True:

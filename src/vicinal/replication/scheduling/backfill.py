@@ -145,7 +145,7 @@ class Backfill:
         end = min(self._config.timing.window_at(now_s), self._config.end_window)
         if monotonic_s() - self._scanned_s > GAP_SCAN_S:
             await self._find_gaps(max(first, end - self._config.lateness_windows), end)
-        windows = [] if self.idle else self._due(first, end)
+        windows = [] if self.idle else self._due(max(first, self._held_before(end)), end)
         if paused := monotonic_s() - self._shifted_s < self._pause_s():
             windows = [
                 window for window in windows if window in self._gaps and window >= end - RECENT_WINDOWS
@@ -164,6 +164,11 @@ class Backfill:
             self._working = False
         self._shifted_s = self._shifted_s if paused else monotonic_s()
         return True
+
+    def _held_before(self, end: int) -> int:
+        """History from before the site began waits for a window of the present, or it would pass for that."""
+        began = min(self._config.timing.window_at(self._clock.timeline.start_s or 0), end) - 1
+        return began if self._state.newest_window < began else 0
 
     async def _work(self, windows: Iterator[int], end_s: float) -> None:
         """Missed windows have a lane of their own, so that no backlog can hold them up."""
@@ -238,11 +243,17 @@ class Backfill:
         """The first plan's history begins when the site first ran, and a later plan's where it applies."""
         state = self._state
         self._scanned_s = monotonic_s()
+        held_before, gaps = self._held_before(end), list[int]()
+        if (
+            first < end
+            and end - 1 not in self._scheduler.live
+            and any(w < held_before for w in state.waiting)
+        ):
+            gaps.append(end - 1)  # The next close may be an hour away.
         extent = await state.read(state.store.extent())
         started = self._config.timing.window_at(self._clock.timeline.start_s or 0)
         first = max(first, self._config.first_window or max(started, extent[0] if extent else end))
         spans = await state.read(state.store.spans())
-        gaps: list[int] = []
         for span in range((end - 1) // SPAN, first // SPAN - 1, -1):
             windows = range(max(first, span * SPAN), min(end, (span + 1) * SPAN))
             if windows and spans.get(span, (0, 0))[0] < SPAN and len(gaps) < GAPS_MAX:
