@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import os
 import shutil
 
 import pytest
@@ -28,6 +29,7 @@ def play(tmp_path, monkeypatch):
         return work(*given, **named)
 
     monkeypatch.setattr(asyncio, "to_thread", at_once)
+    monkeypatch.setattr(os, "fsync", lambda _: None)
     return lambda story, count=3: starting.play(tmp_path, story, count)
 
 
