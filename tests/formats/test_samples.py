@@ -27,13 +27,22 @@ def leaves(value):
     return [leaf for item in value for leaf in leaves(item)] if isinstance(value, list | tuple) else [value]
 
 
+def with_default_source(fields):
+    """A kind that was stored with no `source` now reads with its default. Nothing else may differ."""
+    if "source_width_m" not in fields or "sourceless" in fields:
+        return fields
+    default = {"humidity": 10.0, "no2": 150.0, "ozone": 30.0}.get(fields["name"], 0.0)
+    return fields | {"source": fields["source"] or default, "sourceless": False}
+
+
 def test_there_is_a_sample():
     assert any(SAMPLES.glob("*.tar.xz"))
 
 
 @pytest.mark.parametrize("view", VIEWS)
 def test_it_reads_as_it_did_when_written(sample, view):
-    expected, found = leaves(json.loads((sample / EXPECTED).read_text())[view.__name__]), leaves(view(sample))
+    written = json.loads((sample / EXPECTED).read_text(), object_hook=with_default_source)
+    expected, found = leaves(written[view.__name__]), leaves(view(sample))
     assert found == [pytest.approx(x, rel=1e-9, abs=1e-7) if isinstance(x, float) else x for x in expected]
 
 
