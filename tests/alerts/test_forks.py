@@ -4,8 +4,10 @@ from collections import defaultdict
 from dataclasses import replace
 from itertools import groupby, pairwise
 
+import msgspec
 import numpy as np
 import pytest
+import zstandard
 from msgspec.structs import replace as edit
 
 from tests.alerts.site import Reader, just_after, make_site
@@ -409,3 +411,21 @@ def test_through_any_failover_each_alert_opens_once_and_clears_only_on_evidence(
         a.id for s in cell.summaries.values() for a in open_alerts(decode(s.alerts)).values() if a.terms
     }
     assert opened == set(spans)
+
+
+def test_an_upgrade_keeps_an_open_alert_and_brings_back_none_that_the_last_old_block_ended(tmp_path):
+    site, cells = make_site(tmp_path, rules=(AT_ONCE,))
+    [cell] = cells.values()
+    cell.run(5, mean=36, only=None)
+    window = cell.run(1, mean=36).window
+    state = msgspec.to_builtins(decode(cell.summaries[window].alerts), builtin_types=[bytes])
+    fields = [*state[:4], [track[:-1] for track in state[4]], [link[:-1] for link in state[5]], *state[6:-2]]
+    old = b"\x03" + zstandard.compress(msgspec.msgpack.encode(fields))
+    cell.summaries[window] = replace(cell.summaries[window], alerts=old)
+    before = Reader(site, cells).read(just_after(cell))
+    assert [each.district for each in (*before.open, before.recent[0].record)] == ["north", "south"]
+    cell.evaluator = cell.replica()
+    cell.run(1, mean=36)
+    after = Reader(site, cells).read(just_after(cell))
+    assert (after.open, after.recent) == (before.open, before.recent)
+    assert after.status.tracks[NORTH].version >= before.status.tracks[NORTH].version > 0

@@ -200,13 +200,13 @@ class Evaluator:
             each for _, each in sorted(tracks.items()) if each.phase != Phase.QUIET or merge.is_lasting(each)
         ]
         state = replace(state, tracks=tuple(kept), records=tuple(records), missed=missed)
-        state = replace(state, epoch=epoch, gaps=gaps, resumed=resumed)
+        state = replace(state, epoch=epoch, gaps=gaps, resumed=resumed, holds_endings=True)
         triggers = ((each.key, each.trigger) for each in kept if each.trigger)
         openings = {key: trigger for key, trigger in triggers if trigger.step.event == Event.OPENED}
         self._proposed[window] = _Proposal(now.firm_verdicts(), openings, epoch, gaps)
         if missed:
             return encode(replace(state, void=self._merger.void(window, self._proposed)))
-        follows = self._merger.checkpoint == window - 1
+        follows = 0 <= self._merger.checkpoint == window - 1
         before = {track.key: track for track in self._merger.chain[0].tracks} if follows else {}
         stamped = (settling.stamped(_without_trigger(each), window, before.get(each.key)) for each in kept)
         return encode(replace(state, tracks=tuple(stamped)))

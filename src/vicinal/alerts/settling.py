@@ -36,7 +36,7 @@ def shown(
             found.successors.append(track.alert)
             found.tracks[key] = replace(track, alert=None, phase=Phase.PENDING)
     checkpoint = checkpoint_of(chain)
-    for link in chain[0].records if checkpoint >= 0 else ():
+    for link in chain[0].records if checkpoint >= 0 and chain[0].holds_endings else ():
         if not isinstance(ended := link.record, Alert) or ended.replaced:
             continue
         track = found.tracks.get(key := (ended.rule, ended.district)) or Track(*key)

@@ -373,6 +373,8 @@ class State(msgspec.Struct, frozen=True, array_like=True):
     """The runs of windows that builders have gone on without, and have yet to look at."""
     resumed: int = 0
     """The end of the last gap, however short. Formats before 4 have none."""
+    holds_endings: bool = False
+    """Whether they wait for a later block. Those of formats before 4 were told at once, and so stand."""
 
     @property
     def is_checkpoint(self) -> bool:
