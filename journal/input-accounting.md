@@ -65,6 +65,11 @@ has heard, or a loss in a long outage would never show. A stranger that has sinc
 that is switched on before `apply` would cost an hour of ill health. A wrong token is only a notice, or anyone could make
 the site unhealthy. The counts are in memory, so a restart clears them.
 
+## Cost
+
+Parsing a SenML pack of 50 readings went from 1.1 ms to 1.8 ms, and a ChirpStack uplink from 85 µs to 150 µs (processor
+time of `Receiver.parse`, three alternating runs on a busy machine). It was not tuned.
+
 ## Tests that changed
 
 | Test | Now |
