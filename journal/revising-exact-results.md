@@ -67,6 +67,9 @@ A gateway that has deleted a file no longer knows whether a late reading is the 
 all would lose the whole backlog of a sensor that was offline, which counted before. So the file is renamed, and rewritten
 as a bit for each sensor and window. A rename needs no room on a full disk, and a trace that cannot be read refuses all.
 
+The script for a full disk then failed: the present hour's file had made room, and took a window of a minute ago with it.
+So up to 1 MiB of the newest incomplete windows of such a file stay in memory.
+
 ## Early ticks
 
 A tick that is stamped just before a boundary may be the next window's first. That move relied on the old rule twice.
@@ -115,4 +118,5 @@ summed districts by one verdict while their rows showed another. A later report 
 | `test_the_exact_history_of_a_sensor_that_a_recut_dropped_is_served_after_a_restart` | `test_the_history_of_a_sensor_that_a_recut_dropped_is_refused_after_a_restart_and_not_empty` |
 | `test_with_one_node_down_and_another_restarted_the_feed_and_final_rows_are_served` | `..._the_feed_is_served_and_older_history_is_refused` |
 | `test_a_resting_cell_is_woken_to_find_its_floor`, `test_history_that_is_made_as_arrow_equals_what_is_made_as_json[True]`, `test_it_stays_live_with_one_node_down_and_another_just_restarted` | The same, on the windows that can be confirmed |
+| The script `exact-rows-refused-after-recut-and-restart.py` wants old exact rows | The test of a dropped sensor's history above |
 | The scripts `rolling-restart-with-one-down-empties-history.py` and `ended-cell-hides-a-healthy-cells-history.py` want 200 | The first test of history above, and `test_a_degraded_cell_that_has_ended_refuses_only_the_ranges_that_reach_into_it` |

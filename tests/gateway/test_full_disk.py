@@ -35,6 +35,22 @@ def test_a_write_deletes_only_as_many_acknowledged_files_as_it_needs(tmp_path, m
     assert [entry.window for entry in read_spool(tmp_path)] == [0, 1200, 1600]
 
 
+def test_an_incomplete_window_can_still_be_added_to_once_its_file_has_made_room(tmp_path, monkeypatch):
+    spool = Spool(tmp_path, Notices("g"))
+
+    def store_and_make_room(*records):
+        spool.settle(
+            [(spool.add(window, 7, b"report", sheet), Outcome.STORED) for window, sheet in records], 0
+        )
+        with monkeypatch.context() as patch:
+            full_while(patch, (tmp_path / "spool/0.spool").exists)
+            spool.add(400, 7, b"report", b"")
+        return [(record := spool.newest(window, 7)) and record.sheet for window in (1, 2)]
+
+    assert store_and_make_room((1, b"part"), (1, b"more"), (2, b"part"), (2, b"")) == [b"more", None]
+    assert store_and_make_room((1, b"")) == [None, None]
+
+
 def test_a_stop_writes_the_reports_that_a_full_disk_left_in_memory(tmp_path, monkeypatch):
     centre, full = Centre(tmp_path, Timing(3600, 3600)), True
     full_while(monkeypatch, lambda: full)

@@ -33,6 +33,7 @@ SEGMENTS_LOADED_MAX = 3
 BYTES_MAX = 1 << 30
 KEEP_S = 6 * 3600
 UNSAVED_BYTES_MAX = 4 << 20
+RESCUED_BYTES_MAX = 1 << 20
 T = TypeVar("T")
 
 
@@ -83,6 +84,8 @@ class Spool:
         self._unsaved: dict[int, ReportRecord] = {}
         self._answered: dict[int, tuple[Outcome, float]] = {}
         """Those of the unsaved that have been settled. They stay, so that late readings can join them."""
+        self._rescued: dict[int, ReportRecord] = {}
+        """By window: the latest record, from a file that was deleted to make room."""
         self._sent_s: dict[int, float] = {}
         """Those of the unsaved that the nodes may have all the same."""
         self._chances: Counter[tuple[int, int]] = Counter()
@@ -176,7 +179,16 @@ class Spool:
                 elif not self.recent.drop_oldest():
                     if not spare:
                         raise
+                    self._rescue(self._segment(min(spare)))
                     self._delete(min(spare))
+
+    def _rescue(self, segment: Segment) -> None:
+        """Keeps in memory the readings of its newest incomplete windows, whose rest may be on its way."""
+        for window, item in {item.window: item for item in segment.items.values()}.items():
+            if (record := segment.read(item)) and record.sheet:
+                self._rescued[window] = record
+        while sum(len(each.report) + len(each.sheet) for each in self._rescued.values()) > RESCUED_BYTES_MAX:
+            del self._rescued[min(self._rescued)]
 
     def take_unsynced(self) -> set[Path]:
         paths, self._unsynced = self._unsynced, set()
@@ -199,13 +211,13 @@ class Spool:
             if record.window == window and suits(record.origin):
                 return record
         self._unshelve(window // SEGMENT_WINDOWS)
-        if window // SEGMENT_WINDOWS not in self._segments:
-            return None
-        segment = self._segment(window // SEGMENT_WINDOWS)
-        for item in reversed(segment.items.values()):
-            if item.window == window and suits(item.origin):
-                return segment.read(item)
-        return None
+        if window // SEGMENT_WINDOWS in self._segments:
+            segment = self._segment(window // SEGMENT_WINDOWS)
+            for item in reversed(segment.items.values()):
+                if item.window == window and suits(item.origin):
+                    return segment.read(item)
+        rescued = self._rescued.get(window)
+        return rescued if rescued and suits(rescued.origin) else None
 
     def heard_in_deleted(self, window: int) -> dict[int, bytes] | None:
         """See `Departed.heard`."""
@@ -509,6 +521,7 @@ class Spool:
             self._unsynced.add(self._folder)
         self._unsynced.add(segment.path)
         offset = segment.append([record])
+        self._rescued.pop(record.window, None)
         self._tell_loss(segment)
         return offset
 
